@@ -1,0 +1,87 @@
+//! The disk interface. A write is durable after [`File::sync`]; a creation, rename or removal is
+//! durable after [`Disk::sync_directory`] of the parent.
+
+use std::any::Any;
+use std::io;
+use std::path::Path;
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use bytes::{Buf, Bytes, BytesMut};
+
+/// The alignment of the buffer address, position and length in a file opened with `direct`.
+pub const DIRECT_IO_ALIGNMENT: usize = 4096;
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct OpenMode {
+    /// Creates the file, or truncates an existing one.
+    pub create: bool,
+    /// Bypasses the page cache.
+    pub direct: bool,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct DiskSpace {
+    pub total_bytes: u64,
+    pub available_bytes: u64,
+}
+
+#[async_trait]
+pub trait Disk: Send + Sync {
+    /// Opens a file for reading and writing.
+    async fn open(&self, path: &Path, mode: OpenMode) -> io::Result<Arc<dyn File>>;
+    /// Creates a directory and its missing ancestors, durably.
+    async fn create_directory(&self, path: &Path) -> io::Result<()>;
+    /// Returns the names of a directory's entries, sorted.
+    async fn list_directory(&self, path: &Path) -> io::Result<Vec<String>>;
+    async fn sync_directory(&self, path: &Path) -> io::Result<()>;
+    async fn rename(&self, from: &Path, to: &Path) -> io::Result<()>;
+    async fn remove_file(&self, path: &Path) -> io::Result<()>;
+    /// Returns a value that a copy of the file or directory does not share with the original.
+    async fn get_file_identity(&self, path: &Path) -> io::Result<u64>;
+    async fn get_space(&self, path: &Path) -> io::Result<DiskSpace>;
+    /// Locks a directory until the guard is dropped. Fails with `WouldBlock` if it is locked.
+    async fn lock_directory(&self, path: &Path) -> io::Result<Box<dyn Any + Send + Sync>>;
+}
+
+#[async_trait]
+pub trait File: Send + Sync {
+    /// Reads `length` bytes, or fewer at the end of the file.
+    async fn read_at(&self, position: u64, length: usize) -> io::Result<Bytes>;
+    async fn write_at(&self, position: u64, data: Bytes) -> io::Result<()>;
+    /// After an error, durability is unknown: stop the node without retrying.
+    async fn sync(&self) -> io::Result<()>;
+    async fn get_length(&self) -> io::Result<u64>;
+    async fn set_length(&self, length: u64) -> io::Result<()>;
+    /// Frees a range, which then reads as zeros.
+    async fn punch_hole(&self, position: u64, length: u64) -> io::Result<()>;
+}
+
+/// Returns an empty buffer that is aligned for direct I/O until it grows past `capacity`.
+pub fn allocate_aligned(capacity: usize) -> BytesMut {
+    let mut buffer = BytesMut::with_capacity(capacity + DIRECT_IO_ALIGNMENT);
+    let padding = buffer.as_ptr().align_offset(DIRECT_IO_ALIGNMENT);
+    buffer.resize(padding, 0);
+    buffer.advance(padding);
+    buffer
+}
+
+/// Reads a whole file. Returns `None` if it does not exist.
+pub async fn read_file(disk: &dyn Disk, path: &Path) -> io::Result<Option<Bytes>> {
+    let file = match disk.open(path, OpenMode::default()).await {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
+        result => result?,
+    };
+    let length = file.get_length().await?;
+    file.read_at(0, length as usize).await.map(Some)
+}
+
+/// Replaces a file atomically and durably.
+pub async fn replace_file(disk: &dyn Disk, path: &Path, content: Bytes) -> io::Result<()> {
+    let temporary_path = path.with_added_extension("tmp");
+    let file = disk.open(&temporary_path, OpenMode { create: true, direct: false }).await?;
+    file.write_at(0, content).await?;
+    file.sync().await?;
+    disk.rename(&temporary_path, path).await?;
+    disk.sync_directory(path.parent().expect("a file path has a parent")).await
+}

@@ -1,0 +1,96 @@
+//! Everything that a node needs from outside its own memory: threads, the wall clock, randomness,
+//! the network and the disk. [`system`] implements them on Linux, and the simulator implements
+//! them deterministically.
+//!
+//! Code that the simulator runs follows these rules, so that a seed replays exactly:
+//!
+//! - Monotonic time comes from `tokio::time`, which the simulator virtualizes.
+//! - Tasks start through [`Environment::spawn`], so that the simulator can pause and kill a node.
+//! - `tokio::select!` is `biased`, and `tokio::sync::watch` is not used: both draw from an
+//!   unseeded generator otherwise.
+//! - Hash tables are this crate's [`HashMap`] and [`HashSet`].
+
+mod disk;
+mod network;
+pub mod system;
+
+use std::future::Future;
+use std::sync::Arc;
+
+use futures::FutureExt;
+use futures::future::{BoxFuture, RemoteHandle};
+
+pub use disk::{
+    DIRECT_IO_ALIGNMENT, Disk, DiskSpace, File, OpenMode, allocate_aligned, read_file, replace_file,
+};
+pub use network::{Listener, Network, Stream};
+
+/// A hash map whose iteration order depends only on its history.
+pub type HashMap<K, V> = std::collections::HashMap<K, V, foldhash::fast::FixedState>;
+/// A hash set whose iteration order depends only on its history.
+pub type HashSet<T> = std::collections::HashSet<T, foldhash::fast::FixedState>;
+
+/// The threads on which a task runs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Pool {
+    /// Production connections and shard replication.
+    Production,
+    /// The controller, segment flushes, checkpoints, catch-up reads, repair and HTTP.
+    Background,
+    /// Fork and agent work, at the lowest scheduling priority.
+    Fork,
+    /// A new thread for this task alone. Its disk operations block that thread, which saves two
+    /// wake-ups for each operation.
+    Dedicated,
+}
+
+/// Threads, the wall clock and randomness.
+pub trait Runtime: Send + Sync {
+    fn spawn(&self, pool: Pool, task: BoxFuture<'static, ()>);
+    /// Milliseconds since the Unix epoch. It can jump in both directions.
+    fn get_wall_time_ms(&self) -> i64;
+    fn generate_random_u64(&self) -> u64;
+    /// Stops the node after an error that it must not survive, such as a failed sync. In the
+    /// simulator the call returns, and no task of the node is polled again.
+    fn stop_node(&self, reason: &str);
+}
+
+/// The injected dependencies of one node or client.
+#[derive(Clone)]
+pub struct Environment {
+    pub runtime: Arc<dyn Runtime>,
+    pub network: Arc<dyn Network>,
+    pub disk: Arc<dyn Disk>,
+}
+
+impl Environment {
+    /// Starts a detached task.
+    pub fn spawn(&self, pool: Pool, task: impl Future<Output = ()> + Send + 'static) {
+        self.runtime.spawn(pool, Box::pin(task));
+    }
+
+    /// Starts a task and returns its result. Dropping the handle cancels the task.
+    pub fn spawn_with_handle<T: Send + 'static>(
+        &self,
+        pool: Pool,
+        task: impl Future<Output = T> + Send + 'static,
+    ) -> RemoteHandle<T> {
+        let (remote, handle) = task.remote_handle();
+        self.spawn(pool, remote);
+        handle
+    }
+
+    pub fn get_wall_time_ms(&self) -> i64 {
+        self.runtime.get_wall_time_ms()
+    }
+
+    pub fn generate_random_u64(&self) -> u64 {
+        self.runtime.generate_random_u64()
+    }
+
+    /// See [`Runtime::stop_node`].
+    pub async fn stop_node<T>(&self, reason: &str) -> T {
+        self.runtime.stop_node(reason);
+        std::future::pending().await
+    }
+}

@@ -1,0 +1,165 @@
+//! Files on Linux. Operations run on the calling pool's blocking threads, which have its priority.
+
+use std::any::Any;
+use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
+use std::path::Path;
+use std::sync::Arc;
+use std::time::UNIX_EPOCH;
+use std::{fs, io};
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use rustix::fs::FallocateFlags;
+
+use super::runtime::IS_DEDICATED_THREAD;
+use crate::{Disk, DiskSpace, File, OpenMode, allocate_aligned};
+
+async fn run_blocking<T: Send + 'static>(
+    operation: impl FnOnce() -> io::Result<T> + Send + 'static,
+) -> io::Result<T> {
+    if IS_DEDICATED_THREAD.get() {
+        return operation();
+    }
+    tokio::task::spawn_blocking(operation).await?
+}
+
+async fn run_on_path<T: Send + 'static>(
+    path: &Path,
+    operation: impl FnOnce(&Path) -> io::Result<T> + Send + 'static,
+) -> io::Result<T> {
+    let path = path.to_owned();
+    run_blocking(move || {
+        operation(&path)
+            .map_err(|error| io::Error::new(error.kind(), format!("{}: {error}", path.display())))
+    })
+    .await
+}
+
+fn create_directory_durably(path: &Path) -> io::Result<()> {
+    let path = std::path::absolute(path)?;
+    let missing_count = path.ancestors().take_while(|ancestor| !ancestor.exists()).count();
+    fs::create_dir_all(&path)?;
+    path.ancestors()
+        .skip(1)
+        .take(missing_count)
+        .try_for_each(|parent| fs::File::open(parent)?.sync_all())
+}
+
+pub(super) struct SystemDisk;
+
+#[async_trait]
+impl Disk for SystemDisk {
+    async fn open(&self, path: &Path, mode: OpenMode) -> io::Result<Arc<dyn File>> {
+        let mut options = fs::OpenOptions::new();
+        options.read(true).write(true).create(mode.create).truncate(mode.create).mode(0o600);
+        options.custom_flags(if mode.direct { libc::O_DIRECT } else { 0 });
+        let file = run_on_path(path, move |path| options.open(path)).await?;
+        Ok(Arc::new(SystemFile(Arc::new(file))))
+    }
+
+    async fn create_directory(&self, path: &Path) -> io::Result<()> {
+        run_on_path(path, create_directory_durably).await
+    }
+
+    async fn list_directory(&self, path: &Path) -> io::Result<Vec<String>> {
+        run_on_path(path, |path| {
+            let mut names = fs::read_dir(path)?
+                .map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned()))
+                .collect::<io::Result<Vec<_>>>()?;
+            names.sort_unstable();
+            Ok(names)
+        })
+        .await
+    }
+
+    async fn sync_directory(&self, path: &Path) -> io::Result<()> {
+        run_on_path(path, |path| fs::File::open(path)?.sync_all()).await
+    }
+
+    async fn rename(&self, from: &Path, to: &Path) -> io::Result<()> {
+        let to = to.to_owned();
+        run_on_path(from, move |from| fs::rename(from, to)).await
+    }
+
+    async fn remove_file(&self, path: &Path) -> io::Result<()> {
+        run_on_path(path, |path| fs::remove_file(path)).await
+    }
+
+    async fn get_file_identity(&self, path: &Path) -> io::Result<u64> {
+        let metadata = run_on_path(path, |path| fs::metadata(path)).await?;
+        // File systems reuse inode numbers; the birth time tells such files apart.
+        let birth_time =
+            metadata.created().ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok());
+        Ok(metadata.ino().rotate_left(32) ^ birth_time.unwrap_or_default().as_nanos() as u64)
+    }
+
+    async fn get_space(&self, path: &Path) -> io::Result<DiskSpace> {
+        let status = run_on_path(path, |path| Ok(rustix::fs::statvfs(path)?)).await?;
+        Ok(DiskSpace {
+            total_bytes: status.f_blocks * status.f_frsize,
+            available_bytes: status.f_bavail * status.f_frsize,
+        })
+    }
+
+    async fn lock_directory(&self, path: &Path) -> io::Result<Box<dyn Any + Send + Sync>> {
+        let directory = run_on_path(path, |path| fs::File::open(path)).await?;
+        directory.try_lock()?;
+        Ok(Box::new(directory))
+    }
+}
+
+struct SystemFile(Arc<fs::File>);
+
+impl SystemFile {
+    async fn run<T: Send + 'static>(
+        &self,
+        operation: impl FnOnce(&fs::File) -> io::Result<T> + Send + 'static,
+    ) -> io::Result<T> {
+        let file = self.0.clone();
+        run_blocking(move || operation(&file)).await
+    }
+}
+
+fn read_aligned(file: &fs::File, position: u64, length: usize) -> io::Result<Bytes> {
+    let mut buffer = allocate_aligned(length);
+    while buffer.len() < length {
+        let filled_length = buffer.len();
+        let unfilled = &mut buffer.spare_capacity_mut()[..length - filled_length];
+        let (filled, _) = rustix::io::pread(file, unfilled, position + filled_length as u64)?;
+        let read_length = filled.len();
+        if read_length == 0 {
+            break;
+        }
+        // SAFETY: `pread` initialized `read_length` bytes after the first `filled_length`.
+        unsafe { buffer.set_len(filled_length + read_length) };
+    }
+    Ok(buffer.freeze())
+}
+
+#[async_trait]
+impl File for SystemFile {
+    async fn read_at(&self, position: u64, length: usize) -> io::Result<Bytes> {
+        self.run(move |file| read_aligned(file, position, length)).await
+    }
+
+    async fn write_at(&self, position: u64, data: Bytes) -> io::Result<()> {
+        self.run(move |file| file.write_all_at(&data, position)).await
+    }
+
+    async fn sync(&self) -> io::Result<()> {
+        self.run(fs::File::sync_data).await
+    }
+
+    async fn get_length(&self) -> io::Result<u64> {
+        self.run(|file| Ok(file.metadata()?.len())).await
+    }
+
+    async fn set_length(&self, length: u64) -> io::Result<()> {
+        self.run(move |file| file.set_len(length)).await
+    }
+
+    async fn punch_hole(&self, position: u64, length: u64) -> io::Result<()> {
+        let flags = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
+        self.run(move |file| Ok(rustix::fs::fallocate(file, flags, position, length)?)).await
+    }
+}

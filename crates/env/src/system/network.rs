@@ -1,0 +1,45 @@
+//! TCP, with Nagle's algorithm disabled.
+
+use std::io;
+
+use async_trait::async_trait;
+use tokio::net::{TcpListener, TcpSocket, TcpStream, lookup_host};
+
+use crate::{Listener, Network, Stream};
+
+/// Thousands of agents can connect at once; the kernel caps this at `net.core.somaxconn`.
+const LISTEN_BACKLOG: u32 = 8192;
+
+pub(super) struct TcpNetwork;
+
+#[async_trait]
+impl Network for TcpNetwork {
+    async fn connect(&self, address: &str) -> io::Result<Box<dyn Stream>> {
+        let stream = TcpStream::connect(address).await?;
+        stream.set_nodelay(true)?;
+        Ok(Box::new(stream))
+    }
+
+    async fn listen(&self, address: &str) -> io::Result<Box<dyn Listener>> {
+        let address = lookup_host(address).await?.next().ok_or(io::ErrorKind::AddrNotAvailable)?;
+        let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+        socket.set_reuseaddr(true)?;
+        socket.bind(address)?;
+        Ok(Box::new(socket.listen(LISTEN_BACKLOG)?))
+    }
+}
+
+#[async_trait]
+impl Listener for TcpListener {
+    async fn accept(&mut self) -> io::Result<(Box<dyn Stream>, String)> {
+        let (stream, remote_address) = TcpListener::accept(self).await?;
+        stream.set_nodelay(true)?;
+        Ok((Box::new(stream), remote_address.to_string()))
+    }
+}
+
+impl Stream for TcpStream {
+    fn move_to_current_pool(self: Box<Self>) -> io::Result<Box<dyn Stream>> {
+        Ok(Box::new(TcpStream::from_std(self.into_std()?)?))
+    }
+}

@@ -1,0 +1,96 @@
+//! Thread pools on Tokio, the system clock and the system's randomness.
+
+use std::cell::Cell;
+use std::io;
+use std::time::{SystemTime, UNIX_EPOCH};
+
+use futures::future::BoxFuture;
+use tokio::runtime::{Builder, Handle};
+
+use crate::{Pool, Runtime};
+
+#[derive(Clone, Copy, Debug)]
+pub struct ThreadCounts {
+    pub production: usize,
+    pub background: usize,
+    pub fork: usize,
+}
+
+thread_local! {
+    pub(super) static IS_DEDICATED_THREAD: Cell<bool> = const { Cell::new(false) };
+}
+
+pub(super) struct SystemRuntime {
+    production: Handle,
+    background: Handle,
+    fork: Handle,
+}
+
+impl SystemRuntime {
+    pub(super) fn start_pools(thread_counts: ThreadCounts) -> io::Result<Self> {
+        Ok(Self {
+            production: start_pool("production", thread_counts.production, || ())?,
+            background: start_pool("background", thread_counts.background, || ())?,
+            fork: start_pool("fork", thread_counts.fork, set_idle_priority)?,
+        })
+    }
+
+    pub(super) fn from_current_runtime() -> Self {
+        let handle = Handle::current();
+        Self { production: handle.clone(), background: handle.clone(), fork: handle }
+    }
+}
+
+fn start_pool(name: &str, thread_count: usize, on_thread_start: fn()) -> io::Result<Handle> {
+    let runtime = Builder::new_multi_thread()
+        .worker_threads(thread_count)
+        .thread_name(name)
+        .on_thread_start(on_thread_start)
+        .enable_all()
+        .build()?;
+    Ok(Box::leak(Box::new(runtime)).handle().clone())
+}
+
+/// Under `SCHED_IDLE` the kernel preempts this thread as soon as any other thread wakes, and treats
+/// its core as idle when it places that thread.
+fn set_idle_priority() {
+    let parameters = libc::sched_param { sched_priority: 0 };
+    // SAFETY: `parameters` outlives the call, and process ID 0 means the calling thread.
+    unsafe { libc::sched_setscheduler(0, libc::SCHED_IDLE, &parameters) };
+}
+
+fn spawn_dedicated_thread(task: BoxFuture<'static, ()>) {
+    let run_task = || {
+        IS_DEDICATED_THREAD.set(true);
+        let runtime = Builder::new_current_thread().enable_time().build();
+        runtime.expect("a runtime without I/O needs no system resource").block_on(task);
+    };
+    std::thread::Builder::new()
+        .name("dedicated".into())
+        .spawn(run_task)
+        .expect("cannot start a dedicated thread");
+}
+
+impl Runtime for SystemRuntime {
+    fn spawn(&self, pool: Pool, task: BoxFuture<'static, ()>) {
+        match pool {
+            Pool::Production => drop(self.production.spawn(task)),
+            Pool::Background => drop(self.background.spawn(task)),
+            Pool::Fork => drop(self.fork.spawn(task)),
+            Pool::Dedicated => spawn_dedicated_thread(task),
+        }
+    }
+
+    fn get_wall_time_ms(&self) -> i64 {
+        SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as i64
+    }
+
+    fn generate_random_u64(&self) -> u64 {
+        rand::random()
+    }
+
+    fn stop_node(&self, reason: &str) {
+        eprintln!("error: {reason}");
+        std::process::exit(1);
+    }
+}
