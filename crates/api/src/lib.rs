@@ -1,1 +1,12 @@
+//! The types that a node shares with its tools: node settings, administration requests, topic
+//! config names and their value formats, and the description of a local cluster.
 
+mod admin;
+mod cluster_file;
+mod node_config;
+mod topic_config;
+
+pub use admin::*;
+pub use cluster_file::*;
+pub use node_config::*;
+pub use topic_config::*;

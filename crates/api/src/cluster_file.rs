@@ -1,0 +1,28 @@
+//! The description of a running local cluster.
+
+use std::path::PathBuf;
+
+use serde::{Deserialize, Serialize};
+
+/// The name of the [`ClusterFile`] in a local cluster's directory.
+pub const CLUSTER_FILE_NAME: &str = "cluster.json";
+
+/// The content of `cluster.json`, which is written once every node is ready.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ClusterFile {
+    /// The nodes' Kafka addresses, separated by commas.
+    pub bootstrap_servers: String,
+    pub nodes: Vec<ClusterFileNode>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ClusterFileNode {
+    /// Also the Kafka broker ID.
+    pub node_id: u32,
+    pub pid: u32,
+    pub kafka_address: String,
+    pub http_address: String,
+    pub data_dir: PathBuf,
+    /// The program and arguments that restart the node, also after `data_dir` was erased.
+    pub command: Vec<String>,
+}

@@ -1,0 +1,252 @@
+//! The settings of one node. `docs/configuration.md` describes each.
+
+use std::collections::BTreeSet;
+use std::fmt::{self, Display};
+use std::net::{IpAddr, Ipv6Addr};
+use std::ops::RangeInclusive;
+use std::path::PathBuf;
+use std::str::FromStr;
+
+use serde::{Deserialize, Serialize};
+
+pub const NODE_ID_RANGE: RangeInclusive<u32> = 1..=65_535;
+
+const HOUR_MS: u64 = 3_600_000;
+/// The upper limits keep conversions to bytes and additions to a clock far from overflow.
+const MAX_SIZE_MB: u64 = 1 << 40;
+const MAX_DURATION_MS: u64 = 100 * 365 * 24 * HOUR_MS;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct NodeConfig {
+    /// Also the Kafka broker ID.
+    pub node_id: u32,
+    pub cluster_id: String,
+    pub data_dir: PathBuf,
+    pub kafka_address: String,
+    /// The address that clients are told to connect to. Required if `kafka_address` is a wildcard.
+    pub advertised_kafka_address: Option<String>,
+    pub peer_address: String,
+    pub http_address: String,
+    /// The nodes that form the cluster, the same on all of them. Empty means this node alone.
+    pub initial_nodes: Vec<InitialNode>,
+    pub rack: Option<String>,
+    pub memory_limit_mb: u64,
+    pub disk_limit_mb: Option<u64>,
+    pub production_threads: usize,
+    pub fork_threads: usize,
+    /// See [`NodeConfig::get_initial_shard_count`].
+    pub initial_shard_count: Option<u32>,
+    /// Derived from `memory_limit_mb` by default.
+    pub segment_size_kb: Option<u64>,
+    pub wal_file_size_kb: Option<u64>,
+    pub election_timeout_ms: u64,
+    pub max_fork_lease_ms: i64,
+    pub scrub_interval_ms: u64,
+    /// The default of the topic config `producer.idempotence.required`.
+    #[serde(alias = "producer.idempotence.required")]
+    pub producer_idempotence_required: bool,
+}
+
+impl Default for NodeConfig {
+    fn default() -> Self {
+        Self {
+            node_id: 1,
+            cluster_id: "forklog".into(),
+            data_dir: "forklog-data".into(),
+            kafka_address: "127.0.0.1:9092".into(),
+            advertised_kafka_address: None,
+            peer_address: "127.0.0.1:9094".into(),
+            http_address: "127.0.0.1:9093".into(),
+            initial_nodes: Vec::new(),
+            rack: None,
+            memory_limit_mb: 1024,
+            disk_limit_mb: None,
+            production_threads: 1,
+            fork_threads: 2,
+            initial_shard_count: None,
+            segment_size_kb: None,
+            wal_file_size_kb: None,
+            election_timeout_ms: 600,
+            max_fork_lease_ms: 24 * HOUR_MS as i64,
+            scrub_interval_ms: 7 * 24 * HOUR_MS,
+            producer_idempotence_required: true,
+        }
+    }
+}
+
+impl NodeConfig {
+    pub fn get_advertised_kafka_address(&self) -> &str {
+        self.advertised_kafka_address.as_deref().unwrap_or(&self.kafka_address)
+    }
+
+    /// Returns `initial_nodes` sorted by ID, or this node alone if it is empty.
+    pub fn get_initial_nodes(&self) -> Vec<InitialNode> {
+        let mut nodes = self.initial_nodes.clone();
+        if nodes.is_empty() {
+            nodes.push(InitialNode {
+                node_id: self.node_id,
+                peer_address: self.peer_address.clone(),
+            });
+        }
+        nodes.sort_by_key(|node| node.node_id);
+        nodes
+    }
+
+    /// Returns `initial_shard_count`, by default 8 for each initial node and at least 48.
+    pub fn get_initial_shard_count(&self) -> u32 {
+        self.initial_shard_count.unwrap_or((8 * self.initial_nodes.len() as u32).max(48))
+    }
+
+    /// Returns an error that names the first invalid setting.
+    pub fn validate(&self) -> Result<(), String> {
+        self.validate_numbers()?;
+        self.validate_addresses()?;
+        self.validate_initial_nodes()?;
+        let is_empty_by_key = [
+            ("cluster_id", self.cluster_id.is_empty()),
+            ("data_dir", self.data_dir.as_os_str().is_empty()),
+            ("rack", self.rack.as_deref() == Some("")),
+        ];
+        match is_empty_by_key.iter().find(|(_, is_empty)| *is_empty) {
+            Some((key, _)) => Err(format!("{key} must not be empty")),
+            None => Ok(()),
+        }
+    }
+
+    fn validate_numbers(&self) -> Result<(), String> {
+        check_range("node_id", self.node_id, NODE_ID_RANGE)?;
+        check_range("memory_limit_mb", self.memory_limit_mb, 32..=MAX_SIZE_MB)?;
+        check_range("disk_limit_mb", self.disk_limit_mb, 1..=MAX_SIZE_MB)?;
+        check_range("production_threads", self.production_threads, 1..=1024)?;
+        check_range("fork_threads", self.fork_threads, 1..=1024)?;
+        check_range("initial_shard_count", self.initial_shard_count, 1..=65_535)?;
+        check_range("segment_size_kb", self.segment_size_kb, 1..=1 << 20)?;
+        check_range("wal_file_size_kb", self.wal_file_size_kb, 16..=1 << 20)?;
+        check_range("election_timeout_ms", self.election_timeout_ms, 50..=600_000)?;
+        check_range("max_fork_lease_ms", self.max_fork_lease_ms, 1..=MAX_DURATION_MS as i64)?;
+        check_range("scrub_interval_ms", self.scrub_interval_ms, 1..=MAX_DURATION_MS)
+    }
+
+    fn validate_addresses(&self) -> Result<(), String> {
+        let listeners = [
+            ("kafka_address", &self.kafka_address),
+            ("peer_address", &self.peer_address),
+            ("http_address", &self.http_address),
+        ];
+        for (index, (key, address)) in listeners.iter().enumerate() {
+            parse_address(address).map_err(|error| format!("{key}: {error}"))?;
+            if let Some((other_key, _)) =
+                listeners[..index].iter().find(|(_, other)| other == address)
+            {
+                return Err(format!("{other_key} and {key} are both {address}"));
+            }
+        }
+        match &self.advertised_kafka_address {
+            Some(address) => check_connectable(address)
+                .map_err(|error| format!("advertised_kafka_address: {error}")),
+            None => check_connectable(&self.kafka_address)
+                .map_err(|error| format!("kafka_address: {error}; set advertised_kafka_address")),
+        }
+    }
+
+    fn validate_initial_nodes(&self) -> Result<(), String> {
+        let mut node_ids = BTreeSet::new();
+        let mut addresses = BTreeSet::new();
+        for node in &self.initial_nodes {
+            check_range("a node ID in initial_nodes", node.node_id, NODE_ID_RANGE)?;
+            check_connectable(&node.peer_address)
+                .map_err(|error| format!("initial_nodes: {error}"))?;
+            if !node_ids.insert(node.node_id) {
+                return Err(format!("initial_nodes has node {} twice", node.node_id));
+            }
+            if !addresses.insert(&node.peer_address) {
+                return Err(format!("initial_nodes has the address {} twice", node.peer_address));
+            }
+        }
+        if !node_ids.is_empty() && !node_ids.contains(&self.node_id) {
+            return Err(format!("node_id {} is not in initial_nodes", self.node_id));
+        }
+        Ok(())
+    }
+}
+
+/// A founding member of the cluster, written as `NODE_ID@HOST:PORT`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(try_from = "String", into = "String")]
+pub struct InitialNode {
+    pub node_id: u32,
+    pub peer_address: String,
+}
+
+impl FromStr for InitialNode {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        let parse_parts = || {
+            let (node_id, peer_address) = text.split_once('@')?;
+            let node_id = node_id.trim().parse().ok()?;
+            Some(Self { node_id, peer_address: peer_address.trim().into() })
+        };
+        parse_parts().ok_or_else(|| {
+            format!("expected NODE_ID@HOST:PORT, such as 1@10.0.0.1:9094, but got {text:?}")
+        })
+    }
+}
+
+impl Display for InitialNode {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{}@{}", self.node_id, self.peer_address)
+    }
+}
+
+impl TryFrom<String> for InitialNode {
+    type Error = String;
+
+    fn try_from(text: String) -> Result<Self, String> {
+        text.parse()
+    }
+}
+
+impl From<InitialNode> for String {
+    fn from(node: InitialNode) -> String {
+        node.to_string()
+    }
+}
+
+/// Splits `HOST:PORT`. An IPv6 host is written in brackets, and returned without them.
+pub fn parse_address(address: &str) -> Result<(&str, u16), String> {
+    let parse_parts = || {
+        let (host, port) = address.rsplit_once(':')?;
+        let port = port.parse().ok().filter(|port| *port != 0)?;
+        if let Some(ipv6_host) = host.strip_prefix('[').and_then(|host| host.strip_suffix(']')) {
+            return ipv6_host.parse::<Ipv6Addr>().is_ok().then_some((ipv6_host, port));
+        }
+        let is_host_character = |byte: u8| byte.is_ascii_alphanumeric() || b".-_".contains(&byte);
+        (!host.is_empty() && host.bytes().all(is_host_character)).then_some((host, port))
+    };
+    parse_parts().ok_or_else(|| {
+        format!("expected HOST:PORT with a port from 1 to 65535, but got {address:?}")
+    })
+}
+
+fn check_connectable(address: &str) -> Result<(), String> {
+    let (host, _) = parse_address(address)?;
+    if host.parse::<IpAddr>().is_ok_and(|ip_address| ip_address.is_unspecified()) {
+        return Err(format!("{address} is a wildcard address, which nobody can connect to"));
+    }
+    Ok(())
+}
+
+fn check_range<T: PartialOrd + Display>(
+    key: &str,
+    value: impl Into<Option<T>>,
+    range: RangeInclusive<T>,
+) -> Result<(), String> {
+    match value.into() {
+        Some(value) if !range.contains(&value) => {
+            Err(format!("{key} must be from {} to {}, but is {value}", range.start(), range.end()))
+        }
+        _ => Ok(()),
+    }
+}
