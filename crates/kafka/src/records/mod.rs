@@ -1,0 +1,27 @@
+//! Record batches in Kafka's v2 format.
+//!
+//! A server calls [`validate_batch`] once for each produced batch and keeps it as a
+//! [`StoredBatch`]. A client writes batches with [`BatchBuilder`], and reads them with
+//! [`split_batches`] and [`StoredBatch::decode`].
+
+mod builder;
+mod compression;
+mod error;
+mod header;
+mod lz4;
+mod record;
+mod stored;
+mod validate;
+
+pub use builder::{BatchBuilder, ProducerStamp, restamp_batch};
+pub use compression::Compression;
+pub use error::BatchError;
+pub use header::BatchHeader;
+pub use record::{Record, RecordHeader, RecordHeaders, Records};
+pub use stored::{DecodedBatch, RecordPosition, StoredBatch, split_batches};
+pub use validate::validate_batch;
+
+/// Bytes in a batch before its first record.
+pub const BATCH_HEADER_SIZE: usize = 61;
+/// Limit on the total size of a batch's records after decompression.
+pub const MAX_DECOMPRESSED_BATCH_SIZE: usize = 64 << 20;

@@ -1,0 +1,183 @@
+//! Batches that have an offset in a log.
+
+use std::ops::Range;
+
+use bytes::{BufMut, Bytes};
+
+use super::header::{
+    ATTRIBUTES, BASE_OFFSET, LAST_OFFSET_DELTA, LEADER_EPOCH, LENGTH, LOG_APPEND_TIME_FLAG, MAGIC,
+    MAX_TIMESTAMP, check_crc, seal_batch, set_record_summary,
+};
+use super::{BATCH_HEADER_SIZE, BatchError, BatchHeader, Compression, Records};
+
+/// A committed batch.
+///
+/// `bytes` is one whole batch. It still has the producer's base offset and leader epoch, because
+/// it is shared with the Raft log; the other fields override them. The CRC covers neither.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct StoredBatch {
+    pub base_offset: i64,
+    pub leader_epoch: i32,
+    pub bytes: Bytes,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct RecordPosition {
+    pub offset: i64,
+    pub timestamp: i64,
+}
+
+impl StoredBatch {
+    /// Takes the base offset and the leader epoch from the header.
+    ///
+    /// # Panics
+    /// If `bytes` is shorter than a header. Use [`split_batches`] for unchecked input.
+    pub fn from_encoded(bytes: Bytes) -> Self {
+        Self { base_offset: BASE_OFFSET.get(&bytes), leader_epoch: LEADER_EPOCH.get(&bytes), bytes }
+    }
+
+    /// Returns the header, with this batch's base offset and leader epoch.
+    pub fn parse_header(&self) -> Result<BatchHeader, BatchError> {
+        let Self { base_offset, leader_epoch, .. } = *self;
+        Ok(BatchHeader { base_offset, leader_epoch, ..BatchHeader::parse_exact(&self.bytes)? })
+    }
+
+    /// Returns the offset after the last record.
+    pub fn get_end_offset(&self) -> i64 {
+        self.base_offset.saturating_add(i64::from(LAST_OFFSET_DELTA.get(&self.bytes)) + 1)
+    }
+
+    pub fn get_max_timestamp(&self) -> i64 {
+        MAX_TIMESTAMP.get(&self.bytes)
+    }
+
+    pub fn check_crc(&self) -> Result<(), BatchError> {
+        check_crc(&self.bytes)
+    }
+
+    /// Writes `bytes.len()` bytes: the batch as a consumer receives it.
+    pub fn encode(&self, output: &mut impl BufMut) {
+        let prefix_size = self.encode_prefix(output);
+        output.put_slice(&self.bytes[prefix_size..]);
+    }
+
+    /// Writes the leading bytes that differ from `bytes`, and returns their number.
+    pub(crate) fn encode_prefix(&self, output: &mut impl BufMut) -> usize {
+        output.put_i64(self.base_offset);
+        output.put_i32(LENGTH.get(&self.bytes));
+        output.put_i32(self.leader_epoch);
+        MAGIC.0
+    }
+
+    /// Re-encodes the batch, with the same codec, with only the records below `end_offset`.
+    /// It is an error if no record is below `end_offset`.
+    pub fn truncate(&self, end_offset: i64) -> Result<StoredBatch, BatchError> {
+        let header = self.parse_header()?;
+        if end_offset >= self.get_end_offset() {
+            return Ok(self.clone());
+        }
+        if end_offset <= self.base_offset {
+            return Err(BatchError::EmptyTruncation { base_offset: self.base_offset, end_offset });
+        }
+        // A new CRC must not hide corruption of the source.
+        self.check_crc()?;
+        let record_count = (end_offset - self.base_offset) as i32;
+        let (encoded_header, payload) = self.bytes.split_at(BATCH_HEADER_SIZE);
+        let mut batch = encoded_header.to_vec();
+        header.compression.with_decompressed(payload, |input| {
+            let mut records = Records::new(&header, self.get_log_append_time(), input);
+            let mut max_timestamp = i64::MIN;
+            for actual in 0..record_count {
+                let expected = header.record_count;
+                let record = records
+                    .next()
+                    .ok_or(BatchError::RecordCountMismatch { expected, actual })??;
+                max_timestamp = max_timestamp.max(record.timestamp);
+            }
+            set_record_summary(&mut batch, record_count, max_timestamp);
+            let kept_size = input.len() - records.get_remaining_size();
+            header.compression.compress(&input[..kept_size], &mut batch);
+            Ok(())
+        })?;
+        seal_batch(&mut batch);
+        Ok(Self { bytes: batch.into(), ..*self })
+    }
+
+    /// Returns the first record with an offset in `offsets` and a timestamp at or after `timestamp`.
+    pub fn find_timestamp(
+        &self,
+        offsets: Range<i64>,
+        timestamp: i64,
+    ) -> Result<Option<RecordPosition>, BatchError> {
+        let header = self.parse_header()?;
+        let overlaps = offsets.start < self.get_end_offset() && self.base_offset < offsets.end;
+        if !overlaps || header.max_timestamp < timestamp {
+            return Ok(None);
+        }
+        header.compression.with_decompressed(&self.bytes[BATCH_HEADER_SIZE..], |input| {
+            for record in Records::new(&header, self.get_log_append_time(), input) {
+                let record = record?;
+                if offsets.contains(&record.offset) && record.timestamp >= timestamp {
+                    let position =
+                        RecordPosition { offset: record.offset, timestamp: record.timestamp };
+                    return Ok(Some(position));
+                }
+            }
+            Ok(None)
+        })
+    }
+
+    /// Decompresses the records; an uncompressed batch is not copied. It does not check the CRC.
+    pub fn decode(&self) -> Result<DecodedBatch, BatchError> {
+        let header = self.parse_header()?;
+        let payload = self.bytes.slice(BATCH_HEADER_SIZE..);
+        let records = match header.compression {
+            Compression::None => payload,
+            codec => {
+                codec.with_decompressed(&payload, |input| Ok(Bytes::copy_from_slice(input)))?
+            }
+        };
+        Ok(DecodedBatch { header, log_append_time: self.get_log_append_time(), records })
+    }
+
+    fn get_log_append_time(&self) -> Option<i64> {
+        (ATTRIBUTES.get(&self.bytes) & LOG_APPEND_TIME_FLAG != 0).then(|| self.get_max_timestamp())
+    }
+}
+
+/// A batch whose records are decompressed.
+#[derive(Clone, Debug)]
+pub struct DecodedBatch {
+    pub header: BatchHeader,
+    log_append_time: Option<i64>,
+    records: Bytes,
+}
+
+impl DecodedBatch {
+    pub fn iter(&self) -> Records<'_> {
+        Records::new(&self.header, self.log_append_time, &self.records)
+    }
+
+    /// Returns a key, value or header of one of this batch's records as `Bytes`, without a copy.
+    ///
+    /// # Panics
+    /// If `field` is not borrowed from this batch.
+    pub fn share_field(&self, field: &[u8]) -> Bytes {
+        self.records.slice_ref(field)
+    }
+}
+
+/// Splits concatenated batches without copying them or checking their CRCs. It ignores a partial
+/// last batch, which a Fetch response can have, and ends after the first error.
+pub fn split_batches(mut bytes: Bytes) -> impl Iterator<Item = Result<StoredBatch, BatchError>> {
+    std::iter::from_fn(move || match BatchHeader::parse(&bytes) {
+        Ok(header) if header.size <= bytes.len() => {
+            Some(Ok(StoredBatch::from_encoded(bytes.split_to(header.size))))
+        }
+        Ok(_) | Err(BatchError::Truncated { .. }) => None,
+        Err(error) => {
+            bytes.clear();
+            Some(Err(error))
+        }
+    })
+}

@@ -1,0 +1,78 @@
+//! Validation of produced batches.
+
+use bytes::Bytes;
+
+use super::header::{
+    ATTRIBUTES, COMPRESSION_MASK, LAST_OFFSET_DELTA, MAX_TIMESTAMP, TRANSACTION_FLAGS, check_crc,
+    seal_batch,
+};
+use super::{BATCH_HEADER_SIZE, BatchError, BatchHeader, Records};
+
+/// Checks one partition's `records` of a Produce request, so that no later truncation, lookup or
+/// read of the batch can fail.
+///
+/// `records` must be exactly one v2 batch with a correct CRC, outside any transaction, with at
+/// least one record, dense offset deltas and the stated record count.
+///
+/// Returns `records` itself, or a corrected copy if the header's maximum timestamp differs from
+/// the records' (sarama sends -1).
+pub fn validate_batch(records: Bytes) -> Result<(BatchHeader, Bytes), BatchError> {
+    let header = BatchHeader::parse_exact(&records)?;
+    check_crc(&records)?;
+    check_header_fields(&header, &records)?;
+    let max_timestamp = header
+        .compression
+        .with_decompressed(&records[BATCH_HEADER_SIZE..], |input| check_records(&header, input))?;
+    if max_timestamp == header.max_timestamp {
+        return Ok((header, records));
+    }
+    let mut corrected = records.to_vec();
+    MAX_TIMESTAMP.set(&mut corrected, max_timestamp);
+    seal_batch(&mut corrected);
+    Ok((BatchHeader { max_timestamp, ..header }, corrected.into()))
+}
+
+fn check_header_fields(header: &BatchHeader, batch: &[u8]) -> Result<(), BatchError> {
+    let attributes = ATTRIBUTES.get(batch);
+    if attributes & TRANSACTION_FLAGS != 0 {
+        return Err(BatchError::Transactional);
+    }
+    let last_offset_delta = LAST_OFFSET_DELTA.get(batch);
+    let (field, value) = if attributes & !COMPRESSION_MASK != 0 {
+        // The other flags (log append time, delete horizon) are a broker's to set.
+        ("attributes", attributes.into())
+    } else if header.record_count < 1 {
+        ("record_count", header.record_count.into())
+    } else if last_offset_delta != header.record_count - 1 {
+        ("last_offset_delta", last_offset_delta.into())
+    } else if header.producer_id >= 0 && header.producer_epoch < 0 {
+        ("producer_epoch", header.producer_epoch.into())
+    } else if header.producer_id >= 0 && header.base_sequence < 0 {
+        ("base_sequence", header.base_sequence.into())
+    } else {
+        return Ok(());
+    };
+    Err(BatchError::InvalidHeaderField { field, value })
+}
+
+/// Returns the maximum timestamp of the records in `input`.
+fn check_records(header: &BatchHeader, input: &[u8]) -> Result<i64, BatchError> {
+    let mut index = 0;
+    let mut max_timestamp = i64::MIN;
+    for record in Records::new(&BatchHeader { base_offset: 0, ..*header }, None, input) {
+        let record = record?;
+        if record.offset != i64::from(index) {
+            let reason = "offset delta differs from its index";
+            return Err(BatchError::MalformedRecord { index, reason });
+        }
+        max_timestamp = max_timestamp.max(record.timestamp);
+        index += 1;
+    }
+    if index != header.record_count {
+        return Err(BatchError::RecordCountMismatch {
+            expected: header.record_count,
+            actual: index,
+        });
+    }
+    Ok(max_timestamp)
+}

@@ -1,0 +1,162 @@
+//! The outgoing byte queue of a connection.
+
+use std::collections::VecDeque;
+use std::io::{self, IoSlice};
+
+use bytes::buf::UninitSlice;
+use bytes::{Buf, BufMut, Bytes, BytesMut};
+use tokio::io::{AsyncWrite, AsyncWriteExt};
+
+/// Shorter pieces are copied, which costs less than a reference count and an I/O vector entry.
+pub(super) const MIN_SHARED_SIZE: usize = 2048;
+/// Limit on the entries of one vectored write.
+const MAX_WRITE_SLICES: usize = 256;
+/// A drained buffer keeps at most this much memory.
+const MAX_IDLE_CAPACITY: usize = 1024;
+
+/// A queue of outgoing bytes. Small pieces are copied into one buffer; large ones are kept by
+/// reference and written vectored.
+#[derive(Debug, Default)]
+pub struct OutputBuffer {
+    /// All copied bytes that are not yet written.
+    copied: BytesMut,
+    shared: VecDeque<SharedPiece>,
+    /// Sum of `preceding_size` over `shared`.
+    preceding_size: usize,
+    /// Sum of `bytes.len()` over `shared`.
+    shared_size: usize,
+    /// Largest size of `copied` since it was allocated.
+    peak_copied_size: usize,
+}
+
+#[derive(Debug)]
+struct SharedPiece {
+    /// Number of copied bytes between the previous shared piece and this one.
+    preceding_size: usize,
+    bytes: Bytes,
+}
+
+impl OutputBuffer {
+    pub fn len(&self) -> usize {
+        self.copied.len() + self.shared_size
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.len() == 0
+    }
+
+    /// Returns the buffer of copied bytes, for encoders that need a `BytesMut`. The caller may
+    /// append to it, and may change only what it has appended.
+    pub fn get_tail_mut(&mut self) -> &mut BytesMut {
+        &mut self.copied
+    }
+
+    pub fn push_bytes(&mut self, bytes: Bytes) {
+        if bytes.len() < MIN_SHARED_SIZE {
+            self.copied.extend_from_slice(&bytes);
+        } else {
+            self.push_shared(bytes);
+        }
+    }
+
+    fn push_shared(&mut self, bytes: Bytes) {
+        let preceding_size = self.copied.len() - self.preceding_size;
+        self.preceding_size = self.copied.len();
+        self.shared_size += bytes.len();
+        self.shared.push_back(SharedPiece { preceding_size, bytes });
+    }
+
+    /// Moves the contents of `other` to the end of this queue.
+    pub fn append(&mut self, other: OutputBuffer) {
+        if self.is_empty() {
+            *self = other;
+            return;
+        }
+        let mut copied = other.copied.freeze();
+        for piece in other.shared {
+            self.push_bytes(copied.split_to(piece.preceding_size));
+            self.push_shared(piece.bytes);
+        }
+        self.push_bytes(copied);
+    }
+
+    /// Writes the whole queue to `stream` and flushes it. Cancel-safe: the queue keeps exactly the
+    /// bytes that were not written.
+    pub async fn write_to(&mut self, stream: &mut (impl AsyncWrite + Unpin)) -> io::Result<()> {
+        self.peak_copied_size = self.peak_copied_size.max(self.copied.len());
+        while !self.is_empty() {
+            let byte_count = if self.shared.is_empty() {
+                stream.write(&self.copied).await?
+            } else {
+                stream.write_vectored(&self.collect_slices()).await?
+            };
+            if byte_count == 0 {
+                return Err(io::ErrorKind::WriteZero.into());
+            }
+            self.consume_bytes(byte_count);
+        }
+        if self.peak_copied_size > MAX_IDLE_CAPACITY || self.shared.capacity() > 0 {
+            *self = Self::default();
+        }
+        stream.flush().await
+    }
+
+    fn collect_slices(&self) -> Vec<IoSlice<'_>> {
+        let mut slices = Vec::with_capacity(MAX_WRITE_SLICES.min(2 * self.shared.len() + 1));
+        let mut copied = &self.copied[..];
+        for piece in &self.shared {
+            if slices.len() + 3 > MAX_WRITE_SLICES {
+                return slices;
+            }
+            let preceding;
+            (preceding, copied) = copied.split_at(piece.preceding_size);
+            slices.extend((!preceding.is_empty()).then(|| IoSlice::new(preceding)));
+            slices.push(IoSlice::new(&piece.bytes));
+        }
+        slices.extend((!copied.is_empty()).then(|| IoSlice::new(copied)));
+        slices
+    }
+
+    fn consume_bytes(&mut self, mut byte_count: usize) {
+        while let Some(piece) = self.shared.front_mut() {
+            let copied_count = byte_count.min(piece.preceding_size);
+            self.copied.advance(copied_count);
+            piece.preceding_size -= copied_count;
+            self.preceding_size -= copied_count;
+
+            let shared_count = (byte_count - copied_count).min(piece.bytes.len());
+            piece.bytes.advance(shared_count);
+            self.shared_size -= shared_count;
+            if !piece.bytes.is_empty() {
+                return;
+            }
+            byte_count -= copied_count + shared_count;
+            self.shared.pop_front();
+        }
+        self.copied.advance(byte_count);
+    }
+}
+
+// SAFETY: every method forwards to `BytesMut`, which upholds the trait's contract.
+unsafe impl BufMut for OutputBuffer {
+    #[inline]
+    fn remaining_mut(&self) -> usize {
+        self.copied.remaining_mut()
+    }
+
+    #[inline]
+    unsafe fn advance_mut(&mut self, byte_count: usize) {
+        // SAFETY: the caller has initialized `byte_count` bytes of `chunk_mut`.
+        unsafe { self.copied.advance_mut(byte_count) }
+    }
+
+    #[inline]
+    fn chunk_mut(&mut self) -> &mut UninitSlice {
+        self.copied.chunk_mut()
+    }
+
+    #[inline]
+    fn put_slice(&mut self, bytes: &[u8]) {
+        self.copied.extend_from_slice(bytes);
+    }
+}
