@@ -1,0 +1,96 @@
+//! What the coordinator needs from the server.
+
+use std::time::Duration;
+
+use async_trait::async_trait;
+use futures::future::BoxFuture;
+use kafka_protocol::ResponseError;
+
+use crate::{GroupCommand, GroupKey, GroupStore};
+
+const LEADERSHIP_POLL_INTERVAL: Duration = Duration::from_millis(500);
+
+/// The topic or fork that a name currently denotes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct TopicReference {
+    pub id: u64,
+    pub is_fork: bool,
+    pub partition_count: u32,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum BackendError {
+    /// This node does not lead the shard in the given term.
+    NotCoordinator,
+    /// A transient failure. A command that fails with it may still be applied.
+    Unavailable,
+}
+
+impl From<BackendError> for ResponseError {
+    fn from(error: BackendError) -> Self {
+        match error {
+            BackendError::NotCoordinator => Self::NotCoordinator,
+            BackendError::Unavailable => Self::CoordinatorNotAvailable,
+        }
+    }
+}
+
+/// The sender and the API version of a request.
+#[derive(Clone, Debug, Default)]
+pub struct RequestContext {
+    /// See [`GroupKey::namespace`].
+    pub namespace: String,
+    pub client_id: String,
+    pub client_host: String,
+    pub version: i16,
+}
+
+/// Shard leadership, the replicated stores and the topic catalog.
+///
+/// The coordinator calls the synchronous methods while it holds a lock, so they must not block.
+#[async_trait]
+pub trait GroupBackend: Send + Sync + 'static {
+    /// `None` until the cluster is formed.
+    fn get_shard_id(&self, key: &GroupKey) -> Option<u32>;
+
+    /// `Some` while this node believes that it leads the shard. Called for every request.
+    fn get_leader_term(&self, shard_id: u32) -> Option<u64>;
+
+    fn list_led_shards(&self) -> Vec<u32>;
+
+    /// Returns when the leadership of a shard may have changed since the previous call returned.
+    /// One task calls it in a loop. The default polls; a backend that overrides it with a stored
+    /// notification leaves a coordinator without groups with no timer.
+    async fn wait_for_leadership_change(&self) {
+        tokio::time::sleep(LEADERSHIP_POLL_INTERVAL).await;
+    }
+
+    /// Runs `read` on the shard's store after a quorum has confirmed that this node leads it in
+    /// `term`.
+    async fn read_store<T: Send + 'static>(
+        &self,
+        shard_id: u32,
+        term: u64,
+        read: impl FnOnce(&GroupStore) -> T + Send + 'static,
+    ) -> Result<T, BackendError>;
+
+    /// Enqueues `command` before it returns, so that commands keep the order of the calls, and
+    /// only if this node still leads in `term`. The future resolves once the command is committed
+    /// and applied.
+    fn commit_command(
+        &self,
+        shard_id: u32,
+        term: u64,
+        command: GroupCommand,
+    ) -> BoxFuture<'static, Result<(), BackendError>>;
+
+    /// One result for each name. Immediate for production topics; asks the controller for other
+    /// names.
+    async fn resolve_topics(
+        &self,
+        names: &[&str],
+    ) -> Result<Vec<Option<TopicReference>>, BackendError>;
+
+    /// One result for each ID: `None` for a topic or fork that was dropped.
+    async fn resolve_topic_names(&self, ids: &[u64]) -> Result<Vec<Option<String>>, BackendError>;
+}

@@ -1,0 +1,102 @@
+//! The replicated commands and the records that they carry.
+//!
+//! These types are stored in the WAL and in checkpoints with postcard, which encodes by position:
+//! append new variants, and never reorder variants or change fields.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct GroupKey {
+    /// Empty for production, else the agent principal.
+    pub namespace: String,
+    pub group_id: String,
+}
+
+impl GroupKey {
+    pub(crate) fn is_production(&self) -> bool {
+        self.namespace.is_empty()
+    }
+}
+
+/// A set of members of one group that rebalance together, independently of its other members.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Scope {
+    /// Consumers of production topics, and members of other protocol types than `consumer`.
+    Primary,
+    /// Consumers of forks. The value is the lowest fork ID that the first member subscribed to.
+    Fork(u64),
+    /// Consumers whose subscriptions name nothing that exists.
+    Unresolved,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct PartitionId {
+    pub topic_id: u64,
+    pub index: u32,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CommittedOffset {
+    pub offset: i64,
+    pub leader_epoch: i32,
+    pub metadata: String,
+}
+
+/// An assignment strategy that a member supports, with the member's input to it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Protocol {
+    pub name: String,
+    pub metadata: Bytes,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MemberRecord {
+    pub member_id: String,
+    /// Set for a static member.
+    pub instance_id: Option<String>,
+    pub client_id: String,
+    pub client_host: String,
+    pub session_timeout_ms: u32,
+    pub rebalance_timeout_ms: u32,
+    /// In the member's order of preference.
+    pub protocols: Vec<Protocol>,
+    /// The forks in the member's subscription when it joined.
+    pub fork_ids: Vec<u64>,
+    pub assignment: Bytes,
+}
+
+/// The result of a completed rebalance.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Membership {
+    pub generation: i32,
+    pub protocol_type: String,
+    pub protocol_name: String,
+    pub leader_id: String,
+    pub members: Vec<MemberRecord>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum GroupCommand {
+    CommitOffsets {
+        key: GroupKey,
+        offsets: Vec<(PartitionId, CommittedOffset)>,
+    },
+    DeleteOffsets {
+        key: GroupKey,
+        partitions: Vec<PartitionId>,
+    },
+    /// Replaces the membership of `scope`. `None` records that its last member has left.
+    StoreMembership {
+        key: GroupKey,
+        scope: Scope,
+        membership: Option<Arc<Membership>>,
+    },
+    DeleteGroup {
+        key: GroupKey,
+    },
+    /// Deletes a bounded number of groups that have had no member and no commit for 7 days.
+    ExpireGroups,
+}
