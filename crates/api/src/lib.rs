@@ -4,9 +4,11 @@
 mod admin;
 mod cluster_file;
 mod node_config;
+mod settings;
 mod topic_config;
 
 pub use admin::*;
 pub use cluster_file::*;
 pub use node_config::*;
+pub use settings::*;
 pub use topic_config::*;

@@ -1,0 +1,27 @@
+//! Runs a cluster on loopback, one process a node. All calls block.
+//!
+//! ```no_run
+//! use forklog_launcher::{ClusterOptions, LocalCluster};
+//!
+//! let mut options = ClusterOptions::new("cluster-directory", 3);
+//! options.settings.push("memory_limit_mb=128".into());
+//! let mut cluster = LocalCluster::start(&options)?;
+//! println!("{}", cluster.get_bootstrap_servers());
+//! cluster.kill_node(2)?;
+//! cluster.restart_node(2)?;
+//! cluster.wait_until_ready()?;
+//! cluster.stop();
+//! # anyhow::Ok(())
+//! ```
+
+mod cluster;
+mod directory;
+mod options;
+mod ports;
+mod process;
+
+pub use cluster::{LocalCluster, NodeExit, fetch_http};
+pub use directory::read_node_count;
+pub use options::{ClusterOptions, NodeCustomizer};
+pub use ports::{PortRange, PortSelection};
+pub use rustix::process::Signal;
