@@ -60,7 +60,7 @@ enum LastInteger {
     Int32(i32),
     /// `shift` is the position of the next 7 bits, or 0 if the varint is complete.
     Varint {
-        value: u64,
+        value: u32,
         shift: u32,
     },
     Other,
@@ -70,7 +70,7 @@ enum LastInteger {
 ///
 /// That decoder reads an array's length, compares it with `remaining()`, and reserves that many
 /// elements. Every read method that it uses is overridden here, so this comparison is the only
-/// caller of `remaining()`, which charges the length and reports 0 once the limit is exceeded.
+/// caller of `remaining()`, which charges the length and reports it, or 0 to refuse the array.
 /// `tests/decode.rs` checks these assumptions with a counting allocator.
 struct MeteredInput<'a> {
     bytes: &'a mut Bytes,
@@ -99,10 +99,10 @@ impl Buf for MeteredInput<'_> {
     fn remaining(&self) -> usize {
         let length = match self.last_integer {
             LastInteger::Int32(length) => usize::try_from(length).unwrap_or(0),
-            LastInteger::Varint { value, .. } => (value as u32).saturating_sub(1) as usize,
+            LastInteger::Varint { value, .. } => value.saturating_sub(1) as usize,
             LastInteger::Other => 0,
         };
-        if length > self.bytes.len() || self.charge_elements(length) { self.bytes.len() } else { 0 }
+        if length <= self.bytes.len() && self.charge_elements(length) { length } else { 0 }
     }
 
     fn chunk(&self) -> &[u8] {
@@ -119,8 +119,12 @@ impl Buf for MeteredInput<'_> {
             LastInteger::Varint { value, shift: shift @ 1.. } => (value, shift),
             _ => (0, 0),
         };
-        let value = value | u64::from(byte & 0x7f) << shift;
-        let shift = if byte >= 0x80 && shift < 28 { shift + 7 } else { 0 };
+        let value = value | u32::from(byte & 0x7f) << shift;
+        let shift = if byte >= 0x80 { shift + 7 } else { 0 };
+        // No request needs a 5-byte varint, whose last byte could not be told from the next one's first.
+        if shift == 28 {
+            return Err(TryGetError { requested: 5, available: 4 });
+        }
         self.last_integer = LastInteger::Varint { value, shift };
         Ok(byte)
     }
@@ -154,7 +158,7 @@ impl ByteBuf for MeteredInput<'_> {
     fn try_get_bytes(&mut self, size: usize) -> Result<Bytes, NotEnoughBytesError> {
         // The varint before a tagged field is its size; before a compact string, its size plus 1.
         let is_tagged_field = matches!(
-            self.last_integer, LastInteger::Varint { value, .. } if value as u32 as usize == size
+            self.last_integer, LastInteger::Varint { value, .. } if value as usize == size
         );
         if is_tagged_field && !self.charge_elements(TAGGED_FIELD_COST) {
             return Err(NotEnoughBytesError);
