@@ -1,0 +1,1 @@
+"""Cluster control and Kafka clients for the tests."""

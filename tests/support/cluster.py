@@ -1,0 +1,126 @@
+"""A three-node `forklog dev` cluster on loopback."""
+
+import contextlib
+import http.client
+import json
+import os
+import random
+import shutil
+import signal
+import socket
+import subprocess
+from collections.abc import Iterable, Iterator
+from dataclasses import dataclass
+from pathlib import Path
+
+from support.waiting import TIMEOUT_S, wait_until
+
+NODE_COUNT = 3
+PORT_COUNT = 4 * NODE_COUNT
+# Below the ephemeral range, so that no outgoing connection takes the port of a killed node.
+BASE_PORTS = range(21000, 22000 - PORT_COUNT, PORT_COUNT)
+DEFAULT_BINARY = Path(__file__).parents[2] / "target/release/forklog"
+
+
+@dataclass
+class Node:
+    node_id: int
+    pid: int
+    kafka_address: str
+    http_address: str
+    data_dir: str
+    command: list[str]
+    # Set if the test restarted the node; otherwise it is a child of `forklog dev`.
+    process: subprocess.Popen[bytes] | None = None
+
+    def is_running(self) -> bool:
+        if self.process:
+            return self.process.poll() is None
+        try:
+            os.kill(self.pid, 0)
+        except ProcessLookupError:
+            return False
+        return True
+
+    def is_ready(self) -> bool:
+        connection = http.client.HTTPConnection(self.http_address, timeout=5)
+        with contextlib.closing(connection), contextlib.suppress(OSError):
+            connection.request("GET", "/readyz")
+            return connection.getresponse().status == 200
+        return False
+
+
+class Cluster:
+    def __init__(self, directory: Path) -> None:
+        self.directory = directory
+        description = json.loads((directory / "cluster.json").read_text())
+        self.bootstrap_servers: str = description["bootstrap_servers"]
+        fields = ("node_id", "pid", "kafka_address", "http_address", "data_dir", "command")
+        self.nodes: dict[int, Node] = {
+            node["node_id"]: Node(*(node[field] for field in fields))
+            for node in description["nodes"]
+        }
+
+    def kill_nodes(self, node_ids: Iterable[int]) -> None:
+        """Sends SIGKILL to the nodes, and waits until they have exited."""
+        nodes = [self.nodes[node_id] for node_id in node_ids]
+        for node in nodes:
+            os.kill(node.pid, signal.SIGKILL)
+        wait_until(lambda: not any(node.is_running() for node in nodes), "nodes to exit")
+
+    def restart_nodes(self, node_ids: Iterable[int]) -> None:
+        """Starts killed nodes, and waits until they are ready."""
+        nodes = [self.nodes[node_id] for node_id in node_ids]
+        for node in nodes:
+            log_path = self.directory / f"restarted-node-{node.node_id}.log"
+            node.process = start_process(node.command, log_path)
+            node.pid = node.process.pid
+        wait_until(lambda: all(node.is_ready() for node in nodes), "restarted nodes to be ready")
+
+
+def start_process(command: list[str], log_path: Path) -> subprocess.Popen[bytes]:
+    with log_path.open("ab") as log:
+        return subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=log, stderr=log)
+
+
+def find_free_base_port() -> int:
+    # A random order keeps concurrent test runs apart.
+    for base_port in random.sample(BASE_PORTS, len(BASE_PORTS)):
+        with contextlib.ExitStack() as listeners, contextlib.suppress(OSError):
+            for port in range(base_port, base_port + PORT_COUNT):
+                listeners.enter_context(socket.create_server(("127.0.0.1", port)))
+            return base_port
+    raise RuntimeError(f"no {PORT_COUNT} consecutive ports are free in {BASE_PORTS}")
+
+
+@contextlib.contextmanager
+def run_cluster(directory: Path) -> Iterator[Cluster]:
+    """Runs a cluster in `directory`. Afterwards it deletes the nodes' data and keeps their logs."""
+    binary = Path(os.environ.get("FORKLOG_BINARY", DEFAULT_BINARY)).resolve()
+    if not binary.exists():
+        raise FileNotFoundError(f"{binary} is missing: run `cargo build --release`")
+    log_path = directory / "dev.log"
+    data_directory = directory / "cluster"
+    command = [str(binary), "dev", "--nodes", str(NODE_COUNT), "--data-dir", str(data_directory)]
+    process = start_process([*command, "--base-port", str(find_free_base_port())], log_path)
+
+    def is_ready() -> bool:
+        if process.poll() is not None:
+            raise RuntimeError(f"forklog dev exited: {log_path.read_text()}")
+        return (data_directory / "cluster.json").exists()
+
+    nodes: Iterable[Node] = []
+    try:
+        wait_until(is_ready, "cluster.json")
+        cluster = Cluster(data_directory)
+        nodes = cluster.nodes.values()
+        yield cluster
+    finally:
+        for node in nodes:
+            if node.process:
+                node.process.kill()
+                node.process.wait()
+        process.terminate()
+        process.wait(TIMEOUT_S)
+        for node in nodes:
+            shutil.rmtree(node.data_dir)

@@ -1,0 +1,75 @@
+"""Unmodified client libraries produce, consume in groups and fork."""
+
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from support.clients import CODECS, Client, Consumer, Record, make_records, make_values
+from support.raw import RawClient, split_batches
+from support.waiting import wait_until
+
+
+def test_group_resumes_at_committed_offsets(client: Client, name: str) -> None:
+    client.create_topic(name, 4)
+    for prefix, start in [("first", 0), ("second", 50)]:
+        values = {index: make_values(f"{prefix}-{index}", 50) for index in range(4)}
+        expected = [item for index in values for item in make_records(values[index], index, start)]
+        assert client.produce_values(name, values) == expected
+        with client.open_consumer(name, group_id=name) as consumer:
+            assert consumer.read_records(200) == expected
+            consumer.commit_offsets()
+
+
+def test_group_members_share_partitions(client: Client, name: str) -> None:
+    client.create_topic(name, 4)
+    with (
+        client.open_consumer(name, group_id=name) as first,
+        client.open_consumer(name, group_id=name) as second,
+        ThreadPoolExecutor() as executor,
+    ):
+
+        def wait_for_assignment(consumer: Consumer, partition_count: int) -> None:
+            def is_assigned() -> bool:
+                assert consumer.poll_records() == []
+                return len(consumer.get_assignment()) == partition_count
+
+            wait_until(is_assigned, f"an assignment of {partition_count} partitions")
+
+        # A rebalance needs both members, and kafka-python can block in `poll` until it ends.
+        list(executor.map(wait_for_assignment, [first, second], [2, 2]))
+        assert first.get_assignment() | second.get_assignment() == {0, 1, 2, 3}
+
+        values = {index: make_values(str(index), 20) for index in range(4)}
+        expected = client.produce_values(name, values)
+        received: list[Record] = first.read_records(40) + second.read_records(40)
+        assert sorted(received) == expected
+
+
+@pytest.mark.parametrize("codec", CODECS)
+def test_fork_point_inside_batch(
+    client: Client, raw: RawClient, name: str, fork: str, codec: str
+) -> None:
+    sibling = f"{name}-sibling"
+    client.create_topic(name)
+    history = client.produce_values(name, {0: make_values("history", 100)}, codec)
+    batches = split_batches(raw.connect_leader(name).fetch_partition(name, 0).records)
+    batch = max(batches, key=lambda batch: batch.records_count)
+    fork_point = batch.base_offset + batch.records_count // 2
+    assert CODECS[batch.compression_type] == codec
+    assert batch.base_offset < fork_point < batch.last_offset
+
+    client.create_fork(fork, name, offsets=f"0:{fork_point}")
+    client.create_fork(sibling, name, offsets=f"0:{fork_point + 1}")
+    fork_values = make_values("fork", 70)
+    fork_tail = client.produce_values(fork, {0: fork_values}, codec)
+    sibling_tail = raw.append_values(sibling, make_values("sibling", 5))
+    parent_tail = raw.append_values(name, make_values("parent", 5))
+
+    assert fork_tail == make_records(fork_values, start=fork_point)
+    with client.open_consumer(fork, group_id=name) as consumer:
+        assert consumer.read_records(fork_point + 70) == history[:fork_point] + fork_tail
+    assert client.read_topic(sibling) == history[: fork_point + 1] + sibling_tail
+    assert client.read_topic(name) == history + parent_tail
+
+    client.delete_topic(fork)
+    assert not raw.describe_topic(fork).partitions

@@ -1,0 +1,127 @@
+"""Fetch requests, fetch sessions and offset lookups."""
+
+import pytest
+
+from support.clients import CODECS, ConfluentClient, make_values
+from support.raw import (
+    EARLIEST_TIMESTAMP,
+    ErrorCode,
+    RawClient,
+    build_fetch,
+    check_leader_epochs,
+    decode_records,
+    split_batches,
+)
+
+# Longer than the socket timeout, so that a fetch that misses its wakeup fails the test.
+LONG_POLL_MS = 120_000
+
+
+@pytest.mark.parametrize("version", [4, 7, 11, 12])
+def test_fetch_inside_batch_returns_whole_batch(raw: RawClient, topic: str, version: int) -> None:
+    raw.append_values(topic, make_values("a", 10))
+    second = raw.append_values(topic, make_values("b", 10), codec="gzip")
+    result = raw.connect_leader(topic).fetch_partition(topic, 15, version=version)
+    assert (result.error_code, result.high_watermark) == (ErrorCode.NONE, 20)
+    assert decode_records(result.records) == second
+
+
+def test_size_limit_cuts_suffix_but_not_first_batch(raw: RawClient, topic: str) -> None:
+    batches = [raw.append_values(topic, make_values("a", count)) for count in [10, 100, 1]]
+    connection = raw.connect_leader(topic)
+    for max_bytes in [1, 2000]:
+        result = connection.fetch_partition(topic, 0, max_bytes=max_bytes)
+        assert decode_records(result.records) == batches[0]
+
+
+def test_fetch_at_and_beyond_end(raw: RawClient, topic: str) -> None:
+    raw.append_values(topic, make_values("a", 3))
+    connection = raw.connect_leader(topic)
+    at_end, beyond_end = connection.fetch_partition(topic, 3), connection.fetch_partition(topic, 4)
+    assert (at_end.error_code, at_end.records, at_end.high_watermark) == (ErrorCode.NONE, b"", 3)
+    assert (beyond_end.error_code, beyond_end.records) == (ErrorCode.OFFSET_OUT_OF_RANGE, b"")
+
+
+@pytest.mark.parametrize("codec", CODECS)
+def test_batch_at_fork_point_is_reencoded(
+    confluent: ConfluentClient, raw: RawClient, topic: str, fork: str, codec: str
+) -> None:
+    timestamps = [1000, 3000, 2000, 5000, 4000]
+    history = raw.append_values(topic, make_values("a", 5), codec=codec, timestamps=timestamps)
+    confluent.create_fork(fork, topic, offsets="0:3")
+    connection = raw.connect_leader(fork)
+    result = connection.fetch_partition(fork, 1)
+
+    [batch] = split_batches(result.records)
+    assert (batch.records_count, batch.last_offset_delta, batch.max_timestamp) == (3, 2, 3000)
+    assert CODECS[batch.compression_type] == codec
+    assert (decode_records(result.records), result.high_watermark) == (history[:3], 3)
+    assert connection.list_offset(fork, 3500).offset == -1
+
+
+def test_timestamp_lookup_with_unordered_timestamps(raw: RawClient, topic: str) -> None:
+    batches = [[50, 20, 70], [10, 60, 30], [40, 90, 80]]
+    for batch in batches:
+        raw.append_values(topic, make_values("a", 3), codec="zstd", timestamps=batch)
+    timestamps = [timestamp for batch in batches for timestamp in batch]
+    connection = raw.connect_leader(topic)
+    for target in range(0, 100, 5):
+        matches = (item for item in enumerate(timestamps) if item[1] >= target)
+        result = connection.list_offset(topic, target)
+        assert result.error_code == ErrorCode.NONE
+        assert (result.offset, result.timestamp) == next(matches, (-1, -1)), target
+
+
+def test_log_start_inside_batch(confluent: ConfluentClient, raw: RawClient, topic: str) -> None:
+    history = raw.append_values(topic, make_values("a", 10), codec="lz4")
+    confluent.delete_records(topic, 4)
+    connection = raw.connect_leader(topic)
+    assert connection.list_offset(topic, EARLIEST_TIMESTAMP).offset == 4
+    assert connection.list_offset(topic, 0).offset == 4
+    assert connection.fetch_partition(topic, 3).error_code == ErrorCode.OFFSET_OUT_OF_RANGE
+    result = connection.fetch_partition(topic, 4)
+    assert (decode_records(result.records), result.log_start_offset) == (history, 4)
+
+
+def test_incremental_fetch_waits_on_session_partitions(raw: RawClient, topic: str) -> None:
+    connection = raw.connect_leader(topic)
+    session_id = connection.call(build_fetch(topic, 0, session_epoch=0)).session_id
+    assert session_id != 0
+
+    def send_incremental_fetch(epoch: int, session_id: int = session_id) -> None:
+        fields = {"session_id": session_id, "session_epoch": epoch, "max_wait_ms": LONG_POLL_MS}
+        connection.send_requests(build_fetch(topic, None, **fields))
+
+    send_incremental_fetch(1)
+    expected = raw.append_values(topic, [b"value"])
+    assert (
+        decode_records(connection.receive_response().responses[0].partitions[0].records) == expected
+    )
+
+    send_incremental_fetch(7)
+    assert connection.receive_response().error_code == ErrorCode.INVALID_FETCH_SESSION_EPOCH
+    send_incremental_fetch(2, session_id ^ 0x5555)
+    assert connection.receive_response().error_code == ErrorCode.FETCH_SESSION_ID_NOT_FOUND
+
+
+def test_append_to_fork_ends_long_poll(
+    confluent: ConfluentClient, raw: RawClient, topic: str, fork: str
+) -> None:
+    confluent.create_fork(fork, topic)
+    connection = raw.connect_leader(fork)
+    connection.send_requests(build_fetch(fork, 0, max_wait_ms=LONG_POLL_MS))
+    raw.append_values(topic, [b"parent"])
+    expected = raw.append_values(fork, [b"own"])
+    assert (
+        decode_records(connection.receive_response().responses[0].partitions[0].records) == expected
+    )
+
+
+def test_leader_epochs_show_no_truncation(
+    confluent: ConfluentClient, raw: RawClient, topic: str, fork: str
+) -> None:
+    raw.append_values(topic, make_values("a", 10))
+    confluent.create_fork(fork, topic, offsets="0:4")
+    raw.append_values(fork, make_values("b", 20))
+    for log in [topic, fork]:
+        check_leader_epochs(raw.connect_leader(log), log)
