@@ -1,1 +1,14 @@
+//! A node's durable state: the write-ahead log, checkpoints and segments. `docs/formats.md`
+//! specifies the files.
 
+mod checkpoint;
+mod commit;
+mod files;
+mod format;
+mod sync_monitor;
+mod wal;
+
+pub use checkpoint::{Change, Checkpoint, CheckpointFile, CheckpointRecovery};
+pub use files::{read_checked_file, write_checked_file};
+pub use sync_monitor::SyncMonitor;
+pub use wal::{Wal, WalOptions, WalRecovery};

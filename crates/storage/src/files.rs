@@ -1,0 +1,136 @@
+//! File operations that all formats share. A failed sync stops the node.
+
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use forklog_env::{Environment, File, OpenMode, read_file};
+
+use crate::format::{Format, PAGE_SIZE};
+
+/// The size of one bulk write: a WAL sync that queues behind it waits well under a millisecond.
+pub(crate) const BULK_WRITE_SIZE: usize = 256 << 10;
+pub(crate) const OPEN_DIRECT: OpenMode = OpenMode { create: false, direct: true };
+pub(crate) const CREATE_DIRECT: OpenMode = OpenMode { create: true, direct: true };
+pub(crate) const TEMPORARY_EXTENSION: &str = "tmp";
+
+const STATE_FILE_FORMAT: Format = Format { name: "state file", magic: b"FLOGSTAT", version: 1 };
+
+pub(crate) fn add_path_to_error(path: &Path, error: io::Error) -> io::Error {
+    io::Error::new(error.kind(), format!("{}: {error}", path.display()))
+}
+
+pub(crate) fn is_disk_full(error: &io::Error) -> bool {
+    matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)
+}
+
+/// Turns `NotFound` into `None`.
+pub(crate) fn allow_not_found<T>(result: io::Result<T>) -> io::Result<Option<T>> {
+    match result {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+        result => result.map(Some),
+    }
+}
+
+pub(crate) async fn sync_file(environment: &Environment, file: &dyn File, path: &Path) {
+    stop_on_sync_error(environment, path, file.sync().await).await;
+}
+
+pub(crate) async fn sync_directory(environment: &Environment, path: &Path) {
+    stop_on_sync_error(environment, path, environment.disk.sync_directory(path).await).await;
+}
+
+pub(crate) async fn sync_parent_directory(environment: &Environment, path: &Path) {
+    let parent = path.parent().filter(|parent| !parent.as_os_str().is_empty());
+    sync_directory(environment, parent.unwrap_or(Path::new("."))).await;
+}
+
+async fn stop_on_sync_error(environment: &Environment, path: &Path, result: io::Result<()>) {
+    if let Err(error) = result {
+        environment.stop_node(&format!("sync of {} failed: {error}", path.display())).await
+    }
+}
+
+/// Reads the first `length` bytes of a file opened with `direct`, or all of a shorter file.
+pub(crate) async fn read_prefix(file: &dyn File, length: u64) -> io::Result<Bytes> {
+    let length = length.min(file.get_length().await?) as usize;
+    let mut bytes = file.read_at(0, length.next_multiple_of(PAGE_SIZE)).await?;
+    bytes.truncate(length);
+    Ok(bytes)
+}
+
+pub(crate) async fn write_in_pieces(
+    file: &dyn File,
+    mut position: u64,
+    mut bytes: Bytes,
+) -> io::Result<()> {
+    while !bytes.is_empty() {
+        let piece = bytes.split_to(bytes.len().min(BULK_WRITE_SIZE));
+        file.write_at(position, piece).await?;
+        position += BULK_WRITE_SIZE as u64;
+    }
+    Ok(())
+}
+
+/// A file that takes its final name only when it is complete and durable.
+pub(crate) struct TemporaryFile {
+    pub file: Arc<dyn File>,
+    path: PathBuf,
+}
+
+impl TemporaryFile {
+    /// Creates `path_prefix` with [`TEMPORARY_EXTENSION`] added.
+    pub async fn create(
+        environment: &Environment,
+        path_prefix: &Path,
+        mode: OpenMode,
+    ) -> io::Result<Self> {
+        let path = path_prefix.with_added_extension(TEMPORARY_EXTENSION);
+        Ok(Self { file: environment.disk.open(&path, mode).await?, path })
+    }
+
+    /// Replaces `destination` if `write_result` is a success, and frees the file's space if not.
+    pub async fn finish<E: From<io::Error>>(
+        self,
+        environment: &Environment,
+        destination: &Path,
+        mut write_result: Result<(), E>,
+    ) -> Result<(), E> {
+        if write_result.is_ok() {
+            sync_file(environment, &*self.file, &self.path).await;
+            write_result = environment.disk.rename(&self.path, destination).await.map_err(E::from);
+        }
+        if write_result.is_ok() {
+            sync_parent_directory(environment, destination).await;
+        } else if let Err(error) = environment.disk.remove_file(&self.path).await {
+            tracing::warn!(%error, "cannot remove a temporary file");
+        }
+        write_result
+    }
+}
+
+/// Replaces a small state file atomically and durably, with a version and a checksum.
+pub async fn write_checked_file(
+    environment: &Environment,
+    path: &Path,
+    payload: &[u8],
+) -> io::Result<()> {
+    let mode = OpenMode { create: true, direct: false };
+    let temporary = TemporaryFile::create(environment, path, mode).await?;
+    let result = temporary.file.write_at(0, STATE_FILE_FORMAT.encode_envelope(payload)).await;
+    temporary.finish(environment, path, result).await
+}
+
+/// Returns the payload of [`write_checked_file`], or `None` if the file does not exist. Fails with
+/// `InvalidData` if the file is corrupt and `Unsupported` if its version is newer.
+pub async fn read_checked_file(
+    environment: &Environment,
+    path: &Path,
+) -> io::Result<Option<Bytes>> {
+    let Some(bytes) = read_file(&*environment.disk, path).await? else { return Ok(None) };
+    // A process that was killed after its rename may have left the name unsynced.
+    sync_parent_directory(environment, path).await;
+    let payload = STATE_FILE_FORMAT.decode_envelope(&bytes);
+    payload.map(Some).map_err(|error| add_path_to_error(path, error))
+}

@@ -1,0 +1,160 @@
+//! Keeps spare files ready for the writer, by recycling released files or zero-filling new ones.
+//! It is the only task that changes the WAL's directory.
+
+use std::io;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use forklog_env::{Environment, File, allocate_aligned};
+
+use super::manifest::{FILE_SUFFIX, FileEntry, Manifest};
+use super::{DISK_FULL_RETRY_DELAY, FILE_FORMAT, FIRST_COMMIT_POSITION, OpenFile, Shared};
+use crate::files::{
+    BULK_WRITE_SIZE, CREATE_DIRECT, OPEN_DIRECT, allow_not_found, sync_directory, sync_file,
+};
+
+const MIN_SPARE_COUNT: usize = 2;
+const MAX_SPARE_COUNT: usize = 4;
+/// A new log starts with small files, so that many nodes can start at once on one disk.
+const FIRST_FILE_SIZE: u64 = 1 << 20;
+const FILE_SIZE_GROWTH_FACTOR: u64 = 4;
+/// The pause after each zero-filling write, unless the writer has no spare file.
+const ZERO_FILL_PAUSE: Duration = Duration::from_millis(4);
+
+pub(super) struct Allocator {
+    pub environment: Environment,
+    pub shared: Arc<Shared>,
+    pub directory: PathBuf,
+    pub file_size: u64,
+    pub manifest: Manifest,
+    /// False for a new log, and for one whose corrupt suffix `manifest` omits.
+    pub is_manifest_durable: bool,
+}
+
+impl Allocator {
+    pub async fn run(mut self) {
+        let mut has_failed = false;
+        while !self.shared.state.lock().is_closed {
+            match self.maintain_files().await {
+                Ok(()) => {
+                    has_failed = false;
+                    self.shared.allocator_event.notified().await;
+                }
+                Err(error) => {
+                    if !std::mem::replace(&mut has_failed, true) {
+                        tracing::warn!(%error, "cannot prepare a WAL file; retrying");
+                    }
+                    // This frees a partly filled file. The next attempt reports a lasting error.
+                    let _ = self.remove_unlisted_files().await;
+                    tokio::time::sleep(DISK_FULL_RETRY_DELAY).await;
+                }
+            }
+        }
+    }
+
+    async fn maintain_files(&mut self) -> io::Result<()> {
+        if !self.is_manifest_durable {
+            self.commit_manifest(self.manifest.clone()).await?;
+        }
+        loop {
+            self.recycle_released_files().await?;
+            self.remove_unlisted_files().await?;
+            if self.get_spare_count() >= MIN_SPARE_COUNT || self.shared.state.lock().is_closed {
+                return Ok(());
+            }
+            self.create_spare_file().await?;
+        }
+    }
+
+    async fn recycle_released_files(&mut self) -> io::Result<()> {
+        let mut manifest = self.manifest.clone();
+        let released_count = {
+            let state = self.shared.state.lock();
+            let Some(last_file) = state.released_files.last() else { return Ok(()) };
+            manifest.first_sequence = manifest.first_sequence.max(last_file.end_sequence);
+            state.released_files.len()
+        };
+        let released_entries: Vec<_> = manifest.files.drain(..released_count).collect();
+        let mut spare_files = Vec::new();
+        for released_entry @ FileEntry { id, length, .. } in released_entries {
+            if length != self.file_size
+                || self.get_spare_count() + spare_files.len() >= MAX_SPARE_COUNT
+            {
+                continue;
+            }
+            let path = released_entry.get_path(&self.directory);
+            if let Some(file) =
+                allow_not_found(self.environment.disk.open(&path, OPEN_DIRECT).await)?
+            {
+                spare_files.push(OpenFile { entry: manifest.push_file(id, length), path, file });
+            }
+        }
+        self.commit_manifest(manifest).await?;
+        self.shared.state.lock().released_files.drain(..released_count);
+        self.publish_spare_files(spare_files);
+        Ok(())
+    }
+
+    async fn create_spare_file(&mut self) -> io::Result<()> {
+        let mut manifest = self.manifest.clone();
+        let largest_length = manifest.files.iter().map(|entry| entry.length).max().unwrap_or(0);
+        let length =
+            (largest_length * FILE_SIZE_GROWTH_FACTOR).max(FIRST_FILE_SIZE).min(self.file_size);
+        let entry = manifest.push_file(manifest.next_generation, length);
+        let path = entry.get_path(&self.directory);
+        let file = self.environment.disk.open(&path, CREATE_DIRECT).await?;
+        self.fill_file(&*file, length).await?;
+        sync_file(&self.environment, &*file, &path).await;
+        sync_directory(&self.environment, &self.directory).await;
+        self.commit_manifest(manifest).await?;
+        self.publish_spare_files([OpenFile { entry, path, file }]);
+        Ok(())
+    }
+
+    /// Writes real zeros: the first write to a range from `fallocate` needs a metadata sync.
+    async fn fill_file(&self, file: &dyn File, length: u64) -> io::Result<()> {
+        let piece_size = BULK_WRITE_SIZE.min(length as usize);
+        let mut zeros = allocate_aligned(piece_size);
+        zeros.resize(piece_size, 0);
+        let zeros = zeros.freeze();
+        file.write_at(0, FILE_FORMAT.encode_header_page()).await?;
+        for position in (FIRST_COMMIT_POSITION..length).step_by(piece_size) {
+            let piece = zeros.slice(..piece_size.min((length - position) as usize));
+            file.write_at(position, piece).await?;
+            if self.get_spare_count() > 0 {
+                tokio::time::sleep(ZERO_FILL_PAUSE).await;
+            }
+        }
+        Ok(())
+    }
+
+    async fn commit_manifest(&mut self, manifest: Manifest) -> io::Result<()> {
+        manifest.write(&self.environment, &self.directory).await?;
+        self.manifest = manifest;
+        self.is_manifest_durable = true;
+        Ok(())
+    }
+
+    async fn remove_unlisted_files(&self) -> io::Result<()> {
+        if !self.is_manifest_durable {
+            return Ok(());
+        }
+        let listed_names: Vec<_> = self.manifest.files.iter().map(FileEntry::get_name).collect();
+        for name in self.environment.disk.list_directory(&self.directory).await? {
+            if name.ends_with(FILE_SUFFIX) && !listed_names.contains(&name) {
+                self.environment.disk.remove_file(&self.directory.join(name)).await?;
+            }
+        }
+        Ok(())
+    }
+
+    fn get_spare_count(&self) -> usize {
+        self.shared.state.lock().spare_files.len()
+    }
+
+    fn publish_spare_files(&self, files: impl IntoIterator<Item = OpenFile>) {
+        self.shared.state.lock().spare_files.extend(files);
+        self.shared.writer_event.notify_one();
+    }
+}

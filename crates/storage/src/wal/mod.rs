@@ -1,0 +1,210 @@
+//! The write-ahead log: opaque, atomic records with dense sequence numbers from 1.
+//!
+//! [`writer`] commits records into files that [`allocator`] has zero-filled or recycled ahead of
+//! time, so a commit changes no file system metadata. [`manifest`] lists the files in order, and
+//! [`recovery`] replays them.
+
+mod allocator;
+mod fragment;
+mod manifest;
+mod recovery;
+mod writer;
+
+use std::collections::VecDeque;
+use std::io;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use forklog_env::{Environment, File, Pool};
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+
+use self::allocator::Allocator;
+use self::fragment::PendingRecord;
+use self::manifest::FileEntry;
+use self::writer::Writer;
+use crate::SyncMonitor;
+use crate::format::{Format, PAGE_SIZE};
+
+const FILE_FORMAT: Format = Format { name: "WAL file", magic: b"FLOG_WAL", version: 1 };
+const FIRST_COMMIT_POSITION: u64 = PAGE_SIZE as u64;
+const DISK_FULL_RETRY_DELAY: Duration = Duration::from_millis(100);
+
+#[derive(Clone)]
+pub struct WalOptions {
+    /// A directory for the WAL alone.
+    pub directory: PathBuf,
+    /// A multiple of 4 KiB, at least 8 KiB. Recovery holds one file in memory at a time.
+    pub file_size: u64,
+    pub sync_monitor: Option<Arc<SyncMonitor>>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct WalRecovery {
+    /// The next `append` returns this plus 1.
+    pub last_sequence: u64,
+    /// Set if synced records after `last_sequence` may have been lost. Each `open` reports it until
+    /// a record is appended.
+    pub corruption: Option<String>,
+}
+
+struct OpenFile {
+    entry: FileEntry,
+    path: PathBuf,
+    file: Arc<dyn File>,
+}
+
+/// A full file that precedes the active one.
+struct SealedFile {
+    length: u64,
+    /// The first sequence that has no fragment in this file or an earlier one.
+    end_sequence: u64,
+}
+
+/// The manifest's files are, in order: released, sealed, active and spare.
+#[derive(Default)]
+struct State {
+    queued_records: Vec<PendingRecord>,
+    durable_sequence: u64,
+    released_files: Vec<SealedFile>,
+    sealed_files: VecDeque<SealedFile>,
+    active_file_position: u64,
+    spare_files: VecDeque<OpenFile>,
+    release_sequence: u64,
+    is_closed: bool,
+}
+
+#[derive(Default)]
+struct Shared {
+    /// Never held across I/O or a copy of record bytes.
+    state: Mutex<State>,
+    writer_event: Notify,
+    allocator_event: Notify,
+    sync_event: Notify,
+}
+
+impl Shared {
+    fn release_sealed_files(&self, state: &mut State) {
+        while let Some(file) =
+            state.sealed_files.pop_front_if(|file| file.end_sequence <= state.release_sequence)
+        {
+            state.released_files.push(file);
+            self.allocator_event.notify_one();
+        }
+    }
+}
+
+/// Dropping it stops its tasks; records that are not yet durable may be lost.
+pub struct Wal {
+    environment: Environment,
+    shared: Arc<Shared>,
+    last_sequence: u64,
+    reported_sequence: u64,
+    /// After corruption the allocator, which repairs the directory, starts at the first append.
+    unstarted_allocator: Option<Allocator>,
+}
+
+impl Wal {
+    /// Calls `on_record` with each durable record in order. Released records may be among them.
+    pub async fn open(
+        environment: &Environment,
+        options: WalOptions,
+        on_record: impl FnMut(u64, Bytes) + Send,
+    ) -> io::Result<(Wal, WalRecovery)> {
+        let WalOptions { directory, file_size, sync_monitor } = options;
+        if file_size <= FIRST_COMMIT_POSITION || !file_size.is_multiple_of(PAGE_SIZE as u64) {
+            let message = format!("file_size {file_size} is not a multiple of 4096 above 4096");
+            return Err(io::Error::new(io::ErrorKind::InvalidInput, message));
+        }
+        let log = recovery::recover_log(environment, &directory, on_record).await?;
+        let last_sequence = log.next_sequence - 1;
+        let state = State {
+            durable_sequence: last_sequence,
+            sealed_files: log.sealed_files,
+            active_file_position: log.active_file.as_ref().map_or(0, |file| file.position),
+            spare_files: log.spare_files,
+            ..State::default()
+        };
+        let shared = Arc::new(Shared { state: Mutex::new(state), ..Shared::default() });
+        let writer =
+            Writer::new(environment.clone(), shared.clone(), sync_monitor, log.active_file);
+        environment.spawn(Pool::Dedicated, writer.run());
+        let allocator = Allocator {
+            environment: environment.clone(),
+            shared: shared.clone(),
+            directory,
+            file_size,
+            manifest: log.manifest,
+            is_manifest_durable: log.is_manifest_durable,
+        };
+        let mut wal = Wal {
+            environment: environment.clone(),
+            shared,
+            last_sequence,
+            reported_sequence: last_sequence,
+            unstarted_allocator: Some(allocator),
+        };
+        if log.corruption.is_none() {
+            wal.start_allocator();
+        }
+        Ok((wal, WalRecovery { last_sequence, corruption: log.corruption }))
+    }
+
+    /// Queues one record, the concatenation of `parts`, and returns its sequence. The caller
+    /// bounds the bytes that are not yet durable.
+    pub fn append(&mut self, parts: Vec<Bytes>) -> u64 {
+        self.start_allocator();
+        self.last_sequence += 1;
+        let record = PendingRecord::new(self.last_sequence, parts);
+        self.shared.state.lock().queued_records.push(record);
+        self.shared.writer_event.notify_one();
+        self.last_sequence
+    }
+
+    /// Returns the durable sequence once it exceeds the last one returned. Cancel-safe.
+    pub async fn wait_for_sync(&mut self) -> u64 {
+        loop {
+            let durable_sequence = self.shared.state.lock().durable_sequence;
+            if durable_sequence > self.reported_sequence {
+                self.reported_sequence = durable_sequence;
+                return durable_sequence;
+            }
+            self.shared.sync_event.notified().await;
+        }
+    }
+
+    /// Declares the records below `sequence` unneeded. Whole files are recycled, oldest first.
+    pub fn release_before(&mut self, sequence: u64) {
+        let mut state = self.shared.state.lock();
+        state.release_sequence = state.release_sequence.max(sequence.min(self.last_sequence + 1));
+        self.shared.release_sealed_files(&mut state);
+    }
+
+    /// Returns the bytes written to unreleased files.
+    pub fn get_size(&self) -> u64 {
+        let state = self.shared.state.lock();
+        state.sealed_files.iter().map(|file| file.length).sum::<u64>() + state.active_file_position
+    }
+
+    /// Returns the `release_before` argument that frees the oldest file, or `None` if only the
+    /// active file exists.
+    pub fn get_oldest_file_end_sequence(&self) -> Option<u64> {
+        self.shared.state.lock().sealed_files.front().map(|file| file.end_sequence)
+    }
+
+    fn start_allocator(&mut self) {
+        if let Some(allocator) = self.unstarted_allocator.take() {
+            self.environment.spawn(Pool::Background, allocator.run());
+        }
+    }
+}
+
+impl Drop for Wal {
+    fn drop(&mut self) {
+        self.shared.state.lock().is_closed = true;
+        self.shared.writer_event.notify_one();
+        self.shared.allocator_event.notify_one();
+    }
+}

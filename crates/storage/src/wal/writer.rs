@@ -1,0 +1,161 @@
+//! Group commit: all queued records in one direct write and one sync.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use bytes::{Bytes, BytesMut};
+use forklog_env::{Environment, allocate_aligned};
+
+use super::fragment::PendingRecord;
+use super::{DISK_FULL_RETRY_DELAY, FIRST_COMMIT_POSITION, OpenFile, SealedFile, Shared};
+use crate::SyncMonitor;
+use crate::commit::{CommitEncoder, CommitTag, PAYLOAD_PER_PAGE};
+use crate::files::{is_disk_full, sync_file};
+use crate::format::PAGE_SIZE;
+
+/// Bounds the commit buffer, and the wait of the first record in a backlog.
+const MAX_COMMIT_LENGTH: u64 = 4 << 20;
+
+pub(super) struct ActiveFile {
+    pub file: OpenFile,
+    pub position: u64,
+    /// See [`SealedFile::end_sequence`].
+    pub end_sequence: u64,
+}
+
+impl ActiveFile {
+    fn get_free_length(&self) -> u64 {
+        self.file.entry.length - self.position
+    }
+}
+
+pub(super) struct Writer {
+    environment: Environment,
+    shared: Arc<Shared>,
+    sync_monitor: Arc<SyncMonitor>,
+    active_file: Option<ActiveFile>,
+    records: VecDeque<PendingRecord>,
+    /// The previous commit's buffer. Reusing it avoids page faults.
+    buffer: BytesMut,
+    nonce: u32,
+}
+
+impl Writer {
+    pub fn new(
+        environment: Environment,
+        shared: Arc<Shared>,
+        sync_monitor: Option<Arc<SyncMonitor>>,
+        active_file: Option<ActiveFile>,
+    ) -> Self {
+        Self {
+            nonce: environment.generate_random_u64() as u32,
+            environment,
+            shared,
+            sync_monitor: sync_monitor.unwrap_or_default(),
+            active_file,
+            records: VecDeque::new(),
+            buffer: BytesMut::new(),
+        }
+    }
+
+    pub async fn run(mut self) {
+        while let Some(mut active_file) = self.wait_for_work().await {
+            let (commit, completed_sequence) = self.encode_commit(&mut active_file);
+            if !self.write_commit(&active_file, &commit).await {
+                return;
+            }
+            active_file.position += commit.len() as u64;
+            {
+                let mut state = self.shared.state.lock();
+                state.durable_sequence = completed_sequence.unwrap_or(state.durable_sequence);
+                state.active_file_position = active_file.position;
+            }
+            self.shared.sync_event.notify_one();
+            self.active_file = Some(active_file);
+            self.buffer = commit.try_into_mut().unwrap_or_default();
+        }
+    }
+
+    /// Returns a file with free space once there are records to write, or `None` after closing.
+    async fn wait_for_work(&mut self) -> Option<ActiveFile> {
+        loop {
+            {
+                let mut state = self.shared.state.lock();
+                if state.is_closed {
+                    return None;
+                }
+                self.records.extend(state.queued_records.drain(..));
+                if self.active_file.as_ref().is_none_or(|file| file.get_free_length() == 0) {
+                    // A full file is sealed without waiting for a spare: when the disk is full,
+                    // recycling it may be the only way to get one.
+                    if let Some(ActiveFile { position, end_sequence, .. }) = self.active_file.take()
+                    {
+                        state.sealed_files.push_back(SealedFile { length: position, end_sequence });
+                        state.active_file_position = 0;
+                        self.shared.release_sealed_files(&mut state);
+                    }
+                    if let Some(file) = state.spare_files.pop_front() {
+                        let end_sequence = state.durable_sequence + 1;
+                        self.active_file = Some(ActiveFile {
+                            file,
+                            position: FIRST_COMMIT_POSITION,
+                            end_sequence,
+                        });
+                        self.shared.allocator_event.notify_one();
+                    }
+                }
+            }
+            if !self.records.is_empty() && self.active_file.is_some() {
+                return self.active_file.take();
+            }
+            self.shared.writer_event.notified().await;
+        }
+    }
+
+    /// Returns the commit and the last sequence that it completes.
+    fn encode_commit(&mut self, active_file: &mut ActiveFile) -> (Bytes, Option<u64>) {
+        let page_limit = active_file.get_free_length().min(MAX_COMMIT_LENGTH) as usize / PAGE_SIZE;
+        let queued_length: usize = self.records.iter().map(PendingRecord::get_encoded_length).sum();
+        let mut capacity = queued_length.min(page_limit * PAYLOAD_PER_PAGE);
+        let generation = active_file.file.entry.get_sector_generation();
+        let tag = CommitTag::new(generation, self.nonce, active_file.position, capacity);
+
+        let mut buffer = std::mem::take(&mut self.buffer);
+        buffer.clear();
+        if buffer.capacity() < tag.get_length() {
+            buffer = allocate_aligned(tag.get_length().next_power_of_two());
+        }
+        let mut encoder = CommitEncoder::new(tag, buffer);
+        let mut completed_sequence = None;
+        while let Some(record) = self.records.front_mut()
+            && let Some(is_complete) = record.encode_fragment(&mut encoder, &mut capacity)
+        {
+            active_file.end_sequence = record.sequence + 1;
+            if is_complete {
+                completed_sequence = Some(record.sequence);
+                self.records.pop_front();
+            }
+        }
+        (encoder.finish(), completed_sequence)
+    }
+
+    /// Returns `false` if the WAL was closed while the disk was full.
+    async fn write_commit(&self, active_file: &ActiveFile, commit: &Bytes) -> bool {
+        let OpenFile { file, path, .. } = &active_file.file;
+        self.sync_monitor.record_sync_start();
+        // An overwrite can need space on a copy-on-write file system.
+        while let Err(error) = file.write_at(active_file.position, commit.clone()).await {
+            if !is_disk_full(&error) {
+                let reason = format!("write to {} failed: {error}", path.display());
+                return self.environment.stop_node(&reason).await;
+            }
+            tokio::time::sleep(DISK_FULL_RETRY_DELAY).await;
+            if self.shared.state.lock().is_closed {
+                return false;
+            }
+        }
+        sync_file(&self.environment, &**file, path).await;
+        self.sync_monitor.record_sync_end();
+        true
+    }
+}
