@@ -1,1 +1,8 @@
+//! Tests a cluster from the outside: a workload records every request and reply in a
+//! [`History`], and [`check_history`] compares that history with a reference model.
 
+mod checker;
+pub mod history;
+
+pub use checker::{Promise, Report, Violation, check_history};
+pub use history::History;

@@ -1,0 +1,123 @@
+//! The checker's results.
+
+use std::fmt;
+use std::sync::Arc;
+
+use forklog_env::HashSet;
+use serde::Serialize;
+
+use crate::history::Operation;
+
+/// A guarantee that a client can observe.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize)]
+pub enum Promise {
+    /// An acknowledged append stays at its offset.
+    Durability,
+    /// A record is at one offset of a log.
+    NoDuplicate,
+    /// A retry gets the original offset.
+    RetryOffset,
+    /// A producer's batches are in sequence order, with none missing.
+    ProducerOrder,
+    /// Every record was sent to its log, was not refused, and is intact.
+    NoUnsentRecord,
+    /// All readers see the same record at an offset.
+    TotalOrder,
+    /// No offset is skipped.
+    DenseOffsets,
+    /// An append that is sent after another was acknowledged gets a higher offset.
+    RealTimeOrder,
+    /// ListOffsets covers every earlier acknowledgement.
+    FreshEndOffset,
+    /// The high watermark of a Fetch covers every earlier acknowledgement.
+    FreshHighWatermark,
+    /// A Fetch at an acknowledged offset is not empty.
+    FreshEmptyFetch,
+    /// An acknowledged, retained offset is not out of range.
+    FreshOutOfRange,
+    /// OffsetFetch returns the latest commit of that group and principal.
+    FreshGroupOffset,
+    /// A fork point is the requested offset, timestamp or end.
+    ForkPoint,
+    /// Below its fork point, a fork shows its parent's records.
+    ForkPrefix,
+    /// A fork's records appear only in that fork and in its descendants.
+    ForkIsolation,
+    /// A name never reaches a dropped fork or its group offsets.
+    NoStaleName,
+    /// A fork's start offset never moves, and its prefix stays readable.
+    PinnedPrefix,
+    /// A topic's records are removed only by DeleteRecords or after `retention.ms`.
+    Retention,
+    /// A fork exists, on every node, until it is dropped or its lease has expired.
+    ForkExists,
+    /// An error reply has offset -1.
+    ErrorOffset,
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct Violation {
+    pub promise: Promise,
+    pub topic: Arc<str>,
+    pub partition: Option<i32>,
+    pub offset: Option<i64>,
+    pub message: String,
+    /// The operation that broke the promise, then those that it contradicts.
+    pub operations: Vec<Operation>,
+}
+
+impl fmt::Display for Violation {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{:?} violated in {}", self.promise, self.topic)?;
+        if let Some(partition) = self.partition {
+            write!(formatter, ", partition {partition}")?;
+        }
+        if let Some(offset) = self.offset {
+            write!(formatter, ", offset {offset}")?;
+        }
+        write!(formatter, ": {}", self.message)?;
+        for operation in &self.operations {
+            let line = serde_json::to_string(operation).map_err(|_| fmt::Error)?;
+            write!(formatter, "\n    {line:.700}")?;
+        }
+        Ok(())
+    }
+}
+
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct Report {
+    /// The first violation of each promise in each log, earliest first. Later ones are mostly
+    /// consequences of the first.
+    pub violations: Vec<Violation>,
+    pub checked_log_count: u64,
+    pub checked_record_count: u64,
+    /// Successful operations that raced the reuse of a name, so that their log is not known.
+    pub ambiguous_operation_count: u64,
+}
+
+/// Builds a [`Report`].
+#[derive(Default)]
+pub(super) struct Findings {
+    pub report: Report,
+    reported: HashSet<(Promise, Arc<str>, Option<i32>)>,
+}
+
+impl Findings {
+    /// Records a violation in the topic of `operations[0]`.
+    pub fn add_violation(
+        &mut self,
+        promise: Promise,
+        partition: Option<i32>,
+        offset: Option<i64>,
+        operations: &[&Operation],
+        message: String,
+    ) {
+        let topic = operations[0].topic.clone();
+        if self.reported.insert((promise, topic.clone(), partition)) {
+            let mut operations: Vec<_> = operations.iter().copied().cloned().collect();
+            operations.dedup_by_key(|operation| operation.id);
+            let violation = Violation { promise, topic, partition, offset, message, operations };
+            self.report.violations.push(violation);
+        }
+    }
+}

@@ -1,0 +1,269 @@
+//! What clients sent and received, stored as one JSON line for each [`Operation`].
+//!
+//! All times come from one process's monotonic clock and are unique, so they are also the global
+//! order of events. Every attempt of a request is its own operation.
+
+use std::io::{self, BufRead, Write};
+use std::sync::Arc;
+
+use anyhow::Context;
+use kafka_protocol::ResponseError;
+use serde::{Deserialize, Serialize};
+
+/// Operations in any order. It must include the creation of every topic that it names.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct History {
+    pub operations: Vec<Operation>,
+}
+
+impl History {
+    pub fn read_json_lines(reader: impl BufRead) -> anyhow::Result<Self> {
+        let parse_line = |(index, line): (usize, io::Result<String>)| {
+            serde_json::from_str(&line?).with_context(|| format!("invalid line {}", index + 1))
+        };
+        let operations = reader.lines().enumerate().map(parse_line);
+        Ok(Self { operations: operations.collect::<anyhow::Result<_>>()? })
+    }
+
+    pub fn write_json_lines(&self, mut writer: impl Write) -> io::Result<()> {
+        for operation in &self.operations {
+            serde_json::to_writer(&mut writer, operation)?;
+            writer.write_all(b"\n")?;
+        }
+        writer.flush()
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Operation {
+    pub id: u64,
+    /// The Kafka `client.id`.
+    pub client: Arc<str>,
+    pub node_id: i32,
+    pub invoked_ns: u64,
+    pub completed_ns: u64,
+    /// The name of a topic or of a fork.
+    pub topic: Arc<str>,
+    pub request: Request,
+    pub outcome: Outcome,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Request {
+    CreateTopic {
+        partition_count: i32,
+        retention_ms: u64,
+    },
+    CreateFork(Box<ForkSpecification>),
+    /// Drops a fork or deletes a topic.
+    Drop,
+    /// Answered by [`Response::ForkPoints`].
+    DescribeFork,
+    GetMetadata,
+    /// Answered by the batch's base offset.
+    Append {
+        partition: i32,
+        batch: Arc<Batch>,
+    },
+    /// Answered by [`Response::Records`].
+    Read {
+        partition: i32,
+        offset: i64,
+    },
+    GetStartOffset {
+        partition: i32,
+    },
+    GetEndOffset {
+        partition: i32,
+    },
+    /// Answered by the new start offset.
+    DeleteRecords {
+        partition: i32,
+        offset: i64,
+    },
+    /// `offset` is unique in the history, so that a fetched offset identifies its commit.
+    CommitOffset {
+        partition: i32,
+        group: Arc<str>,
+        offset: i64,
+    },
+    /// Answered by the committed offset, or -1.
+    FetchOffset {
+        partition: i32,
+        group: Arc<str>,
+    },
+}
+
+/// The `fork.*` configs of a creation.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ForkSpecification {
+    pub parent: Arc<str>,
+    /// Pairs of a partition and its fork point.
+    pub offsets: Vec<(i32, i64)>,
+    pub timestamp: Option<i64>,
+    /// The inherited partitions; `None` is all of them.
+    pub partitions: Option<Vec<i32>>,
+    pub lease_ms: u64,
+}
+
+impl ForkSpecification {
+    pub fn inherits_partition(&self, partition: i32) -> bool {
+        self.partitions.as_ref().is_none_or(|partitions| partitions.contains(&partition))
+    }
+}
+
+/// One record for each timestamp, with consecutive record IDs that are unique in the history.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Batch {
+    pub producer_id: i64,
+    pub sequence: i32,
+    pub first_record_id: u64,
+    pub timestamps: Vec<i64>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Outcome {
+    Ok(Response),
+    /// The request had no effect and never will.
+    Refused(Failure),
+    /// The request may take effect at any time after its invocation, even after its completion.
+    Unknown(Failure),
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Response {
+    Done,
+    Offset(i64),
+    /// Pairs of a partition and its resolved fork point.
+    ForkPoints(Vec<(i32, i64)>),
+    Records(Box<Records>),
+    /// The fetched bytes failed a checksum, or held a record that no client generated.
+    Corrupt(String),
+}
+
+/// One partition of a Fetch response.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Records {
+    /// In the order of the response. It can start below the requested offset.
+    pub runs: Vec<RecordRun>,
+    /// `None` if an incremental response left the partition out.
+    pub high_watermark: Option<i64>,
+    pub start_offset: Option<i64>,
+}
+
+/// Records with consecutive offsets and consecutive IDs.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct RecordRun {
+    pub offset: i64,
+    pub first_record_id: u64,
+    pub count: u32,
+}
+
+impl RecordRun {
+    pub fn get_end_offset(&self) -> i64 {
+        self.offset.saturating_add(self.count.into())
+    }
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Failure {
+    /// The Kafka error code, if a reply arrived.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub error_code: Option<i16>,
+    /// The offset field of the error reply, if it has one.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub offset: Option<i64>,
+    #[serde(default, skip_serializing_if = "String::is_empty")]
+    pub message: String,
+}
+
+impl Outcome {
+    pub fn get_response(&self) -> Option<&Response> {
+        match self {
+            Self::Ok(response) => Some(response),
+            Self::Refused(_) | Self::Unknown(_) => None,
+        }
+    }
+
+    pub fn get_offset(&self) -> Option<i64> {
+        match self {
+            Self::Ok(Response::Offset(offset)) => Some(*offset),
+            _ => None,
+        }
+    }
+
+    pub fn get_records(&self) -> Option<&Records> {
+        match self {
+            Self::Ok(Response::Records(records)) => Some(records),
+            _ => None,
+        }
+    }
+
+    pub fn get_failure(&self) -> Option<&Failure> {
+        match self {
+            Self::Ok(_) => None,
+            Self::Refused(failure) | Self::Unknown(failure) => Some(failure),
+        }
+    }
+
+    pub fn is_ok(&self) -> bool {
+        matches!(self, Self::Ok(_))
+    }
+
+    pub fn is_refused(&self) -> bool {
+        matches!(self, Self::Refused(_))
+    }
+
+    pub fn has_error(&self, error: ResponseError) -> bool {
+        self.get_failure().is_some_and(|failure| failure.error_code == Some(error.code()))
+    }
+}
+
+impl Request {
+    pub fn get_partition(&self) -> Option<i32> {
+        match self {
+            Self::CreateTopic { .. }
+            | Self::CreateFork(_)
+            | Self::Drop
+            | Self::DescribeFork
+            | Self::GetMetadata => None,
+            Self::Append { partition, .. }
+            | Self::Read { partition, .. }
+            | Self::GetStartOffset { partition }
+            | Self::GetEndOffset { partition }
+            | Self::DeleteRecords { partition, .. }
+            | Self::CommitOffset { partition, .. }
+            | Self::FetchOffset { partition, .. } => Some(*partition),
+        }
+    }
+
+    pub fn get_kind(&self) -> &'static str {
+        match self {
+            Self::CreateTopic { .. } => "create_topic",
+            Self::CreateFork(_) => "create_fork",
+            Self::Drop => "drop",
+            Self::DescribeFork => "describe_fork",
+            Self::GetMetadata => "get_metadata",
+            Self::Append { .. } => "append",
+            Self::Read { .. } => "read",
+            Self::GetStartOffset { .. } => "get_start_offset",
+            Self::GetEndOffset { .. } => "get_end_offset",
+            Self::DeleteRecords { .. } => "delete_records",
+            Self::CommitOffset { .. } => "commit_offset",
+            Self::FetchOffset { .. } => "fetch_offset",
+        }
+    }
+}
+
+impl Operation {
+    /// The latest time at which the request can have taken effect.
+    pub fn get_effect_deadline_ns(&self) -> u64 {
+        match self.outcome {
+            Outcome::Unknown(_) => u64::MAX,
+            _ => self.completed_ns,
+        }
+    }
+}

@@ -1,0 +1,5 @@
+//! Each test shows a legal history and the smallest change that breaks a promise.
+
+mod builder;
+mod forks;
+mod logs;
