@@ -1,0 +1,47 @@
+//! Every batch that `validate_batch` accepts can be read, searched and truncated.
+
+#![no_main]
+
+use bytes::Bytes;
+use forklog_kafka::records::*;
+
+/// Returns a batch of `values`, or of `payload` if that is not empty, with `patches` applied and
+/// then a correct length and CRC.
+fn build_batch(codec: u8, values: &[(i8, &[u8])], patches: &[(u16, u8)], payload: &[u8]) -> Bytes {
+    let mut builder = BatchBuilder::new();
+    for &(timestamp, value) in values {
+        let header = RecordHeader { key: value, value: None };
+        builder.append_record(timestamp.into(), None, Some(value), &[header]);
+    }
+    let compression = Compression::ALL[usize::from(codec) % Compression::ALL.len()];
+    let mut batch = builder.finish(compression, ProducerStamp::NONE).to_vec();
+    if !payload.is_empty() {
+        batch.splice(BATCH_HEADER_SIZE.., payload.iter().copied());
+    }
+    for &(index, byte) in patches {
+        let index = usize::from(index) % batch.len();
+        batch[index] = byte;
+    }
+    restamp_batch(batch.into(), ProducerStamp::NONE)
+}
+
+type Input<'a> = (u8, u8, Vec<(i8, &'a [u8])>, Vec<(u16, u8)>, &'a [u8]);
+
+libfuzzer_sys::fuzz_target!(|input: Input<'_>| {
+    let (codec, kept_count, values, patches, payload) = input;
+    for batch in split_batches(Bytes::copy_from_slice(payload)).flatten() {
+        let _ = batch.decode().map(|decoded| decoded.iter().count());
+    }
+    let Ok((header, bytes)) = validate_batch(build_batch(codec, &values, &patches, payload)) else {
+        return;
+    };
+    let batch = StoredBatch { base_offset: 100, leader_epoch: 1, bytes };
+    let found = batch.find_timestamp(0..i64::MAX, header.max_timestamp).unwrap();
+    assert_eq!(found.unwrap().timestamp, header.max_timestamp);
+
+    let kept_count = 1 + usize::from(kept_count) % header.record_count as usize;
+    let truncated = batch.truncate(100 + kept_count as i64).unwrap();
+    assert_eq!(validate_batch(truncated.bytes.clone()).unwrap().1, truncated.bytes);
+    let (original, truncated) = (batch.decode().unwrap(), truncated.decode().unwrap());
+    assert!(original.iter().take(kept_count).eq(truncated.iter()));
+});
