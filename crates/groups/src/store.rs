@@ -142,6 +142,10 @@ impl GroupStore {
         self.groups.get(key)
     }
 
+    pub(crate) fn count_groups(&self) -> usize {
+        self.groups.len()
+    }
+
     /// The groups of `namespace` and of all namespaces that sort after it.
     pub(crate) fn list_groups_from(
         &self,

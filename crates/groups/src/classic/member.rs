@@ -1,0 +1,115 @@
+//! One member: its replicated record, its session and its held replies.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use kafka_protocol::ResponseError;
+use kafka_protocol::messages::{JoinGroupResponse, SyncGroupResponse};
+use tokio::sync::oneshot;
+use tokio::time::Instant;
+
+use crate::consumer_protocol::Subscription;
+use crate::{KafkaResult, MemberRecord};
+
+/// A reply that the group may hold. The channel closes if the group is dropped first.
+pub type HeldReply<T> = oneshot::Receiver<KafkaResult<T>>;
+
+/// Holds at most one request of a member.
+pub(super) struct ReplySlot<T>(Option<oneshot::Sender<KafkaResult<T>>>);
+
+impl<T> ReplySlot<T> {
+    /// A request that is still held was abandoned by the client, and fails.
+    pub fn hold_request(&mut self) -> HeldReply<T> {
+        self.send_reply(Err(ResponseError::RebalanceInProgress));
+        let (sender, receiver) = oneshot::channel();
+        self.0 = Some(sender);
+        receiver
+    }
+
+    pub fn is_held(&self) -> bool {
+        self.0.is_some()
+    }
+
+    /// Returns whether a request was held. Its connection may have closed in the meantime.
+    fn send_reply(&mut self, reply: KafkaResult<T>) -> bool {
+        self.0.take().map(|sender| sender.send(reply)).is_some()
+    }
+}
+
+pub struct Member {
+    pub record: MemberRecord,
+    /// `None` if the member's metadata is opaque.
+    pub subscription: Option<Subscription>,
+    last_contact: Instant,
+    pub(super) join_slot: ReplySlot<JoinGroupResponse>,
+    pub(super) sync_slot: ReplySlot<SyncGroupResponse>,
+    /// The reply to a restarted static member, to be sent once its new member ID is replicated.
+    pub(super) deferred_join_response: Option<JoinGroupResponse>,
+    /// Whether the member still has to send SyncGroup in the current generation.
+    pub(super) is_sync_pending: bool,
+}
+
+impl Member {
+    pub(super) fn new(
+        record: MemberRecord,
+        subscription: Option<Subscription>,
+        now: Instant,
+    ) -> Self {
+        Self {
+            record,
+            subscription,
+            last_contact: now,
+            join_slot: ReplySlot(None),
+            sync_slot: ReplySlot(None),
+            deferred_join_response: None,
+            is_sync_pending: false,
+        }
+    }
+
+    /// `None` if the member does not support the protocol.
+    pub fn get_metadata(&self, protocol_name: &str) -> Option<&Bytes> {
+        let protocol = self.record.protocols.iter().find(|protocol| protocol.name == protocol_name);
+        protocol.map(|protocol| &protocol.metadata)
+    }
+
+    pub(super) fn renew_session(&mut self, now: Instant) {
+        self.last_contact = now;
+    }
+
+    /// `None` while a reply is held, because the client sends no heartbeat until it arrives.
+    pub(super) fn get_session_deadline(&self) -> Option<Instant> {
+        let timeout = Duration::from_millis(self.record.session_timeout_ms.into());
+        let is_waiting = self.join_slot.is_held() || self.sync_slot.is_held();
+        (!is_waiting).then(|| self.last_contact + timeout)
+    }
+
+    pub(super) fn reply_to_join(&mut self, reply: KafkaResult<JoinGroupResponse>, now: Instant) {
+        if self.join_slot.send_reply(reply) {
+            self.renew_session(now);
+        }
+    }
+
+    pub(super) fn reply_to_sync(&mut self, reply: KafkaResult<SyncGroupResponse>, now: Instant) {
+        if self.sync_slot.send_reply(reply) {
+            self.renew_session(now);
+        }
+    }
+
+    pub(super) fn fail_held_requests(&mut self, error: ResponseError) {
+        self.join_slot.send_reply(Err(error));
+        self.sync_slot.send_reply(Err(error));
+    }
+}
+
+impl MemberRecord {
+    /// The size of the variable-length fields that JoinGroup sets.
+    pub(crate) fn count_bytes(&self) -> usize {
+        let protocol_bytes: usize = self
+            .protocols
+            .iter()
+            .map(|protocol| protocol.name.len() + protocol.metadata.len())
+            .sum();
+        let instance_id_bytes = self.instance_id.as_ref().map_or(0, String::len);
+        protocol_bytes + instance_id_bytes + self.client_id.len() + size_of_val(&self.fork_ids[..])
+    }
+}

@@ -1,0 +1,278 @@
+//! The state machine of one scope under Kafka's classic group protocol.
+//!
+//! ```text
+//! Empty -> PreparingRebalance -> CompletingRebalance -> Stable
+//!          (collects JoinGroup)  (awaits the leader's SyncGroup, then its replication)
+//! ```
+//!
+//! A change of members or subscriptions returns it to `PreparingRebalance`, or to `Empty`.
+
+mod join;
+mod member;
+mod rebalance;
+mod sync;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use kafka_protocol::ResponseError;
+use tokio::time::Instant;
+
+pub use join::JoinParameters;
+pub use member::{HeldReply, Member};
+
+use crate::consumer_protocol::parse_subscription;
+use crate::{KafkaResult, Membership};
+
+const WRITE_RETRY_DELAY: Duration = Duration::from_secs(1);
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+enum State {
+    #[default]
+    Empty,
+    PreparingRebalance {
+        /// Members that have not joined by then are removed.
+        deadline: Instant,
+        /// Until then, the first rebalance waits for further members.
+        initial_delay_end: Option<Instant>,
+    },
+    CompletingRebalance,
+    Stable,
+}
+
+/// The replication of the current membership.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+enum WriteState {
+    #[default]
+    Idle,
+    Requested,
+    InFlight,
+    RetryAt(Instant),
+}
+
+/// How a request identifies its member.
+#[derive(Clone, Copy)]
+pub struct MemberIdentity<'a> {
+    pub member_id: &'a str,
+    pub instance_id: Option<&'a str>,
+}
+
+#[derive(Default)]
+pub struct ClassicGroup {
+    state: State,
+    generation: i32,
+    protocol_type: String,
+    protocol_name: String,
+    leader_id: String,
+    members: BTreeMap<String, Member>,
+    /// The IDs returned with MEMBER_ID_REQUIRED that have not been used yet, with their deadlines.
+    pending_member_ids: BTreeMap<String, Instant>,
+    /// Members that have not sent SyncGroup by then are removed.
+    sync_deadline: Option<Instant>,
+    write_state: WriteState,
+}
+
+impl ClassicGroup {
+    /// Resumes a stored generation. Every session starts at `now`.
+    pub fn restore(membership: &Membership, now: Instant) -> Self {
+        let members = membership.members.iter().map(|record| {
+            let subscription = parse_subscription(&membership.protocol_type, &record.protocols);
+            (record.member_id.clone(), Member::new(record.clone(), subscription, now))
+        });
+        Self {
+            state: State::Stable,
+            generation: membership.generation,
+            protocol_type: membership.protocol_type.clone(),
+            protocol_name: membership.protocol_name.clone(),
+            leader_id: membership.leader_id.clone(),
+            members: members.collect(),
+            ..Self::default()
+        }
+    }
+
+    /// `None` if there is no member.
+    pub fn get_membership(&self) -> Option<Membership> {
+        self.has_members().then(|| Membership {
+            generation: self.generation,
+            protocol_type: self.protocol_type.clone(),
+            protocol_name: self.protocol_name.clone(),
+            leader_id: self.leader_id.clone(),
+            members: self.list_members().map(|member| member.record.clone()).collect(),
+        })
+    }
+
+    pub fn get_state_name(&self) -> &'static str {
+        match self.state {
+            State::Empty => "Empty",
+            State::PreparingRebalance { .. } => "PreparingRebalance",
+            State::CompletingRebalance => "CompletingRebalance",
+            State::Stable => "Stable",
+        }
+    }
+
+    pub fn get_protocol_type(&self) -> &str {
+        &self.protocol_type
+    }
+
+    /// `None` during a rebalance.
+    pub fn get_stable_protocol_name(&self) -> Option<&str> {
+        (self.state == State::Stable).then_some(&self.protocol_name)
+    }
+
+    pub fn has_members(&self) -> bool {
+        !self.members.is_empty()
+    }
+
+    pub fn get_member(&self, member_id: &str) -> Option<&Member> {
+        self.members.get(member_id)
+    }
+
+    pub fn find_static_member(&self, instance_id: &str) -> Option<&Member> {
+        self.list_members().find(|member| member.record.instance_id.as_deref() == Some(instance_id))
+    }
+
+    pub fn list_members(&self) -> impl Iterator<Item = &Member> {
+        self.members.values()
+    }
+
+    /// A member with opaque metadata may consume any topic.
+    pub fn may_consume(&self, topic_name: &str) -> bool {
+        self.list_members().any(|member| member.subscription.is_none())
+            || self.is_subscribed_to(topic_name)
+    }
+
+    pub fn is_subscribed_to(&self, topic_name: &str) -> bool {
+        let mut subscriptions =
+            self.list_members().filter_map(|member| member.subscription.as_ref());
+        subscriptions.any(|subscription| subscription.contains(topic_name))
+    }
+
+    /// Whether dropping the group loses nothing.
+    pub fn is_unused(&self) -> bool {
+        !self.has_members()
+            && self.pending_member_ids.is_empty()
+            && self.write_state == WriteState::Idle
+    }
+
+    pub fn handle_heartbeat(
+        &mut self,
+        identity: MemberIdentity<'_>,
+        generation: i32,
+        now: Instant,
+    ) -> KafkaResult<()> {
+        self.renew_session(identity, generation, now)?;
+        match self.state {
+            State::PreparingRebalance { .. } => Err(ResponseError::RebalanceInProgress),
+            _ => Ok(()),
+        }
+    }
+
+    /// Checks that the member may commit offsets. It may during `PreparingRebalance`, which is
+    /// when consumers commit the partitions that they are about to lose.
+    pub fn handle_commit(
+        &mut self,
+        identity: MemberIdentity<'_>,
+        generation: i32,
+        now: Instant,
+    ) -> KafkaResult<()> {
+        self.renew_session(identity, generation, now)?;
+        match self.state {
+            State::CompletingRebalance => Err(ResponseError::RebalanceInProgress),
+            _ => Ok(()),
+        }
+    }
+
+    pub fn handle_leave(&mut self, identity: MemberIdentity<'_>, now: Instant) -> KafkaResult<()> {
+        if self.pending_member_ids.remove(identity.member_id).is_some() {
+            self.try_complete_join(now);
+            return Ok(());
+        }
+        self.check_identity(identity)?;
+        self.evict_members(now, |member| member.record.member_id == identity.member_id);
+        Ok(())
+    }
+
+    pub fn get_next_deadline(&self) -> Option<Instant> {
+        let join_deadline = match self.state {
+            State::PreparingRebalance { deadline, initial_delay_end } => {
+                Some(initial_delay_end.map_or(deadline, |end| end.min(deadline)))
+            }
+            _ => None,
+        };
+        let retry_deadline = match self.write_state {
+            WriteState::RetryAt(deadline) => Some(deadline),
+            _ => None,
+        };
+        (self.list_members().filter_map(Member::get_session_deadline))
+            .chain(self.pending_member_ids.values().copied())
+            .chain([join_deadline, self.sync_deadline, retry_deadline].into_iter().flatten())
+            .min()
+    }
+
+    /// Afterwards every deadline is later than `now`.
+    pub fn handle_timeouts(&mut self, now: Instant) {
+        if matches!(self.write_state, WriteState::RetryAt(deadline) if deadline <= now) {
+            self.write_state = WriteState::Requested;
+        }
+        self.pending_member_ids.retain(|_, deadline| *deadline > now);
+        let is_sync_expired = self.sync_deadline.take_if(|deadline| *deadline <= now).is_some();
+        self.evict_members(now, |member| {
+            (is_sync_expired && member.is_sync_pending)
+                || member.get_session_deadline().is_some_and(|deadline| deadline <= now)
+        });
+        self.try_complete_join(now);
+    }
+
+    /// Returns whether the caller must replicate [`Self::get_membership`] and report the result of
+    /// the latest such write to [`Self::finish_write`].
+    pub fn start_write(&mut self) -> bool {
+        let is_requested = self.write_state == WriteState::Requested;
+        if is_requested {
+            self.write_state = WriteState::InFlight;
+        }
+        is_requested
+    }
+
+    pub fn finish_write(&mut self, result: KafkaResult<()>, now: Instant) {
+        if self.write_state != WriteState::InFlight {
+            return;
+        }
+        self.write_state = WriteState::Idle;
+        match self.state {
+            State::CompletingRebalance => self.complete_sync(result, now),
+            State::Stable => self.complete_static_rejoins(result, now),
+            // No client retries this write, and stored members would suspend offset expiry.
+            State::Empty if result.is_err() => {
+                self.write_state = WriteState::RetryAt(now + WRITE_RETRY_DELAY);
+            }
+            State::Empty | State::PreparingRebalance { .. } => {}
+        }
+    }
+
+    fn check_identity(&self, identity: MemberIdentity<'_>) -> KafkaResult<()> {
+        match (self.members.get(identity.member_id), identity.instance_id) {
+            (Some(_), None) => Ok(()),
+            (Some(member), id) if member.record.instance_id.as_deref() == id => Ok(()),
+            (_, Some(id)) if self.find_static_member(id).is_some() => {
+                Err(ResponseError::FencedInstanceId)
+            }
+            _ => Err(ResponseError::UnknownMemberId),
+        }
+    }
+
+    /// Authenticates a member of the current generation.
+    fn renew_session(
+        &mut self,
+        identity: MemberIdentity<'_>,
+        generation: i32,
+        now: Instant,
+    ) -> KafkaResult<&mut Member> {
+        self.check_identity(identity)?;
+        if generation != self.generation {
+            return Err(ResponseError::IllegalGeneration);
+        }
+        let member = self.members.get_mut(identity.member_id).expect("the identity was checked");
+        member.renew_session(now);
+        Ok(member)
+    }
+}

@@ -1,0 +1,262 @@
+//! JoinGroup, SyncGroup, Heartbeat and LeaveGroup.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use kafka_protocol::ResponseError;
+use kafka_protocol::messages::leave_group_response::MemberResponse;
+use kafka_protocol::messages::{
+    HeartbeatRequest, HeartbeatResponse, JoinGroupRequest, JoinGroupResponse, LeaveGroupRequest,
+    LeaveGroupResponse, SyncGroupRequest, SyncGroupResponse,
+};
+use tokio::time::Instant;
+
+use super::{Coordinator, get_error_code};
+use crate::classic::{HeldReply, JoinParameters, MemberIdentity};
+use crate::consumer_protocol::{has_assigned_partition, parse_subscription};
+use crate::limits::{
+    MAX_CLIENT_ID_BYTES, MAX_IDENTIFIER_BYTES, MAX_MEMBER_METADATA_BYTES, MAX_MEMBERS_PER_SCOPE,
+    MAX_PROTOCOLS_PER_MEMBER, MAX_REBALANCE_TIMEOUT_MS, SESSION_TIMEOUT_RANGE_MS,
+};
+use crate::scope::{list_fork_ids, select_scope};
+use crate::shard::Shard;
+use crate::table::GroupTable;
+use crate::{GroupBackend, GroupKey, KafkaResult, MemberRecord, Protocol, RequestContext, Scope};
+
+impl<B: GroupBackend> Coordinator<B> {
+    pub async fn join_group(
+        &self,
+        context: &RequestContext,
+        request: JoinGroupRequest,
+    ) -> JoinGroupResponse {
+        let mut generated_id = None;
+        let result = self.try_join_group(context, &request, &mut generated_id).await;
+        result.unwrap_or_else(|error| {
+            let (group_id, client_id) = (request.group_id.as_str(), &context.client_id);
+            tracing::debug!(group_id, client_id, %error, "JoinGroup failed");
+            let required_id = generated_id.filter(|_| error == ResponseError::MemberIdRequired);
+            JoinGroupResponse::default()
+                .with_error_code(error.code())
+                .with_protocol_name((context.version < 7).then(Default::default))
+                .with_member_id(required_id.map_or(request.member_id, Into::into))
+        })
+    }
+
+    pub async fn sync_group(
+        &self,
+        context: &RequestContext,
+        request: SyncGroupRequest,
+    ) -> SyncGroupResponse {
+        let result = async {
+            let (key, shard) = self.locate_joinable_group(context, &request.group_id).await?;
+            let scope = Scope::from_member_id(&request.member_id);
+            // A name was created after JoinGroup. Its consumers must rejoin to find their scope.
+            let is_assignment_stale = scope == Scope::Unresolved
+                && request
+                    .assignments
+                    .iter()
+                    .any(|entry| has_assigned_partition(&entry.assignment));
+            let reply = shard.lock_table(|table, now| {
+                table.update_group(&key, scope, |group| {
+                    group.handle_sync(&request, is_assignment_stale, now)
+                })
+            })?;
+            wait_for_reply(reply).await
+        };
+        let result = result.await;
+        result.unwrap_or_else(|error| SyncGroupResponse::default().with_error_code(error.code()))
+    }
+
+    pub async fn heartbeat(
+        &self,
+        context: &RequestContext,
+        request: HeartbeatRequest,
+    ) -> HeartbeatResponse {
+        let member_id = request.member_id.as_str();
+        let identity =
+            MemberIdentity { member_id, instance_id: request.group_instance_id.as_deref() };
+        let location = self.locate_joinable_group(context, &request.group_id).await;
+        let result = location.and_then(|(key, shard)| {
+            shard.lock_table(|table, now| {
+                table.update_group(&key, Scope::from_member_id(member_id), |group| {
+                    group.handle_heartbeat(identity, request.generation_id, now)
+                })
+            })
+        });
+        HeartbeatResponse::default().with_error_code(get_error_code(&result))
+    }
+
+    pub async fn leave_group(
+        &self,
+        context: &RequestContext,
+        request: LeaveGroupRequest,
+    ) -> LeaveGroupResponse {
+        let location = self.locate_joinable_group(context, &request.group_id).await;
+        let result = location.and_then(|(key, shard)| {
+            if request.members.len() > MAX_MEMBERS_PER_SCOPE {
+                return Err(ResponseError::InvalidRequest);
+            }
+            shard.lock_table(|table, now| {
+                if context.version < 3 {
+                    let identity =
+                        MemberIdentity { member_id: &request.member_id, instance_id: None };
+                    return remove_member(table, &key, identity, now).map(|()| Vec::new());
+                }
+                let responses = request.members.into_iter().map(|member| {
+                    let instance_id = member.group_instance_id.as_deref();
+                    let identity = MemberIdentity { member_id: &member.member_id, instance_id };
+                    MemberResponse::default()
+                        .with_error_code(get_error_code(&remove_member(table, &key, identity, now)))
+                        .with_member_id(member.member_id)
+                        .with_group_instance_id(member.group_instance_id)
+                });
+                Ok(responses.collect())
+            })
+        });
+        LeaveGroupResponse::default()
+            .with_error_code(get_error_code(&result))
+            .with_members(result.unwrap_or_default())
+    }
+
+    /// As in Kafka, the empty group ID can hold offsets but no members.
+    async fn locate_joinable_group(
+        &self,
+        context: &RequestContext,
+        group_id: &str,
+    ) -> KafkaResult<(GroupKey, Arc<Shard<B>>)> {
+        if group_id.is_empty() {
+            return Err(ResponseError::InvalidGroupId);
+        }
+        self.locate_group(context, group_id).await
+    }
+
+    /// Sets `generated_id` if the request has no member ID.
+    async fn try_join_group(
+        &self,
+        context: &RequestContext,
+        request: &JoinGroupRequest,
+        generated_id: &mut Option<String>,
+    ) -> KafkaResult<JoinGroupResponse> {
+        let (key, shard) = self.locate_joinable_group(context, &request.group_id).await?;
+        let mut join = parse_join_request(context, request)?;
+        let member_id = request.member_id.as_str();
+
+        // A production member that keeps its subscription never waits for the controller.
+        let is_known_primary = shard.lock_table(|table, _| {
+            let primary = table.get_scopes(&key).get_active(Scope::Primary);
+            let member = primary.and_then(|group| group.get_member(member_id));
+            Ok(member.is_some_and(|member| member.subscription == join.subscription))
+        })?;
+        let subscription = join.subscription.clone().filter(|_| !is_known_primary);
+        let mut topics = None;
+        if let Some(subscription) = &subscription {
+            let names: Vec<_> = subscription.iter().map(String::as_str).collect();
+            let resolutions = self.resolve_topics(&names).await;
+            topics = Some(Vec::from_iter(names.into_iter().zip(resolutions)));
+        }
+
+        let reply = shard.lock_table(|table, now| {
+            let mut scope = Scope::Primary;
+            if let Some(topics) = &topics {
+                scope = select_scope(&key, table.get_scopes(&key), member_id, topics)?;
+                join.record.fork_ids = list_fork_ids(topics);
+            }
+            if join.is_first_join {
+                table.check_capacity(&key, scope)?;
+                join.record.member_id = self.generate_member_id(&join.record, scope);
+                *generated_id = Some(join.record.member_id.clone());
+            } else if Scope::from_member_id(member_id) != scope {
+                // The error makes the client join again, for a member ID of the new scope.
+                let instance_id = request.group_instance_id.as_deref();
+                remove_member(table, &key, MemberIdentity { member_id, instance_id }, now)?;
+                return Err(ResponseError::UnknownMemberId);
+            }
+            table.update_group(&key, scope, |group| group.handle_join(join, now))
+        })?;
+        wait_for_reply(reply).await
+    }
+
+    fn generate_member_id(&self, record: &MemberRecord, scope: Scope) -> String {
+        let generate_half = || u128::from(self.dependencies.environment.generate_random_u64());
+        let prefix = record.instance_id.as_ref().unwrap_or(&record.client_id);
+        scope.format_member_id(prefix, generate_half() << 64 | generate_half())
+    }
+}
+
+/// Validates the request and copies it out of the connection's receive buffer.
+fn parse_join_request(
+    context: &RequestContext,
+    request: &JoinGroupRequest,
+) -> KafkaResult<JoinParameters> {
+    let session_timeout_ms = u32::try_from(request.session_timeout_ms)
+        .ok()
+        .filter(|timeout_ms| SESSION_TIMEOUT_RANGE_MS.contains(timeout_ms))
+        .ok_or(ResponseError::InvalidSessionTimeout)?;
+    let rebalance_timeout_ms = match u32::try_from(request.rebalance_timeout_ms) {
+        Ok(timeout_ms @ 1..) => timeout_ms.min(MAX_REBALANCE_TIMEOUT_MS),
+        _ => session_timeout_ms,
+    };
+    if request.protocol_type.is_empty() || request.protocols.is_empty() {
+        return Err(ResponseError::InconsistentGroupProtocol);
+    }
+    let mut identifiers = (request.protocols.iter().map(|protocol| &protocol.name))
+        .chain([&request.protocol_type])
+        .chain(&request.group_instance_id);
+    if request.protocols.len() > MAX_PROTOCOLS_PER_MEMBER
+        || identifiers.any(|identifier| identifier.len() > MAX_IDENTIFIER_BYTES)
+    {
+        return Err(ResponseError::InvalidRequest);
+    }
+    let metadata_sizes = request.protocols.iter().map(|protocol| protocol.metadata.len());
+    if metadata_sizes.sum::<usize>() > MAX_MEMBER_METADATA_BYTES {
+        return Err(ResponseError::MessageTooLarge);
+    }
+
+    let protocols = request.protocols.iter().map(|protocol| Protocol {
+        name: protocol.name.to_string(),
+        metadata: Bytes::copy_from_slice(&protocol.metadata),
+    });
+    let client_id_length = context.client_id.floor_char_boundary(MAX_CLIENT_ID_BYTES);
+    let record = MemberRecord {
+        member_id: request.member_id.to_string(),
+        instance_id: request.group_instance_id.as_deref().map(str::to_owned),
+        client_id: context.client_id[..client_id_length].to_owned(),
+        client_host: context.client_host.clone(),
+        session_timeout_ms,
+        rebalance_timeout_ms,
+        protocols: protocols.collect(),
+        ..MemberRecord::default()
+    };
+    Ok(JoinParameters {
+        is_first_join: request.member_id.is_empty(),
+        protocol_type: request.protocol_type.to_string(),
+        subscription: parse_subscription(&request.protocol_type, &record.protocols),
+        supports_member_id_required: context.version >= 4,
+        supports_skip_assignment: context.version >= 9,
+        record,
+    })
+}
+
+/// An administrator names a static member by its instance ID alone.
+fn remove_member(
+    table: &mut GroupTable,
+    key: &GroupKey,
+    identity: MemberIdentity<'_>,
+    now: Instant,
+) -> KafkaResult<()> {
+    let member_id = match identity {
+        MemberIdentity { member_id: "", instance_id: Some(instance_id) } => {
+            let mut scopes = table.get_scopes(key).list_active();
+            let member = scopes.find_map(|(_, group)| group.find_static_member(instance_id));
+            member.ok_or(ResponseError::UnknownMemberId)?.record.member_id.clone()
+        }
+        MemberIdentity { member_id, .. } => member_id.to_owned(),
+    };
+    table.update_group(key, Scope::from_member_id(&member_id), |group| {
+        group.handle_leave(MemberIdentity { member_id: &member_id, ..identity }, now)
+    })
+}
+
+async fn wait_for_reply<T>(reply: HeldReply<T>) -> KafkaResult<T> {
+    reply.await.unwrap_or(Err(ResponseError::NotCoordinator))
+}

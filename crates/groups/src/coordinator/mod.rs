@@ -1,0 +1,131 @@
+//! Serves the group APIs, and follows the leadership of shards.
+
+mod administration;
+mod membership;
+mod offsets;
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use forklog_env::{Environment, Pool};
+use futures::FutureExt;
+use futures::future::{AbortHandle, abortable, join_all};
+use kafka_protocol::ResponseError;
+use parking_lot::RwLock;
+use tokio::time::timeout;
+
+use crate::limits::MAX_IDENTIFIER_BYTES;
+use crate::scope::Resolution;
+use crate::shard::{Dependencies, Shard};
+use crate::{BackendError, GroupBackend, GroupKey, KafkaResult, RequestContext};
+
+/// How long a request waits for the controller.
+const CATALOG_TIMEOUT: Duration = Duration::from_secs(2);
+/// How long it then waits for the names that do not need the controller.
+const LOCAL_CATALOG_TIMEOUT: Duration = Duration::from_millis(50);
+
+/// Closes the shard and cancels its timers when dropped.
+struct LedShard<B: GroupBackend> {
+    shard: Arc<Shard<B>>,
+    timers: AbortHandle,
+}
+
+impl<B: GroupBackend> Drop for LedShard<B> {
+    fn drop(&mut self) {
+        self.shard.close();
+        self.timers.abort();
+    }
+}
+
+/// The group coordinator for the shards that this node leads.
+pub struct Coordinator<B: GroupBackend> {
+    dependencies: Arc<Dependencies<B>>,
+    shards: RwLock<BTreeMap<u32, LedShard<B>>>,
+}
+
+impl<B: GroupBackend> Coordinator<B> {
+    /// Timers run on `pool`, which also selects the groups that the coordinator takes over when it
+    /// gains a shard: the agents' for [`Pool::Fork`], else production's. Send it only their requests.
+    pub fn new(environment: Environment, pool: Pool, backend: B) -> Arc<Self> {
+        let dependencies = Arc::new(Dependencies { environment, pool, backend });
+        let coordinator =
+            Arc::new(Self { dependencies: dependencies.clone(), shards: RwLock::default() });
+        let task = Self::follow_leadership(Arc::downgrade(&coordinator), dependencies.clone());
+        dependencies.environment.spawn(pool, task);
+        coordinator
+    }
+
+    /// Opens shards without waiting for a request, so that groups that nobody contacts expire.
+    async fn follow_leadership(coordinator: Weak<Self>, dependencies: Arc<Dependencies<B>>) {
+        let backend = &dependencies.backend;
+        while let Some(coordinator) = coordinator.upgrade() {
+            (coordinator.shards.write())
+                .retain(|id, led| backend.get_leader_term(*id) == Some(led.shard.term));
+            for shard_id in backend.list_led_shards() {
+                coordinator.open_shard(shard_id);
+            }
+            drop(coordinator);
+            backend.wait_for_leadership_change().await;
+        }
+    }
+
+    /// Returns the shard's state for the current term, or `None` if this node does not lead it.
+    fn open_shard(&self, shard_id: u32) -> Option<Arc<Shard<B>>> {
+        let Dependencies { environment, pool, backend } = &*self.dependencies;
+        let term = backend.get_leader_term(shard_id)?;
+        let find_current = |shards: &BTreeMap<u32, LedShard<B>>| {
+            shards.get(&shard_id).filter(|led| led.shard.term >= term).map(|led| led.shard.clone())
+        };
+        if let Some(shard) = find_current(&self.shards.read()) {
+            return Some(shard);
+        }
+        let mut shards = self.shards.write();
+        find_current(&shards).or_else(|| {
+            let shard = Shard::new(self.dependencies.clone(), shard_id, term);
+            let (task, timers) = abortable(shard.clone().run_timers());
+            environment.spawn(*pool, task.map(drop));
+            shards.insert(shard_id, LedShard { shard: shard.clone(), timers });
+            Some(shard)
+        })
+    }
+
+    async fn load_shard(&self, shard_id: u32) -> KafkaResult<Arc<Shard<B>>> {
+        let shard = self.open_shard(shard_id).ok_or(ResponseError::NotCoordinator)?;
+        shard.load_groups().await?;
+        Ok(shard)
+    }
+
+    /// Returns the group's key and its shard.
+    async fn locate_group(
+        &self,
+        context: &RequestContext,
+        group_id: &str,
+    ) -> KafkaResult<(GroupKey, Arc<Shard<B>>)> {
+        if group_id.len() > MAX_IDENTIFIER_BYTES {
+            return Err(ResponseError::InvalidGroupId);
+        }
+        let key = GroupKey { namespace: context.namespace.clone(), group_id: group_id.to_owned() };
+        let shard_id = self.dependencies.backend.get_shard_id(&key);
+        let shard =
+            self.load_shard(shard_id.ok_or(ResponseError::CoordinatorNotAvailable)?).await?;
+        Ok((key, shard))
+    }
+
+    /// One result for each name. Production topics resolve even if other names fail.
+    async fn resolve_topics(&self, names: &[&str]) -> Vec<Resolution> {
+        let backend = &self.dependencies.backend;
+        if let Ok(Ok(topics)) = timeout(CATALOG_TIMEOUT, backend.resolve_topics(names)).await {
+            return topics.into_iter().map(Ok).collect();
+        }
+        let resolutions = names.chunks(1).map(|name| async move {
+            let result = timeout(LOCAL_CATALOG_TIMEOUT, backend.resolve_topics(name)).await;
+            Ok(result.map_err(|_| BackendError::Unavailable)??.pop().flatten())
+        });
+        join_all(resolutions).await
+    }
+}
+
+fn get_error_code<T>(result: &KafkaResult<T>) -> i16 {
+    result.as_ref().err().map_or(0, ResponseError::code)
+}

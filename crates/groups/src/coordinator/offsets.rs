@@ -1,0 +1,320 @@
+//! OffsetCommit, OffsetFetch and OffsetDelete.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use futures::future::{OptionFuture, join_all};
+use kafka_protocol::ResponseError;
+use kafka_protocol::messages::offset_commit_request::OffsetCommitRequestPartition;
+use kafka_protocol::messages::offset_commit_response::{
+    OffsetCommitResponsePartition, OffsetCommitResponseTopic,
+};
+use kafka_protocol::messages::offset_delete_response::{
+    OffsetDeleteResponsePartition, OffsetDeleteResponseTopic,
+};
+use kafka_protocol::messages::offset_fetch_response::{
+    OffsetFetchResponseGroup, OffsetFetchResponsePartition, OffsetFetchResponsePartitions,
+    OffsetFetchResponseTopic, OffsetFetchResponseTopics,
+};
+use kafka_protocol::messages::{
+    OffsetCommitRequest, OffsetCommitResponse, OffsetDeleteRequest, OffsetDeleteResponse,
+    OffsetFetchRequest, OffsetFetchResponse, TopicName,
+};
+use tokio::time::timeout;
+
+use super::{CATALOG_TIMEOUT, Coordinator, get_error_code};
+use crate::classic::MemberIdentity;
+use crate::consumer_protocol::PROTOCOL_TYPE;
+use crate::limits::MAX_OFFSET_METADATA_BYTES;
+use crate::scope::{Resolution, check_commit_topic};
+use crate::shard::Shard;
+use crate::{
+    CommittedOffset, GroupBackend, GroupCommand, GroupKey, KafkaResult, PartitionId,
+    RequestContext, Scope, TopicReference,
+};
+
+/// Clients retry this error on the same connection, at the top level and for a partition.
+const CATALOG_ERROR: ResponseError = ResponseError::CoordinatorLoadInProgress;
+const NO_OFFSET: CommittedOffset =
+    CommittedOffset { offset: -1, leader_epoch: -1, metadata: String::new() };
+
+/// Without duplicates, so that a small request cannot repeat large metadata in the response.
+type RequestedPartitions = BTreeMap<TopicName, BTreeSet<i32>>;
+type FetchedOffsets = Vec<(TopicName, Vec<(i32, CommittedOffset)>)>;
+
+impl<B: GroupBackend> Coordinator<B> {
+    pub async fn commit_offsets(
+        &self,
+        context: &RequestContext,
+        request: OffsetCommitRequest,
+    ) -> OffsetCommitResponse {
+        let results = self.try_commit_offsets(context, &request).await;
+        let mut error_codes = results.iter().flatten().map(get_error_code);
+        let topics = request.topics.into_iter().map(|topic| {
+            let partitions = topic.partitions.iter().map(|partition| {
+                OffsetCommitResponsePartition::default()
+                    .with_partition_index(partition.partition_index)
+                    .with_error_code(error_codes.next().unwrap_or(get_error_code(&results)))
+            });
+            OffsetCommitResponseTopic::default()
+                .with_partitions(partitions.collect())
+                .with_name(topic.name)
+        });
+        OffsetCommitResponse::default().with_topics(topics.collect())
+    }
+
+    pub async fn fetch_offsets(
+        &self,
+        context: &RequestContext,
+        request: OffsetFetchRequest,
+    ) -> OffsetFetchResponse {
+        if context.version < 8 {
+            let requested = request.topics.map(|topics| {
+                merge_partitions(topics.into_iter().map(|t| (t.name, t.partition_indexes)))
+            });
+            let result = self.read_offsets(context, &request.group_id, requested.as_ref()).await;
+            return build_single_group_response(context.version, requested, result);
+        }
+        let mut requests: BTreeMap<_, Option<Vec<_>>> = BTreeMap::new();
+        for group in request.groups {
+            let merged_topics = requests.entry(group.group_id).or_insert(Some(Vec::new()));
+            match (merged_topics.as_mut(), group.topics) {
+                (Some(merged_topics), Some(topics)) => merged_topics.extend(topics),
+                _ => *merged_topics = None,
+            }
+        }
+        let groups = requests.into_iter().map(|(group_id, topics)| async move {
+            let requested = topics.map(|topics| {
+                merge_partitions(topics.into_iter().map(|t| (t.name, t.partition_indexes)))
+            });
+            let result = self.read_offsets(context, &group_id, requested.as_ref()).await;
+            build_group_response(result).with_group_id(group_id)
+        });
+        OffsetFetchResponse::default().with_groups(join_all(groups).await)
+    }
+
+    pub async fn delete_offsets(
+        &self,
+        context: &RequestContext,
+        request: OffsetDeleteRequest,
+    ) -> OffsetDeleteResponse {
+        let result = self.try_delete_offsets(context, &request).await;
+        OffsetDeleteResponse::default()
+            .with_error_code(get_error_code(&result))
+            .with_topics(result.unwrap_or_default())
+    }
+
+    /// Returns one result for each partition, in the order of the request.
+    async fn try_commit_offsets(
+        &self,
+        context: &RequestContext,
+        request: &OffsetCommitRequest,
+    ) -> KafkaResult<Vec<KafkaResult<()>>> {
+        let (key, shard) = self.locate_group(context, &request.group_id).await?;
+        let names: Vec<_> = request.topics.iter().map(|topic| topic.name.as_str()).collect();
+        let resolutions = self.resolve_topics(&names).await;
+        let member_id = request.member_id.as_str();
+        let identity =
+            MemberIdentity { member_id, instance_id: request.group_instance_id.as_deref() };
+        let generation = request.generation_id_or_member_epoch;
+        let scope = Scope::from_member_id(member_id);
+
+        let mut results = Vec::new();
+        let commit = shard.lock_table(|table, now| {
+            let group = table.get_scopes(&key).get_active(scope);
+            let is_simple_commit =
+                generation < 0 && group.is_none_or(|group| group.get_member(member_id).is_none());
+            if !is_simple_commit {
+                table.update_group(&key, scope, |group| {
+                    group.handle_commit(identity, generation, now)
+                })?;
+            }
+            let scopes = table.get_scopes(&key);
+            let mut offsets = BTreeMap::new();
+            for (requested_topic, resolution) in request.topics.iter().zip(resolutions) {
+                let topic = require_topic(resolution).and_then(|topic| {
+                    check_commit_topic(&key, scopes, scope, is_simple_commit, topic).map(|()| topic)
+                });
+                results.extend(requested_topic.partitions.iter().map(|partition| {
+                    let partition_id = require_partition(topic?, partition.partition_index)?;
+                    offsets.insert(partition_id, parse_offset(partition)?);
+                    Ok(())
+                }));
+            }
+            let offsets = Vec::from_iter(offsets);
+            Ok((!offsets.is_empty())
+                .then(|| shard.commit_command(GroupCommand::CommitOffsets { key, offsets })))
+        })?;
+        let commit_result = OptionFuture::from(commit).await.unwrap_or(Ok(()));
+        Ok(results.into_iter().map(|result| result.and(commit_result)).collect())
+    }
+
+    /// `requested` is `None` for all offsets of the group.
+    async fn read_offsets(
+        &self,
+        context: &RequestContext,
+        group_id: &str,
+        requested: Option<&RequestedPartitions>,
+    ) -> KafkaResult<FetchedOffsets> {
+        let (key, shard) = self.locate_group(context, group_id).await?;
+        let Some(requested) = requested else { return self.read_all_offsets(key, &shard).await };
+        let names: Vec<_> = requested.keys().map(|name| name.as_str()).collect();
+        // An unconfirmed name must fail: the offset -1 would make the consumer reset its position.
+        let topics: Result<Vec<_>, _> = self.resolve_topics(&names).await.into_iter().collect();
+        let topics = requested.clone().into_iter().zip(topics.map_err(|_| CATALOG_ERROR)?);
+        let read = shard.read_store(move |store| {
+            let group = store.get_group(&key);
+            let offsets = topics.map(|((name, indexes), topic)| {
+                let find_offset =
+                    |index| group?.offsets.get(&require_partition(topic?, index).ok()?);
+                let offsets = (indexes.into_iter())
+                    .map(|index| (index, find_offset(index).cloned().unwrap_or(NO_OFFSET)));
+                (name, offsets.collect())
+            });
+            offsets.collect()
+        });
+        read.await
+    }
+
+    async fn read_all_offsets(
+        &self,
+        key: GroupKey,
+        shard: &Shard<B>,
+    ) -> KafkaResult<FetchedOffsets> {
+        let offsets = shard
+            .read_store(move |store| store.get_group(&key).map(|group| group.offsets.clone()))
+            .await?;
+        let mut offsets_by_topic: BTreeMap<u64, Vec<_>> = BTreeMap::new();
+        for (partition, offset) in offsets.unwrap_or_default() {
+            let topic_offsets = offsets_by_topic.entry(partition.topic_id).or_default();
+            topic_offsets.push((partition.index.cast_signed(), offset));
+        }
+        let topic_ids: Vec<_> = offsets_by_topic.keys().copied().collect();
+        let resolve = self.dependencies.backend.resolve_topic_names(&topic_ids);
+        let Ok(Ok(names)) = timeout(CATALOG_TIMEOUT, resolve).await else {
+            return Err(CATALOG_ERROR);
+        };
+        let topics = names.into_iter().zip(offsets_by_topic.into_values());
+        Ok(topics.filter_map(|(name, offsets)| Some((TopicName(name?.into()), offsets))).collect())
+    }
+
+    async fn try_delete_offsets(
+        &self,
+        context: &RequestContext,
+        request: &OffsetDeleteRequest,
+    ) -> KafkaResult<Vec<OffsetDeleteResponseTopic>> {
+        let (key, shard) = self.locate_group(context, &request.group_id).await?;
+        let names: Vec<_> = request.topics.iter().map(|topic| topic.name.as_str()).collect();
+        let resolutions = self.resolve_topics(&names).await;
+        if resolutions.iter().any(Result::is_err) {
+            return Err(CATALOG_ERROR);
+        }
+        let is_stored = shard.read_protocol_type(&key).await?.is_some();
+        let (commit, topics) = shard.lock_table(|table, _| {
+            let list_groups = || table.get_scopes(&key).list_active().map(|(_, group)| group);
+            if !is_stored && list_groups().next().is_none() {
+                return Err(ResponseError::GroupIdNotFound);
+            }
+            if list_groups().any(|group| group.get_protocol_type() != PROTOCOL_TYPE) {
+                return Err(ResponseError::NonEmptyGroup);
+            }
+            let mut partitions = BTreeSet::new();
+            let mut topics = Vec::new();
+            for (requested_topic, resolution) in request.topics.iter().zip(resolutions) {
+                let topic = require_topic(resolution).and_then(|topic| {
+                    let is_consumed = list_groups().any(|g| g.may_consume(&requested_topic.name));
+                    (!is_consumed).then_some(topic).ok_or(ResponseError::GroupSubscribedToTopic)
+                });
+                let responses = requested_topic.partitions.iter().map(|partition| {
+                    let index = partition.partition_index;
+                    let result = topic.and_then(|topic| require_partition(topic, index));
+                    partitions.extend(result);
+                    OffsetDeleteResponsePartition::default()
+                        .with_partition_index(index)
+                        .with_error_code(get_error_code(&result))
+                });
+                topics.push(
+                    OffsetDeleteResponseTopic::default()
+                        .with_name(requested_topic.name.clone())
+                        .with_partitions(responses.collect()),
+                );
+            }
+            let partitions = Vec::from_iter(partitions);
+            Ok((shard.commit_command(GroupCommand::DeleteOffsets { key, partitions }), topics))
+        })?;
+        commit.await.map(|()| topics)
+    }
+}
+
+fn require_topic(resolution: Resolution) -> KafkaResult<TopicReference> {
+    resolution.map_err(|_| CATALOG_ERROR)?.ok_or(ResponseError::UnknownTopicOrPartition)
+}
+
+fn require_partition(topic: TopicReference, index: i32) -> KafkaResult<PartitionId> {
+    match u32::try_from(index) {
+        Ok(index) if index < topic.partition_count => Ok(PartitionId { topic_id: topic.id, index }),
+        _ => Err(ResponseError::UnknownTopicOrPartition),
+    }
+}
+
+fn parse_offset(partition: &OffsetCommitRequestPartition) -> KafkaResult<CommittedOffset> {
+    let metadata = partition.committed_metadata.as_deref().unwrap_or_default();
+    if metadata.len() > MAX_OFFSET_METADATA_BYTES {
+        return Err(ResponseError::OffsetMetadataTooLarge);
+    }
+    Ok(CommittedOffset {
+        offset: partition.committed_offset,
+        leader_epoch: partition.committed_leader_epoch,
+        metadata: metadata.to_owned(),
+    })
+}
+
+fn merge_partitions(topics: impl Iterator<Item = (TopicName, Vec<i32>)>) -> RequestedPartitions {
+    let mut requested = RequestedPartitions::new();
+    for (name, indexes) in topics {
+        requested.entry(name).or_default().extend(indexes);
+    }
+    requested
+}
+
+/// The OffsetFetch response before version 8.
+fn build_single_group_response(
+    version: i16,
+    requested: Option<RequestedPartitions>,
+    result: KafkaResult<FetchedOffsets>,
+) -> OffsetFetchResponse {
+    let error_code = get_error_code(&result);
+    let fetched = result.unwrap_or_else(|_| {
+        // Version 1 has no top-level error code, so it repeats the error for each partition.
+        let topics = requested.filter(|_| version < 2).into_iter().flatten();
+        let list_missing = |indexes: BTreeSet<_>| indexes.into_iter().map(|i| (i, NO_OFFSET));
+        topics.map(|(name, indexes)| (name, list_missing(indexes).collect())).collect()
+    });
+    let topics = fetched.into_iter().map(|(name, offsets)| {
+        let partitions = offsets.into_iter().map(|(index, committed)| {
+            OffsetFetchResponsePartition::default()
+                .with_partition_index(index)
+                .with_committed_offset(committed.offset)
+                .with_committed_leader_epoch(committed.leader_epoch)
+                .with_metadata(Some(committed.metadata.into()))
+                .with_error_code(error_code)
+        });
+        OffsetFetchResponseTopic::default().with_name(name).with_partitions(partitions.collect())
+    });
+    OffsetFetchResponse::default().with_error_code(error_code).with_topics(topics.collect())
+}
+
+/// One group of the OffsetFetch response since version 8.
+fn build_group_response(result: KafkaResult<FetchedOffsets>) -> OffsetFetchResponseGroup {
+    let error_code = get_error_code(&result);
+    let topics = result.into_iter().flatten().map(|(name, offsets)| {
+        let partitions = offsets.into_iter().map(|(index, committed)| {
+            OffsetFetchResponsePartitions::default()
+                .with_partition_index(index)
+                .with_committed_offset(committed.offset)
+                .with_committed_leader_epoch(committed.leader_epoch)
+                .with_metadata(Some(committed.metadata.into()))
+        });
+        OffsetFetchResponseTopics::default().with_name(name).with_partitions(partitions.collect())
+    });
+    OffsetFetchResponseGroup::default().with_error_code(error_code).with_topics(topics.collect())
+}

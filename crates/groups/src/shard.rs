@@ -1,0 +1,193 @@
+//! The coordination of one shard's groups during one term: loading, timers and replication.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use forklog_env::{Environment, Pool};
+use futures::future::BoxFuture;
+use futures::{FutureExt, TryFutureExt};
+use kafka_protocol::ResponseError;
+use parking_lot::Mutex;
+use tokio::sync::{Notify, OnceCell};
+use tokio::time::{Instant, sleep, timeout_at};
+
+use crate::classic::ClassicGroup;
+use crate::table::{GroupTable, MembershipWrite};
+use crate::{GroupBackend, GroupCommand, GroupKey, GroupStore, KafkaResult};
+
+const LOAD_RETRY_DELAY: Duration = Duration::from_millis(100);
+/// Kafka's default `offsets.retention.check.interval.ms`.
+const EXPIRY_CHECK_INTERVAL: Duration = Duration::from_secs(600);
+
+/// What all shards of a coordinator share.
+pub struct Dependencies<B> {
+    pub environment: Environment,
+    pub pool: Pool,
+    pub backend: B,
+}
+
+pub struct Shard<B> {
+    dependencies: Arc<Dependencies<B>>,
+    id: u32,
+    pub term: u64,
+    loaded: OnceCell<()>,
+    /// `None` once the term has ended.
+    table: Mutex<Option<GroupTable>>,
+    deadline_advanced: Notify,
+    command_enqueued: Notify,
+}
+
+impl<B: GroupBackend> Shard<B> {
+    pub fn new(dependencies: Arc<Dependencies<B>>, id: u32, term: u64) -> Arc<Self> {
+        Arc::new(Self {
+            dependencies,
+            id,
+            term,
+            loaded: OnceCell::new(),
+            table: Mutex::new(Some(GroupTable::default())),
+            deadline_advanced: Notify::new(),
+            command_enqueued: Notify::new(),
+        })
+    }
+
+    /// Runs until it is cancelled.
+    pub async fn run_timers(self: Arc<Self>) {
+        while self.load_groups().await.is_err() {
+            sleep(LOAD_RETRY_DELAY).await;
+        }
+        futures::future::join(self.run_group_timers(), self.run_expiry_timer()).await;
+    }
+
+    /// Drops the groups, which fails their held replies.
+    pub fn close(&self) {
+        self.table.lock().take();
+    }
+
+    /// Restores the stored memberships, once. The coordinator on [`Pool::Fork`] owns the agents'
+    /// namespaces and the other one owns production's, so no session is timed by both.
+    pub async fn load_groups(self: &Arc<Self>) -> KafkaResult<()> {
+        let load = || async {
+            let is_production = self.dependencies.pool != Pool::Fork;
+            let read_memberships = move |store: &GroupStore| {
+                let mut memberships = Vec::new();
+                for (key, group) in store.list_groups_from("") {
+                    if key.is_production() == is_production {
+                        let scopes = group.memberships.iter();
+                        memberships.extend(
+                            scopes.map(|(scope, stored)| (key.clone(), *scope, stored.clone())),
+                        );
+                    }
+                }
+                memberships
+            };
+            let memberships = self.read_store(read_memberships).await?;
+            self.lock_table(|table, now| {
+                for (key, scope, membership) in memberships {
+                    let restored_group = ClassicGroup::restore(&membership, now);
+                    table.update_group(&key, scope, |group| *group = restored_group);
+                }
+                Ok(())
+            })
+        };
+        self.loaded.get_or_try_init(load).await.copied()
+    }
+
+    /// Runs `access` under the shard's lock. The writes that it causes are enqueued under the same
+    /// lock, so the store applies commands in the order in which they were validated.
+    pub fn lock_table<T>(
+        self: &Arc<Self>,
+        access: impl FnOnce(&mut GroupTable, Instant) -> KafkaResult<T>,
+    ) -> KafkaResult<T> {
+        let mut guard = self.table.lock();
+        let table = guard.as_mut().ok_or(ResponseError::NotCoordinator)?;
+        let previous_deadline = table.get_next_deadline();
+        let result = access(table, Instant::now());
+        for write in table.take_writes() {
+            self.start_write(write);
+        }
+        if let Some(deadline) = table.get_next_deadline()
+            && previous_deadline.is_none_or(|previous| deadline < previous)
+        {
+            self.deadline_advanced.notify_one();
+        }
+        result
+    }
+
+    /// See [`GroupBackend::read_store`].
+    pub async fn read_store<T: Send + 'static>(
+        &self,
+        read: impl FnOnce(&GroupStore) -> T + Send + 'static,
+    ) -> KafkaResult<T> {
+        Ok(self.dependencies.backend.read_store(self.id, self.term, read).await?)
+    }
+
+    /// `None` if the group is not in the store.
+    pub async fn read_protocol_type(&self, key: &GroupKey) -> KafkaResult<Option<String>> {
+        let key = key.clone();
+        self.read_store(move |store| Some(store.get_group(&key)?.get_protocol_type().to_owned()))
+            .await
+    }
+
+    /// See [`GroupBackend::commit_command`].
+    pub fn commit_command(&self, command: GroupCommand) -> BoxFuture<'static, KafkaResult<()>> {
+        self.command_enqueued.notify_one();
+        self.dependencies.backend.commit_command(self.id, self.term, command).err_into().boxed()
+    }
+
+    fn start_write(self: &Arc<Self>, mut write: MembershipWrite) {
+        let commit = self.commit_command(GroupCommand::StoreMembership {
+            key: write.key.clone(),
+            scope: write.scope,
+            membership: write.membership.take(),
+        });
+        let shard = self.clone();
+        self.dependencies.environment.spawn(self.dependencies.pool, async move {
+            let result = commit.await;
+            // This fails only after `close`, which has already failed the held replies.
+            let _ = shard.lock_table(|table, now| {
+                table.finish_write(&write, result, now);
+                Ok(())
+            });
+        });
+    }
+
+    async fn run_group_timers(self: &Arc<Self>) {
+        while let Ok(next_deadline) = self.lock_table(|table, now| {
+            table.handle_timeouts(now);
+            Ok(table.get_next_deadline())
+        }) {
+            let deadline_advanced = self.deadline_advanced.notified();
+            match next_deadline {
+                Some(deadline) => _ = timeout_at(deadline, deadline_advanced).await,
+                None => deadline_advanced.await,
+            }
+        }
+    }
+
+    async fn run_expiry_timer(&self) {
+        loop {
+            // Only a command can leave a group without members.
+            if self.expire_groups().await == Ok(None) {
+                self.command_enqueued.notified().await;
+            }
+            sleep(EXPIRY_CHECK_INTERVAL).await;
+        }
+    }
+
+    /// Deletes the expired groups, and returns the wall time at which the next one expires.
+    async fn expire_groups(&self) -> KafkaResult<Option<i64>> {
+        let read_next_expiry =
+            || self.read_store(|store| (store.get_next_expiry_ms(), store.count_groups()));
+        let now_ms = self.dependencies.environment.get_wall_time_ms();
+        let mut previous_group_count = usize::MAX;
+        loop {
+            let (expiry_ms, group_count) = read_next_expiry().await?;
+            // The store decides by the replicated time, which may be behind this node's clock.
+            if expiry_ms.is_none_or(|ms| ms > now_ms) || group_count >= previous_group_count {
+                return Ok(expiry_ms);
+            }
+            previous_group_count = group_count;
+            self.commit_command(GroupCommand::ExpireGroups).await?;
+        }
+    }
+}

@@ -1,0 +1,150 @@
+//! The volatile groups of one shard in one term, with an index of their deadlines.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use kafka_protocol::ResponseError;
+use tokio::time::Instant;
+
+use crate::classic::ClassicGroup;
+use crate::limits::{MAX_SCOPES_PER_SHARD, MAX_SCOPES_PER_SHARD_FOR_FORKS};
+use crate::{GroupKey, KafkaResult, Membership, Scope};
+
+struct Entry {
+    group: ClassicGroup,
+    /// The entry's key in `deadlines`. Never later than the group's next deadline.
+    indexed_deadline: Option<Instant>,
+    latest_write_id: u64,
+}
+
+/// A membership that must be replicated, and then reported to [`GroupTable::finish_write`].
+pub struct MembershipWrite {
+    pub id: u64,
+    pub key: GroupKey,
+    pub scope: Scope,
+    pub membership: Option<Arc<Membership>>,
+}
+
+/// A view of the scopes of one group that have members.
+#[derive(Clone, Copy)]
+pub struct GroupScopes<'a>(Option<&'a BTreeMap<Scope, Entry>>);
+
+impl<'a> GroupScopes<'a> {
+    pub fn get_active(self, scope: Scope) -> Option<&'a ClassicGroup> {
+        self.0?.get(&scope).map(|entry| &entry.group).filter(|group| group.has_members())
+    }
+
+    /// The primary scope comes first.
+    pub fn list_active(self) -> impl Iterator<Item = (Scope, &'a ClassicGroup)> {
+        let groups = self.0.into_iter().flatten().map(|(scope, entry)| (*scope, &entry.group));
+        groups.filter(|(_, group)| group.has_members())
+    }
+}
+
+#[derive(Default)]
+pub struct GroupTable {
+    groups: BTreeMap<GroupKey, BTreeMap<Scope, Entry>>,
+    scope_count: usize,
+    deadlines: BTreeSet<(Instant, GroupKey, Scope)>,
+    writes: Vec<MembershipWrite>,
+    latest_write_id: u64,
+}
+
+impl GroupTable {
+    pub fn get_scopes(&self, key: &GroupKey) -> GroupScopes<'_> {
+        GroupScopes(self.groups.get(key))
+    }
+
+    pub fn list_groups(&self, namespace: &str) -> impl Iterator<Item = (&str, GroupScopes<'_>)> {
+        let first_key = GroupKey { namespace: namespace.to_owned(), group_id: String::new() };
+        (self.groups.range(first_key..))
+            .take_while(move |(key, _)| key.namespace == namespace)
+            .map(|(key, scopes)| (key.group_id.as_str(), GroupScopes(Some(scopes))))
+    }
+
+    /// Checks that `scope` exists or may be created.
+    pub fn check_capacity(&self, key: &GroupKey, scope: Scope) -> KafkaResult<()> {
+        let limit = match scope {
+            Scope::Primary => MAX_SCOPES_PER_SHARD,
+            Scope::Fork(_) | Scope::Unresolved => MAX_SCOPES_PER_SHARD_FOR_FORKS,
+        };
+        let has_capacity = self.scope_count < limit || self.get_entry(key, scope).is_some();
+        has_capacity.then_some(()).ok_or(ResponseError::GroupMaxSizeReached)
+    }
+
+    /// Runs `update` on a scope, which starts empty if it does not exist and is freed if it ends
+    /// empty. Collects the write and the deadline that result.
+    pub fn update_group<T>(
+        &mut self,
+        key: &GroupKey,
+        scope: Scope,
+        update: impl FnOnce(&mut ClassicGroup) -> T,
+    ) -> T {
+        let scopes = match self.groups.get_mut(key) {
+            Some(scopes) => scopes,
+            None => self.groups.entry(key.clone()).or_default(),
+        };
+        let entry = scopes.entry(scope).or_insert_with(|| {
+            self.scope_count += 1;
+            Entry { group: ClassicGroup::default(), indexed_deadline: None, latest_write_id: 0 }
+        });
+        let result = update(&mut entry.group);
+
+        if entry.group.start_write() {
+            self.latest_write_id += 1;
+            entry.latest_write_id = self.latest_write_id;
+            let membership = entry.group.get_membership().map(Arc::new);
+            let id = self.latest_write_id;
+            self.writes.push(MembershipWrite { id, key: key.clone(), scope, membership });
+        }
+
+        // Heartbeats and commits only postpone the deadline, so they leave the index unchanged.
+        let deadline = entry.group.get_next_deadline();
+        if !matches!((entry.indexed_deadline, deadline), (Some(old), Some(new)) if old <= new) {
+            if let Some(old) = std::mem::replace(&mut entry.indexed_deadline, deadline) {
+                self.deadlines.remove(&(old, key.clone(), scope));
+            }
+            self.deadlines.extend(deadline.map(|new| (new, key.clone(), scope)));
+        }
+
+        if entry.group.is_unused() {
+            scopes.remove(&scope);
+            self.scope_count -= 1;
+            if scopes.is_empty() {
+                self.groups.remove(key);
+            }
+        }
+        result
+    }
+
+    pub fn take_writes(&mut self) -> Vec<MembershipWrite> {
+        std::mem::take(&mut self.writes)
+    }
+
+    pub fn finish_write(&mut self, write: &MembershipWrite, result: KafkaResult<()>, now: Instant) {
+        let entry = self.get_entry(&write.key, write.scope);
+        if entry.is_some_and(|entry| entry.latest_write_id == write.id) {
+            self.update_group(&write.key, write.scope, |group| group.finish_write(result, now));
+        }
+    }
+
+    pub fn get_next_deadline(&self) -> Option<Instant> {
+        self.deadlines.first().map(|(deadline, _, _)| *deadline)
+    }
+
+    pub fn handle_timeouts(&mut self, now: Instant) {
+        while self.get_next_deadline().is_some_and(|deadline| deadline <= now)
+            && let Some((_, key, scope)) = self.deadlines.pop_first()
+        {
+            if let Some(entry) = self.groups.get_mut(&key).and_then(|scopes| scopes.get_mut(&scope))
+            {
+                entry.indexed_deadline = None;
+            }
+            self.update_group(&key, scope, |group| group.handle_timeouts(now));
+        }
+    }
+
+    fn get_entry(&self, key: &GroupKey, scope: Scope) -> Option<&Entry> {
+        self.groups.get(key)?.get(&scope)
+    }
+}
