@@ -301,11 +301,13 @@ class KafkaPythonClient(Client):
         return contextlib.closing(consumer)
 
     def read_topic(self, topic: str) -> list[Record]:
+        # `partitions_for_topic` asks for all-topic metadata, which leaves out forks.
+        with kafka.KafkaAdminClient(bootstrap_servers=self.bootstrap_servers) as admin:
+            [metadata] = admin.describe_topics([topic])
+        assert metadata["error_code"] == 0
+        partitions = [kafka.TopicPartition(topic, i) for i in range(len(metadata["partitions"]))]
         with contextlib.closing(KafkaPythonConsumer(self.bootstrap_servers, None)) as reader:
-            indexes = reader.consumer.partitions_for_topic(topic)
-            assert indexes, f"topic {topic} does not exist"
-            partitions = [kafka.TopicPartition(topic, index) for index in indexes]
+            reader.consumer.assign(partitions)
             start_sum = sum(reader.consumer.beginning_offsets(partitions).values())
             end_sum = sum(reader.consumer.end_offsets(partitions).values())
-            reader.consumer.assign(partitions)
             return reader.read_records(end_sum - start_sum)
