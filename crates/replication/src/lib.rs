@@ -1,1 +1,20 @@
+//! Replication of state machines with Raft.
+//!
+//! A [`Host`] is one task that drives all of a node's replicas of one kind of [`StateMachine`]. They
+//! share its WAL and its connection to each peer. Other tasks reach a replica by sending the host a
+//! closure, so no state is shared and no lock is taken.
 
+mod checkpointer;
+mod host;
+mod identity;
+mod machine;
+mod replica;
+mod transport;
+mod wal_record;
+
+pub use host::{GroupStatus, Host, HostOptions, HostStatistics, Priority, Replicas, StatusTable};
+pub use machine::{GroupFiles, GroupId, NodeId, ReplicaError, StateMachine};
+pub use replica::Replica;
+pub use transport::{
+    Channel, Dialer, PeerConnection, RpcClient, RpcError, RpcHandler, accept_peer, serve_rpc,
+};

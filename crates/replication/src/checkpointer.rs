@@ -1,0 +1,167 @@
+//! The background task that owns one replica's checkpoint file. It runs jobs in order.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use forklog_env::Environment;
+use forklog_storage::{Change, Checkpoint, CheckpointFile};
+use tokio::sync::{mpsc, oneshot};
+
+use crate::replica::log::LogPosition;
+use crate::{GroupFiles, GroupId, Host, NodeId, Priority, Replica, StateMachine};
+
+const RETRY_DELAY: Duration = Duration::from_millis(500);
+
+pub(crate) enum Job<M: StateMachine> {
+    Write {
+        position: LogPosition,
+        changes: Vec<Change>,
+        files: M::Files,
+    },
+    /// Replaces the checkpoint with that of `source`, unless its index is below `min_index`.
+    Install {
+        source: NodeId,
+        min_index: u64,
+    },
+    Read(oneshot::Sender<Option<Bytes>>),
+}
+
+pub(crate) struct RestoredMachine<M> {
+    pub position: LogPosition,
+    pub machine: M,
+}
+
+impl<M: StateMachine> RestoredMachine<M> {
+    pub fn from_checkpoint(group_id: GroupId, checkpoint: Option<Checkpoint>) -> io::Result<Self> {
+        let (position, entries) = match checkpoint {
+            Some(Checkpoint { metadata, entries }) => {
+                (postcard::from_bytes(&metadata).map_err(io::Error::other)?, entries)
+            }
+            None => Default::default(),
+        };
+        Ok(Self { position, machine: M::restore(group_id, entries)? })
+    }
+}
+
+pub(crate) struct Checkpointer<M: StateMachine> {
+    pub environment: Environment,
+    pub host: Host<M>,
+    pub group_files: Arc<dyn GroupFiles<M>>,
+    pub group_id: GroupId,
+    pub file: CheckpointFile,
+    /// The file no longer reads back, so deltas are useless until a snapshot replaces it.
+    pub is_damaged: bool,
+}
+
+impl<M: StateMachine> Checkpointer<M> {
+    pub async fn run(mut self, mut jobs: mpsc::UnboundedReceiver<Job<M>>) {
+        while let Some(job) = jobs.recv().await {
+            match job {
+                Job::Write { position, changes, files } => {
+                    self.write_until_durable(position, &changes, &files).await;
+                }
+                Job::Install { source, min_index } => self.install(source, min_index).await,
+                Job::Read(reply) => {
+                    let result = self.file.read().await;
+                    let checkpoint = result.unwrap_or_else(|error| {
+                        self.handle_error(&error);
+                        None
+                    });
+                    let _ = reply.send(checkpoint.map(|checkpoint| checkpoint.encode()));
+                }
+            }
+        }
+    }
+
+    fn update_replica(&self, update: impl FnOnce(&mut Replica<M>) + Send + 'static) {
+        let group_id = self.group_id;
+        self.host.run(Priority::High, move |replicas| {
+            if let Ok(replica) = replicas.get_mut(group_id) {
+                update(replica);
+            }
+        });
+    }
+
+    fn handle_error(&mut self, error: &io::Error) {
+        tracing::error!(group_id = self.group_id, %error, "checkpoint I/O failed");
+        if error.kind() == io::ErrorKind::InvalidData && !self.is_damaged {
+            self.is_damaged = true;
+            self.update_replica(Replica::handle_damaged_checkpoint);
+        }
+    }
+
+    async fn write_until_durable(
+        &mut self,
+        position: LogPosition,
+        changes: &[Change],
+        files: &M::Files,
+    ) {
+        while let Err(error) =
+            self.group_files.write_files(self.group_id, position.index, files).await
+        {
+            tracing::error!(group_id = self.group_id, %error, "cannot write a segment; retrying");
+            tokio::time::sleep(RETRY_DELAY).await;
+        }
+        let metadata = Bytes::from(postcard::to_stdvec(&position).expect("two integers serialize"));
+        while !self.is_damaged {
+            match self.file.append(metadata.clone(), changes).await {
+                Ok(()) => {
+                    self.update_replica(move |replica| replica.handle_durable_checkpoint(position));
+                    return;
+                }
+                Err(error) => self.handle_error(&error),
+            }
+            tokio::time::sleep(RETRY_DELAY).await;
+        }
+    }
+
+    async fn install(&mut self, source: NodeId, min_index: u64) {
+        let group_id = self.group_id;
+        let restored = match self.fetch_and_replace(source, min_index).await {
+            Ok(restored) => {
+                tracing::info!(
+                    group_id,
+                    source,
+                    index = restored.position.index,
+                    "installed a snapshot"
+                );
+                self.is_damaged = false;
+                Some(restored)
+            }
+            Err(error) => {
+                tracing::warn!(group_id, source, %error, "cannot install a snapshot");
+                tokio::time::sleep(RETRY_DELAY).await;
+                None
+            }
+        };
+        self.update_replica(move |replica| replica.handle_install_result(restored));
+    }
+
+    async fn fetch_and_replace(
+        &mut self,
+        source: NodeId,
+        min_index: u64,
+    ) -> io::Result<RestoredMachine<M>> {
+        let snapshot = self.group_files.fetch_snapshot(source, self.group_id).await?;
+        let checkpoint = Checkpoint::decode(snapshot.clone())?;
+        let restored = RestoredMachine::from_checkpoint(self.group_id, Some(checkpoint))?;
+        let index = restored.position.index;
+        if index < min_index {
+            return Err(io::Error::other(format!("snapshot index {index} is below {min_index}")));
+        }
+        self.group_files.fetch_files(source, self.group_id, &restored.machine).await?;
+        let checkpoint = Checkpoint::decode(snapshot)?;
+        // After a failure the file may hold either checkpoint, so only success ends the job.
+        while let Err(error) = self.file.replace(&checkpoint).await {
+            if error.kind() != io::ErrorKind::StorageFull {
+                let reason =
+                    format!("cannot replace the checkpoint of group {}: {error}", self.group_id);
+                return self.environment.stop_node(&reason).await;
+            }
+            tokio::time::sleep(RETRY_DELAY).await;
+        }
+        Ok(restored)
+    }
+}

@@ -1,0 +1,333 @@
+//! The host's event loop.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use forklog_storage::Wal;
+use raft::eraftpb::MessageType;
+use tokio::sync::{mpsc, oneshot};
+use tokio::time::{Instant, MissedTickBehavior};
+
+use super::{Call, Host};
+use crate::checkpointer::{Job, RestoredMachine};
+use crate::identity::{DiskIdentity, DiskPosition};
+use crate::replica::{Context, ReplicaOptions, TICKS_PER_ELECTION_TIMEOUT};
+use crate::transport::{GroupMessage, LinkEvent, Outbox, RaftFrame};
+use crate::wal_record::{StoredGroup, WalContents, encode_witness_record};
+use crate::{GroupId, NodeId, Replica, ReplicaError, StateMachine};
+
+const MAX_EVENTS_PER_ITERATION: usize = 512;
+/// Low-priority calls take some microseconds each, so this bounds their delay of production.
+const MAX_LOW_PRIORITY_CALLS_PER_ITERATION: usize = 16;
+const WITNESS_INTERVAL: Duration = Duration::from_secs(1);
+/// Election timeouts without a completed sync after which the disk counts as hung.
+const DISK_STALL_TIMEOUTS: u32 = 2;
+
+pub(super) struct Queues<M: StateMachine> {
+    pub high_priority: mpsc::UnboundedReceiver<Call<M>>,
+    pub low_priority: mpsc::UnboundedReceiver<Call<M>>,
+    pub links: mpsc::Receiver<LinkEvent>,
+}
+
+/// What this host remembers of its peers' disks.
+pub(super) struct Witnesses {
+    positions: BTreeMap<NodeId, DiskPosition>,
+    /// The WAL record that holds them.
+    pub sequence: Option<u64>,
+    changed_at: Option<Instant>,
+}
+
+impl Witnesses {
+    pub fn append_record(&mut self, wal: &mut Wal) {
+        self.changed_at = None;
+        self.sequence = Some(wal.append(encode_witness_record(&self.positions)));
+    }
+}
+
+/// All replicas of a host. Only the host's task has them; it lends them to each call.
+pub struct Replicas<M: StateMachine> {
+    pub(super) host: Host<M>,
+    pub(super) replicas: BTreeMap<GroupId, Replica<M>>,
+    pub(super) context: Context,
+    pub(super) witnesses: Witnesses,
+    pub(super) durable_sequence: u64,
+    /// (the sequence that must be durable first, the argument of `Wal::release_before`)
+    pub(super) pending_release: Option<(u64, u64)>,
+    pub(super) unflushed_bytes: u64,
+    identity: DiskIdentity,
+    replica_options: ReplicaOptions,
+    /// The generation of each peer's current inbound connection, which dropping the sender closes.
+    inbound_links: BTreeMap<NodeId, (u64, oneshot::Sender<()>)>,
+    /// The last time at which a sync completed or no write was pending.
+    disk_progress_time: Instant,
+    is_shutting_down: bool,
+}
+
+impl<M: StateMachine> Replicas<M> {
+    pub(super) fn new(
+        host: Host<M>,
+        wal: Wal,
+        identity: DiskIdentity,
+        last_sequence: u64,
+        contents: WalContents,
+    ) -> Self {
+        let (options, now) = (&host.0.options, Instant::now());
+        let context = Context {
+            environment: options.dialer.environment.clone(),
+            wal,
+            outbox: Outbox::new(
+                options.dialer.clone(),
+                options.channel,
+                options.pool,
+                host.0.link_events.clone(),
+            ),
+            now,
+            incarnation: identity.get_incarnation(),
+            last_appended_sequence: last_sequence,
+            is_unfit_to_lead: false,
+            checkpoint_bytes: u64::MAX,
+            has_status_changed: true,
+            has_evidence_of_loss: false,
+        };
+        Self {
+            replica_options: ReplicaOptions {
+                node_id: options.dialer.node_id,
+                election_timeout: options.election_timeout,
+                boot_time: now,
+            },
+            host,
+            replicas: BTreeMap::new(),
+            context,
+            witnesses: Witnesses {
+                positions: contents.witnesses,
+                sequence: contents.witness_sequence,
+                changed_at: None,
+            },
+            durable_sequence: last_sequence,
+            pending_release: None,
+            unflushed_bytes: 0,
+            identity,
+            inbound_links: BTreeMap::new(),
+            disk_progress_time: now,
+            is_shutting_down: false,
+        }
+    }
+
+    pub fn get_mut(&mut self, group_id: GroupId) -> Result<&mut Replica<M>, ReplicaError> {
+        self.replicas.get_mut(&group_id).ok_or(ReplicaError::NotLeader)
+    }
+
+    pub fn iter_mut(&mut self) -> impl Iterator<Item = (GroupId, &mut Replica<M>)> {
+        self.replicas.iter_mut().map(|(&group_id, replica)| (group_id, replica))
+    }
+
+    /// The share of the memory budget that entries take which no durable checkpoint covers.
+    pub fn get_unflushed_percent(&self) -> u64 {
+        self.unflushed_bytes * 100 / self.host.0.options.memory_bytes
+    }
+
+    pub(super) fn start_shutdown(&mut self) {
+        self.is_shutting_down = true;
+        self.tick();
+    }
+
+    pub(super) fn insert(
+        &mut self,
+        group_id: GroupId,
+        stored: StoredGroup,
+        restored: RestoredMachine<M>,
+        jobs: mpsc::UnboundedSender<Job<M>>,
+    ) {
+        let options = &self.host.0.options;
+        for peer in stored.state.voters.iter().filter(|&&voter| voter != options.dialer.node_id) {
+            match options.peer_addresses.get(peer) {
+                Some(address) => self.context.outbox.add_peer(*peer, address),
+                None => tracing::error!(group_id, peer, "initial_nodes lacks a voter's address"),
+            }
+        }
+        let replica = Replica::open(
+            &mut self.context,
+            self.replica_options,
+            group_id,
+            stored,
+            restored,
+            jobs,
+        );
+        self.replicas.insert(group_id, replica);
+        // On average half of each interval is unflushed. The rest of the budget keeps flushed entries
+        // for readers and followers that lag.
+        let share = options.memory_bytes / self.replicas.len() as u64 / 2;
+        self.context.checkpoint_bytes = options.checkpoint_bytes.unwrap_or(share.min(64 << 20));
+        self.context.has_status_changed = true;
+    }
+
+    pub(super) async fn run(mut self, mut queues: Queues<M>) {
+        let mut ticker = tokio::time::interval(
+            self.replica_options.election_timeout / TICKS_PER_ELECTION_TIMEOUT,
+        );
+        ticker.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        loop {
+            self.poll_replicas();
+            let (mut link_event, mut call, mut is_tick_due) = (None, None, false);
+            tokio::select! {
+                biased;
+                _ = ticker.tick() => is_tick_due = true,
+                sequence = self.context.wal.wait_for_sync() => self.handle_wal_sync(sequence),
+                event = queues.links.recv() => link_event = event,
+                received = queues.high_priority.recv() => call = received,
+                received = queues.low_priority.recv() => call = received,
+            }
+            let link_events =
+                std::iter::from_fn(|| queues.links.try_recv().ok()).take(MAX_EVENTS_PER_ITERATION);
+            for event in link_event.into_iter().chain(link_events) {
+                // A promise must start after the message that it answers arrived, even if this
+                // process was paused in between.
+                self.context.now = Instant::now();
+                if let Some(floor) = self.handle_link_event(event) {
+                    self.distrust_disk(floor).await;
+                }
+            }
+            self.context.now = Instant::now();
+            let high = std::iter::from_fn(|| queues.high_priority.try_recv().ok())
+                .take(MAX_EVENTS_PER_ITERATION);
+            let low = std::iter::from_fn(|| queues.low_priority.try_recv().ok())
+                .take(MAX_LOW_PRIORITY_CALLS_PER_ITERATION);
+            for call in call.into_iter().chain(high).chain(low) {
+                call(&mut self);
+            }
+            if is_tick_due {
+                self.tick();
+            }
+            if !queues.low_priority.is_empty() {
+                // Let the sockets be served before the next slice.
+                self.poll_replicas();
+                tokio::task::yield_now().await;
+            }
+        }
+    }
+
+    fn poll_replicas(&mut self) {
+        for replica in self.replicas.values_mut().filter(|replica| replica.is_poll_required) {
+            replica.poll(&mut self.context);
+        }
+        // Records of witnesses do not count, or idle peers would keep each other writing.
+        let sequence = self.durable_sequence.min(self.context.last_appended_sequence);
+        self.context.outbox.flush(self.identity.get_position(sequence), self.context.now);
+        if std::mem::take(&mut self.context.has_status_changed) {
+            self.publish_status();
+        }
+    }
+
+    fn publish_status(&self) {
+        let status =
+            self.replicas.iter().map(|(&id, replica)| (id, replica.get_status())).collect();
+        if **self.host.0.status.load() != status {
+            self.host.0.status.store(Arc::new(status));
+            self.host.0.options.status_listener.notify_one();
+        }
+    }
+
+    fn handle_wal_sync(&mut self, durable_sequence: u64) {
+        self.durable_sequence = durable_sequence;
+        self.disk_progress_time = Instant::now();
+        for replica in self.replicas.values_mut() {
+            replica.handle_wal_sync(&mut self.context, durable_sequence);
+        }
+    }
+
+    fn tick(&mut self) {
+        let now = self.context.now;
+        if self.durable_sequence >= self.context.last_appended_sequence {
+            self.disk_progress_time = now;
+        }
+        let stall_timeout = self.replica_options.election_timeout * DISK_STALL_TIMEOUTS;
+        self.context.is_unfit_to_lead =
+            self.is_shutting_down || now > self.disk_progress_time + stall_timeout;
+        for replica in self.replicas.values_mut() {
+            replica.tick(&mut self.context);
+        }
+        if self.witnesses.changed_at.is_some_and(|time| now >= time + WITNESS_INTERVAL) {
+            self.witnesses.append_record(&mut self.context.wal);
+        }
+        self.poll_replicas();
+        self.reclaim_memory();
+        self.reclaim_wal();
+        self.publish_status();
+    }
+
+    /// Returns an incarnation to exceed, if the event shows that this disk has forgotten something.
+    fn handle_link_event(&mut self, event: LinkEvent) -> Option<u64> {
+        match event {
+            LinkEvent::Connected { peer, remembered } => {
+                self.context.outbox.mark_verified(peer);
+                let position = remembered.filter(|position| !self.identity.includes(*position))?;
+                tracing::warn!(
+                    peer,
+                    "a peer has seen a later state of this disk; replicas will recover"
+                );
+                return Some(position.incarnation);
+            }
+            LinkEvent::Accepted { peer, reply, close } => {
+                let generation =
+                    self.inbound_links.get(&peer).map_or(0, |(generation, _)| generation + 1);
+                self.inbound_links.insert(peer, (generation, close));
+                let _ = reply.send((generation, self.witnesses.positions.get(&peer).copied()));
+            }
+            LinkEvent::Frame { peer, generation, frame } => {
+                // A frame of the peer's previous boot may acknowledge entries that it has lost.
+                if self.inbound_links.get(&peer).is_some_and(|(current, _)| *current == generation)
+                {
+                    self.handle_frame(peer, frame);
+                }
+            }
+        }
+        std::mem::take(&mut self.context.has_evidence_of_loss).then(|| {
+            tracing::warn!(
+                "a leader counts on entries that this disk lacks; replicas will recover"
+            );
+            0
+        })
+    }
+
+    fn handle_frame(&mut self, peer: NodeId, frame: RaftFrame) {
+        let remembered = self.witnesses.positions.entry(peer).or_default();
+        if frame.sender_position.supersedes(remembered) {
+            *remembered = frame.sender_position;
+            self.witnesses.changed_at.get_or_insert(self.context.now);
+        }
+        // Give every peer a chance to expose an old disk before this one takes part.
+        let grace_end = self.replica_options.boot_time + self.replica_options.election_timeout;
+        let outbox = &self.context.outbox;
+        if !outbox.is_verified(peer) || (self.context.now < grace_end && !outbox.are_all_verified())
+        {
+            return;
+        }
+        let is_flush_behind = self.get_unflushed_percent() > 150;
+        for (group_id, message) in frame.messages {
+            let Some(replica) = self.replicas.get_mut(&group_id) else { continue };
+            let is_append =
+                matches!(&message, GroupMessage::Raft(m) if m.msg_type == MessageType::MsgAppend);
+            // A follower whose disk cannot keep up falls behind, instead of running out of memory.
+            if !(is_append && is_flush_behind && replica.get_flushing_bytes() > 0) {
+                replica.handle_message(&mut self.context, peer, message);
+            }
+        }
+    }
+
+    /// Nothing is sent before the new incarnation is durable: the next frame overwrites the
+    /// evidence that the peer holds.
+    async fn distrust_disk(&mut self, incarnation_floor: u64) {
+        if let Err(error) = self.identity.renew(incarnation_floor).await {
+            let environment = self.context.environment.clone();
+            return environment
+                .stop_node(&format!("cannot write the identity file: {error}"))
+                .await;
+        }
+        self.context.now = Instant::now();
+        self.context.incarnation = self.identity.get_incarnation();
+        for replica in self.replicas.values_mut() {
+            replica.start_recovery(&mut self.context);
+        }
+    }
+}

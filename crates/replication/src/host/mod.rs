@@ -1,0 +1,187 @@
+//! The handle through which other tasks reach a host.
+
+mod driver;
+mod reclamation;
+mod startup;
+
+use std::collections::BTreeMap;
+use std::future::Future;
+use std::io;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::time::Duration;
+
+use arc_swap::ArcSwap;
+use bytes::Bytes;
+use forklog_env::Pool;
+use forklog_storage::SyncMonitor;
+use tokio::sync::{Notify, mpsc, oneshot};
+
+pub use self::driver::Replicas;
+use crate::transport::{LinkEvent, serve_inbound_link};
+use crate::{
+    Channel, Dialer, GroupFiles, GroupId, NodeId, PeerConnection, ReplicaError, StateMachine,
+};
+
+pub struct HostOptions {
+    pub dialer: Dialer,
+    pub channel: Channel,
+    pub pool: Pool,
+    pub peer_addresses: BTreeMap<NodeId, String>,
+    pub directory: PathBuf,
+    pub election_timeout: Duration,
+    /// The budget for the entries of all replicas.
+    pub memory_bytes: u64,
+    /// Applied bytes between a group's checkpoints. The default divides the budget among replicas.
+    pub checkpoint_bytes: Option<u64>,
+    pub wal_file_size: u64,
+    pub sync_monitor: Option<Arc<SyncMonitor>>,
+    /// Notified after each change of the [`StatusTable`].
+    pub status_listener: Arc<Notify>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Priority {
+    High,
+    /// Runs in bounded slices between high-priority work.
+    Low,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct GroupStatus {
+    pub term: u64,
+    pub leader: Option<NodeId>,
+    /// This replica leads and has applied an entry of its term.
+    pub is_established_leader: bool,
+    /// Known on the leader only.
+    pub in_sync_replicas: Vec<NodeId>,
+    pub is_recovering: bool,
+}
+
+pub type StatusTable = BTreeMap<GroupId, GroupStatus>;
+
+#[derive(Default)]
+pub struct HostStatistics {
+    pub memory_bytes: AtomicU64,
+    pub unflushed_bytes: AtomicU64,
+    pub wal_bytes: AtomicU64,
+}
+
+type Call<M> = Box<dyn FnOnce(&mut Replicas<M>) + Send>;
+
+struct Shared<M: StateMachine> {
+    options: HostOptions,
+    group_files: Arc<dyn GroupFiles<M>>,
+    high_priority_calls: mpsc::UnboundedSender<Call<M>>,
+    low_priority_calls: mpsc::UnboundedSender<Call<M>>,
+    link_events: mpsc::Sender<LinkEvent>,
+    status: ArcSwap<StatusTable>,
+    statistics: HostStatistics,
+}
+
+/// The call queues take no lock, so that a low-priority thread cannot block the host. Callers bound
+/// their own outstanding calls.
+pub struct Host<M: StateMachine>(Arc<Shared<M>>);
+
+impl<M: StateMachine> Clone for Host<M> {
+    fn clone(&self) -> Self {
+        Self(self.0.clone())
+    }
+}
+
+impl<M: StateMachine> Host<M> {
+    /// Queues `call` for the host's task. Calls of one priority run in order.
+    pub fn run(&self, priority: Priority, call: impl FnOnce(&mut Replicas<M>) + Send + 'static) {
+        let queue = match priority {
+            Priority::High => &self.0.high_priority_calls,
+            Priority::Low => &self.0.low_priority_calls,
+        };
+        let _ = queue.send(Box::new(call));
+    }
+
+    /// Like [`Self::run`], and returns the result.
+    pub fn call<T: Send + 'static, F: FnOnce(&mut Replicas<M>) -> T + Send + 'static>(
+        &self,
+        priority: Priority,
+        call: F,
+    ) -> impl Future<Output = T> + use<T, F, M> {
+        let (reply, result) = oneshot::channel();
+        self.run(priority, move |replicas| drop(reply.send(call(replicas))));
+        async move {
+            match result.await {
+                Ok(value) => value,
+                // The host ends only with its node.
+                Err(_) => std::future::pending().await,
+            }
+        }
+    }
+
+    /// Queues a command before it returns. With a `term`, only the leader of that term accepts it.
+    pub fn propose(
+        &self,
+        priority: Priority,
+        group_id: GroupId,
+        term: Option<u64>,
+        command: Bytes,
+    ) -> impl Future<Output = Result<M::Output, ReplicaError>> + use<M> {
+        let (reply, result) = oneshot::channel();
+        self.run(priority, move |replicas| match replicas.get_mut(group_id) {
+            Ok(replica) if term.is_none() || term == replica.get_leader_term() => {
+                replica.propose(command, reply)
+            }
+            _ => drop(reply.send(Err(ReplicaError::NotLeader))),
+        });
+        async move { result.await.unwrap_or(Err(ReplicaError::OutcomeUnknown)) }
+    }
+
+    /// Runs `read` on the state and the term, once a quorum has confirmed that this node leads.
+    pub fn read_confirmed<T: Send + 'static, F: FnOnce(&mut M, u64) -> T + Send + 'static>(
+        &self,
+        priority: Priority,
+        group_id: GroupId,
+        read: F,
+    ) -> impl Future<Output = Result<T, ReplicaError>> + use<T, F, M> {
+        let (reply, result) = oneshot::channel();
+        self.run(priority, move |replicas| {
+            if let Ok(replica) = replicas.get_mut(group_id) {
+                replica.read_confirmed(move |machine, term| drop(reply.send(read(machine, term))));
+            }
+        });
+        async move { result.await.map_err(|_| ReplicaError::NotLeader) }
+    }
+
+    /// Reads and verifies a replica's durable checkpoint. Damage starts its repair.
+    pub async fn read_snapshot(&self, group_id: GroupId) -> Option<Bytes> {
+        let (reply, result) = oneshot::channel();
+        self.run(Priority::Low, move |replicas| {
+            if let Ok(replica) = replicas.get_mut(group_id) {
+                replica.read_snapshot(reply);
+            }
+        });
+        result.await.ok().flatten()
+    }
+
+    pub fn get_status(&self) -> Arc<StatusTable> {
+        self.0.status.load_full()
+    }
+
+    pub fn get_statistics(&self) -> &HostStatistics {
+        &self.0.statistics
+    }
+
+    /// Makes every replica hand its leadership over and never campaign again.
+    pub fn start_shutdown(&self) {
+        self.run(Priority::High, Replicas::start_shutdown);
+    }
+
+    /// Serves an inbound connection of this host's channel.
+    pub fn accept_link(&self, connection: PeerConnection) {
+        let events = self.0.link_events.clone();
+        self.0.options.dialer.environment.spawn(self.0.options.pool, async move {
+            let peer = connection.peer;
+            let result: io::Result<()> = serve_inbound_link(connection, events).await;
+            tracing::debug!(peer, ?result, "an inbound Raft connection ended");
+        });
+    }
+}

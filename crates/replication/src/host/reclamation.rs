@@ -1,0 +1,71 @@
+//! Keeps a host's memory and WAL within their limits, whatever state its groups are in.
+
+use std::sync::atomic::Ordering;
+
+use super::Replicas;
+use crate::{Replica, StateMachine};
+
+/// Copying this much forward costs less than keeping a WAL file for it.
+const CHEAP_COPY_BYTES: u64 = 32 << 10;
+
+impl<M: StateMachine> Replicas<M> {
+    /// Evicts flushed entries, oldest first, until all replicas fit the budget.
+    pub(super) fn reclaim_memory(&mut self) {
+        let shared = &self.host.0;
+        let memory_bytes = loop {
+            let memory_bytes = self.replicas.values().map(Replica::get_memory_bytes).sum();
+            let evictable =
+                self.replicas.values_mut().filter(|r| r.get_oldest_evictable_time().is_some());
+            match evictable.min_by_key(|replica| replica.get_oldest_evictable_time()) {
+                Some(replica) if memory_bytes > shared.options.memory_bytes => {
+                    replica.evict_oldest_entries()
+                }
+                _ => break memory_bytes,
+            }
+        };
+        self.unflushed_bytes = self.replicas.values().map(Replica::get_unflushed_bytes).sum();
+        shared.statistics.memory_bytes.store(memory_bytes, Ordering::Relaxed);
+        shared.statistics.unflushed_bytes.store(self.unflushed_bytes, Ordering::Relaxed);
+    }
+
+    /// Frees the oldest WAL files. A group that still needs one takes a checkpoint if it can, and
+    /// otherwise has its live entries copied forward.
+    pub(super) fn reclaim_wal(&mut self) {
+        let (options, context) = (&self.host.0.options, &mut self.context);
+        self.host.0.statistics.wal_bytes.store(context.wal.get_size(), Ordering::Relaxed);
+        if let Some((required_sequence, release_sequence)) = self.pending_release {
+            if self.durable_sequence < required_sequence {
+                return;
+            }
+            context.wal.release_before(release_sequence);
+            self.pending_release = None;
+        }
+        let Some(end_sequence) = context.wal.get_oldest_file_end_sequence() else { return };
+        let soft_limit = options.memory_bytes + 2 * options.wal_file_size;
+        let wal_size = context.wal.get_size();
+        let is_old =
+            |sequence: Option<u64>| sequence.is_some_and(|sequence| sequence < end_sequence);
+        for replica in self.replicas.values_mut().filter(|r| is_old(r.get_oldest_needed_sequence()))
+        {
+            let is_cheap = replica.are_live_entries_smaller_than(CHEAP_COPY_BYTES);
+            if is_cheap || wal_size > 2 * soft_limit.max(self.unflushed_bytes) {
+                replica.copy_records_forward(context);
+            } else if wal_size > soft_limit {
+                replica.propose_checkpoint();
+            }
+        }
+        if is_old(self.witnesses.sequence) {
+            self.witnesses.append_record(&mut context.wal);
+        }
+        let needed = self.replicas.values().filter_map(Replica::get_oldest_needed_sequence);
+        if let Some(oldest) =
+            needed.chain(self.witnesses.sequence).min().filter(|&s| s >= end_sequence)
+        {
+            // The records that replace the released ones may not be durable yet.
+            self.pending_release = Some((
+                context.last_appended_sequence.max(self.witnesses.sequence.unwrap_or(0)),
+                oldest,
+            ));
+        }
+    }
+}

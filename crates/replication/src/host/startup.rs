@@ -1,0 +1,114 @@
+//! Opens a host from its directory, and adds replicas to it.
+
+use std::io;
+use std::sync::Arc;
+
+use forklog_env::Pool;
+use forklog_storage::{CheckpointFile, Wal, WalOptions};
+use futures::{StreamExt, TryStreamExt};
+use tokio::sync::mpsc;
+
+use super::driver::{Queues, Replicas};
+use super::{Host, HostOptions, Priority, Shared};
+use crate::checkpointer::{Checkpointer, RestoredMachine};
+use crate::identity::DiskIdentity;
+use crate::wal_record::{StoredGroup, WalContents};
+use crate::{GroupFiles, GroupId, NodeId, StateMachine};
+
+const LINK_EVENT_CAPACITY: usize = 1024;
+const CONCURRENT_CHECKPOINT_READS: usize = 8;
+
+impl<M: StateMachine> Host<M> {
+    /// Recovers every replica that the WAL names, and starts the host's task.
+    pub async fn open(
+        options: HostOptions,
+        group_files: Arc<dyn GroupFiles<M>>,
+    ) -> io::Result<Self> {
+        let environment = options.dialer.environment.clone();
+        environment.disk.create_directory(&options.directory.join("checkpoints")).await?;
+        let wal_options = WalOptions {
+            directory: options.directory.join("wal"),
+            file_size: options.wal_file_size,
+            sync_monitor: options.sync_monitor.clone(),
+        };
+        let (mut contents, mut replay_error) = (WalContents::default(), None);
+        let (wal, recovery) = Wal::open(&environment, wal_options, |sequence, record| {
+            replay_error =
+                replay_error.take().or_else(|| contents.replay_record(sequence, &record).err());
+        })
+        .await?;
+        if let Some(error) = replay_error {
+            return Err(io::Error::other(format!("cannot decode an intact WAL record: {error}")));
+        }
+        let incarnations = contents.groups.values().map(|group| group.state.trusted_incarnation);
+        let highest_incarnation = incarnations.max().unwrap_or(0);
+        let identity =
+            DiskIdentity::open(&environment, &options.directory, &recovery, highest_incarnation)
+                .await?;
+
+        let (high_priority_calls, high_priority) = mpsc::unbounded_channel();
+        let (low_priority_calls, low_priority) = mpsc::unbounded_channel();
+        let (link_events, links) = mpsc::channel(LINK_EVENT_CAPACITY);
+        let host = Self(Arc::new(Shared {
+            options,
+            group_files,
+            high_priority_calls,
+            low_priority_calls,
+            link_events,
+            status: Default::default(),
+            statistics: Default::default(),
+        }));
+        let groups = std::mem::take(&mut contents.groups);
+        let mut replicas =
+            Replicas::new(host.clone(), wal, identity, recovery.last_sequence, contents);
+        let mut opened = futures::stream::iter(groups)
+            .map(|(group_id, stored)| host.open_replica(group_id, stored))
+            .buffered(CONCURRENT_CHECKPOINT_READS);
+        while let Some(insert_replica) = opened.try_next().await? {
+            insert_replica(&mut replicas);
+        }
+        drop(opened);
+        environment.spawn(
+            host.0.options.pool,
+            replicas.run(Queues { high_priority, low_priority, links }),
+        );
+        Ok(host)
+    }
+
+    /// Creates this node's replica of a group, unless it exists. The first voter is the preferred
+    /// leader. Calls for one group must not overlap.
+    pub async fn add_group(&self, group_id: GroupId, voters: Vec<NodeId>) -> io::Result<()> {
+        if self.call(Priority::High, move |replicas| replicas.get_mut(group_id).is_err()).await {
+            let mut stored = StoredGroup::default();
+            stored.state.voters = voters;
+            self.call(Priority::High, self.open_replica(group_id, stored).await?).await;
+        }
+        Ok(())
+    }
+
+    async fn open_replica(
+        &self,
+        group_id: GroupId,
+        stored: StoredGroup,
+    ) -> io::Result<impl FnOnce(&mut Replicas<M>) + Send + use<M>> {
+        let environment = self.0.options.dialer.environment.clone();
+        let path = self.0.options.directory.join("checkpoints").join(group_id.to_string());
+        let (file, recovery) = CheckpointFile::open(&environment, path).await?;
+        if let Some(damage) = recovery.damage {
+            // Whether anything was lost shows in whether the WAL continues the intact prefix.
+            tracing::error!(group_id, damage, "the checkpoint is damaged");
+        }
+        let restored = RestoredMachine::from_checkpoint(group_id, recovery.checkpoint)?;
+        let (jobs, receiver) = mpsc::unbounded_channel();
+        let checkpointer = Checkpointer {
+            environment: environment.clone(),
+            host: self.clone(),
+            group_files: self.0.group_files.clone(),
+            group_id,
+            file,
+            is_damaged: false,
+        };
+        environment.spawn(Pool::Background, checkpointer.run(receiver));
+        Ok(move |replicas: &mut Replicas<M>| replicas.insert(group_id, stored, restored, jobs))
+    }
+}

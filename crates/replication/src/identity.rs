@@ -1,0 +1,160 @@
+//! Detects a disk that has forgotten something: one that is empty, copied, rolled back or corrupt.
+//!
+//! Every Raft frame carries the sender's durable [`DiskPosition`], and the receiver remembers it.
+//! A starting node compares what its peers remember with its own history of boots. On any doubt it
+//! takes a new incarnation, which makes each of its replicas recover before it votes.
+
+use std::io;
+use std::path::{Path, PathBuf};
+
+use forklog_env::Environment;
+use forklog_storage::{read_checked_file, write_checked_file};
+use serde::{Deserialize, Serialize};
+
+/// A peer that remembers an older boot causes a needless, but safe, recovery.
+const MAX_REMEMBERED_BOOTS: usize = 256;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct DiskPosition {
+    pub incarnation: u64,
+    pub boot_id: u64,
+    pub wal_sequence: u64,
+}
+
+impl DiskPosition {
+    /// Whether `self` replaces `remembered`. Frames of one boot can arrive out of order.
+    pub fn supersedes(&self, remembered: &Self) -> bool {
+        if self.incarnation != remembered.incarnation {
+            return self.incarnation > remembered.incarnation;
+        }
+        self.boot_id != remembered.boot_id || self.wal_sequence > remembered.wal_sequence
+    }
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct Boot {
+    id: u64,
+    /// The last sequence that recovery found, which is where the previous boot ended.
+    start_sequence: u64,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+struct BootHistory {
+    incarnation: u64,
+    directory_identity: u64,
+    boots: Vec<Boot>,
+}
+
+impl BootHistory {
+    fn includes(&self, position: DiskPosition) -> bool {
+        if position.incarnation != self.incarnation {
+            return position.incarnation < self.incarnation;
+        }
+        let Some(index) = self.boots.iter().position(|boot| boot.id == position.boot_id) else {
+            return false;
+        };
+        self.boots.get(index + 1).is_none_or(|next| position.wal_sequence <= next.start_sequence)
+    }
+}
+
+pub(crate) struct DiskIdentity {
+    environment: Environment,
+    path: PathBuf,
+    history: BootHistory,
+}
+
+impl DiskIdentity {
+    /// Records this boot. `highest_incarnation` is the highest that the WAL names.
+    pub async fn open(
+        environment: &Environment,
+        directory: &Path,
+        wal: &forklog_storage::WalRecovery,
+        highest_incarnation: u64,
+    ) -> io::Result<Self> {
+        let path = directory.join("identity");
+        let stored = match read_checked_file(environment, &path).await {
+            Err(error) if error.kind() == io::ErrorKind::InvalidData => None,
+            result => result?.and_then(|bytes| postcard::from_bytes::<BootHistory>(&bytes).ok()),
+        };
+        let directory_identity = environment.disk.get_file_identity(directory).await?;
+        let doubt = match &stored {
+            _ if wal.corruption.is_some() => wal.corruption.as_deref(),
+            None if wal.last_sequence > 0 => Some("the identity file is missing or corrupt"),
+            Some(history) if history.directory_identity != directory_identity => {
+                Some("the directory is a copy")
+            }
+            Some(history) if history.boots.iter().any(|b| b.start_sequence > wal.last_sequence) => {
+                Some("the WAL is shorter than at an earlier start")
+            }
+            _ => None,
+        };
+        let is_trusted = stored.is_some() && doubt.is_none();
+        let mut identity =
+            Self { environment: environment.clone(), path, history: stored.unwrap_or_default() };
+        let history = &mut identity.history;
+        history.directory_identity = directory_identity;
+        let id = environment.generate_random_u64();
+        history.boots.push(Boot { id, start_sequence: wal.last_sequence });
+        if history.boots.len() > MAX_REMEMBERED_BOOTS {
+            history.boots.remove(0);
+        }
+        if let Some(reason) = doubt {
+            tracing::warn!(directory = %directory.display(), reason, "replicas will recover from peers");
+        }
+        if is_trusted {
+            identity.save().await?
+        } else {
+            identity.renew(highest_incarnation).await?
+        }
+        Ok(identity)
+    }
+
+    pub fn get_incarnation(&self) -> u64 {
+        self.history.incarnation
+    }
+
+    pub fn get_position(&self, wal_sequence: u64) -> DiskPosition {
+        let boot = self.history.boots.last().expect("open records a boot");
+        DiskPosition { incarnation: self.history.incarnation, boot_id: boot.id, wal_sequence }
+    }
+
+    /// Whether this disk has everything that it had when a peer saw it at `position`.
+    pub fn includes(&self, position: DiskPosition) -> bool {
+        self.history.includes(position)
+    }
+
+    /// Takes an incarnation above `floor`. The wall clock makes it likely to exceed those that an
+    /// erased disk had; if it does not, the first peer that remembers one causes another renewal.
+    pub async fn renew(&mut self, floor: u64) -> io::Result<()> {
+        let history = &mut self.history;
+        let wall_time_ms = self.environment.get_wall_time_ms().max(0) as u64;
+        history.incarnation = wall_time_ms.max(history.incarnation.max(floor) + 1);
+        history.boots.drain(..history.boots.len() - 1);
+        self.save().await
+    }
+
+    async fn save(&self) -> io::Result<()> {
+        let payload = postcard::to_stdvec(&self.history).map_err(io::Error::other)?;
+        write_checked_file(&self.environment, &self.path, &payload).await
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn detects_each_kind_of_rollback() {
+        let boots = vec![Boot { id: 71, start_sequence: 0 }, Boot { id: 72, start_sequence: 100 }];
+        let history = BootHistory { incarnation: 5, directory_identity: 0, boots };
+        let includes = |incarnation, boot_id, wal_sequence| {
+            history.includes(DiskPosition { incarnation, boot_id, wal_sequence })
+        };
+        assert!(includes(5, 71, 100));
+        assert!(includes(5, 72, 900));
+        assert!(includes(4, 13, 900), "recovery has already covered an earlier incarnation");
+        assert!(!includes(5, 71, 101), "the copy was made during the boot");
+        assert!(!includes(5, 73, 1), "the copy was made before a later boot");
+        assert!(!includes(6, 71, 1), "the copy was made before a later incarnation");
+    }
+}

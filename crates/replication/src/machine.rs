@@ -1,0 +1,56 @@
+//! What the host requires of a replicated state machine.
+
+use std::collections::BTreeMap;
+use std::io;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use forklog_storage::Change;
+
+pub type NodeId = u32;
+pub type GroupId = u32;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ReplicaError {
+    /// The request was refused and has no effect.
+    #[error("this node does not lead the group")]
+    NotLeader,
+    /// The proposal may still commit under another leader.
+    #[error("leadership was lost before the commit; the outcome is unknown")]
+    OutcomeUnknown,
+}
+
+/// A deterministic state machine whose checkpoint is a key-value map.
+pub trait StateMachine: Sized + Send + Sync + 'static {
+    type Output: Send + 'static;
+    /// Data that must be on disk before the checkpoint that refers to it.
+    type Files: Send + Sync + 'static;
+
+    /// Builds the state from a checkpoint, which is empty for a new group.
+    fn restore(group_id: GroupId, entries: BTreeMap<Bytes, Bytes>) -> io::Result<Self>;
+
+    fn apply(&mut self, index: u64, term: u64, command: &Bytes) -> Self::Output;
+
+    /// Returns what changed since the last call. All replicas call it at the same `index`.
+    fn take_checkpoint(&mut self, index: u64) -> (Vec<Change>, Self::Files);
+
+    /// The checkpoint at `index` and its files are durable.
+    fn handle_durable_checkpoint(&mut self, _index: u64) {}
+
+    /// The entries up to `index`, a durable checkpoint, left memory. Drop references to them.
+    fn release_entries(&mut self, _index: u64) {}
+
+    fn handle_leadership_loss(&mut self) {}
+}
+
+/// Stores and transfers the files that checkpoints refer to.
+#[async_trait]
+pub trait GroupFiles<M: StateMachine>: Send + Sync + 'static {
+    async fn write_files(&self, group_id: GroupId, index: u64, files: &M::Files) -> io::Result<()>;
+
+    /// Returns the result of [`crate::Host::read_snapshot`] on the node `source`.
+    async fn fetch_snapshot(&self, source: NodeId, group_id: GroupId) -> io::Result<Bytes>;
+
+    /// Copies from `source` the files that `machine` refers to and this node lacks.
+    async fn fetch_files(&self, source: NodeId, group_id: GroupId, machine: &M) -> io::Result<()>;
+}

@@ -1,0 +1,151 @@
+//! When a replica campaigns, and when a leader hands over.
+
+use std::time::Duration;
+
+use raft::StateRole;
+use raft::eraftpb::{Message, MessageType};
+use tokio::time::Instant;
+
+use super::leadership::Leadership;
+use super::{Context, MAX_INFLIGHT_MESSAGES, Replica};
+use crate::{NodeId, StateMachine};
+
+/// A follower that is catching up shares its connection with other groups' appends.
+const LAGGING_INFLIGHT_MESSAGES: usize = 8;
+/// Election timeouts for which the preferred leader must be in sync before it takes over.
+const PREFERRED_LEADER_DELAY: u32 = 5;
+
+impl<M: StateMachine> Replica<M> {
+    /// For how long after a leader's message a follower grants no vote.
+    pub(super) fn get_promise_duration(&self) -> Duration {
+        self.options.election_timeout * 3 / 4
+    }
+
+    /// Shorter than the promise, to allow for 10% between the rates of two clocks.
+    pub(super) fn get_lease_duration(&self) -> Duration {
+        self.get_promise_duration() * 9 / 10
+    }
+
+    fn draw_delay(&self, context: &Context, min_percent: u32, spread_percent: u32) -> Duration {
+        let jitter = context.environment.generate_random_u64() % u64::from(spread_percent);
+        self.options.election_timeout * (min_percent + jitter as u32) / 100
+    }
+
+    /// Voters campaign in their order of preference, which makes split votes rare.
+    pub(super) fn schedule_election(&mut self, context: &Context, contact_time: Instant) {
+        let leader = self.raft.raft.leader_id as NodeId;
+        let candidates = self.voters.iter().filter(|&&voter| voter != leader);
+        let rank = candidates.take_while(|&&voter| voter != self.options.node_id).count() as u32;
+        self.election_deadline = contact_time + self.draw_delay(context, 100 + 25 * rank, 15);
+    }
+
+    pub(crate) fn tick(&mut self, context: &mut Context) {
+        self.is_poll_required = true;
+        self.raft.tick();
+        self.update_leadership(context);
+        self.send_recovery_queries(context);
+        self.repair_checkpoint(context);
+        if self.leadership.is_some() {
+            self.update_in_sync_followers(context);
+            self.hand_over_if_required(context);
+            self.propose_checkpoint_if_old(context);
+        } else if context.now >= self.election_deadline && self.is_fit_to_lead(context) {
+            self.election_deadline = context.now + self.draw_delay(context, 25, 50);
+            context.has_status_changed = true;
+            let _ = self.raft.campaign();
+        }
+    }
+
+    pub(super) fn is_fit_to_lead(&self, context: &Context) -> bool {
+        !context.is_unfit_to_lead
+            && self.recovery.is_none()
+            && !self.is_installing_snapshot()
+            && (!self.is_checkpoint_damaged || self.voters.len() == 1)
+    }
+
+    /// Starts or ends [`Leadership`] to match Raft's role. Call it after each step that can change
+    /// the role, so that nothing of one term is seen in another.
+    pub(super) fn update_leadership(&mut self, context: &mut Context) {
+        let raft = &self.raft.raft;
+        let leader_term = (raft.state == StateRole::Leader).then_some(raft.term);
+        if leader_term == self.leadership.as_ref().map(|leadership| leadership.term) {
+            return;
+        }
+        context.has_status_changed = true;
+        if self.leadership.take().is_some() {
+            tracing::debug!(group_id = self.group_id, "lost leadership");
+            self.machine.handle_leadership_loss();
+            self.schedule_election(context, context.now);
+        }
+        if let Some(term) = leader_term {
+            tracing::debug!(group_id = self.group_id, term, "became leader");
+            self.leadership = Some(Leadership::new(term, self.iter_peers()));
+            self.raft.ping();
+        }
+    }
+
+    pub(super) fn step_down(&mut self, context: &mut Context) {
+        let term = self.raft.raft.term;
+        self.raft.raft.become_follower(term, raft::INVALID_ID);
+        self.update_leadership(context);
+    }
+
+    /// A follower is in sync if it has what was committed one election timeout ago.
+    fn update_in_sync_followers(&mut self, context: &mut Context) {
+        let Some(leadership) = &mut self.leadership else { return };
+        let (now, timeout) = (context.now, self.options.election_timeout);
+        let raft = &mut self.raft.raft;
+        leadership.commit_samples.push_back((now, raft.raft_log.committed));
+        while leadership.commit_samples.pop_front_if(|(time, _)| *time + timeout < now).is_some() {}
+        let required_index = leadership.commit_samples[0].1;
+        for &node_id in &self.voters {
+            let Some(follower) = leadership.followers.get(&node_id) else { continue };
+            let matched_index =
+                raft.prs().get(node_id.into()).map_or(0, |progress| progress.matched);
+            let is_in_sync = follower.is_healthy
+                && matched_index >= required_index
+                && leadership.is_stamp_younger_than(follower.echoed_stamp, now, timeout);
+            let follower = leadership.followers.entry(node_id).or_default();
+            if is_in_sync != follower.in_sync_since.is_some() {
+                follower.in_sync_since = is_in_sync.then_some(now);
+                context.has_status_changed = true;
+                let window =
+                    if is_in_sync { MAX_INFLIGHT_MESSAGES } else { LAGGING_INFLIGHT_MESSAGES };
+                raft.adjust_max_inflight_msgs(node_id.into(), window);
+            }
+        }
+    }
+
+    fn hand_over_if_required(&mut self, context: &mut Context) {
+        let is_fit = self.is_fit_to_lead(context);
+        let Some(leadership) = &mut self.leadership else { return };
+        if self.raft.raft.lead_transferee.is_some() {
+            return;
+        }
+        if leadership.is_lease_revoked {
+            // The transfer timed out. Only a new term brings the lease back.
+            self.step_down(context);
+            if is_fit {
+                let term = self.raft.raft.term;
+                let msg_type = MessageType::MsgTimeoutNow;
+                let _ = self.raft.step(Message { msg_type, term, ..Message::default() });
+            }
+            return;
+        }
+        let (candidates, delay) = if is_fit {
+            (&self.voters[..1], self.options.election_timeout * PREFERRED_LEADER_DELAY)
+        } else {
+            (&self.voters[..], Duration::ZERO)
+        };
+        let is_eligible = |node_id: &&NodeId| {
+            let since =
+                leadership.followers.get(node_id).and_then(|follower| follower.in_sync_since);
+            since.is_some_and(|since| since + delay <= context.now)
+        };
+        if let Some(&target) = candidates.iter().find(is_eligible) {
+            tracing::debug!(group_id = self.group_id, target, "transferring leadership");
+            leadership.is_lease_revoked = true;
+            self.raft.transfer_leader(target.into());
+        }
+    }
+}

@@ -1,0 +1,113 @@
+//! What a leader tracks during one term: pending proposals, quorum rounds and its lease.
+//!
+//! Each heartbeat carries its send time, and followers echo it. The time that a majority has echoed
+//! both confirms the reads that arrived before it and starts the lease.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use tokio::sync::oneshot;
+use tokio::time::Instant;
+
+use crate::{NodeId, ReplicaError, StateMachine};
+
+pub(super) type ProposalReply<M> =
+    oneshot::Sender<Result<<M as StateMachine>::Output, ReplicaError>>;
+pub(super) type ConfirmedRead<M> = Box<dyn FnOnce(&mut M, u64) + Send>;
+
+#[derive(Default)]
+pub(super) struct Follower {
+    /// The latest heartbeat stamp that it echoed.
+    pub echoed_stamp: u64,
+    /// It is not recovering, and its disk makes progress.
+    pub is_healthy: bool,
+    /// Since when it has been healthy, responsive and caught up.
+    pub in_sync_since: Option<Instant>,
+    pub recovery_nonce: Option<u64>,
+}
+
+pub(super) struct Leadership<M: StateMachine> {
+    pub term: u64,
+    start_time: Instant,
+    last_stamp: u64,
+    quorum_stamp: u64,
+    pub followers: BTreeMap<NodeId, Follower>,
+    /// An entry of this term is applied, so the state includes every acknowledged command.
+    pub is_established: bool,
+    /// A transfer lets its target ignore the followers' promise, at any later time of this term.
+    pub is_lease_revoked: bool,
+    /// (index, reply), in index order. Dropping a reply reports an unknown outcome.
+    pub proposals: VecDeque<(u64, ProposalReply<M>)>,
+    /// (the last stamp sent before the read arrived, read), in arrival order.
+    reads: VecDeque<(u64, ConfirmedRead<M>)>,
+    pub checkpoint_proposal_index: u64,
+    /// Recent commit indexes with their times, to tell a lagging follower from a busy one.
+    pub commit_samples: VecDeque<(Instant, u64)>,
+}
+
+impl<M: StateMachine> Leadership<M> {
+    pub fn new(term: u64, follower_ids: impl Iterator<Item = NodeId>) -> Self {
+        Self {
+            term,
+            start_time: Instant::now(),
+            last_stamp: 0,
+            quorum_stamp: 0,
+            followers: follower_ids.map(|node_id| (node_id, Follower::default())).collect(),
+            is_established: false,
+            is_lease_revoked: false,
+            proposals: VecDeque::new(),
+            reads: VecDeque::new(),
+            checkpoint_proposal_index: 0,
+            commit_samples: VecDeque::new(),
+        }
+    }
+
+    /// Returns the nanoseconds since the election, strictly increasing.
+    pub fn create_stamp(&mut self, now: Instant) -> u64 {
+        self.last_stamp = ((now - self.start_time).as_nanos() as u64).max(self.last_stamp + 1);
+        if self.followers.is_empty() {
+            self.quorum_stamp = self.last_stamp;
+        }
+        self.last_stamp
+    }
+
+    pub fn is_stamp_younger_than(&self, stamp: u64, now: Instant, age: Duration) -> bool {
+        stamp > 0 && now < self.start_time + Duration::from_nanos(stamp) + age
+    }
+
+    pub fn record_echo(&mut self, node_id: NodeId, stamp: u64, is_healthy: bool) {
+        let Some(follower) = self.followers.get_mut(&node_id) else { return };
+        if stamp <= follower.echoed_stamp || stamp > self.last_stamp {
+            return;
+        }
+        follower.echoed_stamp = stamp;
+        follower.is_healthy = is_healthy;
+        let required_count = self.followers.len().div_ceil(2);
+        let stamps = || self.followers.values().map(|follower| follower.echoed_stamp);
+        let has_quorum =
+            |stamp: &u64| stamps().filter(|other| other >= stamp).count() >= required_count;
+        self.quorum_stamp = stamps().filter(has_quorum).max().unwrap_or(0);
+    }
+
+    pub fn has_lease(&self, now: Instant, lease_duration: Duration) -> bool {
+        self.is_established
+            && !self.is_lease_revoked
+            && self.is_stamp_younger_than(self.quorum_stamp, now, lease_duration)
+    }
+
+    pub fn enqueue_read(&mut self, read: ConfirmedRead<M>) {
+        self.reads.push_back((self.last_stamp, read));
+    }
+
+    /// Whether reads wait and no round in flight can confirm the oldest. Reads that arrive during a
+    /// round share the next one.
+    pub fn is_round_required(&self) -> bool {
+        self.reads.front().is_some_and(|(stamp, _)| {
+            *stamp == self.last_stamp || self.quorum_stamp == self.last_stamp
+        })
+    }
+
+    pub fn pop_confirmed_read(&mut self) -> Option<ConfirmedRead<M>> {
+        self.reads.pop_front_if(|(stamp, _)| *stamp < self.quorum_stamp).map(|(_, read)| read)
+    }
+}

@@ -1,0 +1,179 @@
+//! A replica's Raft log. It is entirely in memory; the WAL is read only at startup.
+
+use std::collections::VecDeque;
+use std::io;
+
+use bytes::Bytes;
+use raft::eraftpb::{Entry, Snapshot};
+use raft::{GetEntriesContext, RaftState, StorageError};
+use serde::{Deserialize, Serialize};
+
+/// Memory that an entry takes beside its data, with the state machine's index of it.
+const ENTRY_OVERHEAD_BYTES: u64 = 192;
+
+/// Orders logs by how up to date they are, as a Raft election does.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct LogPosition {
+    pub term: u64,
+    pub index: u64,
+}
+
+/// Returns an entry at which every replica takes a checkpoint.
+pub(crate) fn create_checkpoint_entry() -> Entry {
+    Entry { context: Bytes::from_static(b"checkpoint"), ..Entry::default() }
+}
+
+pub(crate) fn is_checkpoint_entry(entry: &Entry) -> bool {
+    !entry.context.is_empty()
+}
+
+pub(crate) fn get_memory_size(entry: &Entry) -> u64 {
+    entry.data.len() as u64 + ENTRY_OVERHEAD_BYTES
+}
+
+/// An entry without its index and data, as the WAL and the wire store it.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct EntryHeader {
+    term: u64,
+    is_checkpoint: bool,
+    data_length: usize,
+}
+
+impl EntryHeader {
+    pub fn from_entry(entry: &Entry) -> Self {
+        let is_checkpoint = is_checkpoint_entry(entry);
+        Self { term: entry.term, is_checkpoint, data_length: entry.data.len() }
+    }
+
+    /// Takes each entry's data from the front of `data`. It is copied, so that a cached entry does
+    /// not keep a larger read buffer alive.
+    pub fn decode_entries(
+        headers: Vec<Self>,
+        previous_index: u64,
+        data: &mut &[u8],
+    ) -> io::Result<Vec<Entry>> {
+        let decode_entry = |(header, offset): (Self, u64)| {
+            let entry_data =
+                data.split_off(..header.data_length).ok_or(io::ErrorKind::InvalidData)?;
+            Ok(Entry {
+                term: header.term,
+                index: previous_index.checked_add(offset).ok_or(io::ErrorKind::InvalidData)?,
+                data: Bytes::copy_from_slice(entry_data),
+                ..if header.is_checkpoint { create_checkpoint_entry() } else { Entry::default() }
+            })
+        };
+        headers.into_iter().zip(1..).map(decode_entry).collect()
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct ReplicaLog {
+    /// The position before the first entry.
+    start: LogPosition,
+    entries: VecDeque<Entry>,
+    memory_bytes: u64,
+    /// What raft-rs reads once, when it is created.
+    pub initial_state: RaftState,
+}
+
+impl ReplicaLog {
+    pub fn starting_after(start: LogPosition) -> Self {
+        Self { start, ..Self::default() }
+    }
+
+    pub fn get_start(&self) -> LogPosition {
+        self.start
+    }
+
+    pub fn get_last(&self) -> LogPosition {
+        let last = self.entries.back();
+        last.map_or(self.start, |entry| LogPosition { term: entry.term, index: entry.index })
+    }
+
+    pub fn get_memory_bytes(&self) -> u64 {
+        self.memory_bytes
+    }
+
+    pub fn get_entry(&self, index: u64) -> Option<&Entry> {
+        self.entries.get(index.checked_sub(self.start.index + 1)? as usize)
+    }
+
+    pub fn get_position(&self, index: u64) -> Option<LogPosition> {
+        if index == self.start.index {
+            return Some(self.start);
+        }
+        self.get_entry(index).map(|entry| LogPosition { term: entry.term, index })
+    }
+
+    pub fn contains(&self, position: LogPosition) -> bool {
+        self.get_position(position.index) == Some(position)
+    }
+
+    pub fn iter_after(&self, index: u64) -> impl Iterator<Item = &Entry> + Clone {
+        self.entries.range((index - self.start.index) as usize..)
+    }
+
+    pub fn replace_after(&mut self, index: u64, entries: Vec<Entry>) {
+        let removed = self.entries.drain((index - self.start.index) as usize..);
+        self.memory_bytes -= removed.map(|entry| get_memory_size(&entry)).sum::<u64>();
+        self.memory_bytes += entries.iter().map(get_memory_size).sum::<u64>();
+        self.entries.extend(entries);
+    }
+
+    pub fn remove_through(&mut self, position: LogPosition) {
+        let removed = self.entries.drain(..(position.index - self.start.index) as usize);
+        self.memory_bytes -= removed.map(|entry| get_memory_size(&entry)).sum::<u64>();
+        self.start = position;
+    }
+}
+
+impl raft::Storage for ReplicaLog {
+    fn initial_state(&self) -> raft::Result<RaftState> {
+        Ok(self.initial_state.clone())
+    }
+
+    fn entries(
+        &self,
+        low: u64,
+        high: u64,
+        max_size: impl Into<Option<u64>>,
+        _context: GetEntriesContext,
+    ) -> raft::Result<Vec<Entry>> {
+        if low <= self.start.index {
+            return Err(StorageError::Compacted.into());
+        }
+        let max_size = max_size.into().unwrap_or(u64::MAX);
+        let mut total_size = 0;
+        let is_within_limit = |entry: &&Entry| {
+            let is_first = total_size == 0;
+            total_size += get_memory_size(entry);
+            is_first || total_size <= max_size
+        };
+        let entries = self.iter_after(low - 1).take((high - low) as usize);
+        Ok(entries.take_while(is_within_limit).cloned().collect())
+    }
+
+    fn term(&self, index: u64) -> raft::Result<u64> {
+        match self.get_position(index) {
+            Some(position) => Ok(position.term),
+            None if index < self.start.index => Err(StorageError::Compacted.into()),
+            None => Err(StorageError::Unavailable.into()),
+        }
+    }
+
+    fn first_index(&self) -> raft::Result<u64> {
+        Ok(self.start.index + 1)
+    }
+
+    fn last_index(&self) -> raft::Result<u64> {
+        Ok(self.get_last().index)
+    }
+
+    /// Only tells the follower where this log starts. The follower pulls the data, if it needs it.
+    fn snapshot(&self, _request_index: u64, _to: u64) -> raft::Result<Snapshot> {
+        let mut snapshot = Snapshot::default();
+        snapshot.mut_metadata().index = self.start.index;
+        snapshot.mut_metadata().term = self.start.term;
+        Ok(snapshot)
+    }
+}

@@ -1,0 +1,337 @@
+//! One replica: raft-rs, its log and its state machine. It performs no I/O itself.
+
+mod election;
+mod leadership;
+pub(crate) mod log;
+mod messages;
+mod persistence;
+pub(crate) mod recovery;
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use bytes::Bytes;
+use forklog_env::Environment;
+use forklog_storage::Wal;
+use raft::eraftpb::{ConfState, Entry, HardState, Message};
+use raft::{RaftState, RawNode};
+use tokio::sync::{mpsc, oneshot};
+use tokio::time::Instant;
+
+use self::leadership::{Leadership, ProposalReply};
+use self::log::{LogPosition, ReplicaLog};
+use self::recovery::Recovery;
+use crate::checkpointer::{Job, RestoredMachine};
+use crate::host::GroupStatus;
+use crate::transport::Outbox;
+use crate::wal_record::{DurableState, LiveRecords, StoredGroup};
+use crate::{GroupId, NodeId, ReplicaError, StateMachine};
+
+/// The host ticks this many times in an election timeout.
+pub(crate) const TICKS_PER_ELECTION_TIMEOUT: u32 = 12;
+const MAX_MESSAGE_BYTES: u64 = 256 << 10;
+const MAX_INFLIGHT_MESSAGES: usize = 256;
+
+/// What the host lends a replica while it drives it.
+pub(crate) struct Context {
+    pub environment: Environment,
+    pub wal: Wal,
+    pub outbox: Outbox,
+    pub now: Instant,
+    pub incarnation: u64,
+    pub last_appended_sequence: u64,
+    /// A WAL write has been pending for too long, or the node is shutting down.
+    pub is_unfit_to_lead: bool,
+    /// Applied bytes after which a leader proposes a checkpoint.
+    pub checkpoint_bytes: u64,
+    pub has_status_changed: bool,
+    /// A leader counts on entries that this disk does not have.
+    pub has_evidence_of_loss: bool,
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct ReplicaOptions {
+    pub node_id: NodeId,
+    pub election_timeout: Duration,
+    /// A restart may have erased a promise made just before, so the boot counts as one.
+    pub boot_time: Instant,
+}
+
+/// The part of a Raft `Ready` that waits for the WAL.
+struct PendingWrite {
+    sequence: u64,
+    ready_number: u64,
+    messages: Vec<Message>,
+}
+
+enum Installation<M> {
+    None,
+    /// The replica neither appends nor applies while the checkpointer replaces its checkpoint.
+    Fetching,
+    Fetched(RestoredMachine<M>),
+}
+
+pub struct Replica<M: StateMachine> {
+    group_id: GroupId,
+    options: ReplicaOptions,
+    raft: RawNode<ReplicaLog>,
+    machine: M,
+    /// The first is the preferred leader.
+    voters: Vec<NodeId>,
+    applied_index: u64,
+    known_commit_index: u64,
+    leadership: Option<Leadership<M>>,
+    staged_proposals: Vec<(Entry, Option<ProposalReply<M>>)>,
+    last_leader_contact: Instant,
+    election_deadline: Instant,
+    recovery: Option<Recovery>,
+    /// The next poll writes a WAL record even if Raft has nothing to persist.
+    is_record_required: bool,
+    pending_writes: VecDeque<PendingWrite>,
+    live_records: LiveRecords,
+    jobs: mpsc::UnboundedSender<Job<M>>,
+    installation: Installation<M>,
+    is_checkpoint_damaged: bool,
+    checkpoints: persistence::CheckpointProgress,
+    pub(crate) is_poll_required: bool,
+}
+
+fn create_raft(node_id: NodeId, state: &DurableState, mut log: ReplicaLog) -> RawNode<ReplicaLog> {
+    let (start, last) = (log.get_start(), log.get_last());
+    // A checkpoint can be ahead of the WAL, and so of the stored term.
+    let vote = if last.term > state.term { node_id } else { state.vote };
+    let hard_state = HardState {
+        term: state.term.max(last.term),
+        vote: vote.into(),
+        // Past its own log, a replica cannot tell whether its last entries are the committed ones.
+        commit: if state.commit_index > last.index {
+            start.index
+        } else {
+            state.commit_index.max(start.index)
+        },
+        ..HardState::default()
+    };
+    let voters = state.voters.iter().map(|&voter| u64::from(voter));
+    log.initial_state = RaftState::new(hard_state, ConfState::from((voters, [])));
+    let config = raft::Config {
+        id: node_id.into(),
+        applied: start.index,
+        heartbeat_tick: 2,
+        election_tick: 10,
+        // The replica starts elections itself, from the injected randomness.
+        min_election_tick: usize::MAX - 1,
+        max_election_tick: usize::MAX,
+        max_size_per_msg: MAX_MESSAGE_BYTES,
+        max_inflight_msgs: MAX_INFLIGHT_MESSAGES,
+        check_quorum: true,
+        pre_vote: true,
+        skip_bcast_commit: true,
+        ..raft::Config::default()
+    };
+    let logger = slog::Logger::root(slog::Discard, slog::o!());
+    RawNode::new(&config, log, &logger).expect("the Raft configuration is valid")
+}
+
+/// Returns the entries of `log` that follow the checkpoint at `position`.
+fn trim_log(mut log: ReplicaLog, position: LogPosition) -> ReplicaLog {
+    if !log.contains(position) {
+        return ReplicaLog::starting_after(position);
+    }
+    log.remove_through(position);
+    log
+}
+
+impl<M: StateMachine> Replica<M> {
+    pub(crate) fn open(
+        context: &mut Context,
+        options: ReplicaOptions,
+        group_id: GroupId,
+        stored: StoredGroup,
+        restored: RestoredMachine<M>,
+        jobs: mpsc::UnboundedSender<Job<M>>,
+    ) -> Self {
+        let StoredGroup { state, log, live_records } = stored;
+        let has_gap = log.get_start().index > restored.position.index;
+        if has_gap {
+            tracing::error!(
+                group_id,
+                "the checkpoint is older than the WAL; recovering from peers"
+            );
+        }
+        let log = trim_log(log, restored.position);
+        let mut replica = Self {
+            group_id,
+            options,
+            raft: create_raft(options.node_id, &state, log),
+            machine: restored.machine,
+            voters: state.voters,
+            applied_index: restored.position.index,
+            known_commit_index: state.commit_index,
+            leadership: None,
+            staged_proposals: Vec::new(),
+            last_leader_contact: options.boot_time,
+            election_deadline: options.boot_time,
+            recovery: None,
+            is_record_required: true,
+            pending_writes: VecDeque::new(),
+            live_records,
+            jobs,
+            installation: Installation::None,
+            is_checkpoint_damaged: false,
+            checkpoints: persistence::CheckpointProgress::new(restored.position, context.now),
+            is_poll_required: true,
+        };
+        replica.schedule_election(context, options.boot_time);
+        if has_gap || state.trusted_incarnation != context.incarnation {
+            replica.start_recovery(context);
+        }
+        replica
+    }
+
+    /// The state, which on a follower or an unconfirmed leader may be behind the group's.
+    pub fn get_machine(&self) -> &M {
+        &self.machine
+    }
+
+    /// For changes to the machine's unreplicated parts only.
+    pub fn get_machine_mut(&mut self) -> &mut M {
+        &mut self.machine
+    }
+
+    pub fn get_applied_index(&self) -> u64 {
+        self.applied_index
+    }
+
+    /// Whether the checkpointer is replacing the state, and with it the files on disk.
+    pub fn is_installing_snapshot(&self) -> bool {
+        !matches!(self.installation, Installation::None)
+    }
+
+    /// The term, if this replica believes that it leads and has applied an entry of that term.
+    pub fn get_leader_term(&self) -> Option<u64> {
+        self.leadership.as_ref().filter(|l| l.is_established).map(|leadership| leadership.term)
+    }
+
+    /// Whether no other replica can be leader at `now`, so that the state is current.
+    pub fn has_lease(&self, now: Instant) -> bool {
+        self.leadership.as_ref().is_some_and(|l| l.has_lease(now, self.get_lease_duration()))
+    }
+
+    /// Appends a command. `reply` gets the result of applying it, or is dropped if this replica
+    /// loses leadership first.
+    pub fn propose(
+        &mut self,
+        command: Bytes,
+        reply: oneshot::Sender<Result<M::Output, ReplicaError>>,
+    ) {
+        assert!(!command.is_empty(), "an empty entry is a leader's first");
+        self.staged_proposals.push((Entry { data: command, ..Entry::default() }, Some(reply)));
+        self.is_poll_required = true;
+    }
+
+    /// Calls `read` with the state and the term once a quorum round that begins after this call has
+    /// confirmed the leadership. Drops it otherwise.
+    pub fn read_confirmed(&mut self, read: impl FnOnce(&mut M, u64) + Send + 'static) {
+        if let Some(leadership) = self.leadership.as_mut().filter(|l| l.is_established) {
+            leadership.enqueue_read(Box::new(read));
+            self.is_poll_required = true;
+        }
+    }
+
+    pub(crate) fn read_snapshot(&self, reply: oneshot::Sender<Option<Bytes>>) {
+        let _ = self.jobs.send(Job::Read(reply));
+    }
+
+    pub(crate) fn get_status(&self) -> GroupStatus {
+        let is_in_sync = |node_id: &NodeId| {
+            self.leadership.as_ref().is_some_and(|leadership| {
+                leadership
+                    .followers
+                    .get(node_id)
+                    .is_none_or(|follower| follower.in_sync_since.is_some())
+            })
+        };
+        GroupStatus {
+            term: self.raft.raft.term,
+            leader: Some(self.raft.raft.leader_id as NodeId).filter(|&leader| leader != 0),
+            is_established_leader: self.get_leader_term().is_some(),
+            in_sync_replicas: self.voters.iter().copied().filter(is_in_sync).collect(),
+            is_recovering: self.recovery.is_some() || self.is_installing_snapshot(),
+        }
+    }
+
+    fn get_log(&self) -> &ReplicaLog {
+        self.raft.store()
+    }
+
+    /// The last position, including entries that Raft has not yet handed over.
+    fn get_last_position(&self) -> LogPosition {
+        let log = &self.raft.raft.raft_log;
+        LogPosition { term: log.last_term(), index: log.last_index() }
+    }
+
+    fn get_commit_index(&self) -> u64 {
+        self.known_commit_index.max(self.raft.raft.raft_log.committed)
+    }
+
+    fn iter_peers(&self) -> impl Iterator<Item = NodeId> + '_ {
+        self.voters.iter().copied().filter(|&voter| voter != self.options.node_id)
+    }
+
+    /// Does all work that is due: proposals, WAL records, messages, apply and confirmed reads.
+    pub(crate) fn poll(&mut self, context: &mut Context) {
+        self.is_poll_required = false;
+        self.finish_installation(context);
+        self.finish_recovery(context);
+        self.update_leadership(context);
+        loop {
+            self.submit_proposals();
+            self.run_confirmed_reads(context);
+            self.handle_ready(context);
+            self.apply_committed_entries(context);
+            if self.staged_proposals.is_empty() {
+                break;
+            }
+        }
+    }
+
+    fn submit_proposals(&mut self) {
+        if self.staged_proposals.is_empty() {
+            return;
+        }
+        let raft = &mut self.raft.raft;
+        let first_index = raft.raft_log.last_index() + 1;
+        let leadership = self.leadership.as_mut().filter(|_| raft.lead_transferee.is_none());
+        let Some(leadership) = leadership else {
+            for reply in self.staged_proposals.drain(..).filter_map(|(_, reply)| reply) {
+                let _ = reply.send(Err(ReplicaError::NotLeader));
+            }
+            return;
+        };
+        let mut entries = Vec::with_capacity(self.staged_proposals.len());
+        for ((entry, reply), index) in self.staged_proposals.drain(..).zip(first_index..) {
+            match reply {
+                Some(reply) => leadership.proposals.push_back((index, reply)),
+                None => leadership.checkpoint_proposal_index = index,
+            }
+            entries.push(entry);
+        }
+        assert!(raft.append_entry(&mut entries), "uncommitted entries have no size limit");
+        raft.bcast_append();
+    }
+
+    fn run_confirmed_reads(&mut self, context: &Context) {
+        let Some(leadership) = &mut self.leadership else { return };
+        if leadership.followers.is_empty() {
+            leadership.create_stamp(context.now);
+        }
+        // The leader applies an entry before anyone learns of its commit, so there is no read
+        // index to wait for.
+        while let Some(read) = leadership.pop_confirmed_read() {
+            read(&mut self.machine, leadership.term);
+        }
+        if leadership.is_round_required() {
+            self.raft.ping();
+        }
+    }
+}

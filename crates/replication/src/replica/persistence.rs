@@ -1,0 +1,311 @@
+//! A replica's path through the WAL, the state machine and its checkpoints.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use raft::eraftpb::MessageType;
+use tokio::time::Instant;
+
+use super::log::{LogPosition, create_checkpoint_entry, get_memory_size, is_checkpoint_entry};
+use super::{Context, Installation, PendingWrite, Replica, create_raft, trim_log};
+use crate::checkpointer::{Job, RestoredMachine};
+use crate::wal_record::{DurableState, encode_group_record};
+use crate::{NodeId, StateMachine};
+
+/// A slow group still moves its entries out of the WAL and out of memory.
+const MAX_CHECKPOINT_AGE: Duration = Duration::from_secs(600);
+
+pub(super) struct CheckpointProgress {
+    durable: LogPosition,
+    /// Durable checkpoints whose entries are still in memory, oldest first.
+    evictable: VecDeque<(Instant, LogPosition)>,
+    /// The bytes of each checkpoint that is being written, oldest first.
+    bytes_in_progress: VecDeque<u64>,
+    applied_bytes_since: u64,
+    last_time: Instant,
+}
+
+impl CheckpointProgress {
+    pub fn new(durable: LogPosition, now: Instant) -> Self {
+        let (evictable, bytes_in_progress) = Default::default();
+        Self { durable, evictable, bytes_in_progress, applied_bytes_since: 0, last_time: now }
+    }
+}
+
+impl<M: StateMachine> Replica<M> {
+    fn get_durable_state(&self, context: &Context) -> DurableState {
+        DurableState {
+            voters: self.voters.clone(),
+            term: self.raft.raft.term,
+            vote: self.raft.raft.vote as NodeId,
+            commit_index: self.get_commit_index(),
+            trusted_incarnation: if self.recovery.is_some() { 0 } else { context.incarnation },
+        }
+    }
+
+    /// Writes the replica's state and its entries after `index`. Returns the WAL sequence.
+    fn append_record(&mut self, context: &mut Context, index: u64) -> u64 {
+        let log = self.get_log();
+        let previous = log.get_position(index).expect("the index is in the log");
+        let state = self.get_durable_state(context);
+        let sequence = context.wal.append(encode_group_record(
+            self.group_id,
+            state,
+            previous,
+            log.iter_after(index),
+        ));
+        context.last_appended_sequence = sequence;
+        self.live_records.push_back((self.get_log().get_last().index, sequence));
+        self.release_records();
+        sequence
+    }
+
+    /// The last record stays, for the state in it.
+    fn release_records(&mut self) {
+        while self.live_records.len() > 1
+            && self.live_records[0].0 <= self.checkpoints.durable.index
+        {
+            self.live_records.pop_front();
+        }
+    }
+
+    pub(super) fn handle_ready(&mut self, context: &mut Context) {
+        if !self.raft.has_ready() && !self.is_record_required {
+            return;
+        }
+        let mut ready = self.raft.ready();
+        let (messages, mut deferred_messages) =
+            (ready.take_messages(), ready.take_persisted_messages());
+        let entries = ready.take_entries();
+        let raft_applied_index = ready.committed_entries().last().map(|entry| entry.index);
+        let ready_number = ready.number();
+        let is_record_required = std::mem::take(&mut self.is_record_required) || ready.must_sync();
+        let previous_index =
+            entries.first().map_or(self.get_log().get_last().index, |entry| entry.index - 1);
+        self.raft.mut_store().replace_after(previous_index, entries);
+        self.raft.advance_append_async(ready);
+        if let Some(index) = raft_applied_index {
+            self.raft.advance_apply_to(index);
+        }
+        // A leader replicates while it syncs, and a heartbeat response claims nothing of the disk.
+        self.send_raft_messages(context, messages);
+        let is_heartbeat_response =
+            |m: &mut raft::eraftpb::Message| m.msg_type == MessageType::MsgHeartbeatResponse;
+        let heartbeat_responses = deferred_messages.extract_if(.., is_heartbeat_response).collect();
+        self.send_raft_messages(context, heartbeat_responses);
+
+        if is_record_required {
+            let sequence = self.append_record(context, previous_index);
+            self.pending_writes.push_back(PendingWrite {
+                sequence,
+                ready_number,
+                messages: deferred_messages,
+            });
+        } else if let Some(write) = self.pending_writes.back_mut() {
+            write.ready_number = ready_number;
+            write.messages.append(&mut deferred_messages);
+        } else {
+            self.raft.on_persist_ready(ready_number);
+            self.send_raft_messages(context, deferred_messages);
+        }
+    }
+
+    pub(crate) fn handle_wal_sync(&mut self, context: &mut Context, durable_sequence: u64) {
+        while let Some(write) = self.pending_writes.pop_front_if(|w| w.sequence <= durable_sequence)
+        {
+            self.raft.on_persist_ready(write.ready_number);
+            self.send_raft_messages(context, write.messages);
+            self.is_poll_required = true;
+        }
+    }
+
+    /// Applies up to the commit index, even past this replica's own sync: a majority has the
+    /// entries, so one slow disk, the leader's included, delays nothing.
+    pub(super) fn apply_committed_entries(&mut self, context: &mut Context) {
+        if self.is_installing_snapshot() {
+            return;
+        }
+        while self.applied_index < self.raft.raft.raft_log.committed {
+            self.applied_index += 1;
+            let entry = self
+                .raft
+                .store()
+                .get_entry(self.applied_index)
+                .expect("a committed entry is in the log");
+            let position = LogPosition { term: entry.term, index: entry.index };
+            self.checkpoints.applied_bytes_since += get_memory_size(entry);
+            if is_checkpoint_entry(entry) {
+                let (changes, files) = self.machine.take_checkpoint(entry.index);
+                let _ = self.jobs.send(Job::Write { position, changes, files });
+                let byte_count = std::mem::take(&mut self.checkpoints.applied_bytes_since);
+                self.checkpoints.bytes_in_progress.push_back(byte_count);
+                self.checkpoints.last_time = context.now;
+            } else if !entry.data.is_empty() {
+                let output = self.machine.apply(entry.index, entry.term, &entry.data);
+                // A leader never overwrites its own entries, and `leadership` ends with its term.
+                if let Some(leadership) = &mut self.leadership
+                    && let Some((_, reply)) =
+                        leadership.proposals.pop_front_if(|(index, _)| *index == entry.index)
+                {
+                    assert_eq!(
+                        entry.term, leadership.term,
+                        "entry {} is of another leader",
+                        entry.index
+                    );
+                    let _ = reply.send(Ok(output));
+                }
+            }
+            if let Some(leadership) =
+                self.leadership.as_mut().filter(|l| !l.is_established && l.term == position.term)
+            {
+                leadership.is_established = true;
+                context.has_status_changed = true;
+            }
+        }
+        // Groups of equal load would otherwise all flush at the same moment.
+        let spread_percent = 75 + u64::from(self.group_id.wrapping_mul(37) % 50);
+        if self.checkpoints.applied_bytes_since >= context.checkpoint_bytes * spread_percent / 100 {
+            self.propose_checkpoint();
+        }
+    }
+
+    /// Has an effect only on a leader that has none pending.
+    pub(crate) fn propose_checkpoint(&mut self) {
+        if self
+            .leadership
+            .as_ref()
+            .is_some_and(|l| l.checkpoint_proposal_index <= self.applied_index)
+            && self.raft.raft.lead_transferee.is_none()
+            && self.checkpoints.applied_bytes_since > 0
+            && self.staged_proposals.iter().all(|(_, reply)| reply.is_some())
+        {
+            self.staged_proposals.push((create_checkpoint_entry(), None));
+            self.is_poll_required = true;
+        }
+    }
+
+    pub(super) fn propose_checkpoint_if_old(&mut self, context: &Context) {
+        if context.now >= self.checkpoints.last_time + MAX_CHECKPOINT_AGE {
+            self.propose_checkpoint();
+        }
+    }
+
+    pub(crate) fn handle_durable_checkpoint(&mut self, position: LogPosition) {
+        self.checkpoints.durable = position;
+        self.checkpoints.evictable.push_back((Instant::now(), position));
+        self.checkpoints.bytes_in_progress.pop_front();
+        self.release_records();
+        self.machine.handle_durable_checkpoint(position.index);
+    }
+
+    pub(crate) fn get_memory_bytes(&self) -> u64 {
+        self.get_log().get_memory_bytes()
+    }
+
+    /// Applied bytes that no durable checkpoint covers yet.
+    pub(crate) fn get_unflushed_bytes(&self) -> u64 {
+        self.checkpoints.applied_bytes_since + self.get_flushing_bytes()
+    }
+
+    pub(crate) fn get_flushing_bytes(&self) -> u64 {
+        self.checkpoints.bytes_in_progress.iter().sum()
+    }
+
+    /// When the oldest entries that can leave memory were flushed.
+    pub(crate) fn get_oldest_evictable_time(&self) -> Option<Instant> {
+        let (time, position) = self.checkpoints.evictable.front()?;
+        (position.index <= self.raft.raft.raft_log.applied && !self.is_checkpoint_damaged)
+            .then_some(*time)
+    }
+
+    pub(crate) fn evict_oldest_entries(&mut self) {
+        if let Some((_, position)) = self.checkpoints.evictable.pop_front() {
+            self.raft.mut_store().remove_through(position);
+            self.machine.release_entries(position.index);
+        }
+    }
+
+    pub(crate) fn get_oldest_needed_sequence(&self) -> Option<u64> {
+        self.live_records.front().map(|(_, sequence)| *sequence)
+    }
+
+    pub(crate) fn are_live_entries_smaller_than(&self, byte_count: u64) -> bool {
+        let mut total_size = 0;
+        self.get_log().iter_after(self.checkpoints.durable.index).all(|entry| {
+            total_size += get_memory_size(entry);
+            total_size < byte_count
+        })
+    }
+
+    /// Writes all live entries to the WAL again, so that their old records can be released. Call it
+    /// only after a poll, when the log and the stored state agree.
+    pub(crate) fn copy_records_forward(&mut self, context: &mut Context) {
+        self.live_records.clear();
+        self.append_record(context, self.checkpoints.durable.index);
+    }
+
+    pub(crate) fn handle_damaged_checkpoint(&mut self) {
+        self.is_checkpoint_damaged = true;
+    }
+
+    /// Replaces a damaged checkpoint with a peer's, from which this log can be applied again.
+    pub(super) fn repair_checkpoint(&mut self, context: &mut Context) {
+        let leader = self.raft.raft.leader_id as NodeId;
+        if self.is_checkpoint_damaged
+            && !self.is_installing_snapshot()
+            && self.iter_peers().any(|peer| peer == leader)
+        {
+            self.start_installation(context, leader, self.get_log().get_start().index);
+        }
+    }
+
+    pub(super) fn start_installation(
+        &mut self,
+        context: &mut Context,
+        source: NodeId,
+        min_index: u64,
+    ) {
+        // A candidate must not win an election with a frozen state machine.
+        if self.raft.raft.state != raft::StateRole::Follower {
+            self.step_down(context);
+        }
+        self.installation = Installation::Fetching;
+        context.has_status_changed = true;
+        let _ = self.jobs.send(Job::Install { source, min_index });
+    }
+
+    pub(crate) fn handle_install_result(&mut self, restored: Option<RestoredMachine<M>>) {
+        self.installation = restored.map_or(Installation::None, Installation::Fetched);
+        self.is_poll_required = true;
+    }
+
+    /// Restarts the replica from the new checkpoint, exactly as after a crash at this point. A new
+    /// Raft instance takes its whole log to be durable, so pending writes finish first.
+    pub(super) fn finish_installation(&mut self, context: &mut Context) {
+        if !matches!(self.installation, Installation::Fetched(_)) {
+            return;
+        }
+        self.handle_ready(context);
+        if !self.pending_writes.is_empty() {
+            return;
+        }
+        let Installation::Fetched(restored) =
+            std::mem::replace(&mut self.installation, Installation::None)
+        else {
+            return;
+        };
+        let state = self.get_durable_state(context);
+        let log = trim_log(std::mem::take(self.raft.mut_store()), restored.position);
+        self.raft = create_raft(self.options.node_id, &state, log);
+        let previous_machine = std::mem::replace(&mut self.machine, restored.machine);
+        context
+            .environment
+            .spawn(forklog_env::Pool::Background, async move { drop(previous_machine) });
+        self.applied_index = restored.position.index;
+        self.known_commit_index = state.commit_index;
+        self.checkpoints = CheckpointProgress::new(restored.position, context.now);
+        self.is_checkpoint_damaged = false;
+        self.is_record_required = true;
+        context.has_status_changed = true;
+    }
+}

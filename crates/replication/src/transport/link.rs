@@ -1,0 +1,247 @@
+//! The Raft connections between two hosts: each dials the other and sends frames one way.
+//! Delivery is best effort, since Raft repeats what is lost.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
+
+use forklog_env::{Pool, Stream};
+use forklog_kafka::wire::{FrameReader, OutputBuffer};
+use raft::eraftpb::Message;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::sync::{mpsc, oneshot};
+use tokio::time::{Instant, sleep, timeout};
+
+use super::raft_frame::{MessageHeader, encode_header, encode_raft_frame, encode_raft_message};
+use super::{Channel, Dialer, MAX_FRAME_SIZE, PeerConnection, RaftFrame, encode_frame};
+use crate::identity::DiskPosition;
+use crate::replica::recovery::RecoveryReport;
+use crate::{GroupId, NodeId};
+
+const KEEPALIVE_INTERVAL: Duration = Duration::from_millis(500);
+/// TCP's own retransmission would take far longer to notice a dead peer or a healed partition.
+const SILENCE_TIMEOUT: Duration = Duration::from_secs(3);
+const RECONNECT_DELAY: Duration = Duration::from_millis(100);
+const MAX_QUEUED_BYTES: usize = 64 << 20;
+
+pub(crate) enum LinkEvent {
+    /// An outbound connection is up, and the peer remembers this disk at `remembered`.
+    Connected {
+        peer: NodeId,
+        remembered: Option<DiskPosition>,
+    },
+    /// An inbound connection replaces the peer's earlier ones. The reply has its generation, and
+    /// what this host remembers of the peer's disk.
+    Accepted {
+        peer: NodeId,
+        reply: oneshot::Sender<(u64, Option<DiskPosition>)>,
+        close: oneshot::Sender<()>,
+    },
+    Frame {
+        peer: NodeId,
+        generation: u64,
+        frame: RaftFrame,
+    },
+}
+
+struct OutboundLink {
+    frames: mpsc::UnboundedSender<OutputBuffer>,
+    queued_bytes: Arc<AtomicUsize>,
+    messages: OutputBuffer,
+    last_frame_time: Instant,
+    /// The host has compared its disk with what the peer remembers.
+    is_verified: bool,
+}
+
+/// Collects messages by peer until the host flushes them.
+pub(crate) struct Outbox {
+    dialer: Dialer,
+    channel: Channel,
+    pool: Pool,
+    events: mpsc::Sender<LinkEvent>,
+    links: BTreeMap<NodeId, OutboundLink>,
+}
+
+impl Outbox {
+    pub fn new(
+        dialer: Dialer,
+        channel: Channel,
+        pool: Pool,
+        events: mpsc::Sender<LinkEvent>,
+    ) -> Self {
+        Self { dialer, channel, pool, events, links: BTreeMap::new() }
+    }
+
+    pub fn add_peer(&mut self, peer: NodeId, address: &str) {
+        self.links.entry(peer).or_insert_with(|| {
+            let (frames, receiver) = mpsc::unbounded_channel();
+            let queued_bytes = Arc::<AtomicUsize>::default();
+            let sender = LinkSender {
+                dialer: self.dialer.clone(),
+                peer,
+                address: address.to_owned(),
+                channel: self.channel,
+                events: self.events.clone(),
+                frames: receiver,
+                queued_bytes: queued_bytes.clone(),
+            };
+            self.dialer.environment.spawn(self.pool, sender.run());
+            let messages = OutputBuffer::default();
+            OutboundLink {
+                frames,
+                queued_bytes,
+                messages,
+                last_frame_time: Instant::now(),
+                is_verified: false,
+            }
+        });
+    }
+
+    pub fn is_verified(&self, peer: NodeId) -> bool {
+        self.links.get(&peer).is_some_and(|link| link.is_verified)
+    }
+
+    pub fn are_all_verified(&self) -> bool {
+        self.links.values().all(|link| link.is_verified)
+    }
+
+    pub fn mark_verified(&mut self, peer: NodeId) {
+        self.links.entry(peer).and_modify(|link| link.is_verified = true);
+    }
+
+    fn encode_for(&mut self, peer: NodeId, encode: impl FnOnce(&mut OutputBuffer)) {
+        if let Some(link) = self.links.get_mut(&peer).filter(|link| link.is_verified) {
+            encode(&mut link.messages);
+        }
+    }
+
+    pub fn send_raft_message(&mut self, group_id: GroupId, message: &Message) {
+        self.encode_for(message.to as NodeId, |output| {
+            encode_raft_message(output, group_id, message)
+        });
+    }
+
+    pub fn send_recovery_query(&mut self, peer: NodeId, group_id: GroupId, nonce: u64) {
+        self.encode_for(peer, |output| {
+            encode_header(output, group_id, MessageHeader::RecoveryQuery { nonce })
+        });
+    }
+
+    pub fn send_recovery_reply(
+        &mut self,
+        peer: NodeId,
+        group_id: GroupId,
+        nonce: u64,
+        report: RecoveryReport,
+    ) {
+        let header = MessageHeader::RecoveryReply { nonce, report };
+        self.encode_for(peer, |output| encode_header(output, group_id, header));
+    }
+
+    /// Sends one frame to each peer that has messages. An idle peer gets an empty frame now and
+    /// then, so that it too remembers a recent `position`.
+    pub fn flush(&mut self, position: DiskPosition, now: Instant) {
+        for link in self.links.values_mut().filter(|link| link.is_verified) {
+            if link.messages.is_empty() && now < link.last_frame_time + KEEPALIVE_INTERVAL {
+                continue;
+            }
+            link.last_frame_time = now;
+            let mut frame = OutputBuffer::default();
+            encode_raft_frame(&mut frame, position, std::mem::take(&mut link.messages));
+            if link.queued_bytes.load(Ordering::Relaxed) < MAX_QUEUED_BYTES {
+                link.queued_bytes.fetch_add(frame.len(), Ordering::Relaxed);
+                let _ = link.frames.send(frame);
+            }
+        }
+    }
+}
+
+struct LinkSender {
+    dialer: Dialer,
+    peer: NodeId,
+    address: String,
+    channel: Channel,
+    events: mpsc::Sender<LinkEvent>,
+    frames: mpsc::UnboundedReceiver<OutputBuffer>,
+    queued_bytes: Arc<AtomicUsize>,
+}
+
+impl LinkSender {
+    async fn run(mut self) {
+        let peer = self.peer;
+        loop {
+            let connection = self.dialer.connect(peer, &self.address, self.channel).await;
+            // Frames that waited for the connection are stale.
+            while let Ok(frame) = self.frames.try_recv() {
+                self.queued_bytes.fetch_sub(frame.len(), Ordering::Relaxed);
+            }
+            if let Ok((stream, remembered)) = connection {
+                let _ = self.events.send(LinkEvent::Connected { peer, remembered }).await;
+                let Err(error) = self.send_frames(stream).await else { return };
+                tracing::info!(peer, channel = ?self.channel, %error, "lost the connection to a peer");
+            }
+            sleep(RECONNECT_DELAY).await;
+        }
+    }
+
+    /// Returns `Ok` when the host has ended.
+    async fn send_frames(&mut self, stream: Box<dyn Stream>) -> io::Result<()> {
+        let (mut reader, mut writer) = tokio::io::split(stream);
+        let watch_keepalives = async {
+            while timeout(SILENCE_TIMEOUT, reader.read(&mut [0; 64])).await?? > 0 {}
+            Err(io::ErrorKind::UnexpectedEof.into())
+        };
+        let write_frames = async {
+            while let Some(mut output) = self.frames.recv().await {
+                while let Ok(frame) = self.frames.try_recv() {
+                    output.append(frame);
+                }
+                self.queued_bytes.fetch_sub(output.len(), Ordering::Relaxed);
+                output.write_to(&mut writer).await?;
+            }
+            writer.shutdown().await
+        };
+        tokio::select! {
+            biased;
+            result = write_frames => result,
+            result = watch_keepalives => result,
+        }
+    }
+}
+
+/// Passes a peer's frames to the host until the connection fails or a newer one replaces it.
+pub(crate) async fn serve_inbound_link(
+    connection: PeerConnection,
+    events: mpsc::Sender<LinkEvent>,
+) -> io::Result<()> {
+    let peer = connection.peer;
+    let ((reply, accepted), (close, closed)) = (oneshot::channel(), oneshot::channel());
+    let _ = events.send(LinkEvent::Accepted { peer, reply, close }).await;
+    let (generation, remembered) = accepted.await.map_err(io::Error::other)?;
+    let (mut reader, mut writer) = tokio::io::split(connection.greet(remembered).await?);
+    let read_frames = async {
+        let mut frames = FrameReader::new(MAX_FRAME_SIZE);
+        while let Some(frame) = frames.read_frame(&mut reader).await? {
+            let _ = events
+                .send(LinkEvent::Frame { peer, generation, frame: RaftFrame::decode(&frame)? })
+                .await;
+        }
+        Ok(())
+    };
+    let send_keepalives = async {
+        let mut output = OutputBuffer::default();
+        loop {
+            sleep(KEEPALIVE_INTERVAL).await;
+            encode_frame(&mut output, &(), std::iter::empty());
+            output.write_to(&mut writer).await?;
+        }
+    };
+    tokio::select! {
+        biased;
+        result = read_frames => result,
+        result = send_keepalives => result,
+        _ = closed => Ok(()),
+    }
+}

@@ -1,0 +1,156 @@
+//! Connections between nodes. Each carries one [`Channel`], so that Raft messages never queue
+//! behind bulk transfers or fork work. A frame is a big-endian `u32` length and a body whose first
+//! byte is its kind.
+
+mod link;
+mod raft_frame;
+mod rpc;
+
+use std::io;
+use std::time::Duration;
+
+use bytes::{BufMut, Bytes};
+use forklog_env::{Environment, Stream};
+use forklog_kafka::wire::{FrameReader, OutputBuffer};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+pub(crate) use link::{LinkEvent, Outbox, serve_inbound_link};
+pub(crate) use raft_frame::{GroupMessage, RaftFrame};
+pub use rpc::{RpcClient, RpcError, RpcHandler, serve_rpc};
+
+use crate::NodeId;
+
+const PROTOCOL_VERSION: u32 = 1;
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(2);
+const MAX_HANDSHAKE_SIZE: usize = 4096;
+/// Above the largest snapshot, which is that of a catalog with 300,000 forks.
+const MAX_FRAME_SIZE: usize = 1 << 30;
+
+const CONTROL_FRAME: u8 = 0;
+/// Its loss, duplication or reordering is harmless.
+const RAFT_FRAME: u8 = 1;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Channel {
+    ShardRaft,
+    ControllerRaft,
+    ControlRpc,
+    ForkRpc,
+    RepairRpc,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Hello {
+    protocol_version: u32,
+    cluster_id: String,
+    from: NodeId,
+    to: NodeId,
+    channel: Channel,
+}
+
+/// Appends a frame of `header`, then `parts` by reference.
+fn encode_frame<'a>(
+    output: &mut OutputBuffer,
+    header: &impl Serialize,
+    parts: impl Iterator<Item = &'a Bytes> + Clone,
+) {
+    let header = postcard::to_stdvec(header).expect("a frame header is serializable");
+    let length = 1 + header.len() + parts.clone().map(Bytes::len).sum::<usize>();
+    output.put_u32(length as u32);
+    output.put_u8(CONTROL_FRAME);
+    output.put_slice(&header);
+    parts.for_each(|part| output.push_bytes(part.clone()));
+}
+
+/// Splits a frame into its header and the bytes after it.
+fn decode_frame<T: DeserializeOwned>(frame: Option<Bytes>) -> io::Result<(T, Bytes)> {
+    let frame = frame.ok_or(io::ErrorKind::UnexpectedEof)?;
+    let Some((&CONTROL_FRAME, body)) = frame.split_first() else {
+        return Err(io::Error::other("unknown frame kind"));
+    };
+    let (header, rest) = postcard::take_from_bytes(body).map_err(io::Error::other)?;
+    Ok((header, frame.slice_ref(rest)))
+}
+
+async fn write_frame(stream: &mut Box<dyn Stream>, header: &impl Serialize) -> io::Result<()> {
+    let mut output = OutputBuffer::default();
+    encode_frame(&mut output, header, std::iter::empty());
+    output.write_to(stream).await
+}
+
+/// Neither side sends more until it has the other's handshake frame, so no later frame is read.
+async fn read_handshake<T: DeserializeOwned>(stream: &mut Box<dyn Stream>) -> io::Result<T> {
+    let frame = FrameReader::new(MAX_HANDSHAKE_SIZE).read_frame(stream).await?;
+    Ok(decode_frame(frame)?.0)
+}
+
+/// This node's side of peer connections.
+#[derive(Clone)]
+pub struct Dialer {
+    pub environment: Environment,
+    pub cluster_id: String,
+    pub node_id: NodeId,
+}
+
+impl Dialer {
+    /// Returns the stream and the greeting with which the peer accepted it.
+    async fn connect<T: DeserializeOwned>(
+        &self,
+        to: NodeId,
+        address: &str,
+        channel: Channel,
+    ) -> io::Result<(Box<dyn Stream>, T)> {
+        let cluster_id = self.cluster_id.clone();
+        let hello = Hello {
+            protocol_version: PROTOCOL_VERSION,
+            cluster_id,
+            from: self.node_id,
+            to,
+            channel,
+        };
+        let handshake = async {
+            let mut stream = self.environment.network.connect(address).await?;
+            write_frame(&mut stream, &hello).await?;
+            let greeting: Result<T, String> = read_handshake(&mut stream).await?;
+            Ok((stream, greeting.map_err(io::Error::other)?))
+        };
+        tokio::time::timeout(HANDSHAKE_TIMEOUT, handshake).await?
+    }
+}
+
+/// An inbound connection whose peer waits for the greeting.
+pub struct PeerConnection {
+    pub peer: NodeId,
+    pub channel: Channel,
+    stream: Box<dyn Stream>,
+}
+
+impl PeerConnection {
+    /// Binds the stream to the calling task's pool and accepts the peer.
+    async fn greet(self, greeting: impl Serialize) -> io::Result<Box<dyn Stream>> {
+        let mut stream = self.stream.move_to_current_pool()?;
+        write_frame(&mut stream, &Ok::<_, String>(greeting)).await?;
+        Ok(stream)
+    }
+}
+
+/// Reads the handshake of an inbound connection, and refuses one that is meant for another node.
+pub async fn accept_peer(
+    dialer: &Dialer,
+    mut stream: Box<dyn Stream>,
+) -> io::Result<PeerConnection> {
+    let hello: Hello =
+        tokio::time::timeout(HANDSHAKE_TIMEOUT, read_handshake(&mut stream)).await??;
+    let expected = (PROTOCOL_VERSION, &dialer.cluster_id, dialer.node_id);
+    let actual = (hello.protocol_version, &hello.cluster_id, hello.to);
+    if actual != expected {
+        let message = format!(
+            "node {} dialed (protocol version, cluster_id, node_id) {actual:?} and reached {expected:?}",
+            hello.from
+        );
+        write_frame(&mut stream, &Err::<(), _>(&message)).await?;
+        return Err(io::Error::other(message));
+    }
+    Ok(PeerConnection { peer: hello.from, channel: hello.channel, stream })
+}

@@ -1,0 +1,167 @@
+//! Requests and responses between nodes, many in flight on one connection.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use forklog_env::{Pool, Stream};
+use forklog_kafka::wire::{FrameReader, OutputBuffer};
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use tokio::sync::{mpsc, oneshot};
+use tokio::time::{Instant, sleep_until, timeout};
+
+use super::{Channel, Dialer, MAX_FRAME_SIZE, PeerConnection, decode_frame, encode_frame};
+use crate::NodeId;
+
+/// Requests of one connection that are handled at once. TCP holds back the rest.
+const MAX_CONCURRENT_REQUESTS: usize = 4096;
+const MAX_BUFFERED_RESPONSE_BYTES: usize = 8 << 20;
+/// A peer that has requests pending sends a keepalive more often than this.
+const SILENCE_TIMEOUT: Duration = Duration::from_secs(2);
+const KEEPALIVE_INTERVAL: Duration = Duration::from_millis(500);
+const KEEPALIVE_ID: u64 = 0;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum RpcError {
+    /// The request was not sent.
+    #[error("the node is unreachable")]
+    Unreachable,
+    /// The request may have been handled.
+    #[error("the node did not answer")]
+    NoResponse,
+}
+
+type Reply = oneshot::Sender<Result<Bytes, RpcError>>;
+
+/// Calls one peer on one channel. It connects on demand.
+pub struct RpcClient {
+    calls: mpsc::UnboundedSender<(Bytes, Reply)>,
+}
+
+impl RpcClient {
+    pub fn new(
+        dialer: Dialer,
+        peer: NodeId,
+        address: String,
+        channel: Channel,
+        pool: Pool,
+    ) -> Self {
+        let (calls, mut receiver) = mpsc::unbounded_channel::<(Bytes, Reply)>();
+        dialer.environment.clone().spawn(pool, async move {
+            while let Some(call) = receiver.recv().await {
+                match dialer.connect::<()>(peer, &address, channel).await {
+                    Ok((stream, ())) => {
+                        if let Err(error) = exchange_calls(stream, call, &mut receiver).await {
+                            tracing::debug!(peer, ?channel, %error, "an RPC connection failed");
+                        }
+                    }
+                    Err(error) => {
+                        tracing::debug!(peer, ?channel, %error, "cannot connect");
+                        let waiting_calls = std::iter::from_fn(|| receiver.try_recv().ok());
+                        for (_, reply) in std::iter::once(call).chain(waiting_calls) {
+                            let _ = reply.send(Err(RpcError::Unreachable));
+                        }
+                    }
+                }
+            }
+        });
+        Self { calls }
+    }
+
+    pub async fn call(&self, request: Bytes, call_timeout: Duration) -> Result<Bytes, RpcError> {
+        let (reply, response) = oneshot::channel();
+        let _ = self.calls.send((request, reply));
+        match timeout(call_timeout, response).await {
+            Ok(Ok(result)) => result,
+            _ => Err(RpcError::NoResponse),
+        }
+    }
+}
+
+async fn exchange_calls(
+    stream: Box<dyn Stream>,
+    first_call: (Bytes, Reply),
+    calls: &mut mpsc::UnboundedReceiver<(Bytes, Reply)>,
+) -> io::Result<()> {
+    let (mut reader, mut writer) = tokio::io::split(stream);
+    let (mut frames, mut output) = (FrameReader::new(MAX_FRAME_SIZE), OutputBuffer::default());
+    let mut pending = BTreeMap::<u64, Reply>::new();
+    let (mut next_call, mut last_id) = (Some(first_call), KEEPALIVE_ID);
+    let mut last_activity = Instant::now();
+    loop {
+        if let Some((request, reply)) = next_call.take().filter(|(_, reply)| !reply.is_closed()) {
+            if pending.is_empty() {
+                last_activity = Instant::now();
+            }
+            last_id += 1;
+            encode_frame(&mut output, &last_id, std::iter::once(&request));
+            pending.insert(last_id, reply);
+        }
+        tokio::select! {
+            biased;
+            call = calls.recv() => match call {
+                Some(call) => next_call = Some(call),
+                None => return Ok(()),
+            },
+            result = output.write_to(&mut writer), if !output.is_empty() => result?,
+            frame = frames.read_frame(&mut reader) => {
+                let (id, response) = decode_frame::<u64>(frame?)?;
+                last_activity = Instant::now();
+                if let Some(reply) = pending.remove(&id) {
+                    let _ = reply.send(Ok(response));
+                }
+            }
+            () = sleep_until(last_activity + SILENCE_TIMEOUT), if !pending.is_empty() => {
+                return Err(io::ErrorKind::TimedOut.into());
+            }
+        }
+    }
+}
+
+#[async_trait]
+pub trait RpcHandler: Send + Sync + 'static {
+    /// An error closes the connection.
+    async fn handle_request(self: Arc<Self>, peer: NodeId, request: Bytes) -> io::Result<Bytes>;
+}
+
+/// Answers a peer's requests on the calling task's pool.
+pub async fn serve_rpc(
+    connection: PeerConnection,
+    handler: Arc<impl RpcHandler>,
+) -> io::Result<()> {
+    let peer = connection.peer;
+    let (mut reader, mut writer) = tokio::io::split(connection.greet(()).await?);
+    let (mut frames, mut output) = (FrameReader::new(MAX_FRAME_SIZE), OutputBuffer::default());
+    let mut responses = FuturesUnordered::new();
+    let mut last_send = Instant::now();
+    loop {
+        let has_capacity =
+            responses.len() < MAX_CONCURRENT_REQUESTS && output.len() < MAX_BUFFERED_RESPONSE_BYTES;
+        tokio::select! {
+            biased;
+            Some((id, response)) = responses.next() => {
+                let (id, response): (u64, io::Result<Bytes>) = (id, response);
+                encode_frame(&mut output, &id, std::iter::once(&response?));
+            }
+            result = output.write_to(&mut writer), if !output.is_empty() => {
+                result?;
+                last_send = Instant::now();
+            }
+            frame = frames.read_frame(&mut reader), if has_capacity => {
+                let (id, request) = decode_frame(frame?)?;
+                let handler = handler.clone();
+                if responses.is_empty() {
+                    last_send = Instant::now();
+                }
+                responses.push(async move { (id, handler.handle_request(peer, request).await) });
+            }
+            () = sleep_until(last_send + KEEPALIVE_INTERVAL), if !responses.is_empty() && output.is_empty() => {
+                encode_frame(&mut output, &KEEPALIVE_ID, std::iter::empty());
+            }
+        }
+    }
+}

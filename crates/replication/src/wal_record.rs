@@ -1,0 +1,97 @@
+//! What a host stores in its WAL, and how replay rebuilds each group's log from it.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::io;
+
+use bytes::Bytes;
+use raft::eraftpb::Entry;
+use serde::{Deserialize, Serialize};
+
+use crate::identity::DiskPosition;
+use crate::replica::log::{EntryHeader, LogPosition, ReplicaLog};
+use crate::{GroupId, NodeId};
+
+/// The state of a replica other than its entries. Each of its records repeats it.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct DurableState {
+    pub voters: Vec<NodeId>,
+    pub term: u64,
+    pub vote: NodeId,
+    /// The highest index that this replica has ever known to be committed.
+    pub commit_index: u64,
+    /// The replica may vote only while this equals the disk's incarnation.
+    pub trusted_incarnation: u64,
+}
+
+#[derive(Serialize, Deserialize)]
+enum RecordHeader {
+    /// Replaces all of the group's entries after `previous`. Their data follows the header.
+    Group {
+        group_id: GroupId,
+        state: DurableState,
+        previous: LogPosition,
+        entries: Vec<EntryHeader>,
+    },
+    Witnesses(BTreeMap<NodeId, DiskPosition>),
+}
+
+fn encode_header(header: &RecordHeader) -> Bytes {
+    postcard::to_stdvec(header).expect("a record header is serializable").into()
+}
+
+pub(crate) fn encode_group_record<'a>(
+    group_id: GroupId,
+    state: DurableState,
+    previous: LogPosition,
+    entries: impl Iterator<Item = &'a Entry> + Clone,
+) -> Vec<Bytes> {
+    let headers = entries.clone().map(EntryHeader::from_entry).collect();
+    let header =
+        encode_header(&RecordHeader::Group { group_id, state, previous, entries: headers });
+    std::iter::once(header).chain(entries.map(|entry| entry.data.clone())).collect()
+}
+
+pub(crate) fn encode_witness_record(witnesses: &BTreeMap<NodeId, DiskPosition>) -> Vec<Bytes> {
+    vec![encode_header(&RecordHeader::Witnesses(witnesses.clone()))]
+}
+
+/// The WAL records that a replica still needs: (last entry index, WAL sequence), oldest first.
+pub(crate) type LiveRecords = VecDeque<(u64, u64)>;
+
+#[derive(Default)]
+pub(crate) struct StoredGroup {
+    pub state: DurableState,
+    pub log: ReplicaLog,
+    pub live_records: LiveRecords,
+}
+
+#[derive(Default)]
+pub(crate) struct WalContents {
+    pub groups: BTreeMap<GroupId, StoredGroup>,
+    pub witnesses: BTreeMap<NodeId, DiskPosition>,
+    pub witness_sequence: Option<u64>,
+}
+
+impl WalContents {
+    pub fn replay_record(&mut self, sequence: u64, record: &[u8]) -> io::Result<()> {
+        let (header, mut data) = postcard::take_from_bytes(record).map_err(io::Error::other)?;
+        match header {
+            RecordHeader::Witnesses(witnesses) => {
+                self.witnesses = witnesses;
+                self.witness_sequence = Some(sequence);
+            }
+            RecordHeader::Group { group_id, state, previous, entries } => {
+                let entries = EntryHeader::decode_entries(entries, previous.index, &mut data)?;
+                let group = self.groups.entry(group_id).or_default();
+                group.state = state;
+                if !group.log.contains(previous) {
+                    // Earlier records were released, or a snapshot replaced the log.
+                    group.log = ReplicaLog::starting_after(previous);
+                }
+                group.log.replace_after(previous.index, entries);
+                group.live_records.push_back((group.log.get_last().index, sequence));
+            }
+        }
+        Ok(())
+    }
+}
