@@ -9,8 +9,8 @@ use forklog_env::{Environment, allocate_aligned};
 
 use crate::commit::{CommitEncoder, CommitTag, DecodedCommit, decode_commit};
 use crate::files::{
-    CREATE_DIRECT, OPEN_DIRECT, TEMPORARY_EXTENSION, TemporaryFile, add_path_to_error,
-    allow_not_found, is_disk_full, read_prefix, sync_file, sync_parent_directory, write_in_pieces,
+    CREATE_DIRECT, OPEN_DIRECT, TemporaryFile, add_path_to_error, allow_not_found, is_disk_full,
+    read_prefix, sync_file, sync_parent_directory, write_in_pieces,
 };
 use crate::format::{Format, PAGE_SIZE, create_corruption_error, serialize_value};
 
@@ -127,7 +127,7 @@ impl CheckpointFile {
         path: PathBuf,
     ) -> io::Result<(Self, CheckpointRecovery)> {
         let disk = &environment.disk;
-        allow_not_found(disk.remove_file(&path.with_added_extension(TEMPORARY_EXTENSION)).await)?;
+        allow_not_found(disk.remove_file(&TemporaryFile::get_path(&path)).await)?;
         let (mut recovery, layout) = match allow_not_found(disk.open(&path, OPEN_DIRECT).await)? {
             Some(file) => {
                 sync_file(environment, &*file, &path).await;

@@ -80,13 +80,16 @@ pub(crate) struct TemporaryFile {
 }
 
 impl TemporaryFile {
-    /// Creates `path_prefix` with [`TEMPORARY_EXTENSION`] added.
+    pub fn get_path(path_prefix: &Path) -> PathBuf {
+        path_prefix.with_added_extension(TEMPORARY_EXTENSION)
+    }
+
     pub async fn create(
         environment: &Environment,
         path_prefix: &Path,
         mode: OpenMode,
     ) -> io::Result<Self> {
-        let path = path_prefix.with_added_extension(TEMPORARY_EXTENSION);
+        let path = Self::get_path(path_prefix);
         Ok(Self { file: environment.disk.open(&path, mode).await?, path })
     }
 

@@ -5,10 +5,16 @@ mod checkpoint;
 mod commit;
 mod files;
 mod format;
+mod scheduler;
+mod segment;
 mod sync_monitor;
 mod wal;
 
 pub use checkpoint::{Change, Checkpoint, CheckpointFile, CheckpointRecovery};
 pub use files::{read_checked_file, write_checked_file};
+pub use segment::{
+    AppendMark, ChunkBatch, ChunkId, ClassStatistics, MAX_TRANSFER_LENGTH, ReadClass, SegmentError,
+    SegmentId, SegmentManifest, SegmentStatistics, SegmentStore, SegmentStoreOptions,
+};
 pub use sync_monitor::SyncMonitor;
 pub use wal::{Wal, WalOptions, WalRecovery};

@@ -1,0 +1,194 @@
+//! Segments: immutable files of committed batches, identical on each replica.
+
+mod builder;
+mod directory;
+mod index;
+mod output;
+mod reader;
+mod reclaim;
+mod transfer;
+mod types;
+
+use std::io;
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use forklog_env::{Environment, Pool};
+use forklog_kafka::records::{RecordPosition, StoredBatch};
+use parking_lot::Mutex;
+
+use self::directory::SegmentDirectory;
+use self::index::split_into_runs;
+use self::output::{OutputRegistry, SegmentOutput};
+use self::reader::CachedReader;
+use self::transfer::Import;
+pub use self::transfer::{MAX_TRANSFER_LENGTH, SegmentManifest};
+pub use self::types::{
+    AppendMark, ChunkBatch, ChunkId, ClassStatistics, ReadClass, SegmentError, SegmentId,
+    SegmentStatistics, SegmentStoreOptions,
+};
+use crate::format::PAGE_SIZE;
+use crate::scheduler::{IoClass, MAX_READ_LENGTH, Requester};
+
+/// All segments of a node. Only reads with [`ReadClass::Fork`] may run on `Pool::Fork`. Each list
+/// of `live_ordinals` is sorted.
+pub struct SegmentStore {
+    directory: Arc<SegmentDirectory>,
+    outputs: Mutex<OutputRegistry>,
+    catch_up_reader: CachedReader,
+    fork_reader: CachedReader,
+}
+
+impl SegmentStore {
+    /// Removes temporary files. Each segment that is listed afterwards is durable.
+    pub async fn open(environment: &Environment, options: SegmentStoreOptions) -> io::Result<Self> {
+        let directory = Arc::new(
+            SegmentDirectory::open(environment, options.directory, options.sync_monitor).await?,
+        );
+        let create_reader = |pool, bytes| CachedReader::new(directory.clone(), pool, bytes);
+        Ok(Self {
+            outputs: Mutex::default(),
+            catch_up_reader: create_reader(Pool::Background, options.catch_up_cache_bytes),
+            fork_reader: create_reader(Pool::Fork, options.fork_cache_bytes),
+            directory,
+        })
+    }
+
+    /// Writes or replaces a segment, atomically and durably. A chunk's ordinal is its index in
+    /// `chunks`, and its batches are in offset order.
+    pub async fn write_segment(&self, id: SegmentId, chunks: &[Vec<ChunkBatch>]) -> io::Result<()> {
+        let mut output =
+            SegmentOutput::create(&self.directory, &self.outputs, Requester::Flush, id).await?;
+        let root = builder::write_chunks(&mut output, id, chunks).await;
+        Ok(output.finish(root).await?)
+    }
+
+    /// Returns the seal indexes of a shard's segments, sorted.
+    pub async fn list_segments(&self, shard_id: u32) -> io::Result<Vec<u64>> {
+        self.directory.list_segments(shard_id).await
+    }
+
+    /// Frees all other chunks, or removes the file if `live_ordinals` is empty. Idempotent.
+    pub async fn retain_chunks(
+        &self,
+        id: SegmentId,
+        live_ordinals: &[u32],
+    ) -> Result<(), SegmentError> {
+        if live_ordinals.is_empty() {
+            reclaim::remove_segment(&self.directory, id).await
+        } else {
+            reclaim::free_dead_chunks(&self.directory, id, live_ordinals).await
+        }
+    }
+
+    /// Returns whole batches from the one that holds `offset`, up to `max_bytes` but at least one,
+    /// and none whose base offset is at or above `end_offset`. They are slices of cached blocks.
+    pub async fn read_batches(
+        &self,
+        class: ReadClass,
+        chunk: ChunkId,
+        offset: i64,
+        end_offset: i64,
+        max_bytes: usize,
+    ) -> Result<Vec<StoredBatch>, SegmentError> {
+        self.get_reader(class).read_batches(class, chunk, offset..end_offset, max_bytes).await
+    }
+
+    /// Returns the first record in `offsets` whose timestamp is at or after `timestamp`.
+    pub async fn find_timestamp(
+        &self,
+        class: ReadClass,
+        chunk: ChunkId,
+        offsets: Range<i64>,
+        timestamp: i64,
+    ) -> Result<Option<RecordPosition>, SegmentError> {
+        self.get_reader(class).find_timestamp(class, chunk, offsets, timestamp).await
+    }
+
+    /// Reads in the catch-up class.
+    pub async fn read_append_marks(&self, chunk: ChunkId) -> Result<Vec<AppendMark>, SegmentError> {
+        Ok(self.catch_up_reader.read_chunk_index(ReadClass::CatchUp, chunk).await?.marks.clone())
+    }
+
+    /// Verifies the index and the live blocks on disk, and returns their total length.
+    pub async fn verify_segment(
+        &self,
+        id: SegmentId,
+        live_ordinals: &[u32],
+    ) -> Result<u64, SegmentError> {
+        let file = self.directory.open_for_repair(id).await?;
+        let (root, live_extents) = file.read_live_extents(live_ordinals).await?;
+        let index_length: u64 =
+            root.groups.iter().map(|group| u64::from(group.extent.length)).sum();
+        let mut byte_count = PAGE_SIZE as u64 + index_length;
+        for run in split_into_runs(&live_extents, MAX_READ_LENGTH - 2 * PAGE_SIZE) {
+            let run_bytes = file.read_range(run.position, run.length).await?;
+            run.split_content(&run_bytes)
+                .try_for_each(|(extent, bytes)| extent.check_content(id, &bytes))?;
+            byte_count += run.length as u64;
+        }
+        Ok(byte_count)
+    }
+
+    /// Returns what a peer passes to [`Self::import_segment`] to copy `live_ordinals`.
+    pub async fn describe_segment(
+        &self,
+        id: SegmentId,
+        live_ordinals: Vec<u32>,
+    ) -> Result<SegmentManifest, SegmentError> {
+        let root = self.directory.open_for_repair(id).await?.read_root().await?;
+        root.check_ordinals(&live_ordinals)?;
+        Ok(SegmentManifest { root_page: root.encode_page(), live_ordinals })
+    }
+
+    /// Serves a peer's import, which verifies the bytes. `length` is at most
+    /// [`MAX_TRANSFER_LENGTH`].
+    pub async fn read_segment_range(
+        &self,
+        id: SegmentId,
+        position: u64,
+        length: u32,
+    ) -> Result<Bytes, SegmentError> {
+        if length > MAX_TRANSFER_LENGTH || position > i64::MAX as u64 / 2 {
+            return Err(SegmentError::from_invalid_input(format!(
+                "position {position} is out of range, or length {length} exceeds \
+                 {MAX_TRANSFER_LENGTH}"
+            )));
+        }
+        self.directory.open_for_repair(id).await?.read_range(position, length as usize).await
+    }
+
+    /// Copies a segment through `read_range(position, length)`, verifies its index and each live
+    /// block, and installs it atomically. A block that is damaged on the peer is taken from the
+    /// existing local file, if it is intact there.
+    pub async fn import_segment<F: Future<Output = io::Result<Bytes>> + Send>(
+        &self,
+        id: SegmentId,
+        manifest: SegmentManifest,
+        read_range: impl Fn(u64, u32) -> F + Send + Sync,
+    ) -> Result<(), SegmentError> {
+        let local_file = self.directory.open_for_repair(id).await.ok();
+        let mut output =
+            SegmentOutput::create(&self.directory, &self.outputs, Requester::Repair, id).await?;
+        let root = Import { id, read_range, local_file }.copy_segment(&manifest, &mut output).await;
+        output.finish(root).await
+    }
+
+    /// Takes no lock.
+    pub fn get_statistics(&self) -> SegmentStatistics {
+        SegmentStatistics {
+            flush: self.directory.get_statistics(IoClass::Flush),
+            catch_up: self.directory.get_statistics(IoClass::CatchUp),
+            repair: self.directory.get_statistics(IoClass::Repair),
+            fork: self.directory.get_statistics(IoClass::Fork),
+        }
+    }
+
+    fn get_reader(&self, class: ReadClass) -> &CachedReader {
+        match class {
+            ReadClass::CatchUp => &self.catch_up_reader,
+            ReadClass::Fork { .. } => &self.fork_reader,
+        }
+    }
+}

@@ -1,0 +1,92 @@
+//! Copies the live extents of a segment from a peer.
+
+use std::io;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use super::directory::SegmentFile;
+use super::index::{Extent, Root, split_into_runs};
+use super::output::SegmentOutput;
+use super::{SegmentError, SegmentId};
+
+/// The longest range that an import requests, and that `read_segment_range` returns.
+pub const MAX_TRANSFER_LENGTH: u32 = 512 << 10;
+
+/// What a peer needs in order to import a segment.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SegmentManifest {
+    pub(super) root_page: Bytes,
+    pub(super) live_ordinals: Vec<u32>,
+}
+
+pub(super) struct Import<'a, R> {
+    pub id: SegmentId,
+    pub read_range: R,
+    /// The damaged file that the import replaces.
+    pub local_file: Option<SegmentFile<'a>>,
+}
+
+impl<R: Fn(u64, u32) -> F, F: Future<Output = io::Result<Bytes>>> Import<'_, R> {
+    pub async fn copy_segment(
+        &self,
+        manifest: &SegmentManifest,
+        output: &mut SegmentOutput<'_>,
+    ) -> Result<Root, SegmentError> {
+        let root = Root::decode_page(self.id, &manifest.root_page)?;
+        root.check_ordinals(&manifest.live_ordinals)?;
+        let mut groups = Vec::new();
+        let mut live_extents = Vec::new();
+        for group in &root.groups {
+            let Extent { position, length, .. } = group.extent;
+            let bytes = self.fetch_range(position, length as usize).await?;
+            let bytes = self.choose_intact_copy(group.extent, bytes).await?;
+            live_extents.extend(group.decode_live_extents(
+                self.id,
+                &bytes,
+                &manifest.live_ordinals,
+            )?);
+            groups.push((position, bytes));
+        }
+        for run in split_into_runs(&live_extents, MAX_TRANSFER_LENGTH as usize) {
+            let run_bytes = self.fetch_range(run.position, run.length).await?;
+            for (extent, bytes) in run.split_content(&run_bytes) {
+                let bytes = self.choose_intact_copy(extent, bytes).await?;
+                output.skip_to(extent.position).await?;
+                output.append_bytes(&bytes).await?;
+            }
+        }
+        for (position, bytes) in groups {
+            output.skip_to(position).await?;
+            output.append_bytes(&bytes).await?;
+        }
+        Ok(root)
+    }
+
+    async fn fetch_range(&self, position: u64, length: usize) -> io::Result<Bytes> {
+        let mut pieces = Vec::new();
+        for piece_start in (0..length).step_by(MAX_TRANSFER_LENGTH as usize) {
+            let piece_length = (length - piece_start).min(MAX_TRANSFER_LENGTH as usize);
+            let piece =
+                (self.read_range)(position + piece_start as u64, piece_length as u32).await?;
+            let is_incomplete = piece.len() != piece_length;
+            pieces.push(piece);
+            if is_incomplete {
+                break;
+            }
+        }
+        Ok(if pieces.len() == 1 { pieces.remove(0) } else { pieces.concat().into() })
+    }
+
+    async fn choose_intact_copy(
+        &self,
+        extent: Extent,
+        peer_bytes: Bytes,
+    ) -> Result<Bytes, SegmentError> {
+        match (extent.check_content(self.id, &peer_bytes), &self.local_file) {
+            (Ok(()), _) => Ok(peer_bytes),
+            (Err(_), Some(local_file)) => local_file.read_extent(extent).await,
+            (Err(error), None) => Err(error),
+        }
+    }
+}
