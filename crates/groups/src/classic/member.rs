@@ -47,6 +47,8 @@ pub struct Member {
     pub(super) deferred_join_response: Option<JoinGroupResponse>,
     /// Whether the member still has to send SyncGroup in the current generation.
     pub(super) is_sync_pending: bool,
+    /// Whether the member was restored from the store and has sent no request since.
+    pub(super) is_unconfirmed: bool,
 }
 
 impl Member {
@@ -63,6 +65,7 @@ impl Member {
             sync_slot: ReplySlot(None),
             deferred_join_response: None,
             is_sync_pending: false,
+            is_unconfirmed: false,
         }
     }
 
@@ -74,6 +77,7 @@ impl Member {
 
     pub(super) fn renew_session(&mut self, now: Instant) {
         self.last_contact = now;
+        self.is_unconfirmed = false;
     }
 
     /// `None` while a reply is held, because the client sends no heartbeat until it arrives.

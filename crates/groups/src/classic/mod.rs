@@ -77,7 +77,9 @@ impl ClassicGroup {
     pub fn restore(membership: &Membership, now: Instant) -> Self {
         let members = membership.members.iter().map(|record| {
             let subscription = parse_subscription(&membership.protocol_type, &record.protocols);
-            (record.member_id.clone(), Member::new(record.clone(), subscription, now))
+            let mut member = Member::new(record.clone(), subscription, now);
+            member.is_unconfirmed = true;
+            (record.member_id.clone(), member)
         });
         Self {
             state: State::Stable,
@@ -253,7 +255,9 @@ impl ClassicGroup {
         match (self.members.get(identity.member_id), identity.instance_id) {
             (Some(_), None) => Ok(()),
             (Some(member), id) if member.record.instance_id.as_deref() == id => Ok(()),
-            (_, Some(id)) if self.find_static_member(id).is_some() => {
+            // Fencing is fatal to a client. An unconfirmed member may have been replaced by this
+            // one in a rebalance that the previous coordinator did not store.
+            (_, Some(id)) if self.find_static_member(id).is_some_and(|m| !m.is_unconfirmed) => {
                 Err(ResponseError::FencedInstanceId)
             }
             _ => Err(ResponseError::UnknownMemberId),

@@ -1,0 +1,176 @@
+//! A one-shard backend whose leadership, replication and catalog the tests control.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use async_trait::async_trait;
+use forklog_env::{Pool, Runtime};
+use forklog_groups::{
+    BackendError, GroupBackend, GroupCommand, GroupKey, GroupStore, TopicReference,
+};
+use futures::FutureExt;
+use futures::future::BoxFuture;
+use parking_lot::Mutex;
+use tokio::sync::{Notify, oneshot};
+use tokio::time::Instant;
+
+type CommitSender = oneshot::Sender<Result<(), BackendError>>;
+
+#[derive(Default)]
+pub struct BackendState {
+    pub store: GroupStore,
+    pub topics: BTreeMap<String, TopicReference>,
+    pub is_controller_down: bool,
+    /// Fails reads and commands while this node still believes that it leads.
+    pub is_quorum_lost: bool,
+    pub is_replication_paused: bool,
+    pub read_count: usize,
+    term: Option<u64>,
+    pending_commands: Vec<(GroupCommand, CommitSender)>,
+}
+
+#[derive(Clone)]
+pub struct FakeBackend {
+    pub state: Arc<Mutex<BackendState>>,
+    leadership_changed: Arc<Notify>,
+    start: Instant,
+    nonce: Arc<AtomicU64>,
+}
+
+impl FakeBackend {
+    pub fn new() -> Self {
+        let state = Arc::new(Mutex::new(BackendState { term: Some(1), ..Default::default() }));
+        Self {
+            state,
+            leadership_changed: Arc::default(),
+            start: Instant::now(),
+            nonce: Arc::default(),
+        }
+    }
+
+    pub fn create_topic(&self, name: &str, id: u64, is_fork: bool) {
+        let topic = TopicReference { id, is_fork, partition_count: 4 };
+        self.state.lock().topics.insert(name.to_owned(), topic);
+    }
+
+    /// Discards the pending commands.
+    pub fn set_term(&self, term: Option<u64>) {
+        let mut state = self.state.lock();
+        state.term = term;
+        state.pending_commands.clear();
+        state.is_replication_paused = false;
+        self.leadership_changed.notify_one();
+    }
+
+    pub fn resume_replication(&self) {
+        let mut state = self.state.lock();
+        state.is_replication_paused = false;
+        self.apply_pending_commands(&mut state);
+    }
+
+    fn apply_pending_commands(&self, state: &mut BackendState) {
+        for (command, sender) in state.pending_commands.drain(..) {
+            state.store.apply(command, self.get_wall_time_ms());
+            let _ = sender.send(Ok(()));
+        }
+    }
+}
+
+impl BackendState {
+    fn confirm_leadership(&self, term: u64) -> Result<(), BackendError> {
+        if self.term != Some(term) {
+            return Err(BackendError::NotCoordinator);
+        }
+        if self.is_quorum_lost { Err(BackendError::Unavailable) } else { Ok(()) }
+    }
+}
+
+impl Runtime for FakeBackend {
+    fn spawn(&self, _pool: Pool, task: BoxFuture<'static, ()>) {
+        tokio::spawn(task);
+    }
+
+    fn get_wall_time_ms(&self) -> i64 {
+        self.start.elapsed().as_millis() as i64
+    }
+
+    fn generate_random_u64(&self) -> u64 {
+        self.nonce.fetch_add(1, Ordering::Relaxed)
+    }
+
+    fn stop_node(&self, reason: &str) {
+        panic!("the node stopped: {reason}");
+    }
+}
+
+#[async_trait]
+impl GroupBackend for FakeBackend {
+    fn get_shard_id(&self, _key: &GroupKey) -> Option<u32> {
+        Some(0)
+    }
+
+    fn get_leader_term(&self, _shard_id: u32) -> Option<u64> {
+        self.state.lock().term
+    }
+
+    fn list_led_shards(&self) -> Vec<u32> {
+        self.state.lock().term.iter().map(|_| 0).collect()
+    }
+
+    async fn wait_for_leadership_change(&self) {
+        self.leadership_changed.notified().await;
+    }
+
+    async fn read_store<T: Send + 'static>(
+        &self,
+        _shard_id: u32,
+        term: u64,
+        read: impl FnOnce(&GroupStore) -> T + Send + 'static,
+    ) -> Result<T, BackendError> {
+        let mut state = self.state.lock();
+        state.read_count += 1;
+        state.confirm_leadership(term).map(|()| read(&state.store))
+    }
+
+    fn commit_command(
+        &self,
+        _shard_id: u32,
+        term: u64,
+        command: GroupCommand,
+    ) -> BoxFuture<'static, Result<(), BackendError>> {
+        let mut state = self.state.lock();
+        if let Err(error) = state.confirm_leadership(term) {
+            return std::future::ready(Err(error)).boxed();
+        }
+        let (sender, receiver) = oneshot::channel();
+        state.pending_commands.push((command, sender));
+        if !state.is_replication_paused {
+            self.apply_pending_commands(&mut state);
+        }
+        receiver.map(|result| result.unwrap_or(Err(BackendError::NotCoordinator))).boxed()
+    }
+
+    async fn resolve_topics(
+        &self,
+        names: &[&str],
+    ) -> Result<Vec<Option<TopicReference>>, BackendError> {
+        let (topics, is_controller_down) = {
+            let state = self.state.lock();
+            let topics: Vec<_> =
+                names.iter().map(|name| state.topics.get(*name).copied()).collect();
+            (topics, state.is_controller_down)
+        };
+        if is_controller_down && topics.iter().any(|topic| topic.is_none_or(|topic| topic.is_fork))
+        {
+            std::future::pending::<()>().await;
+        }
+        Ok(topics)
+    }
+
+    async fn resolve_topic_names(&self, ids: &[u64]) -> Result<Vec<Option<String>>, BackendError> {
+        let state = self.state.lock();
+        let find_name = |id: &u64| state.topics.iter().find(|(_, topic)| topic.id == *id);
+        Ok(ids.iter().map(|id| find_name(id).map(|(name, _)| name.clone())).collect())
+    }
+}

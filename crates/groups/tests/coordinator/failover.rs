@@ -1,0 +1,119 @@
+use forklog_env::Pool;
+use kafka_protocol::ResponseError::*;
+use tokio::join;
+
+use crate::client::*;
+
+const DAY_MS: u64 = 24 * 60 * 60 * 1000;
+
+async fn lose_leadership(client: &Client) {
+    sleep_ms(10).await;
+    client.backend.set_term(None);
+}
+
+#[tokio::test(start_paused = true)]
+async fn failover_causes_no_rebalance() {
+    for pool in [Pool::Production, Pool::Fork] {
+        let mut client = Client::start_coordinator(pool);
+        rebalance_clients(&mut [&mut client]).await;
+        client.commit_offset("orders", 7).await.unwrap();
+        lose_leadership(&client).await;
+        assert_eq!(client.send_heartbeat().await, Err(NotCoordinator));
+        sleep_ms(2 * SESSION_TIMEOUT_MS).await;
+        client.backend.set_term(Some(3));
+        assert_eq!(client.send_heartbeat().await, Ok(()));
+        assert_eq!(client.sync_group().await.unwrap(), client.joined.member_id.as_bytes());
+        assert_eq!(client.fetch_offset("orders").await, Ok(7));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn held_replies_fail_when_leadership_is_lost() {
+    let (mut leader, mut follower) = start_stable_pair().await;
+    assert_eq!(join!(leader.join_group(), lose_leadership(&follower)).0, Err(NotCoordinator));
+    leader.backend.set_term(Some(2));
+    join_clients(&mut [&mut leader, &mut follower]).await;
+    assert_eq!(join!(follower.sync_group(), lose_leadership(&leader)).0, Err(NotCoordinator));
+
+    // Generation 2 was never stored.
+    leader.backend.set_term(Some(3));
+    assert_eq!(leader.send_heartbeat().await, Err(IllegalGeneration));
+    rebalance_clients(&mut [&mut leader, &mut follower]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn pending_commit_fails_when_leadership_is_lost() {
+    let (leader, _) = start_stable_pair().await;
+    leader.backend.state.lock().is_replication_paused = true;
+    assert_eq!(
+        join!(leader.commit_offset("orders", 7), lose_leadership(&leader)).0,
+        Err(NotCoordinator)
+    );
+    leader.backend.set_term(Some(2));
+    assert_eq!(leader.fetch_offset("orders").await, Ok(-1));
+}
+
+#[tokio::test(start_paused = true)]
+async fn coordinator_without_quorum_confirms_nothing() {
+    let (mut leader, mut follower) = start_stable_pair().await;
+    leader.backend.state.lock().is_quorum_lost = true;
+    assert_eq!(leader.fetch_offset("orders").await, Err(CoordinatorNotAvailable));
+    assert_eq!(leader.commit_offset("orders", 7).await, Err(CoordinatorNotAvailable));
+    join_clients(&mut [&mut leader, &mut follower]).await;
+    assert_eq!(leader.sync_group().await, Err(CoordinatorNotAvailable));
+    assert_eq!(follower.send_heartbeat().await, Err(RebalanceInProgress));
+}
+
+#[tokio::test(start_paused = true)]
+async fn superseded_write_does_not_complete_the_next_rebalance() {
+    let (mut leader, mut follower) = start_stable_pair().await;
+    join_clients(&mut [&mut leader, &mut follower]).await;
+    leader.backend.state.lock().is_replication_paused = true;
+    let (sync, _) = join!(leader.sync_group(), async {
+        sleep_ms(1).await;
+        follower.leave_group().await
+    });
+    assert_eq!(sync, Err(RebalanceInProgress));
+    leader.join_group().await.unwrap();
+    leader.backend.resume_replication();
+    sleep_ms(1).await;
+    assert_eq!(leader.describe_group().await.group_state.as_str(), "CompletingRebalance");
+}
+
+#[tokio::test(start_paused = true)]
+async fn failed_write_of_an_empty_group_is_retried() {
+    let (leader, follower) = start_stable_pair().await;
+    leader.backend.state.lock().is_quorum_lost = true;
+    leader.leave_group().await.unwrap();
+    follower.leave_group().await.unwrap();
+    sleep_ms(5000).await;
+    leader.backend.state.lock().is_quorum_lost = false;
+    sleep_ms(2000).await;
+    assert_eq!(leader.describe_group().await.group_state.as_str(), "Dead");
+}
+
+#[tokio::test(start_paused = true)]
+async fn group_that_nobody_contacts_after_failover_expires_and_timers_stop() {
+    let (leader, _) = start_stable_pair().await;
+    leader.commit_offset("orders", 7).await.unwrap();
+    leader.backend.set_term(Some(2));
+    sleep_ms(7 * DAY_MS).await;
+    assert_eq!(leader.backend.state.lock().store.list_topic_ids(), [1]);
+    sleep_ms(DAY_MS / 24).await;
+    assert!(leader.backend.state.lock().store.list_topic_ids().is_empty());
+    let read_count = leader.backend.state.lock().read_count;
+    sleep_ms(DAY_MS).await;
+    assert_eq!(leader.backend.state.lock().read_count, read_count);
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_check_expires_more_groups_than_one_command_deletes() {
+    let client = Client::start_production();
+    for index in 0..200 {
+        let mut request = client.create_commit_request("orders", 7);
+        request.group_id.0 = format!("group-{index}").into();
+        assert_eq!(client.send_commit(request).await, [Ok(())]);
+    }
+    sleep_ms(7 * DAY_MS + 601_000).await;
+    assert!(client.backend.state.lock().store.list_topic_ids().is_empty());
+}

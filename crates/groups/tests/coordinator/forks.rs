@@ -1,0 +1,156 @@
+use forklog_env::Pool;
+use kafka_protocol::ResponseError::*;
+use kafka_protocol::messages::consumer_protocol_assignment::TopicPartition;
+use kafka_protocol::messages::{ConsumerProtocolAssignment, TopicName};
+
+use crate::client::*;
+
+async fn start_production_member(topics: &[&'static str]) -> Client {
+    let mut member = Client::start_production().create_peer(topics).with_instance_id("worker");
+    rebalance_clients(&mut [&mut member]).await;
+    member.commit_offset("orders", 7).await.unwrap();
+    member
+}
+
+async fn assert_undisturbed(production: &Client) {
+    assert_eq!(production.send_heartbeat().await, Ok(()));
+    assert_eq!(production.fetch_offset("orders").await, Ok(7));
+    assert_eq!(production.describe_group().await.members.len(), 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn fork_consumer_with_the_production_identity_is_isolated() {
+    let production = start_production_member(&["orders"]).await;
+    let mut agent = production.create_peer(&["fork-a"]).with_instance_id("worker");
+    rebalance_clients(&mut [&mut agent]).await;
+    for term in [1, 2] {
+        production.backend.set_term(Some(term));
+        assert_eq!(agent.commit_offset("fork-a", 99).await, Ok(()));
+        assert_eq!(agent.commit_offset("orders", 99).await, Err(TopicAuthorizationFailed));
+        assert_eq!(agent.fetch_offset("fork-a").await, Ok(99));
+        assert_undisturbed(&production).await;
+    }
+    agent.leave_group().await.unwrap();
+    assert_undisturbed(&production).await;
+
+    production.leave_group().await.unwrap();
+    agent.joined.generation_id = -1;
+    assert_eq!(agent.commit_offset("orders", 99).await, Err(TopicAuthorizationFailed));
+}
+
+#[tokio::test(start_paused = true)]
+async fn consumers_share_a_scope_exactly_if_they_share_a_fork() {
+    let mut first = Client::start_production().create_peer(&["fork-a"]);
+    let mut second = first.create_peer(&["fork-b"]);
+    rebalance_clients(&mut [&mut first, &mut second]).await;
+    assert_eq!((first.joined.members.len(), second.joined.members.len()), (1, 1));
+    assert_eq!(first.describe_group().await.members.len(), 2);
+
+    let mut both = first.create_peer(&["fork-a", "fork-b"]);
+    assert_eq!(both.join_group().await, Err(InconsistentGroupProtocol));
+    first.leave_group().await.unwrap();
+    rebalance_clients(&mut [&mut both, &mut second]).await;
+    assert_eq!(second.joined.members.len(), 2);
+}
+
+#[tokio::test(start_paused = true)]
+async fn mixed_subscription_is_refused_in_production_only() {
+    let production = start_production_member(&["orders"]).await;
+    let mixed_topics = ["orders", "fork-a"];
+    assert_eq!(
+        production.create_peer(&mixed_topics).join_group().await,
+        Err(InconsistentGroupProtocol)
+    );
+    assert_eq!(
+        production.create_peer(&["orders", "later"]).join_group().await,
+        Err(UnknownTopicOrPartition)
+    );
+    let mut agent = production.create_peer(&["fork-a"]);
+    rebalance_clients(&mut [&mut agent]).await;
+    agent.topics.push("orders");
+    assert_eq!(agent.join_group().await, Err(InconsistentGroupProtocol));
+    assert_undisturbed(&production).await;
+
+    let mut agent = Client::start_coordinator(Pool::Fork).create_peer(&mixed_topics);
+    rebalance_clients(&mut [&mut agent]).await;
+    assert_eq!(agent.commit_offset("orders", 1).await, Ok(()));
+}
+
+#[tokio::test(start_paused = true)]
+async fn consumer_of_a_missing_name_moves_when_the_fork_is_created_and_dropped() {
+    let production = start_production_member(&["orders"]).await;
+    let mut agent = production.create_peer(&["later"]);
+    rebalance_clients(&mut [&mut agent]).await;
+    production.backend.create_topic("later", 9, true);
+    assert_eq!(agent.join_group().await, Err(UnknownMemberId));
+    rebalance_clients(&mut [&mut agent]).await;
+    assert_eq!(agent.commit_offset("later", 1).await, Ok(()));
+
+    production.backend.state.lock().topics.remove("later");
+    assert_eq!(agent.join_group().await, Err(UnknownMemberId));
+    rebalance_clients(&mut [&mut agent, &mut production.create_peer(&[])]).await;
+    assert_undisturbed(&production).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn topic_created_between_join_and_sync_is_assigned_only_in_the_primary_scope() {
+    let mut client = Client::start_production().create_peer(&["later"]);
+    client.join_group().await.unwrap();
+    client.backend.create_topic("later", 9, false);
+    let partitions =
+        TopicPartition::default().with_topic(TopicName("later".into())).with_partitions(vec![0]);
+    let mut request = client.create_sync_request();
+    request.assignments[0].assignment = encode_payload(
+        &ConsumerProtocolAssignment::default().with_assigned_partitions(vec![partitions]),
+    );
+    assert_eq!(client.send_sync(request).await, Err(RebalanceInProgress));
+    assert_eq!(client.join_group().await, Err(UnknownMemberId));
+    rebalance_clients(&mut [&mut client]).await;
+    assert_eq!(client.commit_offset("later", 1).await, Ok(()));
+}
+
+#[tokio::test(start_paused = true)]
+async fn production_member_that_switches_to_a_fork_leaves_the_primary_scope() {
+    let (mut leader, mut follower) = start_stable_pair().await;
+    follower.topics = vec!["fork-a"];
+    assert_eq!(follower.join_group().await, Err(UnknownMemberId));
+    rebalance_clients(&mut [&mut leader, &mut follower]).await;
+    assert_eq!((leader.joined.members.len(), follower.joined.members.len()), (1, 1));
+}
+
+#[tokio::test(start_paused = true)]
+async fn production_group_works_without_the_controller() {
+    let topics = ["orders", "missing"];
+    let mut production = start_production_member(&topics).await;
+    production.backend.state.lock().is_controller_down = true;
+    for other_topics in [&["fork-a"][..], &["orders", "fork-a"]] {
+        assert_eq!(
+            production.create_peer(other_topics).join_group().await,
+            Err(CoordinatorLoadInProgress)
+        );
+    }
+    assert_eq!(production.fetch_offset("fork-a").await, Err(CoordinatorLoadInProgress));
+    assert_undisturbed(&production).await;
+
+    let mut request = production.create_commit_request("missing", 8);
+    request.topics.extend(production.create_commit_request("orders", 8).topics);
+    assert_eq!(production.send_commit(request).await, [Err(CoordinatorLoadInProgress), Ok(())]);
+
+    let mut added = production.create_peer(&topics).with_instance_id("added");
+    let (join, ()) = tokio::join!(added.join_group(), async {
+        assert_eq!(production.send_heartbeats(3000).await, Err(RebalanceInProgress));
+        production.join_group().await.unwrap();
+    });
+    assert_eq!((join, production.joined.members.len()), (Ok(()), 2));
+}
+
+#[tokio::test(start_paused = true)]
+async fn simple_commit_checks_the_scope_of_each_topic() {
+    let production = start_production_member(&["orders"]).await;
+    let standalone = production.create_peer(&[]);
+    assert_eq!(standalone.commit_offset("fork-a", 1).await, Ok(()));
+    assert_eq!(standalone.commit_offset("orders", 1).await, Err(UnknownMemberId));
+    rebalance_clients(&mut [&mut production.create_peer(&["fork-a"])]).await;
+    assert_eq!(standalone.commit_offset("fork-a", 2).await, Err(UnknownMemberId));
+    assert_undisturbed(&production).await;
+}

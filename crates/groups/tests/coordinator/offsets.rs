@@ -1,0 +1,117 @@
+use kafka_protocol::ResponseError::*;
+use kafka_protocol::messages::offset_delete_request::{
+    OffsetDeleteRequestPartition, OffsetDeleteRequestTopic,
+};
+use kafka_protocol::messages::{
+    DeleteGroupsRequest, ListGroupsRequest, OffsetDeleteRequest, TopicName,
+};
+
+use crate::client::*;
+
+pub fn create_delete_request(topic: &'static str) -> OffsetDeleteRequest {
+    let topic = OffsetDeleteRequestTopic::default()
+        .with_name(TopicName(topic.into()))
+        .with_partitions(vec![OffsetDeleteRequestPartition::default()]);
+    OffsetDeleteRequest::default().with_group_id(GROUP_ID).with_topics(vec![topic])
+}
+
+async fn delete_offset(client: &Client, topic: &'static str) -> KafkaResult<()> {
+    let response = client
+        .coordinator
+        .delete_offsets(&client.create_context(0), create_delete_request(topic))
+        .await;
+    check_code(response.error_code)?;
+    check_code(response.topics[0].partitions[0].error_code)
+}
+
+async fn delete_group(client: &Client) -> KafkaResult<()> {
+    let request = DeleteGroupsRequest::default().with_groups_names(vec![GROUP_ID]);
+    let response = client.coordinator.delete_groups(&client.create_context(2), request).await;
+    check_code(response.results[0].error_code)
+}
+
+async fn count_groups(client: &Client, state: &'static str) -> usize {
+    let request = ListGroupsRequest::default().with_states_filter(vec![state.into()]);
+    client.coordinator.list_groups(&client.create_context(5), request).await.groups.len()
+}
+
+#[tokio::test(start_paused = true)]
+async fn commit_requires_the_current_generation() {
+    let (mut leader, follower) = start_stable_pair().await;
+    let previous_leader = leader.clone();
+    follower.leave_group().await.unwrap();
+    assert_eq!(follower.commit_offset("orders", 1).await, Err(UnknownMemberId));
+    assert_eq!(leader.commit_offset("orders", 2).await, Ok(()));
+    leader.join_group().await.unwrap();
+    assert_eq!(leader.commit_offset("orders", 3).await, Err(RebalanceInProgress));
+    leader.sync_group().await.unwrap();
+    assert_eq!(previous_leader.commit_offset("orders", 4).await, Err(IllegalGeneration));
+    assert_eq!(leader.fetch_offset("orders").await, Ok(2));
+}
+
+#[tokio::test(start_paused = true)]
+async fn commit_reports_errors_for_each_partition() {
+    let client = Client::start_production();
+    let mut request = client.create_commit_request("orders", 5);
+    let valid = request.topics[0].partitions[0].clone();
+    request.topics[0].partitions.extend([
+        valid.clone().with_partition_index(4),
+        valid.clone().with_partition_index(-1),
+        valid.with_committed_offset(6).with_committed_metadata(Some("m".repeat(4097).into())),
+    ]);
+    request.topics.extend(client.create_commit_request("missing", 5).topics);
+    let unknown = Err(UnknownTopicOrPartition);
+    assert_eq!(
+        client.send_commit(request).await,
+        [Ok(()), unknown, unknown, Err(OffsetMetadataTooLarge), unknown]
+    );
+    assert_eq!(client.fetch_offset("orders").await, Ok(5));
+}
+
+#[tokio::test(start_paused = true)]
+async fn recreated_name_and_other_namespace_have_no_offsets() {
+    let client = Client::start_production();
+    client.commit_offset("fork-a", 5).await.unwrap();
+    client.commit_offset("orders", 6).await.unwrap();
+    client.backend.create_topic("fork-a", 9, true);
+    assert_eq!(client.fetch_offset("fork-a").await, Ok(-1));
+    assert_eq!(client.fetch_offset("missing").await, Ok(-1));
+    let request = client.create_fetch_request("orders").with_topics(None);
+    let topics = client.coordinator.fetch_offsets(&client.create_context(7), request).await.topics;
+    let [topic] = &topics[..] else { panic!("expected one topic: {topics:?}") };
+    let partition = &topic.partitions[0];
+    assert_eq!((topic.name.as_str(), partition.committed_offset), ("orders", 6));
+    assert_eq!(
+        (partition.committed_leader_epoch, partition.metadata.as_deref()),
+        (3, Some("metadata"))
+    );
+
+    let agent = Client { namespace: "agent-1", ..client };
+    assert_eq!(agent.fetch_offset("orders").await, Ok(-1));
+    assert_eq!(count_groups(&agent, "Empty").await, 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn deletion_requires_that_no_member_consumes_the_topic() {
+    let (leader, follower) = start_stable_pair().await;
+    leader.commit_offset("orders", 1).await.unwrap();
+    leader.commit_offset("sensors", 2).await.unwrap();
+    assert_eq!(delete_offset(&leader, "orders").await, Err(GroupSubscribedToTopic));
+    assert_eq!(delete_offset(&leader, "sensors").await, Ok(()));
+    assert_eq!(leader.fetch_offset("sensors").await, Ok(-1));
+    assert_eq!(delete_group(&leader).await, Err(NonEmptyGroup));
+    assert_eq!(
+        (count_groups(&leader, "STABLE").await, count_groups(&leader, "Empty").await),
+        (1, 0)
+    );
+
+    leader.leave_group().await.unwrap();
+    follower.leave_group().await.unwrap();
+    let description = leader.describe_group().await;
+    assert_eq!((&*description.group_state, &*description.protocol_type), ("Empty", "consumer"));
+    assert_eq!(count_groups(&leader, "Empty").await, 1);
+    assert_eq!(delete_group(&leader).await, Ok(()));
+    assert_eq!(leader.fetch_offset("orders").await, Ok(-1));
+    assert_eq!(delete_group(&leader).await, Err(GroupIdNotFound));
+    assert_eq!(delete_offset(&leader, "orders").await, Err(GroupIdNotFound));
+}
