@@ -1,0 +1,185 @@
+//! Administration of topics and forks.
+
+use std::collections::BTreeMap;
+
+use forklog_api::{self as api, AdminRequest, AdminResponse};
+use forklog_kafka::protocol::messages::describe_configs_request::DescribeConfigsResource;
+use forklog_kafka::protocol::messages::incremental_alter_configs_request::{
+    AlterConfigsResource, AlterableConfig,
+};
+use forklog_kafka::protocol::messages::{DescribeConfigsRequest, IncrementalAlterConfigsRequest};
+use futures::future::join_all;
+
+use super::{Client, Retry};
+use crate::topic_partition::copy_string;
+use crate::{ClientError, Connection, ProducerIdentity, Result, check_error_code};
+
+const TOPIC_RESOURCE_TYPE: i8 = 2;
+const DYNAMIC_TOPIC_CONFIG_SOURCE: i8 = 1;
+const SET_OPERATION: i8 = 0;
+const DELETE_OPERATION: i8 = 1;
+
+/// The `fork.*` configs of a new fork. A field that is empty or `None` takes the server's default.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct ForkOptions {
+    pub parent: String,
+    /// Fork points by partition.
+    pub offsets: BTreeMap<i32, i64>,
+    /// The fork point of the partitions not in `offsets`, in epoch milliseconds.
+    pub timestamp: Option<i64>,
+    /// The partitions to inherit.
+    pub partitions: Option<Vec<i32>>,
+    pub history_ms: Option<i64>,
+    /// -1 means no expiry.
+    pub lease_ms: Option<i64>,
+}
+
+impl ForkOptions {
+    pub fn new(parent: &str) -> Self {
+        Self { parent: parent.into(), ..Self::default() }
+    }
+
+    /// Returns the topic configs for `CreateTopics`.
+    pub fn to_configs(&self) -> Vec<(String, String)> {
+        let offsets =
+            self.offsets.iter().map(|(partition, offset)| format!("{partition}:{offset}"));
+        let offsets = Some(offsets.collect::<Vec<_>>().join(",")).filter(|text| !text.is_empty());
+        let partitions = self
+            .partitions
+            .as_ref()
+            .map(|partitions| partitions.iter().map(i32::to_string).collect::<Vec<_>>().join(","));
+        let configs = [
+            (api::FORK_PARENT, Some(self.parent.clone())),
+            (api::FORK_OFFSETS, offsets),
+            (api::FORK_TIMESTAMP, self.timestamp.map(|value| value.to_string())),
+            (api::FORK_PARTITIONS, partitions),
+            (api::FORK_HISTORY_MS, self.history_ms.map(|value| value.to_string())),
+            (api::FORK_LEASE_MS, self.lease_ms.map(|value| value.to_string())),
+        ];
+        configs.into_iter().filter_map(|(name, value)| Some((name.into(), value?))).collect()
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ConfigEntry {
+    pub value: Option<String>,
+    /// Whether the value is inherited, not set on the topic.
+    pub is_default: bool,
+    pub is_read_only: bool,
+}
+
+impl Client {
+    async fn retry_on_any_node<T, F: Future<Output = Result<T>>>(
+        &self,
+        attempt: impl Fn(Connection) -> F,
+    ) -> Result<T> {
+        Retry::new(self).without_unknown_topic_retries().run(|| self.call_any_node(&attempt)).await
+    }
+
+    /// Creates a topic and returns the configs that the response lists. A `partition_count` of -1
+    /// selects the default. If a response is lost, the retry can fail with `TopicAlreadyExists`
+    /// inside [`ClientError::AfterUnknownOutcome`].
+    pub async fn create_topic(
+        &self,
+        name: &str,
+        partition_count: i32,
+        configs: &[(String, String)],
+    ) -> Result<BTreeMap<String, String>> {
+        let attempt =
+            |connection: Connection| connection.create_topic(name, partition_count, configs);
+        let result = self.retry_on_any_node(attempt).await;
+        self.remove_topic_metadata(name);
+        result
+    }
+
+    /// Creates a fork, as [`create_topic`](Self::create_topic) creates a topic.
+    pub async fn create_fork(
+        &self,
+        name: &str,
+        options: &ForkOptions,
+    ) -> Result<BTreeMap<String, String>> {
+        self.create_topic(name, -1, &options.to_configs()).await
+    }
+
+    /// Deletes a topic or drops a fork. It also succeeds if a retry after a lost response finds
+    /// no such topic.
+    pub async fn delete_topic(&self, name: &str) -> Result<()> {
+        let result = self.retry_on_any_node(|connection| connection.delete_topic(name)).await;
+        self.remove_topic_metadata(name);
+        match result {
+            Err(ClientError::AfterUnknownOutcome(error)) if error.is_unknown_topic() => Ok(()),
+            result => result,
+        }
+    }
+
+    /// Deletes topics concurrently, and returns one result for each name, in order.
+    pub async fn delete_topics(&self, names: &[impl AsRef<str>]) -> Vec<Result<()>> {
+        let deletions: Vec<_> = names.iter().map(|name| self.delete_topic(name.as_ref())).collect();
+        join_all(deletions).await
+    }
+
+    /// Returns the configs of a topic or fork, by name.
+    pub async fn describe_configs(&self, topic: &str) -> Result<BTreeMap<String, ConfigEntry>> {
+        let resource = DescribeConfigsResource::default()
+            .with_resource_type(TOPIC_RESOURCE_TYPE)
+            .with_resource_name(copy_string(topic))
+            .with_configuration_keys(None);
+        let request = &DescribeConfigsRequest::default().with_resources(vec![resource]);
+        self.retry_on_any_node(|connection| async move {
+            let entry = connection.send(request).await?.results.pop();
+            let entry = entry.ok_or_else(|| ClientError::from_missing_entry(topic))?;
+            check_error_code(entry.error_code, entry.error_message.as_ref())?;
+            let configs = entry.configs.into_iter().map(|config| {
+                let entry = ConfigEntry {
+                    value: config.value.map(|value| value.to_string()),
+                    is_default: config.config_source != DYNAMIC_TOPIC_CONFIG_SOURCE,
+                    is_read_only: config.read_only,
+                };
+                (config.name.to_string(), entry)
+            });
+            Ok(configs.collect())
+        })
+        .await
+    }
+
+    /// Changes only the named configs. A value of `None` restores the default.
+    pub async fn alter_configs(
+        &self,
+        topic: &str,
+        changes: &[(String, Option<String>)],
+    ) -> Result<()> {
+        let configs = changes.iter().map(|(name, value)| {
+            AlterableConfig::default()
+                .with_name(copy_string(name))
+                .with_config_operation(if value.is_some() {
+                    SET_OPERATION
+                } else {
+                    DELETE_OPERATION
+                })
+                .with_value(value.as_deref().map(copy_string))
+        });
+        let resource = AlterConfigsResource::default()
+            .with_resource_type(TOPIC_RESOURCE_TYPE)
+            .with_resource_name(copy_string(topic))
+            .with_configs(configs.collect());
+        let request = &IncrementalAlterConfigsRequest::default().with_resources(vec![resource]);
+        self.retry_on_any_node(|connection| async move {
+            let entry = connection.send(request).await?.responses.pop();
+            let entry = entry.ok_or_else(|| ClientError::from_missing_entry(topic))?;
+            check_error_code(entry.error_code, entry.error_message.as_ref())
+        })
+        .await
+    }
+
+    pub async fn init_producer_id(&self) -> Result<ProducerIdentity> {
+        self.retry_on_any_node(|connection| async move { connection.init_producer_id().await })
+            .await
+    }
+
+    /// Sends a forklog administration request. A refusal is [`ClientError::Admin`].
+    pub async fn execute_admin(&self, request: AdminRequest) -> Result<AdminResponse> {
+        let request = &request;
+        self.retry_on_any_node(|connection| async move { connection.execute_admin(request).await })
+            .await
+    }
+}

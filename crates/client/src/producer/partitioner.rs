@@ -1,0 +1,46 @@
+//! The Java client's mapping from keys to partitions.
+
+/// Returns the partition that Kafka's default partitioner selects for `key`.
+///
+/// # Panics
+/// If `partition_count` is 0.
+pub fn select_partition(key: &[u8], partition_count: usize) -> i32 {
+    ((hash_murmur2(key) & 0x7fff_ffff) as usize % partition_count) as i32
+}
+
+fn hash_murmur2(key: &[u8]) -> u32 {
+    const SEED: u32 = 0x9747_b28c;
+    const MULTIPLIER: u32 = 0x5bd1_e995;
+    let mut hash = SEED ^ key.len() as u32;
+    let (words, remainder) = key.as_chunks::<4>();
+    for word in words {
+        let word = u32::from_le_bytes(*word).wrapping_mul(MULTIPLIER);
+        hash = hash.wrapping_mul(MULTIPLIER) ^ (word ^ word >> 24).wrapping_mul(MULTIPLIER);
+    }
+    if !remainder.is_empty() {
+        let word = remainder.iter().rfold(0, |word, byte| word << 8 | u32::from(*byte));
+        hash = (hash ^ word).wrapping_mul(MULTIPLIER);
+    }
+    hash = (hash ^ hash >> 13).wrapping_mul(MULTIPLIER);
+    hash ^ hash >> 15
+}
+
+#[cfg(test)]
+mod tests {
+    use super::hash_murmur2;
+
+    /// The vectors of Kafka's `UtilsTest.testMurmur2`.
+    #[test]
+    fn matches_java_client() {
+        for (key, expected) in [
+            ("21", -973932308),
+            ("foobar", -790332482),
+            ("a-little-bit-long-string", -985981536),
+            ("a-little-bit-longer-string", -1486304829),
+            ("lkjh234lh9fiuh90y23oiuhsafujhadof229phr9h19h89h8", -58897971),
+            ("abc", 479470107),
+        ] {
+            assert_eq!(hash_murmur2(key.as_bytes()) as i32, expected, "key {key}");
+        }
+    }
+}

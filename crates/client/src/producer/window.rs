@@ -1,0 +1,159 @@
+//! The sequenced, unacknowledged batches of one partition.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use bytes::Bytes;
+use forklog_kafka::protocol::ResponseError;
+use forklog_kafka::records::Compression;
+
+use super::accumulator::{Completion, OpenBatch};
+use crate::{ClientError, ProducerIdentity, Result};
+
+/// A broker recognizes the retries of this many latest batches of a producer.
+const WINDOW_SIZE: usize = 5;
+
+/// After any failure, the window sends nothing until all its requests have returned and the sender
+/// has called [`restart`](Self::restart). It then resends in order, so a partition never has
+/// requests on two connections.
+#[derive(Default)]
+pub(super) struct Window {
+    /// In sequence order. A batch acknowledged ahead of an earlier one keeps its slot, so that the
+    /// earlier one stays within the broker's memory.
+    batches: VecDeque<SequencedBatch>,
+    /// The number of leading `batches` sent since the last restart.
+    sent_count: usize,
+    in_flight_count: usize,
+    next_sequence: i32,
+    /// Added to the producer's epoch. A broker tracks the epoch for each partition.
+    epoch_increment: i16,
+    /// Kafka accepts any sequence from a producer that it does not know, so a second batch could
+    /// overtake a refused first one. Until the first is acknowledged, it is sent alone.
+    is_known_to_broker: bool,
+    failure: Option<Failure>,
+}
+
+struct SequencedBatch {
+    bytes: Bytes,
+    batch_id: u64,
+    /// `None` once acknowledged.
+    completion: Option<Completion>,
+    was_outcome_unknown: bool,
+}
+
+pub(super) struct Failure {
+    pub error: ClientError,
+    pub is_final: bool,
+}
+
+impl Window {
+    pub fn is_empty(&self) -> bool {
+        self.batches.is_empty()
+    }
+
+    pub fn has_requests_in_flight(&self) -> bool {
+        self.in_flight_count > 0
+    }
+
+    pub fn has_failed(&self) -> bool {
+        self.failure.is_some()
+    }
+
+    pub fn has_unsent_batches(&self) -> bool {
+        self.sent_count < self.batches.len()
+    }
+
+    pub fn has_capacity(&self) -> bool {
+        self.batches.len() < if self.is_known_to_broker { WINDOW_SIZE } else { 1 }
+    }
+
+    /// Gives `batch` the next sequence numbers and encodes it.
+    pub fn push_batch(&mut self, batch: OpenBatch, identity: ProducerIdentity, codec: Compression) {
+        let mut stamp = identity.create_stamp(self.next_sequence);
+        stamp.producer_epoch = stamp.producer_epoch.saturating_add(self.epoch_increment);
+        self.next_sequence =
+            self.next_sequence.wrapping_add(batch.completion.record_count) & i32::MAX;
+        self.batches.push_back(SequencedBatch {
+            bytes: batch.builder.finish(codec, stamp),
+            batch_id: batch.completion.batch_id,
+            completion: Some(batch.completion),
+            was_outcome_unknown: false,
+        });
+    }
+
+    /// Returns the ID and the bytes of the next batch to send, and counts it as in flight.
+    pub fn start_attempt(&mut self) -> Option<(u64, Bytes)> {
+        while let Some(batch) = self.batches.get(self.sent_count) {
+            self.sent_count += 1;
+            if batch.completion.is_some() {
+                self.in_flight_count += 1;
+                return Some((batch.batch_id, batch.bytes.clone()));
+            }
+        }
+        None
+    }
+
+    /// Records the response for `batch_id`, and returns its completion if it was acknowledged.
+    pub fn finish_attempt(&mut self, batch_id: u64, result: &Result<i64>) -> Option<Completion> {
+        self.in_flight_count -= 1;
+        let index = self.batches.iter().position(|batch| batch.batch_id == batch_id);
+        let index = index.expect("a batch in flight stays in the window");
+        let batch = &mut self.batches[index];
+        let Err(error) = result else {
+            let completion = batch.completion.take();
+            self.is_known_to_broker = true;
+            while self.batches.pop_front_if(|batch| batch.completion.is_none()).is_some() {
+                self.sent_count = self.sent_count.saturating_sub(1);
+            }
+            return completion;
+        };
+        batch.was_outcome_unknown |= error.is_outcome_unknown();
+        // A later batch is judged only once it is first: its error, such as an out-of-order
+        // sequence, can be a consequence of an earlier batch's.
+        let is_final = index == 0 && !is_retriable(error);
+        if index == 0 || self.failure.is_none() {
+            self.failure = Some(Failure { error: error.clone(), is_final });
+        }
+        None
+    }
+
+    /// Returns the failure that stopped the window, and rewinds it to the first batch.
+    pub fn restart(&mut self) -> Option<Failure> {
+        self.sent_count = 0;
+        self.failure.take()
+    }
+
+    pub fn has_batch_older_than(&self, min_age: Duration) -> bool {
+        let completion = self.batches.front().and_then(|batch| batch.completion.as_ref());
+        completion.is_some_and(|completion| completion.creation_time.elapsed() >= min_age)
+    }
+
+    /// Fails all batches, none of which is in flight. The broker may or may not have their
+    /// sequences, so later batches start a new epoch, which also fences any delayed request.
+    pub fn abandon_batches(&mut self, error: &ClientError) -> Vec<(Completion, ClientError)> {
+        if self.is_empty() {
+            return Vec::new();
+        }
+        let next =
+            Self { epoch_increment: self.epoch_increment.saturating_add(1), ..Self::default() };
+        let batches = std::mem::replace(self, next).batches.into_iter();
+        batches
+            .filter_map(|batch| {
+                Some((
+                    batch.completion?,
+                    error.clone().with_earlier_outcome(batch.was_outcome_unknown),
+                ))
+            })
+            .collect()
+    }
+
+    /// An exhausted window must not send: it would reuse sequences of its last epoch.
+    pub fn has_exhausted_epochs(&self, identity: ProducerIdentity) -> bool {
+        identity.producer_epoch.saturating_add(self.epoch_increment) == i16::MAX
+    }
+}
+
+/// A batch that a broker finds corrupt would be resent with the same bytes.
+fn is_retriable(error: &ClientError) -> bool {
+    error.is_retriable() && error.get_code() != Some(ResponseError::CorruptMessage)
+}
