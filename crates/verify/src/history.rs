@@ -180,6 +180,13 @@ pub struct Failure {
     pub message: String,
 }
 
+impl Failure {
+    /// A failure without a usable reply.
+    pub fn from_message(message: impl ToString) -> Self {
+        Self { message: message.to_string(), ..Self::default() }
+    }
+}
+
 impl Outcome {
     pub fn get_response(&self) -> Option<&Response> {
         match self {
@@ -238,6 +245,18 @@ impl Request {
             | Self::CommitOffset { partition, .. }
             | Self::FetchOffset { partition, .. } => Some(*partition),
         }
+    }
+
+    pub fn is_write(&self) -> bool {
+        matches!(
+            self,
+            Self::CreateTopic { .. }
+                | Self::CreateFork(_)
+                | Self::Drop
+                | Self::Append { .. }
+                | Self::DeleteRecords { .. }
+                | Self::CommitOffset { .. }
+        )
     }
 
     pub fn get_kind(&self) -> &'static str {

@@ -3,6 +3,8 @@
 
 mod checker;
 pub mod history;
+mod workload;
 
 pub use checker::{Promise, Report, Violation, check_history};
 pub use history::History;
+pub use workload::{LivenessError, OutcomeCounts, Progress, Workload, WorkloadOptions};

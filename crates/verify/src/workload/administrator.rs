@@ -1,0 +1,97 @@
+//! Creates and deletes topics and records.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+
+use rand::Rng;
+use tokio::time::Instant;
+
+use super::client::{Client, is_absent};
+use super::connection::NodeConnection;
+use super::shared::Topic;
+use crate::history::Outcome;
+
+const LONG_RETENTION_MS: u64 = 7 * 24 * 3_600_000;
+
+impl Client {
+    /// Retries until it succeeds, each time with a new name, so that a name has one creation.
+    async fn create_topic(&mut self, label: &str, retention_ms: u64) -> Arc<Topic> {
+        loop {
+            let topic = Topic::new(
+                self.shared.create_name(label),
+                self.shared.options.partition_count,
+                None,
+            );
+            match self.connect_to_any_node().await.create_topic(&topic, retention_ms).await {
+                Outcome::Ok(_) => {
+                    self.shared.registry.lock().topics.push(topic.clone());
+                    return topic;
+                }
+                Outcome::Refused(_) => {}
+                Outcome::Unknown(_) => {
+                    self.shared.registry.lock().uncertain_names.insert(topic.name.clone());
+                }
+            }
+            self.wait_before_retry().await;
+        }
+    }
+
+    /// Retries until the topic or fork is gone. Returns the number of attempts of unknown outcome.
+    pub async fn drop_topic(&mut self, topic: &Topic) -> u32 {
+        topic.is_dropped.store(true, Ordering::Relaxed);
+        let mut unknown_count = 0;
+        loop {
+            let outcome = self.connect_to_any_node().await.drop_topic(topic).await;
+            if outcome.is_ok() || is_absent(&outcome) {
+                return unknown_count;
+            }
+            unknown_count += u32::from(!outcome.is_refused());
+            self.wait_before_retry().await;
+        }
+    }
+}
+
+pub struct Administrator {
+    client: Client,
+    /// Loses records to DeleteRecords.
+    trimmed_topic: Arc<Topic>,
+    /// Is deleted and replaced while it has forks.
+    temporary_topic: Arc<Topic>,
+}
+
+impl Administrator {
+    pub async fn create_topics(mut client: Client) -> Self {
+        client.discover_nodes().await;
+        client.create_topic("retained", LONG_RETENTION_MS).await;
+        client.create_topic("expiring", client.shared.options.short_retention_ms).await;
+        let trimmed_topic = client.create_topic("trimmed", LONG_RETENTION_MS).await;
+        let temporary_topic = client.create_topic("temporary", LONG_RETENTION_MS).await;
+        Self { client, trimmed_topic, temporary_topic }
+    }
+
+    pub async fn run(self) {
+        let Self { mut client, trimmed_topic, mut temporary_topic } = self;
+        let lifetime = client.shared.options.temporary_topic_lifetime;
+        let mut deletion_time = Instant::now() + lifetime;
+        while client.wait_for_next_step().await {
+            if Instant::now() >= deletion_time {
+                client
+                    .shared
+                    .registry
+                    .lock()
+                    .topics
+                    .retain(|topic| topic.name != temporary_topic.name);
+                client.drop_topic(&temporary_topic).await;
+                temporary_topic = client.create_topic("temporary", LONG_RETENTION_MS).await;
+                deletion_time = Instant::now() + lifetime;
+            } else if client.random.random_ratio(1, 8) {
+                let (topic, partition) = (&*trimmed_topic, client.choose_partition());
+                let offset = client.choose_offset(topic, partition);
+                let delete = |node: NodeConnection| async move {
+                    node.delete_records(topic, partition, offset).await
+                };
+                client.send_to_leader(topic, partition, delete).await;
+            }
+        }
+    }
+}

@@ -1,0 +1,188 @@
+//! One sequential client: its randomness, its connections, and its choice of nodes.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use kafka_protocol::ResponseError;
+use rand::rngs::SmallRng;
+use rand::seq::{IndexedRandom, IteratorRandom};
+use rand::{Rng, SeedableRng};
+
+use super::connection::NodeConnection;
+use super::shared::{Shared, Topic};
+use crate::history::Outcome;
+
+const RETRY_DELAY: Duration = Duration::from_millis(40);
+/// One request in this many goes to a node that is probably not the leader.
+const MISDIRECTION_PERIOD: u32 = 20;
+
+pub struct Client {
+    pub shared: Arc<Shared>,
+    pub id: Arc<str>,
+    pub random: SmallRng,
+    pub timeout: Duration,
+    connections: BTreeMap<i32, NodeConnection>,
+}
+
+pub fn is_absent(outcome: &Outcome) -> bool {
+    outcome.has_error(ResponseError::UnknownTopicOrPartition)
+}
+
+impl Client {
+    pub fn new(shared: &Arc<Shared>, id: String, seeds: &mut SmallRng) -> Self {
+        Self {
+            shared: shared.clone(),
+            id: id.into(),
+            random: SmallRng::from_rng(seeds),
+            timeout: shared.options.request_timeout,
+            connections: BTreeMap::new(),
+        }
+    }
+
+    /// Sleeps between two steps. Returns false once the workload is stopping.
+    pub async fn wait_for_next_step(&mut self) -> bool {
+        let factor = self.random.random_range(0.0..2.0);
+        tokio::time::sleep(self.shared.options.step_interval.mul_f64(factor)).await;
+        !self.shared.is_stopping()
+    }
+
+    pub async fn wait_before_retry(&mut self) {
+        let delay = RETRY_DELAY.max(self.shared.options.step_interval);
+        tokio::time::sleep(delay.mul_f64(self.random.random_range(0.5..1.5))).await;
+    }
+
+    pub fn choose_partition(&mut self) -> i32 {
+        self.random.random_range(0..self.shared.options.partition_count)
+    }
+
+    pub fn choose_topic(&mut self) -> Arc<Topic> {
+        let registry = self.shared.registry.lock();
+        registry.topics.choose(&mut self.random).expect("the setup created topics").clone()
+    }
+
+    pub fn choose_fork(&mut self) -> Option<Arc<Topic>> {
+        self.shared.registry.lock().forks.values().choose(&mut self.random).cloned()
+    }
+
+    pub fn choose_topic_or_fork(&mut self) -> Arc<Topic> {
+        let fork = self.choose_fork().filter(|_| self.random.random_ratio(1, 3));
+        fork.unwrap_or_else(|| self.choose_topic())
+    }
+
+    /// Mostly near one end of the readable range, where retention and appends race with it.
+    pub fn choose_offset(&mut self, topic: &Topic, partition: i32) -> i64 {
+        let range = topic.get_range(partition);
+        let distance = self.random.random_range(0..12);
+        match self.random.random_range(0..3) {
+            0 => range.start.saturating_add(distance).min(range.end),
+            1 => (range.end - distance).max(range.start),
+            _ => self.random.random_range(range.start..=range.end),
+        }
+    }
+
+    /// Retries until some node has reported the addresses of the nodes.
+    pub async fn discover_nodes(&mut self) {
+        while self.shared.registry.lock().nodes.is_empty() {
+            let address =
+                self.shared.bootstrap_servers.choose(&mut self.random).cloned().unwrap_or_default();
+            let connection =
+                NodeConnection::connect(&self.shared, &self.id, -1, &address, self.timeout).await;
+            let is_discovered = match connection {
+                Some(connection) => connection
+                    .send_metadata(None)
+                    .await
+                    .is_ok_and(|response| !response.brokers.is_empty()),
+                None => false,
+            };
+            if !is_discovered {
+                self.wait_before_retry().await;
+            }
+        }
+    }
+
+    pub async fn connect_to_node(&mut self, node_id: i32) -> Option<NodeConnection> {
+        if !self.connections.get(&node_id).is_some_and(NodeConnection::is_usable) {
+            self.connections.remove(&node_id);
+            let address = self.shared.registry.lock().nodes.get(&node_id)?.clone();
+            let connection =
+                NodeConnection::connect(&self.shared, &self.id, node_id, &address, self.timeout)
+                    .await?;
+            self.connections.insert(node_id, connection);
+        }
+        self.connections.get(&node_id).cloned()
+    }
+
+    /// Retries until a node accepts the connection.
+    pub async fn connect_to_any_node(&mut self) -> NodeConnection {
+        loop {
+            let node_id =
+                self.shared.registry.lock().nodes.keys().choose(&mut self.random).copied();
+            if let Some(connection) = self.connect_to_node(node_id.unwrap_or(-1)).await {
+                return connection;
+            }
+            self.wait_before_retry().await;
+        }
+    }
+
+    /// Usually connects to the leader. If that fails, any node gets the request.
+    pub async fn connect_to_leader(&mut self, topic: &Topic, partition: i32) -> NodeConnection {
+        let get_route = || topic.routes.lock()[partition as usize];
+        if get_route().is_stale || get_route().leader.is_none() {
+            self.connect_to_any_node().await.get_metadata(topic).await;
+        }
+        let is_misdirected = self.random.random_ratio(1, MISDIRECTION_PERIOD);
+        let node_id = if is_misdirected { get_route().previous_leader } else { get_route().leader };
+        if let Some(node_id) = node_id
+            && let Some(connection) = self.connect_to_node(node_id).await
+        {
+            return connection;
+        }
+        topic.routes.lock()[partition as usize].is_stale |= !is_misdirected;
+        self.connect_to_any_node().await
+    }
+
+    /// Makes one attempt of `operation`, usually on the leader.
+    pub async fn send_to_leader<F: Future<Output = Outcome>>(
+        &mut self,
+        topic: &Topic,
+        partition: i32,
+        operation: impl FnOnce(NodeConnection) -> F,
+    ) -> Outcome {
+        let connection = self.connect_to_leader(topic, partition).await;
+        let node_id = connection.node_id;
+        let outcome = operation(connection).await;
+        topic.update_route(partition, node_id, &outcome);
+        outcome
+    }
+
+    pub async fn read(
+        &mut self,
+        topic: &Topic,
+        partition: i32,
+        offset: i64,
+        max_bytes: i32,
+    ) -> Outcome {
+        let read = |node: NodeConnection| async move {
+            node.read(topic, partition, offset, max_bytes).await
+        };
+        self.send_to_leader(topic, partition, read).await
+    }
+
+    pub async fn get_start_offset(&mut self, topic: &Topic, partition: i32) -> Outcome {
+        let query =
+            |node: NodeConnection| async move { node.get_start_offset(topic, partition).await };
+        self.send_to_leader(topic, partition, query).await
+    }
+
+    pub async fn get_end_offset(&mut self, topic: &Topic, partition: i32) -> Outcome {
+        let query =
+            |node: NodeConnection| async move { node.get_end_offset(topic, partition).await };
+        self.send_to_leader(topic, partition, query).await
+    }
+
+    pub async fn connect_to_coordinator(&mut self, group: &str) -> Option<NodeConnection> {
+        let node_id = self.connect_to_any_node().await.find_coordinator(group).await.ok()?;
+        self.connect_to_node(node_id).await
+    }
+}

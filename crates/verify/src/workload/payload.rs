@@ -1,0 +1,103 @@
+//! Generates records from their IDs, so that a reader can verify every byte and record only IDs.
+
+use bytes::Bytes;
+use forklog_kafka::records::{BatchBuilder, Compression, ProducerStamp, split_batches};
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+
+use crate::history::{Batch, RecordRun};
+
+/// Years in the past, so that retention by record timestamp would remove records at once.
+const BASE_TIMESTAMP: i64 = 1_600_000_000_000;
+
+/// Rises with the ID, but is unordered among about 30 neighbours.
+pub fn compute_timestamp(record_id: u64) -> i64 {
+    let jitter = SmallRng::seed_from_u64(record_id).random_range(0..300);
+    BASE_TIMESTAMP.wrapping_add(record_id.wrapping_mul(10) as i64).wrapping_add(jitter)
+}
+
+/// One value in 50 has several kilobytes, so that batches span storage blocks.
+fn generate_value(record_id: u64) -> Vec<u8> {
+    let mut random = SmallRng::seed_from_u64(!record_id);
+    let maximum_length = if random.random_ratio(1, 50) { 8000 } else { 200 };
+    let mut value = vec![0; random.random_range(0..maximum_length)];
+    random.fill(&mut value[..]);
+    value.iter_mut().for_each(|byte| *byte = b'a' + *byte % 16);
+    value
+}
+
+pub fn encode_batch(batch: &Batch, compression: Compression) -> Bytes {
+    let mut builder = BatchBuilder::new();
+    for (record_id, timestamp) in (batch.first_record_id..).zip(&batch.timestamps) {
+        let value = generate_value(record_id);
+        builder.append_record(*timestamp, Some(&record_id.to_be_bytes()), Some(&value), &[]);
+    }
+    let Batch { producer_id, sequence: base_sequence, .. } = *batch;
+    builder.finish(compression, ProducerStamp { producer_id, producer_epoch: 0, base_sequence })
+}
+
+/// Fails if a batch is malformed or a record differs from the one that its key generates.
+pub fn decode_records(bytes: Bytes) -> anyhow::Result<Vec<RecordRun>> {
+    let mut runs: Vec<RecordRun> = Vec::new();
+    for batch in split_batches(bytes) {
+        let batch = batch?;
+        batch.check_crc()?;
+        let decoded = batch.decode()?;
+        let (mut end_offset, mut maximum_timestamp) = (batch.base_offset, i64::MIN);
+        for record in decoded.iter() {
+            let record = record?;
+            let id = u64::from_be_bytes(record.key.unwrap_or_default().try_into()?);
+            anyhow::ensure!(
+                record.timestamp == compute_timestamp(id)
+                    && record.value == Some(&generate_value(id)),
+                "record {id} at offset {} has a wrong timestamp or value",
+                record.offset
+            );
+            end_offset = record.offset.saturating_add(1);
+            maximum_timestamp = maximum_timestamp.max(record.timestamp);
+            match runs.last_mut() {
+                Some(run)
+                    if run.get_end_offset() == record.offset
+                        && run.first_record_id.wrapping_add(run.count.into()) == id =>
+                {
+                    run.count += 1;
+                }
+                _ => runs.push(RecordRun { offset: record.offset, first_record_id: id, count: 1 }),
+            }
+        }
+        anyhow::ensure!(
+            (batch.get_end_offset(), batch.get_max_timestamp()) == (end_offset, maximum_timestamp),
+            "the header of the batch at offset {} has a wrong last offset or maximum timestamp",
+            batch.base_offset
+        );
+    }
+    Ok(runs)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn create_batch() -> Batch {
+        let timestamps = (7..12).map(compute_timestamp).collect();
+        Batch { producer_id: 1, sequence: 0, first_record_id: 7, timestamps }
+    }
+
+    #[test]
+    fn decodes_record_ids_in_every_codec() {
+        for compression in Compression::ALL {
+            let runs = decode_records(encode_batch(&create_batch(), compression)).unwrap();
+            assert_eq!(runs, [RecordRun { offset: 0, first_record_id: 7, count: 5 }]);
+        }
+    }
+
+    #[test]
+    fn refuses_changed_records() {
+        let mut bytes = encode_batch(&create_batch(), Compression::None).to_vec();
+        *bytes.last_mut().unwrap() ^= 1;
+        assert!(decode_records(bytes.into()).is_err());
+        let mut batch = create_batch();
+        batch.timestamps[2] += 1;
+        assert!(decode_records(encode_batch(&batch, Compression::Zstd)).is_err());
+    }
+}

@@ -1,0 +1,144 @@
+//! Gives operations their times and collects them.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use serde::Serialize;
+use tokio::time::Instant;
+
+use crate::history::{Failure, History, Operation, Outcome, Request};
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
+pub struct OutcomeCounts {
+    pub ok: u64,
+    pub refused: u64,
+    pub unknown: u64,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
+pub struct Progress {
+    /// By [`Request::get_kind`].
+    pub operations: BTreeMap<&'static str, OutcomeCounts>,
+    /// The longest time from a batch's first attempt to its acknowledgement, on a topic.
+    pub longest_append_gap_ms: u64,
+}
+
+impl Progress {
+    pub fn count_operation(&mut self, operation: &Operation) {
+        let counts = self.operations.entry(operation.request.get_kind()).or_default();
+        match operation.outcome {
+            Outcome::Ok(_) => counts.ok += 1,
+            Outcome::Refused(_) => counts.refused += 1,
+            Outcome::Unknown(_) => counts.unknown += 1,
+        }
+    }
+
+    pub fn get_ok_count(&self, kind: &str) -> u64 {
+        self.operations.get(kind).map_or(0, |counts| counts.ok)
+    }
+}
+
+#[derive(Default)]
+struct State {
+    last_time_ns: u64,
+    next_id: u64,
+    pending: BTreeMap<u64, Operation>,
+    completed: Vec<Operation>,
+    /// By client: the last operation, if it failed.
+    last_failures: BTreeMap<Arc<str>, Operation>,
+    progress: Progress,
+    is_closed: bool,
+}
+
+pub struct Recorder {
+    start: Instant,
+    state: Mutex<State>,
+}
+
+impl Recorder {
+    pub fn new() -> Self {
+        Self { start: Instant::now(), state: Mutex::default() }
+    }
+
+    /// Times are unique even when a virtual clock stands still.
+    fn take_time_ns(&self, state: &mut State) -> u64 {
+        state.last_time_ns = (self.start.elapsed().as_nanos() as u64).max(state.last_time_ns + 1);
+        state.last_time_ns
+    }
+
+    /// Call this before the request is sent. Returns the operation's ID.
+    pub fn invoke(
+        &self,
+        client: &Arc<str>,
+        node_id: i32,
+        topic: &Arc<str>,
+        request: Request,
+    ) -> u64 {
+        let state = &mut *self.state.lock();
+        let id = state.next_id;
+        state.next_id += 1;
+        if !state.is_closed {
+            let operation = Operation {
+                id,
+                client: client.clone(),
+                node_id,
+                invoked_ns: self.take_time_ns(state),
+                completed_ns: 0,
+                topic: topic.clone(),
+                request,
+                outcome: Outcome::Unknown(Failure::default()),
+            };
+            state.pending.insert(id, operation);
+        }
+        id
+    }
+
+    pub fn complete(&self, id: u64, outcome: Outcome) {
+        let state = &mut *self.state.lock();
+        let Some(operation) = state.pending.remove(&id) else { return };
+        let operation = Operation { completed_ns: self.take_time_ns(state), outcome, ..operation };
+        state.progress.count_operation(&operation);
+        if operation.outcome.is_ok() {
+            state.last_failures.remove(&operation.client);
+        } else {
+            state.last_failures.insert(operation.client.clone(), operation.clone());
+        }
+        state.completed.push(operation);
+    }
+
+    /// Forgets a read whose reply says nothing about its log.
+    pub fn discard(&self, id: u64) {
+        self.state.lock().pending.remove(&id);
+    }
+
+    pub fn record_append_gap(&self, gap: Duration) {
+        let longest_ms = &mut self.state.lock().progress.longest_append_gap_ms;
+        *longest_ms = (gap.as_millis() as u64).max(*longest_ms);
+    }
+
+    pub fn get_progress(&self) -> Progress {
+        self.state.lock().progress.clone()
+    }
+
+    pub fn get_last_failure(&self, client: &str) -> Option<Operation> {
+        self.state.lock().last_failures.get(client).cloned()
+    }
+
+    pub fn take_history(&self) -> History {
+        History { operations: std::mem::take(&mut self.state.lock().completed) }
+    }
+
+    /// Completes the pending operations with an unknown outcome, and ignores later ones.
+    pub fn close(&self) {
+        let pending_ids: Vec<u64> = {
+            let mut state = self.state.lock();
+            state.is_closed = true;
+            state.pending.keys().copied().collect()
+        };
+        for id in pending_ids {
+            self.complete(id, Outcome::Unknown(Failure::from_message("no reply")));
+        }
+    }
+}
