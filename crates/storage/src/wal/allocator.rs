@@ -101,6 +101,13 @@ impl Allocator {
         let largest_length = manifest.files.iter().map(|entry| entry.length).max().unwrap_or(0);
         let length =
             (largest_length * FILE_SIZE_GROWTH_FACTOR).max(FIRST_FILE_SIZE).min(self.file_size);
+        // An attempt that must fail would take the last free space from checkpoints.
+        let available_bytes =
+            self.environment.disk.get_space(&self.directory).await?.available_bytes;
+        if available_bytes < length {
+            let message = format!("{available_bytes} bytes are free; a WAL file needs {length}");
+            return Err(io::Error::new(io::ErrorKind::StorageFull, message));
+        }
         let entry = manifest.push_file(manifest.next_generation, length);
         let path = entry.get_path(&self.directory);
         let file = self.environment.disk.open(&path, CREATE_DIRECT).await?;

@@ -1,0 +1,8 @@
+//! Seeded tests of the public API on a simulated disk.
+
+mod checkpoint;
+mod segment;
+mod segment_faults;
+mod support;
+mod system_disk;
+mod wal;

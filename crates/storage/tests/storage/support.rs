@@ -1,0 +1,43 @@
+use std::path::Path;
+use std::time::Duration;
+
+use bytes::Bytes;
+use forklog_env::{Environment, OpenMode};
+use forklog_simenv::Host;
+use rand::rngs::SmallRng;
+use rand::{Rng, RngCore, SeedableRng};
+
+pub fn generate_bytes(seed: u64, length: usize) -> Bytes {
+    let mut bytes = vec![0; length];
+    SmallRng::seed_from_u64(seed).fill_bytes(&mut bytes);
+    bytes.into()
+}
+
+pub async fn sleep_ms(duration_ms: u64) {
+    tokio::time::sleep(Duration::from_millis(duration_ms)).await;
+}
+
+/// Cuts the power or kills the process within `max_delay_ms`.
+pub async fn crash_at_random_time(host: &Host, random: &mut SmallRng, max_delay_ms: u64) {
+    sleep_ms(random.random_range(0..max_delay_ms)).await;
+    if random.random_bool(0.7) { host.cut_power() } else { host.kill_process() }
+}
+
+pub fn restart_after_power_loss(host: &Host) -> Environment {
+    host.cut_power();
+    host.start_process()
+}
+
+pub async fn overwrite_range(environment: &Environment, path: &Path, position: u64, bytes: Bytes) {
+    let file = environment.disk.open(path, OpenMode::default()).await.unwrap();
+    file.write_at(position, bytes).await.unwrap();
+    file.sync().await.unwrap();
+}
+
+/// Gives a file a valid header with format version 2.
+pub async fn set_newer_version(host: &Host, environment: &Environment, path: &Path) {
+    let mut header = host.get_disk().read_file(path).unwrap()[..8].to_vec();
+    header.extend(2u32.to_le_bytes());
+    header.extend(crc_fast::crc32_iscsi(&header).to_le_bytes());
+    overwrite_range(environment, path, 0, header.into()).await;
+}
