@@ -27,7 +27,7 @@ mod process;
 mod simulation;
 
 pub use context::Latency;
-pub use disk::{DiskImage, INJECTED_SYNC_ERROR, SimulatedDisk};
+pub use disk::{DEFAULT_CAPACITY_BYTES, DiskImage, INJECTED_SYNC_ERROR, SimulatedDisk};
 pub use host::Host;
 pub use network::{FrameFaults, NetworkProfile, SimulatedNetwork};
 pub use process::SchedulingProfile;

@@ -20,6 +20,7 @@ use self::file_system::FileSystem;
 use crate::context::{Context, Latency};
 use crate::process::Process;
 
+pub const DEFAULT_CAPACITY_BYTES: u64 = 1 << 40;
 /// The message of the error that [`SimulatedDisk::set_sync_failure`] causes.
 pub const INJECTED_SYNC_ERROR: &str = "injected sync failure (EIO)";
 
@@ -56,7 +57,7 @@ impl SimulatedDisk {
             file_system: FileSystem::default(),
             locked_directories: BTreeSet::new(),
             latency: Latency { delay_probability: 0.3, max_delay_ms: 2, ..Latency::default() },
-            capacity_bytes: 1 << 40,
+            capacity_bytes: DEFAULT_CAPACITY_BYTES,
             is_hung: false,
             is_sync_failure_pending: false,
         };
