@@ -1,1 +1,90 @@
-fn main() {}
+//! The `forklog` binary: the server, a local cluster, and the client commands.
+
+mod cluster;
+mod connection;
+mod consume;
+mod dev;
+mod fork;
+mod fork_tree;
+mod output;
+mod process;
+mod produce;
+mod server;
+mod topic;
+mod values;
+
+use std::io::{self, Write};
+use std::process::ExitCode;
+
+use clap::{Parser, Subcommand};
+
+use crate::connection::ClientCommand;
+use crate::output::OutputClosed;
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// A replicated, partitioned, forkable log that speaks the Kafka protocol.
+#[derive(Parser)]
+#[command(
+    name = "forklog",
+    version,
+    after_help = "\
+Examples:
+  forklog dev
+  forklog topic create shipments
+  echo loaded | forklog produce shipments
+  forklog fork create what-if --parent shipments
+  forklog consume what-if --until-end"
+)]
+struct Arguments {
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Run a cluster on loopback, one process a node
+    Dev(dev::DevArguments),
+    /// Run one node
+    Server(server::ServerArguments),
+    /// Create, inspect, change and drop topics
+    Topic(ClientCommand<topic::TopicArguments>),
+    /// Create, inspect, renew and drop forks
+    Fork(ClientCommand<fork::ForkArguments>),
+    /// Append the lines of standard input to a topic or fork
+    Produce(ClientCommand<produce::ProduceArguments>),
+    /// Print the records of a topic or fork
+    Consume(ClientCommand<consume::ConsumeArguments>),
+    /// Inspect the cluster
+    Cluster(ClientCommand<cluster::ClusterArguments>),
+}
+
+fn main() -> ExitCode {
+    match run_command(Arguments::parse().command) {
+        Err(error) if !error.is::<OutputClosed>() => {
+            let _ = writeln!(io::stderr(), "error: {error:#}");
+            ExitCode::FAILURE
+        }
+        _ => ExitCode::SUCCESS,
+    }
+}
+
+fn run_command(command: Command) -> anyhow::Result<()> {
+    process::abort_on_panic();
+    process::initialize_logging(if matches!(command, Command::Server(_)) {
+        "info"
+    } else {
+        "warn"
+    })?;
+    process::raise_file_descriptor_limit();
+    match command {
+        Command::Dev(arguments) => dev::run_dev(arguments),
+        Command::Server(arguments) => server::run_server(arguments),
+        Command::Topic(command) => command.run_with(topic::run_topic),
+        Command::Fork(command) => command.run_with(fork::run_fork),
+        Command::Produce(command) => command.run_with(produce::run_produce),
+        Command::Consume(command) => command.run_with(consume::run_consume),
+        Command::Cluster(command) => command.run_with(cluster::run_cluster),
+    }
+}

@@ -1,0 +1,91 @@
+//! `forklog cluster`.
+
+use forklog_api::ClusterStatus;
+use forklog_client::Client;
+
+use crate::connection::execute_admin;
+use crate::output::{Output, format_fields, format_list, format_optional, format_table};
+use crate::values::format_size;
+
+#[derive(clap::Args)]
+pub struct ClusterArguments {
+    #[command(subcommand)]
+    command: ClusterCommand,
+}
+
+#[derive(clap::Subcommand)]
+enum ClusterCommand {
+    /// Show the nodes, and any problems
+    #[command(after_help = "Examples:\n  forklog cluster status\n  forklog cluster status --json")]
+    Status {
+        /// Also show each shard; JSON always does
+        #[arg(long = "shards")]
+        includes_shards: bool,
+    },
+}
+
+pub async fn run_cluster(
+    arguments: ClusterArguments,
+    client: &Client,
+    output: &mut Output,
+) -> anyhow::Result<()> {
+    let ClusterCommand::Status { includes_shards } = arguments.command;
+    let status = execute_admin!(client, ClusterStatus)?;
+    output.print_result(&status, || {
+        let mut sections = vec![format_summary(&status), format_nodes(&status)];
+        sections.extend(includes_shards.then(|| format_shards(&status)));
+        sections.push(format_problems(&status));
+        sections.join("\n")
+    })
+}
+
+fn format_summary(status: &ClusterStatus) -> String {
+    let alive_count = status.nodes.iter().filter(|node| node.is_alive).count();
+    let led_count = status.shards.iter().filter(|shard| shard.leader.is_some()).count();
+    format_fields([
+        ("Cluster", status.cluster_id.clone()),
+        ("Controller leader", format_optional(status.controller_leader)),
+        ("Nodes", format!("{alive_count} of {} alive", status.nodes.len())),
+        ("Shards", format!("{led_count} of {} with a leader", status.shards.len())),
+        ("Topics", status.topic_count.to_string()),
+        ("Forks", status.fork_count.to_string()),
+    ])
+}
+
+fn format_nodes(status: &ClusterStatus) -> String {
+    let rows = status.nodes.iter().map(|node| {
+        [
+            node.node_id.to_string(),
+            node.kafka_address.clone(),
+            format_optional(node.rack.as_ref()),
+            if node.is_alive { "alive" } else { "down" }.into(),
+            node.leader_count.to_string(),
+            node.replica_count.to_string(),
+            format_size(node.disk_used_bytes),
+            format_size(node.fork_held_bytes),
+        ]
+    });
+    let header =
+        ["NODE", "ADDRESS", "RACK", "STATE", "LEADERS", "REPLICAS", "DISK", "HELD BY FORKS"];
+    format_table(header, rows)
+}
+
+fn format_shards(status: &ClusterStatus) -> String {
+    let rows = status.shards.iter().map(|shard| {
+        [
+            shard.shard_id.to_string(),
+            format_optional(shard.leader),
+            shard.term.to_string(),
+            format_list(&shard.replicas),
+            format_list(&shard.in_sync_replicas),
+        ]
+    });
+    format_table(["SHARD", "LEADER", "TERM", "REPLICAS", "IN SYNC"], rows)
+}
+
+fn format_problems(status: &ClusterStatus) -> String {
+    if status.problems.is_empty() {
+        return "No problems.".into();
+    }
+    format!("Problems:\n  {}", status.problems.join("\n  "))
+}

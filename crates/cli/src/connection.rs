@@ -1,0 +1,100 @@
+//! The flags that all client commands share, and the client that they configure.
+
+use std::time::Duration;
+
+use anyhow::{anyhow, ensure};
+use forklog_client::{Client, ClientConfig};
+use forklog_env::system::create_client_environment;
+use futures::future::select_ok;
+use tokio::time::{Instant, sleep};
+
+use crate::output::Output;
+use crate::process::block_on;
+use crate::values::parse_duration;
+
+pub const BOOTSTRAP_SERVER_VARIABLE: &str = "FORKLOG_BOOTSTRAP_SERVER";
+
+/// A wrong address fails after this time, not after the much longer `--timeout`.
+const FIRST_CONNECTION_TIMEOUT: Duration = Duration::from_secs(3);
+const MAX_TIMEOUT: Duration = Duration::from_secs(24 * 3600);
+
+/// Sends an `AdminRequest`, and returns the content of the `AdminResponse` of the same name.
+macro_rules! execute_admin {
+    ($client:expr, $variant:ident $($fields:tt)?) => {
+        match $client.execute_admin(forklog_api::AdminRequest::$variant $($fields)?).await {
+            Ok(forklog_api::AdminResponse::$variant(content)) => Ok(content),
+            Ok(_) => Err(anyhow::anyhow!("the response does not match {}", stringify!($variant))),
+            Err(error) => Err(anyhow::Error::from(error)),
+        }
+    };
+}
+pub(crate) use execute_admin;
+
+#[derive(clap::Args)]
+pub struct ClientCommand<T: clap::Args> {
+    #[command(flatten)]
+    arguments: T,
+    #[command(flatten)]
+    options: ClientOptions,
+}
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "Client options")]
+struct ClientOptions {
+    /// Any nodes of the cluster, separated by commas
+    #[arg(long, global = true, value_name = "HOST:PORT", default_value = "127.0.0.1:9092")]
+    #[arg(env = BOOTSTRAP_SERVER_VARIABLE, alias = "bootstrap-servers")]
+    bootstrap_server: String,
+    /// Print JSON
+    #[arg(long, global = true)]
+    json: bool,
+    /// The Kafka client ID; one that starts with "agent-" selects the agent role
+    #[arg(long, global = true, value_name = "ID", default_value = "forklog-cli")]
+    client_id: String,
+    /// How long a request is retried
+    #[arg(long, global = true, value_name = "DURATION", default_value = "30s")]
+    #[arg(value_parser = parse_duration)]
+    timeout: Duration,
+}
+
+impl<T: clap::Args> ClientCommand<T> {
+    pub fn run_with(
+        self,
+        run: impl AsyncFnOnce(T, &Client, &mut Output) -> anyhow::Result<()>,
+    ) -> anyhow::Result<()> {
+        block_on(async {
+            let client = connect_client(&self.options).await?;
+            run(self.arguments, &client, &mut Output::new(self.options.json)).await
+        })
+    }
+}
+
+async fn connect_client(options: &ClientOptions) -> anyhow::Result<Client> {
+    let timeout = options.timeout;
+    ensure!(
+        !timeout.is_zero() && timeout <= MAX_TIMEOUT,
+        "--timeout must be above 0 and at most 24h"
+    );
+    let mut config = ClientConfig::new(&options.bootstrap_server, &options.client_id);
+    config.operation_timeout = timeout;
+    config.request_timeout = config.request_timeout.min(timeout);
+    config.connect_timeout = config.connect_timeout.min(timeout);
+    ensure!(!config.bootstrap_servers.is_empty(), "--bootstrap-server is empty");
+    for address in &config.bootstrap_servers {
+        forklog_api::parse_address(address)
+            .map_err(|error| anyhow!("--bootstrap-server: {error}"))?;
+    }
+
+    let client = Client::new(create_client_environment(), config);
+    let deadline = Instant::now() + FIRST_CONNECTION_TIMEOUT.min(timeout);
+    while let Err(error) = connect_to_any_server(&client).await {
+        ensure!(Instant::now() < deadline, "{error}; is --bootstrap-server a running node?");
+        sleep(client.get_config().max_backoff).await;
+    }
+    Ok(client)
+}
+
+async fn connect_to_any_server(client: &Client) -> forklog_client::Result<()> {
+    let addresses = client.get_config().bootstrap_servers.iter();
+    select_ok(addresses.map(|address| Box::pin(client.get_connection_to(address)))).await.map(drop)
+}

@@ -1,0 +1,144 @@
+//! `forklog consume`: records to standard output.
+
+mod group;
+mod printer;
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use anyhow::{Context, anyhow, ensure};
+use forklog_api::{parse_fork_offsets, parse_partitions};
+use forklog_client::{Assignment, Client, Consumer, ConsumerConfig, StartOffset, TopicPartition};
+use tokio::time::timeout;
+
+use crate::output::Output;
+use crate::topic::fetch_offset_ranges;
+use crate::values::parse_time_ms;
+use printer::{PrintOptions, RecordPrinter};
+
+#[derive(clap::Args)]
+#[command(after_help = "\
+Examples:
+  forklog consume shipments --until-end
+  forklog consume shipments --since -10m --key-separator =
+  forklog consume what-if --partitions 0 --from 1200 --count 10 --print-offsets
+  forklog consume shipments --group billing --json")]
+pub struct ConsumeArguments {
+    /// The topic or fork
+    name: String,
+    /// Where each partition starts; in a group, each partition without a committed offset
+    #[arg(long = "from", value_name = "start|end|OFFSET", default_value = "start")]
+    #[arg(value_parser = parse_start_offset)]
+    start: StartOffset,
+    /// Start at the first record at or after a time: -2h, 2030-01-31T08:00:00Z or epoch milliseconds
+    #[arg(
+        long = "since",
+        value_name = "TIME",
+        allow_hyphen_values = true,
+        conflicts_with = "start"
+    )]
+    #[arg(value_parser = parse_time_ms)]
+    start_time_ms: Option<i64>,
+    /// Start the named partitions at these offsets
+    #[arg(long, value_name = "PARTITION:OFFSET,...", value_parser = parse_fork_offsets)]
+    offsets: Option<BTreeMap<u32, i64>>,
+    /// Read only these partitions, such as 0-9,42
+    #[arg(long, alias = "partition", value_name = "PARTITIONS")]
+    partitions: Option<String>,
+    /// Join this consumer group, resume at its offsets, and commit what was printed
+    #[arg(long = "group", value_name = "ID", conflicts_with_all = ["offsets", "partitions"])]
+    group_id: Option<String>,
+    /// Exit after the records that exist when the command starts
+    #[arg(long)]
+    until_end: bool,
+    #[command(flatten)]
+    print_options: PrintOptions,
+}
+
+impl ConsumeArguments {
+    fn get_default_start(&self) -> StartOffset {
+        self.start_time_ms.map_or(self.start, StartOffset::Timestamp)
+    }
+}
+
+fn parse_start_offset(text: &str) -> Result<StartOffset, &'static str> {
+    match (text, text.parse()) {
+        ("start" | "beginning" | "earliest", _) => Ok(StartOffset::Earliest),
+        ("end" | "latest", _) => Ok(StartOffset::Latest),
+        (_, Ok(offset @ 0..)) => Ok(StartOffset::Offset(offset)),
+        _ => Err("expected start, end or an offset"),
+    }
+}
+
+pub async fn run_consume(
+    arguments: ConsumeArguments,
+    client: &Client,
+    output: &mut Output,
+) -> anyhow::Result<()> {
+    let partition_count = client.get_topic_metadata(&arguments.name).await?.partitions.len() as u32;
+    let partitions = match &arguments.partitions {
+        Some(text) => parse_partitions(text, partition_count)
+            .map_err(|error| anyhow!("--partitions: {error}"))?,
+        None => (0..partition_count).collect(),
+    };
+    let ranges = fetch_offset_ranges(client, &arguments.name, &partitions).await?;
+    let mut printer = RecordPrinter::new(&arguments.print_options, output);
+    match &arguments.group_id {
+        Some(group_id) => {
+            group::consume_in_group(client, group_id, &arguments, &ranges, &mut printer).await
+        }
+        None => consume_partitions(client, &arguments, &ranges, &mut printer).await,
+    }
+}
+
+async fn consume_partitions(
+    client: &Client,
+    arguments: &ConsumeArguments,
+    ranges: &BTreeMap<u32, Range<i64>>,
+    printer: &mut RecordPrinter<'_>,
+) -> anyhow::Result<()> {
+    let assignments = create_assignments(arguments, ranges)?;
+    let mut consumer = Consumer::new(client, ConsumerConfig::default(), assignments);
+    let progress_timeout = client.get_config().operation_timeout;
+    while !printer.is_complete() {
+        // The consumer retries without limit, which only suits a command that follows the log.
+        let records = match arguments.until_end {
+            true => {
+                timeout(progress_timeout, consumer.receive()).await.ok().with_context(|| {
+                    format!(
+                        "no record arrived within {progress_timeout:?}, before the end was reached"
+                    )
+                })?
+            }
+            false => consumer.receive().await,
+        };
+        let Some(records) = records else { break };
+        printer.print_records(&records?)?;
+    }
+    Ok(())
+}
+
+fn create_assignments(
+    arguments: &ConsumeArguments,
+    ranges: &BTreeMap<u32, Range<i64>>,
+) -> anyhow::Result<Vec<Assignment>> {
+    let offsets = arguments.offsets.clone().unwrap_or_default();
+    for index in offsets.keys() {
+        ensure!(ranges.contains_key(index), "--offsets names partition {index}, which is not read");
+    }
+    let create_assignment = |(index, range): (&u32, &Range<i64>)| {
+        let partition = TopicPartition::new(&arguments.name, *index as i32);
+        let start =
+            offsets.get(index).copied().map_or(arguments.get_default_start(), StartOffset::Offset);
+        if let StartOffset::Offset(offset) = start {
+            ensure!(
+                (range.start..=range.end).contains(&offset),
+                "offset {offset} is outside {partition}, which starts at {} and ends at {}",
+                range.start,
+                range.end
+            );
+        }
+        Ok(Assignment { partition, start, end_offset: arguments.until_end.then_some(range.end) })
+    };
+    ranges.iter().map(create_assignment).collect()
+}

@@ -1,0 +1,96 @@
+//! `forklog dev`: runs a cluster on loopback.
+
+use std::io::{self, Write};
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use forklog_api::CLUSTER_FILE_NAME;
+use forklog_launcher::{ClusterOptions, LocalCluster, PortSelection, read_node_count};
+use signal_hook::consts::{SIGINT, SIGTERM};
+
+const DEFAULT_NODE_COUNT: u16 = 3;
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
+
+#[derive(clap::Args)]
+#[command(after_help = "\
+Examples:
+  forklog dev
+  forklog dev --nodes 6 --data-dir /var/tmp/forklog --base-port 19092 --set memory_limit_mb=256")]
+pub struct DevArguments {
+    /// The number of nodes [default: 3, or that of the cluster in --data-dir]
+    #[arg(long = "nodes", value_name = "COUNT")]
+    node_count: Option<u16>,
+    /// The directory for data, configurations, logs and cluster.json; an existing one is reopened
+    #[arg(long, value_name = "DIR", default_value = "forklog-dev")]
+    data_dir: PathBuf,
+    /// The first port; the Kafka ports come first, then the HTTP ports, then the peer ports
+    #[arg(long, value_name = "PORT", default_value_t = 9092)]
+    base_port: u16,
+    /// A setting for every node; repeatable
+    #[arg(long = "set", value_name = "KEY=VALUE")]
+    settings: Vec<String>,
+}
+
+pub fn run_dev(arguments: DevArguments) -> anyhow::Result<()> {
+    let termination_flag = Arc::new(AtomicBool::new(false));
+    for signal in [SIGINT, SIGTERM] {
+        signal_hook::flag::register(signal, termination_flag.clone())?;
+    }
+    let is_terminated = || termination_flag.load(Ordering::Relaxed);
+
+    let node_count = match arguments.node_count {
+        Some(node_count) => node_count,
+        None => read_node_count(&arguments.data_dir)?.unwrap_or(DEFAULT_NODE_COUNT),
+    };
+    let mut cluster = LocalCluster::spawn(&ClusterOptions {
+        ports: PortSelection::Fixed(arguments.base_port),
+        settings: arguments.settings,
+        ..ClusterOptions::new(arguments.data_dir, node_count)
+    })?;
+    cluster.wait_until_ready_or_cancelled(is_terminated)?;
+    // A closed output stream is no reason to stop the cluster, so write errors are ignored.
+    if !is_terminated() {
+        let _ = io::stdout().write_all(format_instructions(&cluster).as_bytes());
+    }
+    loop {
+        let exits = cluster.collect_exits();
+        // Checked after collecting, because Ctrl-C in a terminal also ends the nodes.
+        if is_terminated() {
+            cluster.stop();
+            return Ok(());
+        }
+        for exit in exits {
+            let hint = format!("its command in {CLUSTER_FILE_NAME} restarts it");
+            let _ = writeln!(io::stderr(), "{exit}; {hint}");
+        }
+        std::thread::sleep(POLL_INTERVAL);
+    }
+}
+
+fn format_instructions(cluster: &LocalCluster) -> String {
+    let nodes = &cluster.get_description().nodes;
+    let (kafka_address, http_address) = (&nodes[0].kafka_address, &nodes[0].http_address);
+    let directory = cluster.get_directory().display();
+    format!(
+        "\
+The {}-node cluster is ready. Ctrl-C stops it.
+
+  Bootstrap servers  {}
+  Metrics of node 1  http://{http_address}/metrics
+  Data and logs      {directory}
+
+Kafka producers must set enable.idempotence=true. To try it:
+
+  export FORKLOG_BOOTSTRAP_SERVER={kafka_address}
+  forklog topic create shipments
+  printf 'loaded\\nin transit\\n' | forklog produce shipments
+  forklog fork create what-if --parent shipments --offsets 0:1
+  echo rerouted | forklog produce what-if
+  forklog consume what-if --until-end
+",
+        nodes.len(),
+        cluster.get_bootstrap_servers(),
+    )
+}

@@ -1,0 +1,246 @@
+//! `forklog fork`.
+
+use std::collections::BTreeMap;
+
+use anyhow::Context;
+use forklog_api::{
+    self as api, ForkDescription, ForkSummary, ForkUsage, format_fork_offsets, parse_fork_offsets,
+};
+use forklog_client::Client;
+use serde_json::json;
+
+use crate::connection::execute_admin;
+use crate::fork_tree::{build_tree, format_tree};
+use crate::output::{Output, format_fields, format_table};
+use crate::topic::{TopicKind, drop_topics};
+use crate::values::{
+    format_duration_ms, format_expiry, format_size, format_time_ms, parse_duration_limit_ms,
+    parse_duration_ms, parse_time_ms,
+};
+
+const PAGE_SIZE: u32 = 1000;
+
+#[derive(clap::Args)]
+pub struct ForkArguments {
+    #[command(subcommand)]
+    command: ForkCommand,
+}
+
+#[derive(clap::Subcommand)]
+enum ForkCommand {
+    /// Create a fork of a topic or of another fork
+    #[command(after_help = "\
+Examples:
+  forklog fork create what-if --parent shipments
+  forklog fork create replay --parent shipments --at -2h --partitions 0-9 --history 6h
+  forklog fork create variant --parent what-if --offsets 0:1200,7:88 --lease 10m")]
+    Create(CreateArguments),
+    /// List forks
+    List {
+        /// Only the forks that descend from this topic
+        #[arg(long = "topic", value_name = "TOPIC")]
+        root_topic: Option<String>,
+    },
+    /// Show forks under their parents
+    #[command(after_help = "Examples:\n  forklog fork tree\n  forklog fork tree what-if")]
+    Tree {
+        /// Only this topic or fork, and its descendants
+        name: Option<String>,
+    },
+    /// Show a fork's lease, disk usage and offsets
+    Describe { name: String },
+    /// List the forks that hold the most disk
+    #[command(after_help = "\
+Sizes are those of one replica.
+  PINNED     History that the fork can read and that retention has passed
+  EXCLUSIVE  What dropping this fork alone would free
+  TAIL       The fork's own records")]
+    Usage {
+        /// The number of forks to list
+        #[arg(long, value_name = "COUNT", default_value_t = 20)]
+        limit: u32,
+    },
+    /// Restart a fork's lease
+    #[command(after_help = "Example:\n  forklog fork renew what-if --lease 2h")]
+    Renew {
+        name: String,
+        /// A new length for the lease, such as 2h or never
+        #[arg(long = "lease", value_name = "DURATION", allow_negative_numbers = true)]
+        #[arg(value_parser = parse_duration_limit_ms)]
+        lease_ms: Option<i64>,
+    },
+    /// Drop forks; their children stay whole
+    #[command(alias = "delete")]
+    Drop {
+        #[arg(required = true)]
+        names: Vec<String>,
+    },
+}
+
+#[derive(clap::Args)]
+struct CreateArguments {
+    name: String,
+    /// The topic or fork to branch from
+    #[arg(long, value_name = "NAME")]
+    parent: String,
+    /// Fork points; the fork's first own record gets that offset [default: --at, or the end]
+    #[arg(long, value_name = "PARTITION:OFFSET,...", value_parser = parse_fork_offsets)]
+    offsets: Option<BTreeMap<u32, i64>>,
+    /// Fork at the first record at or after a time: -2h, 2030-01-31T08:00:00Z or epoch milliseconds
+    #[arg(long = "at", alias = "timestamp", value_name = "TIME", allow_hyphen_values = true)]
+    #[arg(value_parser = parse_time_ms)]
+    timestamp_ms: Option<i64>,
+    /// The partitions to inherit, such as 0-9,42; the others start empty [default: all]
+    #[arg(long, value_name = "PARTITIONS")]
+    partitions: Option<String>,
+    /// Inherit only this much history before the fork point, such as 6h [default: all]
+    #[arg(long = "history", value_name = "DURATION", value_parser = parse_duration_ms)]
+    history_ms: Option<i64>,
+    /// Drop the fork after this long without use, such as 10m or never [default: 1h]
+    #[arg(long = "lease", value_name = "DURATION", allow_negative_numbers = true)]
+    #[arg(value_parser = parse_duration_limit_ms)]
+    lease_ms: Option<i64>,
+    /// The value of the config fork.mode [default: severed]
+    #[arg(long)]
+    mode: Option<String>,
+}
+
+pub async fn run_fork(
+    arguments: ForkArguments,
+    client: &Client,
+    output: &mut Output,
+) -> anyhow::Result<()> {
+    match arguments.command {
+        ForkCommand::Create(arguments) => create_fork(client, arguments, output).await,
+        ForkCommand::List { root_topic } => {
+            let forks = list_forks(client, root_topic).await?;
+            output.print_result(&forks, || format_forks(&forks))
+        }
+        ForkCommand::Tree { name } => {
+            let forks = list_forks(client, None).await?;
+            let entries = build_tree(&forks, name.as_deref());
+            if let (Some(name), [entry]) = (&name, &entries[..])
+                && entry.fork.is_none()
+            {
+                // No fork mentions the name, so it is either a topic without forks or a mistake.
+                client.get_topic_metadata(name).await?;
+            }
+            output.print_result(&entries, || match entries.is_empty() {
+                true => "No forks.".into(),
+                false => format_tree(&entries),
+            })
+        }
+        ForkCommand::Describe { name } => {
+            let description = execute_admin!(client, DescribeFork { name })?;
+            output.print_result(&description, || format_description(&description))
+        }
+        ForkCommand::Usage { limit } => {
+            let usages = execute_admin!(client, GetForkUsage { limit })?;
+            output.print_result(&usages, || format_usages(&usages))
+        }
+        ForkCommand::Renew { name, lease_ms } => {
+            let fork = execute_admin!(client, RenewFork { name, lease_ms })?;
+            output.print_result(&fork, || {
+                format!(
+                    "Renewed fork {}. Expiry: {}.",
+                    fork.name,
+                    format_expiry(fork.expires_at_ms)
+                )
+            })
+        }
+        ForkCommand::Drop { names } => drop_topics(client, names, TopicKind::Fork, output).await,
+    }
+}
+
+async fn create_fork(
+    client: &Client,
+    arguments: CreateArguments,
+    output: &mut Output,
+) -> anyhow::Result<()> {
+    let CreateArguments { name, parent, .. } = &arguments;
+    let format_number = |value: Option<i64>| value.map(|value| value.to_string());
+    let configs = [
+        (api::FORK_PARENT, Some(parent.clone())),
+        (api::FORK_OFFSETS, arguments.offsets.as_ref().map(format_fork_offsets)),
+        (api::FORK_TIMESTAMP, format_number(arguments.timestamp_ms)),
+        (api::FORK_PARTITIONS, arguments.partitions.clone()),
+        (api::FORK_HISTORY_MS, format_number(arguments.history_ms)),
+        (api::FORK_LEASE_MS, format_number(arguments.lease_ms)),
+        (api::FORK_MODE, arguments.mode.clone()),
+    ];
+    let configs: Vec<_> =
+        configs.into_iter().filter_map(|(key, value)| Some((key.into(), value?))).collect();
+    let configs = client
+        .create_topic(name, -1, &configs)
+        .await
+        .context(format!("cannot create fork {name}"))?;
+    let result = json!({"name": name, "parent_name": parent, "configs": configs});
+    output.print_result(&result, || format!("Created fork {name} of {parent}."))
+}
+
+async fn list_forks(
+    client: &Client,
+    root_topic: Option<String>,
+) -> anyhow::Result<Vec<ForkSummary>> {
+    let (mut forks, mut after_name) = (Vec::new(), None);
+    loop {
+        let root_topic = root_topic.clone();
+        let page = execute_admin!(client, ListForks { root_topic, after_name, limit: PAGE_SIZE })?;
+        forks.extend(page.forks);
+        after_name = page.next_name;
+        if after_name.is_none() {
+            return Ok(forks);
+        }
+    }
+}
+
+fn format_inherited_partitions(fork: &ForkSummary) -> String {
+    format!("{} of {}", fork.inherited_partition_count, fork.partition_count)
+}
+
+fn format_forks(forks: &[ForkSummary]) -> String {
+    let rows = forks.iter().map(|fork| {
+        [
+            fork.name.clone(),
+            fork.parent_name.clone(),
+            fork.root_topic.clone(),
+            fork.owner.clone(),
+            format_inherited_partitions(fork),
+            format_expiry(fork.expires_at_ms),
+        ]
+    });
+    format_table(["FORK", "PARENT", "TOPIC", "OWNER", "PARTITIONS", "EXPIRY"], rows)
+}
+
+fn format_usages(usages: &[ForkUsage]) -> String {
+    let rows = usages.iter().map(|usage| {
+        let [pinned, exclusive, tail] =
+            [usage.pinned_bytes, usage.exclusive_bytes, usage.tail_bytes].map(format_size);
+        [usage.name.clone(), pinned, exclusive, tail]
+    });
+    format_table(["FORK", "PINNED", "EXCLUSIVE", "TAIL"], rows)
+}
+
+fn format_description(description: &ForkDescription) -> String {
+    let ForkDescription { summary, partitions, usage } = description;
+    let fields = format_fields([
+        ("Fork", summary.name.clone()),
+        ("ID", summary.id.to_string()),
+        ("Parent", summary.parent_name.clone()),
+        ("Root topic", summary.root_topic.clone()),
+        ("Depth", summary.depth.to_string()),
+        ("Owner", summary.owner.clone()),
+        ("Inherited partitions", format_inherited_partitions(summary)),
+        ("Created", format_time_ms(summary.created_at_ms)),
+        ("Lease", format_duration_ms(summary.lease_ms)),
+        ("Expiry", format_expiry(summary.expires_at_ms)),
+        ("Pinned", format_size(usage.pinned_bytes)),
+        ("Exclusive", format_size(usage.exclusive_bytes)),
+        ("Tail", format_size(usage.tail_bytes)),
+    ]);
+    let rows = partitions.iter().map(|entry| {
+        [entry.partition.into(), entry.start_offset, entry.fork_offset, entry.end_offset]
+            .map(|number| number.to_string())
+    });
+    fields + "\n" + &format_table(["PARTITION", "START", "FORK POINT", "END"], rows)
+}

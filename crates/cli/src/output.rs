@@ -1,0 +1,95 @@
+//! Standard output, as text or as JSON.
+
+use std::fmt::{self, Display};
+use std::io::{self, BufWriter, Stdout, Write};
+
+use serde::Serialize;
+
+/// The reader of standard output has exited, as `head` does. The command ends with success.
+#[derive(Debug)]
+pub struct OutputClosed;
+
+impl Display for OutputClosed {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("standard output is closed")
+    }
+}
+
+impl std::error::Error for OutputClosed {}
+
+pub struct Output {
+    pub is_json: bool,
+    writer: BufWriter<Stdout>,
+}
+
+impl Output {
+    pub fn new(is_json: bool) -> Self {
+        Self { is_json, writer: BufWriter::with_capacity(1 << 16, io::stdout()) }
+    }
+
+    /// Prints `value` as one line of JSON, or the text that `format_text` returns.
+    pub fn print_result(
+        &mut self,
+        value: &impl Serialize,
+        format_text: impl FnOnce() -> String,
+    ) -> anyhow::Result<()> {
+        let text = if self.is_json { serde_json::to_string(value)? } else { format_text() };
+        self.print_line(text.trim_end())
+    }
+
+    pub fn print_line(&mut self, line: &str) -> anyhow::Result<()> {
+        self.write_with(|writer| writeln!(writer, "{line}"))
+    }
+
+    /// Calls `write` with a buffered writer, and flushes it.
+    pub fn write_with(
+        &mut self,
+        write: impl FnOnce(&mut dyn Write) -> io::Result<()>,
+    ) -> anyhow::Result<()> {
+        write(&mut self.writer).and_then(|()| self.writer.flush()).map_err(|error| {
+            match error.kind() {
+                io::ErrorKind::BrokenPipe => OutputClosed.into(),
+                _ => anyhow::Error::new(error).context("cannot write to standard output"),
+            }
+        })
+    }
+}
+
+/// Aligns `rows` in columns under `header`.
+pub fn format_table<const N: usize>(
+    header: [&str; N],
+    rows: impl IntoIterator<Item = [String; N]>,
+) -> String {
+    format_columns(std::iter::once(header.map(String::from)).chain(rows).collect())
+}
+
+/// Aligns one name and value on each line.
+pub fn format_fields<'a>(fields: impl IntoIterator<Item = (&'a str, String)>) -> String {
+    format_columns(fields.into_iter().map(|(name, value)| [name.into(), value]).collect())
+}
+
+/// Formats an absent value as `-`.
+pub fn format_optional(value: Option<impl Display>) -> String {
+    value.map_or_else(|| "-".into(), |value| value.to_string())
+}
+
+pub fn format_list(values: &[impl Display]) -> String {
+    let items: Vec<_> = values.iter().map(ToString::to_string).collect();
+    if items.is_empty() { "-".into() } else { items.join(",") }
+}
+
+fn format_columns<const N: usize>(rows: Vec<[String; N]>) -> String {
+    let widths: [usize; N] = std::array::from_fn(|column| {
+        rows.iter().map(|row| row[column].chars().count()).max().unwrap_or(0)
+    });
+    let mut text = String::new();
+    for row in rows {
+        for (cell, width) in row.iter().zip(widths) {
+            text += cell;
+            text.extend(std::iter::repeat_n(' ', width - cell.chars().count() + 2));
+        }
+        text.truncate(text.trim_end_matches(' ').len());
+        text.push('\n');
+    }
+    text
+}

@@ -1,0 +1,123 @@
+//! `forklog produce`: one record for each line of standard input.
+
+use std::collections::BTreeMap;
+use std::io::{self, BufRead, Read};
+use std::sync::Arc;
+
+use anyhow::{Context, ensure};
+use clap::builder::NonEmptyStringValueParser;
+use forklog_client::{BatchReport, Client, Compression, Producer, ProducerConfig, ProducerRecord};
+use parking_lot::Mutex;
+use serde::Serialize;
+
+use crate::output::Output;
+
+/// Bounds the memory that input without line breaks takes. The server has its own limit.
+const MAX_LINE_BYTES: u64 = 32 << 20;
+
+#[derive(clap::Args)]
+#[command(after_help = "\
+Examples:
+  echo loaded | forklog produce shipments
+  printf 'truck-7=loaded\\ntruck-9=delayed\\n' | forklog produce shipments --key-separator =
+  forklog produce what-if --partition 3 --compression zstd < events.jsonl")]
+pub struct ProduceArguments {
+    /// The topic or fork
+    name: String,
+    /// The partition of every record [default: by key, or spread over all]
+    #[arg(long, value_name = "INDEX", value_parser = clap::value_parser!(i32).range(0..))]
+    partition: Option<i32>,
+    /// The key of every record
+    #[arg(long, conflicts_with = "key_separator")]
+    key: Option<String>,
+    /// Split each line into key and value at the first occurrence of this text
+    #[arg(long, value_name = "TEXT", value_parser = NonEmptyStringValueParser::new())]
+    key_separator: Option<String>,
+    /// none, gzip, snappy, lz4 or zstd
+    #[arg(long, value_name = "CODEC", default_value_t)]
+    compression: Compression,
+}
+
+#[derive(Default, Serialize)]
+struct DeliverySummary {
+    record_count: usize,
+    /// For each partition that was written to, the offset of the last record.
+    last_offsets: BTreeMap<i32, i64>,
+    #[serde(skip)]
+    has_failure: bool,
+}
+
+impl DeliverySummary {
+    fn add_report(&mut self, report: &BatchReport) {
+        let Ok(base_offset) = report.result else {
+            self.has_failure = true;
+            return;
+        };
+        self.record_count += report.record_count;
+        let last_offset = self.last_offsets.entry(report.partition.partition).or_default();
+        *last_offset = (base_offset + report.record_count as i64 - 1).max(*last_offset);
+    }
+}
+
+pub async fn run_produce(
+    arguments: ProduceArguments,
+    client: &Client,
+    output: &mut Output,
+) -> anyhow::Result<()> {
+    let name = &arguments.name;
+    // A wrong name or partition is reported before anybody types a line.
+    client.get_topic_metadata(name).await?.get_partition(arguments.partition.unwrap_or(0))?;
+
+    let summary = Arc::new(Mutex::new(DeliverySummary::default()));
+    let callback_summary = summary.clone();
+    let config = ProducerConfig {
+        compression: arguments.compression,
+        delivery_timeout: client.get_config().operation_timeout,
+        on_delivery: Some(Arc::new(move |report| callback_summary.lock().add_report(report))),
+        ..ProducerConfig::default()
+    };
+    let producer = Producer::new(client, config);
+    let send_result = send_lines(&arguments, &producer, &summary).await;
+    let flush_result = producer.flush().await.map_err(anyhow::Error::from);
+
+    let summary = summary.lock();
+    let noun = if summary.record_count == 1 { "record" } else { "records" };
+    let count_text = format!("{} {noun}", summary.record_count);
+    flush_result
+        .and(send_result)
+        .with_context(|| format!("cannot produce to {name} ({count_text} acknowledged)"))?;
+    output.print_result(&*summary, || format!("Appended {count_text} to {name}."))
+}
+
+/// Returns at the end of the input, or after a failed delivery.
+async fn send_lines(
+    arguments: &ProduceArguments,
+    producer: &Producer,
+    summary: &Mutex<DeliverySummary>,
+) -> anyhow::Result<()> {
+    let mut input = io::stdin().lock();
+    let mut buffer = Vec::new();
+    for line_number in 1u64.. {
+        buffer.clear();
+        let length = input.by_ref().take(MAX_LINE_BYTES + 1).read_until(b'\n', &mut buffer);
+        let length = length.context("cannot read standard input")? as u64;
+        if length == 0 || summary.lock().has_failure {
+            break;
+        }
+        ensure!(length <= MAX_LINE_BYTES, "line {line_number} exceeds {MAX_LINE_BYTES} bytes");
+        let line = buffer.strip_suffix(b"\r\n").or(buffer.strip_suffix(b"\n")).unwrap_or(&buffer);
+        let (key, value) = match &arguments.key_separator {
+            Some(separator) => {
+                let index = memchr::memmem::find(line, separator.as_bytes());
+                let index = index.with_context(|| {
+                    format!("line {line_number} has no separator {separator:?}")
+                })?;
+                (Some(&line[..index]), &line[index + separator.len()..])
+            }
+            None => (arguments.key.as_deref().map(str::as_bytes), line),
+        };
+        let record = ProducerRecord::new(&arguments.name, value);
+        producer.send(ProducerRecord { key, partition: arguments.partition, ..record }).await?;
+    }
+    Ok(())
+}

@@ -1,0 +1,183 @@
+//! `forklog server`: runs one node.
+
+use std::fs::File;
+use std::io::Read;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, anyhow, ensure};
+use forklog_api::{NodeConfig, VARIABLE_PREFIX};
+use forklog_env::system::{ThreadCounts, create_node_environment};
+use forklog_env::{Environment, Pool};
+use forklog_http::SharedNode;
+use tokio::net::TcpListener;
+
+use crate::connection::BOOTSTRAP_SERVER_VARIABLE;
+use crate::output::Output;
+use crate::process::{LOG_VARIABLE, block_on, listen_for_termination};
+
+const BACKGROUND_THREAD_COUNT: usize = 2;
+/// The time for handing over leadership. Exiting without that loses no data.
+const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(5);
+const MAX_CONFIG_BYTES: u64 = 1 << 20;
+const CONFIG_VARIABLE: &str = "FORKLOG_CONFIG";
+
+#[derive(clap::Args)]
+#[command(after_help = "\
+A later source overrides an earlier one: the file, FORKLOG_<KEY> variables, --set, other flags.
+
+Examples:
+  forklog server --data-dir data
+  forklog server --config node-1.toml --set memory_limit_mb=4096
+  FORKLOG_RACK=east forklog server --config node-1.toml --check")]
+pub struct ServerArguments {
+    /// The TOML configuration file
+    #[arg(long, value_name = "FILE", env = CONFIG_VARIABLE)]
+    config: Option<PathBuf>,
+    /// Override any setting; repeatable
+    #[arg(long = "set", value_name = "KEY=VALUE")]
+    settings: Vec<String>,
+    /// Validate and print the resolved configuration, and exit
+    #[arg(long)]
+    check: bool,
+    /// The node's ID, from 1 to 65535
+    #[arg(long, value_name = "ID")]
+    node_id: Option<String>,
+    /// The directory for the node's data
+    #[arg(long, value_name = "DIR")]
+    data_dir: Option<String>,
+    /// The listener for Kafka clients
+    #[arg(long, value_name = "HOST:PORT")]
+    kafka_address: Option<String>,
+    /// The address that Kafka clients are told to connect to
+    #[arg(long, value_name = "HOST:PORT")]
+    advertised_kafka_address: Option<String>,
+    /// The listener for other nodes
+    #[arg(long, value_name = "HOST:PORT")]
+    peer_address: Option<String>,
+    /// The listener for health checks and metrics
+    #[arg(long, value_name = "HOST:PORT")]
+    http_address: Option<String>,
+    /// The nodes that form the cluster
+    #[arg(long, value_name = "ID@HOST:PORT,...")]
+    initial_nodes: Option<String>,
+    /// The node's memory budget, in MiB
+    #[arg(long, value_name = "MIB")]
+    memory_limit_mb: Option<String>,
+    /// The node's disk budget, in MiB
+    #[arg(long, value_name = "MIB")]
+    disk_limit_mb: Option<String>,
+}
+
+pub fn run_server(arguments: ServerArguments) -> anyhow::Result<()> {
+    let config = resolve_config(&arguments)?;
+    if arguments.check {
+        let text = config.to_toml().map_err(|error| anyhow!(error))?;
+        return Output::new(false).print_line(text.trim_end());
+    }
+    let thread_counts = ThreadCounts {
+        production: config.production_threads,
+        background: BACKGROUND_THREAD_COUNT,
+        fork: config.fork_threads,
+    };
+    let environment = create_node_environment(thread_counts).context("cannot start threads")?;
+    // The main thread only waits for signals, so a node with stuck pools still ends on SIGTERM.
+    block_on(async {
+        let termination = listen_for_termination()?;
+        let node = SharedNode::default();
+        let task = run_node(environment.clone(), config, node.clone());
+        let mut task = environment.spawn_with_handle(Pool::Background, task);
+        tokio::select! {
+            result = &mut task => return result,
+            () = termination => {}
+        }
+        if let Some(node) = node.get().cloned() {
+            tracing::info!("shutting down");
+            let shutdown = async move { node.shut_down().await };
+            let shutdown = environment.spawn_with_handle(Pool::Background, shutdown);
+            if tokio::time::timeout(SHUTDOWN_TIMEOUT, shutdown).await.is_err() {
+                tracing::warn!("leadership was not handed over within {SHUTDOWN_TIMEOUT:?}");
+            }
+        }
+        // Cancelling a recovery in progress could fail its other tasks before the process exits.
+        task.forget();
+        Ok(())
+    })
+}
+
+/// Returns only on failure.
+async fn run_node(
+    environment: Environment,
+    config: NodeConfig,
+    node: SharedNode,
+) -> anyhow::Result<()> {
+    let listener = TcpListener::bind(&config.http_address)
+        .await
+        .with_context(|| format!("cannot listen on http_address {}", config.http_address))?;
+    let http_task = forklog_http::serve_http(listener, node.clone());
+    let http_task = environment.spawn_with_handle(Pool::Background, http_task);
+    let handle = forklog_server::start_node(environment, config.clone()).await?;
+    node.get_or_init(|| handle);
+    tracing::info!(
+        node_id = config.node_id,
+        kafka_address = %config.kafka_address,
+        http_address = %config.http_address,
+        data_dir = %config.data_dir.display(),
+        "started forklog {}",
+        env!("CARGO_PKG_VERSION")
+    );
+    http_task.await.context("the HTTP server failed")
+}
+
+fn resolve_config(arguments: &ServerArguments) -> anyhow::Result<NodeConfig> {
+    let mut config = match &arguments.config {
+        Some(path) => read_config_file(path).with_context(|| path.display().to_string())?,
+        None => NodeConfig::default(),
+    };
+    warn_about_unknown_variables();
+    config.apply_variables(|name| std::env::var_os(name)).map_err(|error| anyhow!(error))?;
+    for assignment in &arguments.settings {
+        config.apply_assignment(assignment).map_err(|error| anyhow!("--set: {error}"))?;
+    }
+    let flags = [
+        ("node_id", &arguments.node_id),
+        ("data_dir", &arguments.data_dir),
+        ("kafka_address", &arguments.kafka_address),
+        ("advertised_kafka_address", &arguments.advertised_kafka_address),
+        ("peer_address", &arguments.peer_address),
+        ("http_address", &arguments.http_address),
+        ("initial_nodes", &arguments.initial_nodes),
+        ("memory_limit_mb", &arguments.memory_limit_mb),
+        ("disk_limit_mb", &arguments.disk_limit_mb),
+    ];
+    for (key, text) in flags {
+        if let Some(text) = text {
+            config.apply_setting(key, text).map_err(|error| anyhow!(error))?;
+        }
+    }
+    config.validate().map_err(|error| anyhow!(error))?;
+    Ok(config)
+}
+
+fn read_config_file(path: &Path) -> anyhow::Result<NodeConfig> {
+    let mut content = Vec::new();
+    File::open(path)?.take(MAX_CONFIG_BYTES + 1).read_to_end(&mut content)?;
+    ensure!(content.len() as u64 <= MAX_CONFIG_BYTES, "the file exceeds {MAX_CONFIG_BYTES} bytes");
+    // A byte order mark selects UTF-8 or UTF-16, and is removed.
+    let (text, encoding, is_malformed) = encoding_rs::UTF_8.decode(&content);
+    ensure!(!is_malformed, "the file is not valid {}", encoding.name());
+    NodeConfig::from_toml(&text).map_err(|error| anyhow!(error))
+}
+
+/// Not an error, because Kubernetes sets variables such as `FORKLOG_PORT` for a service of that name.
+fn warn_about_unknown_variables() {
+    let mut known_names = NodeConfig::list_variable_names();
+    known_names
+        .extend([CONFIG_VARIABLE, LOG_VARIABLE, BOOTSTRAP_SERVER_VARIABLE].map(String::from));
+    for (name, _) in std::env::vars_os() {
+        let name = name.to_string_lossy().into_owned();
+        if name.starts_with(VARIABLE_PREFIX) && !known_names.contains(&name) {
+            tracing::warn!("the variable {name} names no setting and is ignored");
+        }
+    }
+}

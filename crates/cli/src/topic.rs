@@ -1,0 +1,296 @@
+//! `forklog topic`, and the operations that topics and forks share.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use anyhow::{Context, bail, ensure};
+use forklog_api::{FORK_PARENT, RETENTION_BYTES, RETENTION_MS, parse_fork_offsets};
+use forklog_client::{Client, OffsetQuery, ResponseError, TopicPartition};
+use futures::future::try_join_all;
+use serde_json::json;
+
+use crate::output::{Output, format_list, format_optional, format_table};
+use crate::values::{parse_assignment, parse_duration_limit_ms, parse_size_limit};
+
+#[derive(clap::Args)]
+pub struct TopicArguments {
+    #[command(subcommand)]
+    command: TopicCommand,
+}
+
+#[derive(clap::Subcommand)]
+enum TopicCommand {
+    /// Create a topic
+    #[command(
+        after_help = "Example:\n  forklog topic create shipments --partitions 12 --retention 1d"
+    )]
+    Create {
+        name: String,
+        /// The number of partitions
+        #[arg(long = "partitions", value_name = "COUNT", default_value_t = 1)]
+        #[arg(value_parser = clap::value_parser!(i32).range(1..))]
+        partition_count: i32,
+        /// Succeed, and change nothing, if the name exists
+        #[arg(long)]
+        if_not_exists: bool,
+        #[command(flatten)]
+        configs: ConfigArguments,
+    },
+    /// List topics, without forks
+    List,
+    /// Show a topic's configs, leaders, replicas and offsets
+    Describe { name: String },
+    /// Change a topic's configs
+    #[command(
+        after_help = "Example:\n  forklog topic alter shipments --retention 6h --reset retention.bytes"
+    )]
+    Alter {
+        name: String,
+        #[command(flatten)]
+        configs: ConfigArguments,
+        /// Restore a config's default; repeatable
+        #[arg(long = "reset", value_name = "KEY")]
+        reset_keys: Vec<String>,
+    },
+    /// Drop topics; their forks stay whole
+    #[command(alias = "delete")]
+    Drop {
+        #[arg(required = true)]
+        names: Vec<String>,
+    },
+    /// Delete the records before given offsets; forks keep theirs
+    #[command(
+        after_help = "Example:\n  forklog topic delete-records shipments --before 0:1200,7:88"
+    )]
+    DeleteRecords {
+        name: String,
+        /// The new start offsets
+        #[arg(long, value_name = "PARTITION:OFFSET,...", value_parser = parse_fork_offsets)]
+        before: BTreeMap<u32, i64>,
+    },
+}
+
+#[derive(clap::Args)]
+struct ConfigArguments {
+    /// How long records are kept, such as 12h, 7d or unlimited
+    #[arg(long, value_name = "DURATION", allow_negative_numbers = true)]
+    #[arg(value_parser = parse_duration_limit_ms)]
+    retention: Option<i64>,
+    /// How much each partition keeps, such as 10GiB or unlimited
+    #[arg(long, value_name = "SIZE", allow_negative_numbers = true, value_parser = parse_size_limit)]
+    retention_size: Option<i64>,
+    /// Any topic config; repeatable
+    #[arg(long = "config", value_name = "KEY=VALUE", value_parser = parse_assignment)]
+    configs: Vec<(String, String)>,
+}
+
+impl ConfigArguments {
+    fn into_configs(mut self) -> Vec<(String, String)> {
+        for (key, value) in [(RETENTION_MS, self.retention), (RETENTION_BYTES, self.retention_size)]
+        {
+            self.configs.extend(value.map(|value| (key.into(), value.to_string())));
+        }
+        self.configs
+    }
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum TopicKind {
+    Topic,
+    Fork,
+}
+
+impl TopicKind {
+    fn get_noun(self) -> &'static str {
+        match self {
+            Self::Topic => "topic",
+            Self::Fork => "fork",
+        }
+    }
+}
+
+pub async fn run_topic(
+    arguments: TopicArguments,
+    client: &Client,
+    output: &mut Output,
+) -> anyhow::Result<()> {
+    match arguments.command {
+        TopicCommand::Create { name, partition_count, if_not_exists, configs } => {
+            let is_created = match client
+                .create_topic(&name, partition_count, &configs.into_configs())
+                .await
+            {
+                Err(error)
+                    if if_not_exists
+                        && error.get_code() == Some(ResponseError::TopicAlreadyExists) =>
+                {
+                    false
+                }
+                result => result.map(|_| true).context(format!("cannot create topic {name}"))?,
+            };
+            output.print_result(&json!({"name": name, "is_created": is_created}), || {
+                match is_created {
+                    true => format!("Created topic {name}."),
+                    false => format!("Topic {name} already exists."),
+                }
+            })
+        }
+        TopicCommand::List => list_topics(client, output).await,
+        TopicCommand::Describe { name } => {
+            describe_topic(client, &name, output).await.context(format!("cannot describe {name}"))
+        }
+        TopicCommand::Alter { name, configs, reset_keys } => {
+            let sets = configs.into_configs().into_iter().map(|(key, value)| (key, Some(value)));
+            let changes: Vec<_> =
+                sets.chain(reset_keys.into_iter().map(|key| (key, None))).collect();
+            ensure!(!changes.is_empty(), "give --retention, --retention-size, --config or --reset");
+            client.alter_configs(&name, &changes).await.context(format!("cannot alter {name}"))?;
+            let result = json!({"name": name, "changes": BTreeMap::from_iter(changes)});
+            output.print_result(&result, || format!("Altered topic {name}."))
+        }
+        TopicCommand::Drop { names } => drop_topics(client, names, TopicKind::Topic, output).await,
+        TopicCommand::DeleteRecords { name, before } => {
+            delete_records(client, &name, before, output)
+                .await
+                .context(format!("cannot delete records of {name}"))
+        }
+    }
+}
+
+async fn list_topics(client: &Client, output: &mut Output) -> anyhow::Result<()> {
+    let topics = client.list_topics().await?;
+    let counts = topics.iter().map(|topic| (&topic.name, topic.partitions.len()));
+    let entries =
+        counts.clone().map(|(name, count)| json!({"name": name, "partition_count": count}));
+    output.print_result(&entries.collect::<Vec<_>>(), || {
+        format_table(
+            ["TOPIC", "PARTITIONS"],
+            counts.map(|(name, count)| [name.clone(), count.to_string()]),
+        )
+    })
+}
+
+async fn describe_topic(client: &Client, name: &str, output: &mut Output) -> anyhow::Result<()> {
+    let metadata = client.get_topic_metadata(name).await?;
+    let configs = client.describe_configs(name).await?;
+    // A partition without a leader has no offsets, and is what an operator is looking for.
+    let led_partitions: Vec<_> = (0..)
+        .zip(&metadata.partitions)
+        .filter_map(|(index, partition)| partition.leader.map(|_| index))
+        .collect();
+    let ranges = fetch_offset_ranges(client, name, &led_partitions).await?;
+    let partitions = (0..).zip(&metadata.partitions).map(|(index, partition)| {
+        let range = ranges.get(&index);
+        (index, partition, range.map(|range| range.start), range.map(|range| range.end))
+    });
+
+    let result = json!({
+        "name": name,
+        "configs": BTreeMap::from_iter(configs.iter().map(|(key, entry)| (key, &entry.value))),
+        "partitions": Vec::from_iter(partitions.clone().map(|(index, partition, start, end)| json!({
+            "partition": index,
+            "leader": partition.leader,
+            "replicas": partition.replicas,
+            "in_sync_replicas": partition.in_sync_replicas,
+            "start_offset": start,
+            "end_offset": end,
+        }))),
+    });
+    output.print_result(&result, || {
+        let config_rows = configs.iter().map(|(key, entry)| {
+            let suffix = if entry.is_default { " (default)" } else { "" };
+            [key.clone(), format_optional(entry.value.as_ref()) + suffix]
+        });
+        let partition_rows = partitions.map(|(index, partition, start, end)| {
+            [
+                index.to_string(),
+                format_optional(partition.leader),
+                format_list(&partition.replicas),
+                format_list(&partition.in_sync_replicas),
+                format_optional(start),
+                format_optional(end),
+            ]
+        });
+        let header = ["PARTITION", "LEADER", "REPLICAS", "IN SYNC", "START", "END"];
+        format_table(["CONFIG", "VALUE"], config_rows)
+            + "\n"
+            + &format_table(header, partition_rows)
+    })
+}
+
+async fn delete_records(
+    client: &Client,
+    name: &str,
+    offsets: BTreeMap<u32, i64>,
+    output: &mut Output,
+) -> anyhow::Result<()> {
+    ensure!(!offsets.is_empty(), "--before names no partition");
+    // All offsets are checked first, so that a mistake in one deletes nothing.
+    let ranges =
+        fetch_offset_ranges(client, name, &Vec::from_iter(offsets.keys().copied())).await?;
+    for (partition, offset) in &offsets {
+        let end = ranges[partition].end;
+        ensure!(*offset <= end, "offset {offset} is after the end of partition {partition}, {end}");
+    }
+    let deletions = offsets.into_iter().map(|(index, offset)| async move {
+        let partition = TopicPartition::new(name, index.try_into()?);
+        anyhow::Ok((index, client.delete_records(&partition, offset).await?))
+    });
+    let start_offsets = BTreeMap::from_iter(try_join_all(deletions).await?);
+    output.print_result(&json!({"name": name, "start_offsets": start_offsets}), || {
+        let rows =
+            start_offsets.iter().map(|(index, start)| [index.to_string(), start.to_string()]);
+        format_table(["PARTITION", "START"], rows)
+    })
+}
+
+/// Returns the start and end offset of each of `partitions`.
+pub async fn fetch_offset_ranges(
+    client: &Client,
+    name: &str,
+    partitions: &[u32],
+) -> anyhow::Result<BTreeMap<u32, Range<i64>>> {
+    let list_offsets = async |query| {
+        let create_query = |index: &u32| {
+            let index =
+                i32::try_from(*index).context(format!("partition {index} does not exist"))?;
+            Ok((TopicPartition::new(name, index), query))
+        };
+        let queries = partitions.iter().map(create_query).collect::<anyhow::Result<Vec<_>>>()?;
+        anyhow::Ok(client.list_offsets(&queries).await?)
+    };
+    // In this order, no start is after its end.
+    let starts = list_offsets(OffsetQuery::Earliest).await?;
+    let ends = list_offsets(OffsetQuery::Latest).await?;
+    let ranges = starts.iter().zip(&ends).map(|(start, end)| start.offset..end.offset);
+    Ok(partitions.iter().copied().zip(ranges).collect())
+}
+
+/// Kafka's `DeleteTopics` takes both kinds, so a mistyped `fork drop` could drop a production topic.
+/// Nothing is dropped unless every name has `expected_kind`.
+pub async fn drop_topics(
+    client: &Client,
+    mut names: Vec<String>,
+    expected_kind: TopicKind,
+    output: &mut Output,
+) -> anyhow::Result<()> {
+    names.sort();
+    names.dedup();
+    let noun = expected_kind.get_noun();
+    for name in &names {
+        let configs = client.describe_configs(name).await.context(format!("cannot drop {name}"))?;
+        let is_fork = configs.get(FORK_PARENT).is_some_and(|entry| entry.value.is_some());
+        let kind = if is_fork { TopicKind::Fork } else { TopicKind::Topic };
+        if kind != expected_kind {
+            bail!("{name} is a {0}, not a {noun}; `forklog {0} drop` drops it", kind.get_noun());
+        }
+    }
+    for (count, name) in names.iter().enumerate() {
+        client.delete_topic(name).await.with_context(|| {
+            format!("cannot drop {name} ({count} of {} dropped, in name order)", names.len())
+        })?;
+    }
+    output.print_result(&json!({"dropped": names}), || {
+        names.iter().map(|name| format!("Dropped {noun} {name}.\n")).collect()
+    })
+}

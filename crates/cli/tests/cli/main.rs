@@ -1,0 +1,7 @@
+//! Tests of the `forklog` binary, with real processes, sockets and disks.
+
+mod commands;
+mod dev;
+mod fork_model;
+mod server;
+mod support;
