@@ -2,9 +2,11 @@
 //! [`History`], and [`check_history`] compares that history with a reference model.
 
 mod checker;
+mod command;
 pub mod history;
 mod workload;
 
 pub use checker::{Promise, Report, Violation, check_history};
+pub use command::{VerifyArguments, run_verify};
 pub use history::History;
 pub use workload::{LivenessError, OutcomeCounts, Progress, Workload, WorkloadOptions};

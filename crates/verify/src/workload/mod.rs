@@ -10,6 +10,7 @@ mod fetch;
 mod forker;
 mod payload;
 mod producer;
+mod progress;
 mod readers;
 mod recorder;
 mod requests;
@@ -24,9 +25,9 @@ use forklog_env::{Environment, Pool};
 use futures::FutureExt;
 use futures::future::{BoxFuture, RemoteHandle, join_all};
 use parking_lot::Mutex;
+pub use progress::{OutcomeCounts, Progress};
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
-pub use recorder::{OutcomeCounts, Progress};
 
 use self::administrator::Administrator;
 use self::client::Client;
@@ -147,9 +148,13 @@ impl Workload {
     /// Call this once the faults have ended. It waits until every pending append is acknowledged,
     /// checks that appends, forks and commits succeed, and reads every live log in full.
     pub async fn finish(&mut self) -> Result<History, LivenessError> {
+        self.finish_within(self.clients.shared.options.finish_timeout).await
+    }
+
+    /// Like [`Workload::finish`], with another timeout.
+    pub async fn finish_within(&mut self, timeout: Duration) -> Result<History, LivenessError> {
         let shared = &self.clients.shared;
         shared.stop();
-        let timeout = shared.options.finish_timeout;
         let mut task = self.task.take();
         let result =
             tokio::time::timeout(timeout, futures::future::OptionFuture::from(task.as_mut())).await;

@@ -8,7 +8,6 @@ use bytes::Bytes;
 use forklog_kafka::records::Compression;
 use futures::future::join_all;
 use rand::Rng;
-use tokio::time::Instant;
 
 use super::client::{Client, is_absent};
 use super::connection::NodeConnection;
@@ -117,7 +116,6 @@ impl Producer {
         };
         let mut pending: Vec<_> =
             (0..batch_count).map(|_| self.create_batch(client, partition)).collect();
-        let start = Instant::now();
         for _ in 0..attempt_limit {
             let node = client.connect_to_leader(&self.topic, partition).await;
             let outcomes =
@@ -128,9 +126,6 @@ impl Producer {
             }
             pending.drain(..outcomes.iter().take_while(|outcome| outcome.is_ok()).count());
             if pending.is_empty() {
-                if !self.topic.is_fork {
-                    client.shared.recorder.record_append_gap(start.elapsed());
-                }
                 if client.random.random_ratio(1, 4) {
                     self.resend_batch(client, partition).await;
                 }

@@ -2,43 +2,12 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
 
 use parking_lot::Mutex;
-use serde::Serialize;
 use tokio::time::Instant;
 
+use super::progress::Progress;
 use crate::history::{Failure, History, Operation, Outcome, Request};
-
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
-pub struct OutcomeCounts {
-    pub ok: u64,
-    pub refused: u64,
-    pub unknown: u64,
-}
-
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
-pub struct Progress {
-    /// By [`Request::get_kind`].
-    pub operations: BTreeMap<&'static str, OutcomeCounts>,
-    /// The longest time from a batch's first attempt to its acknowledgement, on a topic.
-    pub longest_append_gap_ms: u64,
-}
-
-impl Progress {
-    pub fn count_operation(&mut self, operation: &Operation) {
-        let counts = self.operations.entry(operation.request.get_kind()).or_default();
-        match operation.outcome {
-            Outcome::Ok(_) => counts.ok += 1,
-            Outcome::Refused(_) => counts.refused += 1,
-            Outcome::Unknown(_) => counts.unknown += 1,
-        }
-    }
-
-    pub fn get_ok_count(&self, kind: &str) -> u64 {
-        self.operations.get(kind).map_or(0, |counts| counts.ok)
-    }
-}
 
 #[derive(Default)]
 struct State {
@@ -111,11 +80,6 @@ impl Recorder {
     /// Forgets a read whose reply says nothing about its log.
     pub fn discard(&self, id: u64) {
         self.state.lock().pending.remove(&id);
-    }
-
-    pub fn record_append_gap(&self, gap: Duration) {
-        let longest_ms = &mut self.state.lock().progress.longest_append_gap_ms;
-        *longest_ms = (gap.as_millis() as u64).max(*longest_ms);
     }
 
     pub fn get_progress(&self) -> Progress {

@@ -1,0 +1,230 @@
+//! Injects faults into a local cluster, one at a time, and waits for full recovery after each.
+//!
+//! The guarantees hold while one replica of three has lost data. So a fault that makes a node
+//! forget must not begin before the previous one is repaired.
+
+use std::fs;
+use std::sync::Arc;
+use std::thread::sleep;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, bail, ensure};
+use forklog_api::{AdminRequest, AdminResponse};
+use forklog_client::Client;
+use forklog_launcher::{LocalCluster, Signal};
+use rand::Rng;
+use rand::rngs::SmallRng;
+use serde::Serialize;
+use tokio::runtime::Handle;
+
+use super::disk_faults::{copy_directory, flip_bit};
+use super::proxy::{Link, PeerProxy, list_links};
+
+/// Short, so that a flipped bit is repaired before another replica loses its copy.
+pub const SCRUB_INTERVAL: Duration = Duration::from_secs(3);
+const RECOVERY_TIMEOUT: Duration = Duration::from_secs(120);
+const TERMINATION_TIMEOUT: Duration = Duration::from_secs(30);
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, clap::ValueEnum)]
+#[serde(rename_all = "kebab-case")]
+pub enum FaultKind {
+    /// SIGKILL to one node.
+    Kill,
+    /// SIGKILL to all nodes.
+    KillAll,
+    /// SIGSTOP to one node.
+    Pause,
+    /// SIGTERM to one node.
+    Terminate,
+    /// One node restarts with an empty data directory.
+    Erase,
+    /// One node restarts from a copy that was made while it ran.
+    Restore,
+    /// One node restarts with flipped bits in its files.
+    FlipBits,
+    /// One node is cut off from its peers, but not from clients.
+    Isolate,
+    /// One node can only send to its peers, or only receive from them.
+    OneWayPartition,
+    /// Two nodes cannot reach each other, but both reach the others.
+    PartialPartition,
+    /// No fault.
+    None,
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct Fault {
+    pub kind: FaultKind,
+    pub node_id: u32,
+    /// Since the start of the workload, like the times in the history.
+    pub start_ms: u64,
+    pub detail: String,
+    /// From the end of the fault until every replica was in sync.
+    pub recovery_ms: Option<u64>,
+}
+
+pub struct FaultInjector<'a> {
+    pub cluster: &'a mut LocalCluster,
+    pub proxy: Arc<PeerProxy>,
+    pub client: Client,
+    pub runtime: &'a Handle,
+    pub random: SmallRng,
+    pub start: Instant,
+    pub faults: Vec<Fault>,
+}
+
+impl FaultInjector<'_> {
+    pub fn inject_fault(&mut self, kind: FaultKind) -> anyhow::Result<()> {
+        self.sleep_randomly(500, 2500);
+        if kind == FaultKind::None {
+            return self.check_exits();
+        }
+        let node_id = self.random.random_range(1..=self.get_node_count());
+        let start = self.start.elapsed();
+        eprintln!("{:7.1} s  {kind:?}, node {node_id}", start.as_secs_f64());
+        let start_ms = start.as_millis() as u64;
+        let mut fault = Fault { kind, node_id, start_ms, detail: String::new(), recovery_ms: None };
+        let result = self.apply_fault(&mut fault).and_then(|()| {
+            let fault_end = Instant::now();
+            self.wait_for_recovery()?;
+            fault.recovery_ms = Some(fault_end.elapsed().as_millis() as u64);
+            if kind == FaultKind::FlipBits {
+                sleep(2 * SCRUB_INTERVAL);
+                self.wait_for_recovery()?;
+            }
+            Ok(())
+        });
+        let context = format!("after the fault {kind:?} on node {node_id}{}", fault.detail);
+        self.faults.push(fault);
+        result.context(context)
+    }
+
+    fn get_node_count(&self) -> u32 {
+        self.cluster.get_description().nodes.len() as u32
+    }
+
+    /// From less than an election timeout to more than a request timeout.
+    fn sleep_during_fault(&mut self) {
+        self.sleep_randomly(200, 4000);
+    }
+
+    fn sleep_randomly(&mut self, minimum_ms: u64, maximum_ms: u64) {
+        sleep(Duration::from_millis(self.random.random_range(minimum_ms..maximum_ms)));
+    }
+
+    fn apply_fault(&mut self, fault: &mut Fault) -> anyhow::Result<()> {
+        self.check_exits()?;
+        let (node_id, node_count) = (fault.node_id, self.get_node_count());
+        let directory = self.cluster.get_description().nodes[node_id as usize - 1].data_dir.clone();
+        match fault.kind {
+            FaultKind::None => return Ok(()),
+            FaultKind::Pause => {
+                self.cluster.signal_node(node_id, Signal::STOP)?;
+                self.sleep_during_fault();
+                return self.cluster.signal_node(node_id, Signal::CONT);
+            }
+            FaultKind::Isolate => {
+                return self
+                    .partition(|(sender, receiver)| sender == node_id || receiver == node_id);
+            }
+            FaultKind::OneWayPartition => {
+                let is_outbound = self.random.random();
+                fault.detail = if is_outbound { ", outbound" } else { ", inbound" }.into();
+                return self.partition(|link| node_id == if is_outbound { link.0 } else { link.1 });
+            }
+            FaultKind::PartialPartition => {
+                let other_id = node_id % node_count + 1;
+                return self
+                    .partition(|link| link == (node_id, other_id) || link == (other_id, node_id));
+            }
+            FaultKind::KillAll => {
+                // All signals precede all waits, so that no node outlives another by much.
+                (1..=node_count).try_for_each(|id| self.cluster.signal_node(id, Signal::KILL))?;
+                (1..=node_count).try_for_each(|id| self.cluster.kill_node(id))?;
+                self.sleep_during_fault();
+                return (1..=node_count).try_for_each(|id| self.cluster.restart_node(id));
+            }
+            FaultKind::Kill => self.cluster.kill_node(node_id)?,
+            FaultKind::Terminate => self.terminate_node(node_id)?,
+            FaultKind::Erase => {
+                self.cluster.kill_node(node_id)?;
+                fs::remove_dir_all(&directory)?;
+            }
+            FaultKind::Restore => {
+                let copy = directory.with_added_extension("copy");
+                copy_directory(&directory, &copy)?;
+                self.sleep_during_fault();
+                self.cluster.kill_node(node_id)?;
+                fs::remove_dir_all(&directory)?;
+                fs::rename(copy, &directory)?;
+            }
+            FaultKind::FlipBits => {
+                self.cluster.kill_node(node_id)?;
+                for _ in 0..self.random.random_range(1..=3) {
+                    let (path, position) = flip_bit(&directory, &mut self.random)?;
+                    fault.detail += &format!(", byte {position} of {}", path.display());
+                }
+            }
+        }
+        self.sleep_during_fault();
+        self.cluster.restart_node(node_id)
+    }
+
+    fn partition(&mut self, is_blocked: impl Fn(Link) -> bool) -> anyhow::Result<()> {
+        self.proxy.block_links(list_links(self.get_node_count()).filter(|link| is_blocked(*link)));
+        self.sleep_during_fault();
+        self.proxy.block_links([]);
+        self.check_exits()
+    }
+
+    fn terminate_node(&mut self, node_id: u32) -> anyhow::Result<()> {
+        self.cluster.signal_node(node_id, Signal::TERM)?;
+        let deadline = Instant::now() + TERMINATION_TIMEOUT;
+        loop {
+            let exits = self.cluster.collect_exits();
+            if let Some(exit) =
+                exits.iter().find(|exit| exit.node_id != node_id || !exit.status.success())
+            {
+                bail!("{exit}");
+            }
+            if !exits.is_empty() {
+                return Ok(());
+            }
+            ensure!(Instant::now() < deadline, "the node still runs after {TERMINATION_TIMEOUT:?}");
+            sleep(POLL_INTERVAL);
+        }
+    }
+
+    /// Fails if a node has exited by itself.
+    pub fn check_exits(&mut self) -> anyhow::Result<()> {
+        self.cluster.collect_exits().first().map_or(Ok(()), |exit| bail!("{exit}"))
+    }
+
+    fn wait_for_recovery(&mut self) -> anyhow::Result<()> {
+        let deadline = Instant::now() + RECOVERY_TIMEOUT;
+        self.cluster.wait_until_ready()?;
+        while let Err(error) = self.runtime.block_on(check_replicas(&self.client)) {
+            self.check_exits()?;
+            ensure!(Instant::now() < deadline, "no recovery within {RECOVERY_TIMEOUT:?}: {error}");
+            sleep(POLL_INTERVAL);
+        }
+        Ok(())
+    }
+}
+
+async fn check_replicas(client: &Client) -> anyhow::Result<()> {
+    let AdminResponse::ClusterStatus(status) =
+        client.execute_admin(AdminRequest::ClusterStatus).await?
+    else {
+        bail!("the node answered a request for the cluster status with another response");
+    };
+    ensure!(status.controller_leader.is_some(), "the controller has no leader");
+    for shard in &status.shards {
+        ensure!(
+            shard.leader.is_some() && shard.in_sync_replicas.len() == shard.replicas.len(),
+            "a shard has no leader or lacks an in-sync replica: {shard:?}"
+        );
+    }
+    Ok(())
+}
