@@ -44,6 +44,8 @@ struct Arguments {
 
 #[derive(Subcommand)]
 enum Command {
+    /// Run production traffic and forking agents on a temporary cluster
+    Demo(forklog_bench::DemoArguments),
     /// Run a cluster on loopback, one process a node
     Dev(dev::DevArguments),
     /// Run one node
@@ -58,6 +60,10 @@ enum Command {
     Consume(ClientCommand<consume::ConsumeArguments>),
     /// Inspect the cluster
     Cluster(ClientCommand<cluster::ClusterArguments>),
+    /// Measure a cluster under production traffic and agents
+    Bench(Box<forklog_bench::BenchArguments>),
+    /// Run a workload while nodes fail, and check the recorded history
+    Verify(forklog_verify::VerifyArguments),
 }
 
 fn main() -> ExitCode {
@@ -79,6 +85,7 @@ fn run_command(command: Command) -> anyhow::Result<()> {
     })?;
     process::raise_file_descriptor_limit();
     match command {
+        Command::Demo(arguments) => forklog_bench::run_demo(arguments),
         Command::Dev(arguments) => dev::run_dev(arguments),
         Command::Server(arguments) => server::run_server(arguments),
         Command::Topic(command) => command.run_with(topic::run_topic),
@@ -86,5 +93,17 @@ fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Produce(command) => command.run_with(produce::run_produce),
         Command::Consume(command) => command.run_with(consume::run_consume),
         Command::Cluster(command) => command.run_with(cluster::run_cluster),
+        Command::Bench(arguments) => forklog_bench::run_bench(*arguments),
+        Command::Verify(arguments) => forklog_verify::run_verify(arguments),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use clap::CommandFactory;
+
+    #[test]
+    fn defines_consistent_arguments() {
+        super::Arguments::command().debug_assert();
     }
 }
