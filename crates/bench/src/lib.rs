@@ -1,1 +1,140 @@
+//! `forklog bench` and `forklog demo`: an open-loop load generator that speaks the Kafka protocol
+//! and checks every record. `docs/benchmark.md` describes the method.
+//!
+//! The `coordinator` preloads the `history` and starts `worker` processes, which run `production`
+//! or `agents`. They pass each record to a `checker`, and their `measurements` merge into a
+//! `report`.
 
+mod agents;
+mod checker;
+mod coordinator;
+mod demo;
+mod fork_benchmarks;
+mod histogram;
+mod history;
+mod measurements;
+mod operations;
+mod plan;
+mod production;
+mod record;
+mod report;
+mod resources;
+mod setup;
+mod target;
+mod timeline;
+mod worker;
+mod workload;
+
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, ensure};
+use clap::{Args, Subcommand, value_parser};
+use serde::Deserialize;
+use serde::de::DeserializeOwned;
+
+pub use demo::{DemoArguments, run_demo};
+
+use crate::coordinator::{RunOptions, get_local_requirements, run_workload};
+use crate::fork_benchmarks::{ForkArguments, run_fork_benchmarks};
+use crate::plan::Share;
+use crate::report::{Report, RunResult};
+use crate::target::{TargetArguments, run_with_target};
+use crate::workload::{Profile, WorkloadOverrides};
+
+#[derive(Args, Clone, Debug)]
+#[command(args_conflicts_with_subcommands = true)]
+pub struct BenchArguments {
+    #[command(subcommand)]
+    command: Option<BenchCommand>,
+    /// The workload's defaults
+    #[arg(long, value_enum, default_value = "small")]
+    profile: Profile,
+    /// Print the report as JSON, with the histograms that `bench merge` needs
+    #[arg(long)]
+    json: bool,
+    #[command(flatten)]
+    target: TargetArguments,
+    #[command(flatten)]
+    distribution: DistributionArguments,
+    #[command(flatten)]
+    overrides: WorkloadOverrides,
+}
+
+#[derive(Args, Clone, Debug)]
+#[command(next_help_heading = "Load generators")]
+struct DistributionArguments {
+    /// Machines that generate load; each runs this command with its own --worker-index
+    #[arg(long, default_value_t = 1, value_parser = value_parser!(u32).range(1..=10_000),
+        requires_all = ["start_at", "bootstrap_server"])]
+    worker_count: u32,
+    /// This machine's index, from 0
+    #[arg(long, default_value_t = 0)]
+    worker_index: u32,
+    /// When the warm-up starts, in epoch milliseconds or RFC 3339; the same on every machine
+    #[arg(long, value_name = "TIME", value_parser = forklog_api::parse_timestamp)]
+    start_at: Option<i64>,
+    /// Processes on this machine for production, and as many for agents [default: by load]
+    #[arg(long, value_parser = value_parser!(u32).range(1..=1000))]
+    processes: Option<u32>,
+}
+
+#[derive(Subcommand, Clone, Debug)]
+enum BenchCommand {
+    /// Measure fork creation, deep forks and idle forks, without production load
+    Forks(Box<ForkArguments>),
+    /// Combine the JSON reports of the machines of one run
+    Merge {
+        #[arg(required = true)]
+        files: Vec<PathBuf>,
+        /// Print the report as JSON
+        #[arg(long)]
+        json: bool,
+    },
+    #[command(hide = true)]
+    Worker,
+}
+
+/// Runs `forklog bench`. It starts the current executable as `bench worker` and, without a given
+/// cluster, as `server`. Any failed check is an error.
+pub fn run_bench(arguments: BenchArguments) -> anyhow::Result<()> {
+    match &arguments.command {
+        None => run_profile(&arguments),
+        Some(BenchCommand::Forks(arguments)) => run_fork_benchmarks(arguments),
+        Some(BenchCommand::Merge { files, json }) => merge_reports(files, *json),
+        Some(BenchCommand::Worker) => worker::run_worker(),
+    }
+}
+
+fn run_profile(arguments: &BenchArguments) -> anyhow::Result<()> {
+    let workload = arguments.overrides.apply(arguments.profile.get_workload());
+    workload.validate()?;
+    let DistributionArguments { worker_count: count, worker_index: index, start_at, processes } =
+        arguments.distribution;
+    ensure!(index < count, "--worker-index must be below --worker-count {count}, but is {index}");
+    let share = Share { index, count };
+    let options = RunOptions { workload, share, start_at, process_count: processes };
+    let requirements = get_local_requirements(&options.workload);
+    run_with_target(&arguments.target, &requirements, async |target| {
+        let report = Report::new(run_workload(target, &options).await?);
+        report.print(arguments.json)?;
+        report.check_correctness()
+    })
+}
+
+fn merge_reports(files: &[PathBuf], is_json: bool) -> anyhow::Result<()> {
+    #[derive(Deserialize)]
+    struct StoredReport {
+        raw: RunResult,
+    }
+    let results = files.iter().map(|path| Ok(read_json_file::<StoredReport>(path)?.raw));
+    let merged = RunResult::merge(results.collect::<anyhow::Result<_>>()?)?;
+    merged.plan.workload.validate()?;
+    let report = Report::new(merged);
+    report.print(is_json)?;
+    report.check_correctness()
+}
+
+fn read_json_file<T: DeserializeOwned>(path: &Path) -> anyhow::Result<T> {
+    let parse_file = || anyhow::Ok(serde_json::from_slice(&std::fs::read(path)?)?);
+    parse_file().with_context(|| format!("cannot read {}", path.display()))
+}

@@ -1,0 +1,296 @@
+//! An agent's task: fork, replay, write, read back, and release the previous fork.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use anyhow::Context;
+use forklog_client::{Client, ForkOptions, Producer, ProducerConfig, TopicPartition};
+use rand::Rng;
+
+use super::{ActiveFork, Agent};
+use crate::checker::{ExpectedLog, ReplayChecker, Violation};
+use crate::measurements::{Counter, Latency};
+use crate::operations::{
+    LogEnd, ReadProgress, check_records, create_fork, fetch_first_batch, get_end_offset,
+    read_and_check, send_record,
+};
+use crate::record::{RecordIdentity, Source, select_compression};
+use crate::timeline::RunClock;
+use crate::workload::Behavior;
+
+/// The records that each agent's first fork gets, so that it has a tail.
+const INITIAL_RECORD_COUNT: u32 = 10;
+
+/// A fork that is not created yet.
+pub(super) struct ForkRequest {
+    pub options: ForkOptions,
+    /// Writes to the fork under this ID.
+    pub source: Source,
+    /// With `is_at_end`, its fork offset is only a lower bound.
+    pub fork: ActiveFork,
+    is_at_end: bool,
+}
+
+impl Agent {
+    pub(super) async fn prepare_forks(&mut self) -> anyhow::Result<()> {
+        if !self.uses_forks() {
+            return Ok(());
+        }
+        let client = self.create_client();
+        let mut request = self.choose_fork();
+        self.create_requested_fork(&client, &mut request).await?;
+        self.write_records(&client, &mut request, INITIAL_RECORD_COUNT).await?;
+        self.activate_fork(&client, request.fork).await;
+
+        let workload = self.get_workload();
+        for _ in (self.index..workload.idle_forks).step_by(workload.agents as usize) {
+            let request = self.choose_fork();
+            create_fork(&client, &request.fork.name, &request.options).await?;
+        }
+        Ok(())
+    }
+
+    /// `time` is when the task was due.
+    pub(super) async fn run_task(&mut self, clock: RunClock, time: Duration) -> anyhow::Result<()> {
+        let shared = self.shared.clone();
+        let (workload, recorder) = (&shared.plan.workload, &shared.recorder);
+        let client = self.create_client();
+        let mut request = self.choose_fork();
+        // This also connects the client, before anything is timed.
+        let parent_end_offset =
+            get_end_offset(&client, &request.options.parent, request.fork.log.partition).await?;
+        if request.is_at_end {
+            self.set_fork_offset(&mut request.fork, parent_end_offset);
+        }
+        let start_offset = (request.fork.fork_offset - shared.layout.replay_record_count).max(0);
+        if !self.uses_forks() {
+            let checker = ReplayChecker::new(shared.format, request.fork.log, start_offset);
+            return self
+                .replay(&client, clock, &shared.plan.topic, &mut [checker], LogEnd::Open)
+                .await;
+        }
+
+        let creation_time = clock.get_time();
+        create_fork(&client, &request.fork.name, &request.options).await?;
+        let name = match (request.fork.is_wide, request.options.timestamp) {
+            (false, _) => Latency::NarrowForkCreation,
+            (true, None) => Latency::WideForkCreation,
+            (true, Some(_)) => Latency::TimestampForkCreation,
+        };
+        recorder.record_latency(time, name, clock.get_time() - creation_time);
+        let partition = TopicPartition::new(&request.fork.name, request.fork.log.partition as i32);
+        let first_records = fetch_first_batch(&client, &partition, start_offset).await?;
+        recorder.record_latency(time, Latency::ForkFirstRecord, clock.get_time() - creation_time);
+
+        self.resolve_fork_offset(&client, &mut request).await?;
+        let mut checker = ReplayChecker::new(shared.format, request.fork.log.clone(), start_offset);
+        self.record_replay(clock, check_records(first_records, &mut checker, LogEnd::Exact)?);
+        let mut checkers = [checker];
+        self.replay(&client, clock, &request.fork.name, &mut checkers, LogEnd::Exact).await?;
+        self.compare_with_topic(&client, &request.fork.log, start_offset, &checkers[0]).await?;
+
+        let (mut checkers, byte_count) =
+            self.write_records(&client, &mut request, workload.fork_records).await?;
+        recorder.add_count(clock.get_time(), Counter::ForkAppendBytes, byte_count);
+        read_and_check(&client, &request.fork.name, &mut checkers, LogEnd::Exact, drop).await?;
+        recorder.add_count(time, Counter::AgentRecordsChecked, workload.fork_records.into());
+
+        let previous = self.activate_fork(&client, request.fork).await;
+        if let Some(previous) =
+            previous.filter(|_| !self.random.random_bool(workload.abandon_share))
+        {
+            self.drop_fork(&client, &previous.name).await?;
+        }
+        Ok(())
+    }
+
+    /// Returns a new fork's name, which is registered for the cleanup, and its writer ID.
+    pub(super) fn allocate_fork_name(&mut self) -> (String, Source) {
+        self.fork_count += 1;
+        let name = format!("{}-agent-{}-{}", self.shared.plan.topic, self.index, self.fork_count);
+        if self.uses_forks() {
+            self.fork_names.push(name.clone());
+        }
+        (name, Source::Fork(u64::from(self.index) << 32 | u64::from(self.fork_count)))
+    }
+
+    pub(super) async fn drop_fork(&mut self, client: &Client, name: &str) -> anyhow::Result<()> {
+        client.delete_topic(name).await.context("cannot drop a fork")?;
+        self.fork_names.retain(|other| other != name);
+        Ok(())
+    }
+
+    pub(super) fn choose_fork(&mut self) -> ForkRequest {
+        let (name, source) = self.allocate_fork_name();
+        let (plan, layout, random) = (&self.shared.plan, self.shared.layout, &mut self.random);
+        let parent = self.active_fork.as_ref();
+        let (mut options, mut is_at_end) = (ForkOptions::new(&plan.topic), false);
+        let (log, is_wide);
+        if let Some(parent) = parent.filter(|_| random.random_bool(plan.workload.nested_share)) {
+            let offset = random.random_range(parent.fork_offset..=parent.log.get_end_offset());
+            options.parent = parent.name.clone();
+            options.offsets.insert(parent.log.partition as i32, offset);
+            (log, is_wide) = (parent.log.fork_at(offset), parent.is_wide);
+        } else {
+            let partition = match plan.workload.behavior {
+                Behavior::HotPartition => 0,
+                _ => random.random_range(0..layout.deep_partition_count),
+            };
+            let record_count = layout.deep_record_count;
+            let mut offset = random.random_range(layout.replay_record_count..=record_count);
+            match random.random_range(0..3) {
+                0 => (offset, is_at_end) = (record_count, true),
+                1 if offset < record_count => {
+                    options.timestamp = Some(layout.get_timestamp(partition, offset));
+                }
+                _ => options.offsets = [(partition as i32, offset)].into(),
+            }
+            log = ExpectedLog::new(partition, record_count, offset);
+            is_wide = random.random_bool(plan.workload.wide_share);
+        }
+        options.partitions = (!is_wide).then(|| vec![log.partition as i32]);
+        let fork = ActiveFork { name, is_wide, fork_offset: log.get_end_offset(), log };
+        ForkRequest { options, source, fork, is_at_end }
+    }
+
+    /// For a fork of the topic itself.
+    fn set_fork_offset(&self, fork: &mut ActiveFork, offset: i64) {
+        fork.log =
+            ExpectedLog::new(fork.log.partition, self.shared.layout.deep_record_count, offset);
+        fork.fork_offset = offset;
+    }
+
+    pub(super) async fn create_requested_fork(
+        &self,
+        client: &Client,
+        request: &mut ForkRequest,
+    ) -> anyhow::Result<()> {
+        create_fork(client, &request.fork.name, &request.options).await?;
+        self.resolve_fork_offset(client, request).await
+    }
+
+    /// Checks the new fork's end offset. "The end" lies between the parent's end offsets before
+    /// and after the creation.
+    async fn resolve_fork_offset(
+        &self,
+        client: &Client,
+        request: &mut ForkRequest,
+    ) -> anyhow::Result<()> {
+        let (minimum, partition) = (request.fork.fork_offset, request.fork.log.partition);
+        let actual = get_end_offset(client, &request.fork.name, partition).await?;
+        let mut maximum = minimum;
+        if request.is_at_end {
+            maximum = get_end_offset(client, &request.options.parent, partition).await?;
+            self.set_fork_offset(&mut request.fork, actual);
+        }
+        Violation::check_end_offset(minimum..=maximum, actual)
+            .with_context(|| format!("partition {partition} of the new fork {}", request.fork.name))
+    }
+
+    pub(super) async fn replay(
+        &self,
+        client: &Client,
+        clock: RunClock,
+        topic: &str,
+        checkers: &mut [ReplayChecker],
+        log_end: LogEnd,
+    ) -> anyhow::Result<()> {
+        let on_progress = |progress| self.record_replay(clock, progress);
+        read_and_check(client, topic, checkers, log_end, on_progress).await
+    }
+
+    fn record_replay(&self, clock: RunClock, progress: ReadProgress) {
+        let (recorder, now) = (&self.shared.recorder, clock.get_time());
+        recorder.add_count(now, Counter::AgentRecordsChecked, progress.record_count);
+        recorder.add_count(now, Counter::ReplayBytes, progress.payload_bytes);
+        recorder.add_count(now, Counter::ReplayWireBytes, progress.wire_bytes);
+    }
+
+    /// Checks that the production records that `replayed` saw are those of the topic.
+    async fn compare_with_topic(
+        &self,
+        client: &Client,
+        log: &ExpectedLog,
+        start_offset: i64,
+        replayed: &ReplayChecker,
+    ) -> anyhow::Result<()> {
+        let (start_offset, end_offset) =
+            (start_offset.max(log.history_end_offset), log.root_end_offset);
+        if start_offset >= end_offset {
+            return Ok(());
+        }
+        let mut checkers =
+            [ReplayChecker::new(self.shared.format, log.fork_at(end_offset), start_offset)];
+        read_and_check(client, &self.shared.plan.topic, &mut checkers, LogEnd::Open, drop).await?;
+        if checkers[0].production_digest != replayed.production_digest {
+            let context = format!("partition {} of a fork and of its topic", log.partition);
+            return Err(Violation::Diverged { end_offset }).context(context);
+        }
+        Ok(())
+    }
+
+    pub(super) fn create_producer(&self, client: &Client) -> Producer {
+        let compression = select_compression(self.index, self.get_workload().compressed_share);
+        let linger = Duration::from_millis(5);
+        let config =
+            ProducerConfig { compression, linger, buffer_memory: 4 << 20, ..Default::default() };
+        Producer::new(client, config)
+    }
+
+    /// Writes to the inherited partitions and extends the fork's model. Returns a checker of each
+    /// new tail, and the payload size.
+    async fn write_records(
+        &mut self,
+        client: &Client,
+        request: &mut ForkRequest,
+        record_count: u32,
+    ) -> anyhow::Result<(Vec<ReplayChecker>, u64)> {
+        let (format, partition_count) = (self.shared.format, self.get_workload().partitions);
+        let (fork, producer) = (&mut request.fork, self.create_producer(client));
+        let mut deliveries = BTreeMap::<u32, Vec<_>>::new();
+        let (mut value, mut byte_count) = (Vec::new(), 0);
+        for _ in 0..record_count {
+            let partition = if fork.is_wide {
+                self.random.random_range(0..partition_count)
+            } else {
+                fork.log.partition
+            };
+            let deliveries = deliveries.entry(partition).or_default();
+            let identity = RecordIdentity::new(request.source, partition, deliveries.len() as u64);
+            deliveries.push(
+                send_record(&producer, &fork.name, format, &identity, None, &mut value).await?,
+            );
+            byte_count += format.get_size(&identity);
+        }
+        producer.flush().await.context("cannot write to a fork")?;
+
+        let mut checkers = Vec::new();
+        for (partition, deliveries) in deliveries {
+            let mut other_log;
+            let log = if partition == fork.log.partition {
+                &mut fork.log
+            } else {
+                other_log = ExpectedLog::new(partition, 0, deliveries[0].clone().await?);
+                &mut other_log
+            };
+            let start_offset = log.get_end_offset();
+            log.append_tail(request.source, deliveries.len() as i64);
+            for (expected, delivery) in (start_offset..).zip(deliveries) {
+                let actual = delivery.await?;
+                if actual != expected {
+                    let context = format!("an append to partition {partition} of {}", fork.name);
+                    return Err(Violation::WrongOffset { expected, actual }).context(context);
+                }
+            }
+            checkers.push(ReplayChecker::new(format, log.clone(), start_offset));
+        }
+        Ok((checkers, byte_count))
+    }
+
+    /// Returns the previous fork.
+    async fn activate_fork(&mut self, client: &Client, fork: ActiveFork) -> Option<ActiveFork> {
+        let partition = TopicPartition::new(&fork.name, fork.log.partition as i32);
+        self.poll_connection = client.get_leader_connection(&partition).await.ok();
+        self.active_fork.replace(fork)
+    }
+}

@@ -1,0 +1,68 @@
+//! What all processes of a run agree on.
+
+use serde::{Deserialize, Serialize};
+
+use crate::history::HistoryLayout;
+use crate::record::RecordFormat;
+use crate::workload::Workload;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Plan {
+    pub workload: Workload,
+    pub bootstrap_servers: String,
+    /// The production topic, and the prefix of every fork name and group ID.
+    pub topic: String,
+    /// Epoch milliseconds after the last preloaded record.
+    pub history_end_timestamp: i64,
+    /// Without forks, agents read the production topic and write nothing.
+    pub supports_forks: bool,
+    /// Whether the cluster outlasts the run, so that the run must delete what it created.
+    pub needs_cleanup: bool,
+}
+
+impl Plan {
+    pub fn get_record_format(&self) -> RecordFormat {
+        RecordFormat { fixed_size: self.workload.record_bytes }
+    }
+
+    pub fn get_history_layout(&self) -> HistoryLayout {
+        let mean_record_size = self.get_record_format().get_mean_size();
+        HistoryLayout::new(&self.workload, mean_record_size, self.history_end_timestamp)
+    }
+}
+
+/// One of `count` equal parts of the load.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Share {
+    pub index: u32,
+    pub count: u32,
+}
+
+impl Share {
+    pub const ALL: Self = Self { index: 0, count: 1 };
+
+    /// Returns this share's items among `0..item_count`.
+    pub fn select_items(self, item_count: u32) -> impl Iterator<Item = u32> + Clone {
+        (self.index..item_count).step_by(self.count as usize)
+    }
+
+    /// Divides this share. Machines need not agree on `part_count`.
+    pub fn split(self, part_count: u32) -> impl Iterator<Item = Self> {
+        let count = self.count * part_count;
+        (0..part_count).map(move |part| Self { index: self.index + part * self.count, count })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn unequal_splits_cover_each_item_once() {
+        let machines = Share::ALL.split(3).zip([1, 4, 2]);
+        let processes = machines.flat_map(|(machine, part_count)| machine.split(part_count));
+        let mut items: Vec<_> = processes.flat_map(|share| share.select_items(100)).collect();
+        items.sort();
+        assert_eq!(items, (0..100).collect::<Vec<_>>());
+    }
+}

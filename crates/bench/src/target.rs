@@ -1,0 +1,161 @@
+//! The cluster under test: a temporary local one, or one that exists.
+
+use std::future::Future;
+use std::path::PathBuf;
+
+use anyhow::{Context, bail, ensure};
+use clap::Args;
+use forklog_api::ClusterFile;
+use forklog_launcher::{ClusterOptions, LocalCluster, PortSelection};
+use tempfile::TempDir;
+use tokio::signal::unix::{SignalKind, signal};
+
+use crate::resources::{ProcessSource, read_total_usage};
+use crate::workload::BYTES_PER_MB;
+
+const REPLICA_COUNT: u16 = 3;
+
+#[derive(Args, Clone, Debug, Default)]
+#[command(next_help_heading = "Cluster")]
+pub struct TargetArguments {
+    /// Use this Kafka-protocol cluster instead of a temporary local one
+    #[arg(long, value_name = "HOST:PORT")]
+    pub bootstrap_server: Option<String>,
+    /// Use the cluster and the process IDs in this cluster.json
+    #[arg(long, value_name = "FILE", conflicts_with = "bootstrap_server")]
+    pub cluster_file: Option<PathBuf>,
+    /// Server processes whose CPU and memory are reported
+    #[arg(long, value_name = "PID,...", value_delimiter = ',', requires = "bootstrap_server")]
+    pub server_pids: Vec<u32>,
+    /// Endpoints with the servers' process_* metrics
+    #[arg(long, value_name = "URL,...", value_delimiter = ',', requires = "bootstrap_server",
+        value_parser = ProcessSource::parse_url)]
+    pub metrics_urls: Vec<ProcessSource>,
+    /// Where the local cluster's temporary directory is created [default: $TMPDIR]
+    #[arg(long, value_name = "DIR", conflicts_with_all = ["bootstrap_server", "cluster_file"])]
+    pub data_dir: Option<PathBuf>,
+    /// First port of the local cluster [default: any free ports]
+    #[arg(long, conflicts_with_all = ["bootstrap_server", "cluster_file"])]
+    pub base_port: Option<u16>,
+    /// A node setting of the local cluster
+    #[arg(long = "set", value_name = "KEY=VALUE",
+        conflicts_with_all = ["bootstrap_server", "cluster_file"])]
+    pub settings: Vec<String>,
+}
+
+/// What a local cluster must provide.
+pub struct LocalRequirements {
+    pub node_count: u16,
+    /// `--set` overrides it. `None` leaves the launcher's default.
+    pub memory_limit_mb: Option<u64>,
+    /// Before replication.
+    pub data_mb: f64,
+}
+
+pub struct Target {
+    pub bootstrap_servers: String,
+    pub server_processes: Vec<ProcessSource>,
+    /// The cluster is declared first, so that it ends before its directory is removed.
+    local: Option<(LocalCluster, TempDir)>,
+}
+
+impl Target {
+    fn open(arguments: &TargetArguments, requirements: &LocalRequirements) -> anyhow::Result<Self> {
+        let target = if let Some(address) = &arguments.bootstrap_server {
+            let pids = arguments.server_pids.iter().copied().map(ProcessSource::Pid);
+            let server_processes = pids.chain(arguments.metrics_urls.clone()).collect();
+            Self { bootstrap_servers: address.clone(), server_processes, local: None }
+        } else if let Some(path) = &arguments.cluster_file {
+            Self::from_description(&crate::read_json_file(path)?)
+        } else {
+            Self::start_local(arguments, requirements)?
+        };
+        read_total_usage(&target.server_processes)?;
+        Ok(target)
+    }
+
+    fn from_description(description: &ClusterFile) -> Self {
+        let pids = description.nodes.iter().map(|node| ProcessSource::Pid(node.pid));
+        let bootstrap_servers = description.bootstrap_servers.clone();
+        Self { bootstrap_servers, server_processes: pids.collect(), local: None }
+    }
+
+    fn start_local(
+        arguments: &TargetArguments,
+        requirements: &LocalRequirements,
+    ) -> anyhow::Result<Self> {
+        let parent = arguments.data_dir.clone().unwrap_or_else(std::env::temp_dir);
+        let directory = std::fs::create_dir_all(&parent)
+            .and_then(|()| TempDir::with_prefix_in("forklog-bench-", &parent))
+            .with_context(|| format!("cannot create a directory in {}", parent.display()))?;
+        let space = rustix::fs::statvfs(directory.path())?;
+        let available_mb = (space.f_bavail * space.f_frsize) as f64 / BYTES_PER_MB;
+        let node_count = requirements.node_count;
+        let required_mb = requirements.data_mb * f64::from(node_count.min(REPLICA_COUNT));
+        ensure!(
+            required_mb < available_mb,
+            "the run writes about {required_mb:.0} MB, but {} has {available_mb:.0} MB free; \
+             change --data-dir or lower --history-mb",
+            parent.display()
+        );
+
+        let mut options = ClusterOptions::new(directory.path(), node_count);
+        options.ports = arguments.base_port.map(PortSelection::Fixed).unwrap_or_default();
+        let memory_setting = requirements.memory_limit_mb.map(|mb| format!("memory_limit_mb={mb}"));
+        options.settings = memory_setting.into_iter().chain(arguments.settings.clone()).collect();
+        eprintln!("Starting {node_count} nodes in {}", directory.path().display());
+        let cluster = LocalCluster::start(&options)?;
+        let target = Self::from_description(cluster.get_description());
+        Ok(Self { local: Some((cluster, directory)), ..target })
+    }
+
+    pub fn is_local(&self) -> bool {
+        self.local.is_some()
+    }
+
+    /// Reports the nodes that ended by themselves. Their logs outlast the data after any failure.
+    fn close(self, has_failed: bool) {
+        let Some((mut cluster, directory)) = self.local else { return };
+        let exits = cluster.collect_exits();
+        exits.iter().for_each(|exit| eprintln!("warning: {exit}"));
+        if has_failed || !exits.is_empty() {
+            let nodes = cluster.get_description().nodes.clone();
+            drop(cluster);
+            nodes.iter().for_each(|node| drop(std::fs::remove_dir_all(&node.data_dir)));
+            eprintln!("The nodes' logs are in {}", directory.keep().display());
+        } else {
+            drop(cluster);
+        }
+    }
+}
+
+/// Runs `body` against the cluster, and removes a local cluster afterwards, also on SIGINT or SIGTERM.
+pub fn run_with_target(
+    arguments: &TargetArguments,
+    requirements: &LocalRequirements,
+    body: impl AsyncFnOnce(&Target) -> anyhow::Result<()>,
+) -> anyhow::Result<()> {
+    tokio::runtime::Runtime::new()?.block_on(async {
+        let interruption = listen_for_interruption()?;
+        let target = Target::open(arguments, requirements)?;
+        let result = tokio::select! {
+            biased;
+            () = interruption => bail!("interrupted"),
+            result = body(&target) => result,
+        };
+        target.close(result.is_err());
+        result
+    })
+}
+
+/// The handlers are installed before this function returns.
+fn listen_for_interruption() -> std::io::Result<impl Future<Output = ()>> {
+    let mut interrupt = signal(SignalKind::interrupt())?;
+    let mut terminate = signal(SignalKind::terminate())?;
+    Ok(async move {
+        tokio::select! {
+            _ = interrupt.recv() => (),
+            _ = terminate.recv() => (),
+        }
+    })
+}
