@@ -1,1 +1,51 @@
+//! The replicated state machines and the fork logic. Nothing here performs I/O, reads a clock or
+//! draws a random number.
 
+pub mod catalog;
+mod changes;
+pub mod fork;
+pub mod shard;
+
+use serde::{Deserialize, Serialize};
+
+pub use changes::Change;
+
+pub type NodeId = u32;
+pub type ShardId = u32;
+/// Identifies a topic or a fork. IDs are never reused.
+pub type TopicId = u64;
+
+/// One partition of a topic, or a fork's tail of one partition.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct LogId {
+    pub owner_id: TopicId,
+    pub partition: u32,
+}
+
+/// Which shard holds each partition of a topic, and the tails of all its forks.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Placement {
+    pub root_id: TopicId,
+    pub partition_count: u32,
+    pub first_shard_id: ShardId,
+    pub shard_count: u32,
+}
+
+impl Placement {
+    pub fn get_shard_id(&self, partition: u32) -> ShardId {
+        (self.first_shard_id + partition) % self.shard_count
+    }
+
+    pub fn iter_shard_ids(self) -> impl Iterator<Item = ShardId> {
+        (0..self.partition_count.min(self.shard_count)).map(move |index| self.get_shard_id(index))
+    }
+}
+
+/// Serializes a command, a checkpoint value or a message between nodes.
+pub fn encode(value: &impl Serialize) -> bytes::Bytes {
+    postcard::to_stdvec(value).expect("the value is serializable").into()
+}
+
+pub fn decode<T: serde::de::DeserializeOwned>(bytes: &[u8]) -> std::io::Result<T> {
+    postcard::from_bytes(bytes).map_err(std::io::Error::other)
+}

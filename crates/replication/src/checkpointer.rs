@@ -41,7 +41,9 @@ impl<M: StateMachine> RestoredMachine<M> {
             }
             None => Default::default(),
         };
-        Ok(Self { position, machine: M::restore(group_id, entries)? })
+        let (position, mut machine): (LogPosition, _) = (position, M::restore(group_id, entries)?);
+        machine.handle_durable_checkpoint(position.index);
+        Ok(Self { position, machine })
     }
 }
 

@@ -1,0 +1,105 @@
+//! The part of the catalog that every node keeps: all that production needs without the controller.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{NodeId, Placement, TopicId};
+
+const REPLICATION_FACTOR: usize = 3;
+const DEFAULT_RETENTION_MS: i64 = 7 * 24 * 3_600_000;
+
+/// `None` is the default. -1 is no limit.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TopicConfig {
+    pub retention_ms: Option<i64>,
+    pub retention_bytes: Option<i64>,
+    pub requires_idempotence: Option<bool>,
+}
+
+impl TopicConfig {
+    pub fn get_retention_ms(&self) -> Option<i64> {
+        Some(self.retention_ms.unwrap_or(DEFAULT_RETENTION_MS)).filter(|&limit| limit >= 0)
+    }
+
+    pub fn get_retention_bytes(&self) -> Option<u64> {
+        self.retention_bytes?.try_into().ok()
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Topic {
+    pub name: String,
+    pub placement: Placement,
+    /// Added to a shard's term to give a partition's leader epoch.
+    pub epoch_base: u32,
+    pub config: TopicConfig,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct ClusterMap {
+    /// The catalog index of the last change.
+    pub version: u64,
+    /// Chosen at random when the cluster formed.
+    pub cluster_uid: u64,
+    /// The replicas of each shard, by shard ID. The first is the preferred leader.
+    pub shards: Vec<Vec<NodeId>>,
+    topics: BTreeMap<TopicId, Arc<Topic>>,
+    topic_ids: BTreeMap<String, TopicId>,
+    /// Their names stay reserved until their shards have closed them.
+    pub deleted_topics: Vec<Arc<Topic>>,
+}
+
+impl ClusterMap {
+    pub fn get_topic(&self, name: &str) -> Option<&Arc<Topic>> {
+        self.topics.get(self.topic_ids.get(name)?)
+    }
+
+    pub fn get_topic_by_id(&self, topic_id: TopicId) -> Option<&Arc<Topic>> {
+        self.topics.get(&topic_id)
+    }
+
+    pub fn iter_topics(&self) -> impl ExactSizeIterator<Item = &Arc<Topic>> {
+        self.topics.values()
+    }
+
+    pub(super) fn insert_topic(&mut self, topic: Topic) {
+        self.topic_ids.insert(topic.name.clone(), topic.placement.root_id);
+        self.topics.insert(topic.placement.root_id, Arc::new(topic));
+    }
+
+    pub(super) fn mark_topic_deleted(&mut self, name: &str) {
+        self.deleted_topics
+            .extend(self.topic_ids.remove(name).and_then(|id| self.topics.remove(&id)));
+    }
+}
+
+/// Gives each node an equal share of preferred leaders and of replicas. A node's shards have
+/// different followers, so that its failure spreads its load. Replicas are on different racks as
+/// far as there are racks.
+pub fn assign_replicas(nodes: &[(NodeId, Option<String>)], shard_count: u32) -> Vec<Vec<NodeId>> {
+    let node_count = nodes.len();
+    let mut follower_counts = vec![0; node_count];
+    let assign_shard = |shard_index: usize| {
+        let (leader, round) = (shard_index % node_count, shard_index / node_count);
+        let mut chosen = vec![leader];
+        while chosen.len() < REPLICATION_FACTOR.min(node_count) {
+            let rotation = (0..node_count).map(|step| (leader + 1 + 2 * round + step) % node_count);
+            let count_rack_peers = |index: usize| {
+                chosen
+                    .iter()
+                    .filter(|&&other| nodes[index].1.is_some() && nodes[other].1 == nodes[index].1)
+                    .count()
+            };
+            let candidates = rotation.filter(|index| !chosen.contains(index));
+            let best =
+                candidates.min_by_key(|&index| (count_rack_peers(index), follower_counts[index]));
+            let follower = best.expect("there are more nodes than chosen replicas");
+            follower_counts[follower] += 1;
+            chosen.push(follower);
+        }
+        chosen.into_iter().map(|index| nodes[index].0).collect()
+    };
+    (0..shard_count as usize).map(assign_shard).collect()
+}

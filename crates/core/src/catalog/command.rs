@@ -1,0 +1,84 @@
+//! The entries of the controller's Raft log, and their results.
+
+use serde::{Deserialize, Serialize};
+
+use super::TopicConfig;
+use crate::fork::PrefixTable;
+use crate::{LogId, NodeId, TopicId};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct NewFork {
+    pub name: String,
+    pub parent_id: TopicId,
+    pub owner: String,
+    pub created_at_ms: i64,
+    /// -1 for no expiry.
+    pub lease_ms: i64,
+    pub requires_idempotence: Option<bool>,
+    pub configs: Vec<(String, String)>,
+    /// Read from the parent's shards. Apply checks them against retention.
+    pub prefixes: PrefixTable,
+    /// The highest term of any shard.
+    pub highest_term: u32,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum CatalogCommand {
+    Bootstrap {
+        cluster_uid: u64,
+        shards: Vec<Vec<NodeId>>,
+    },
+    CreateTopic {
+        name: String,
+        partition_count: u32,
+        config: TopicConfig,
+        highest_term: u32,
+    },
+    AlterTopic {
+        topic_id: TopicId,
+        expected: TopicConfig,
+        config: TopicConfig,
+    },
+    /// Drops a fork, or starts the deletion of a topic.
+    Drop {
+        name: String,
+        expected_id: Option<TopicId>,
+    },
+    FinishTopicDeletion {
+        topic_id: TopicId,
+    },
+    AdvanceStarts {
+        starts: Vec<(LogId, i64)>,
+    },
+    CreateFork(Box<NewFork>),
+    /// Restarts the leases, and changes their length if `lease_ms` is given.
+    RenewForks {
+        fork_ids: Vec<TopicId>,
+        lease_ms: Option<i64>,
+    },
+    /// Advances the catalog's clock, and drops the forks whose leases have ended.
+    Tick {
+        elapsed_ms: u64,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum CatalogError {
+    #[error("a topic or fork of that name exists")]
+    AlreadyExists,
+    #[error("a topic of that name is still being deleted")]
+    BeingDeleted,
+    #[error("no topic or fork has that name")]
+    NotFound,
+    #[error("the parent was dropped")]
+    ParentNotFound,
+    #[error(
+        "retention has passed the fork point {offset} of partition {partition}, which now starts at {start_offset}"
+    )]
+    BelowStart { partition: u32, offset: i64, start_offset: i64 },
+    #[error("the catalog changed concurrently; retry")]
+    Conflict,
+}
+
+/// The ID of the topic or fork that was created or dropped, and 0 for other commands.
+pub type CatalogResult = Result<TopicId, CatalogError>;

@@ -1,0 +1,215 @@
+//! The controller's state machine: the cluster's shards, and one namespace of topics and forks with
+//! their leases. Its order decides every race between creation, retention, expiry and drops.
+
+mod checkpoint;
+mod cluster_map;
+mod command;
+mod forks;
+mod pins;
+mod usage;
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use self::checkpoint::Key;
+pub use self::cluster_map::{ClusterMap, Topic, TopicConfig, assign_replicas};
+pub use self::command::{CatalogCommand, CatalogError, CatalogResult, NewFork};
+pub use self::forks::{ForkEntry, MAX_TICK_MS};
+pub use self::pins::{CatalogSnapshot, PinTable};
+pub use self::usage::{ForkBytes, ShardHoldings, measure_forks};
+use crate::fork::Column;
+use crate::{LogId, Placement, TopicId};
+
+/// Names that share a bucket share a floor for their leader epochs.
+const EPOCH_BUCKET_COUNT: u32 = 4096;
+
+#[derive(Default, Serialize, Deserialize)]
+struct Counters {
+    /// The Raft index of the last command.
+    index: u64,
+    last_id: TopicId,
+    partition_total: u64,
+    /// Time during which the controller had a leader. Leases are measured on it.
+    clock_ms: u64,
+}
+
+#[derive(Default)]
+pub struct Catalog {
+    counters: Counters,
+    map: Arc<ClusterMap>,
+    /// Each partition's committed log start. No later fork of the topic reads below it.
+    start_offsets: BTreeMap<TopicId, Vec<i64>>,
+    forks: BTreeMap<TopicId, ForkEntry>,
+    fork_ids: BTreeMap<String, TopicId>,
+    /// (owner, fork)
+    owned_forks: BTreeSet<(String, TopicId)>,
+    /// (expiry on the catalog's clock, fork)
+    expirations: BTreeSet<(u64, TopicId)>,
+    /// By bucket of names: the root and the epoch base of the last topic or fork dropped there.
+    epoch_floors: BTreeMap<u32, (TopicId, u32)>,
+    dirty_keys: BTreeSet<Key>,
+    /// The last fork's start offsets for each root, which the next fork probably shares.
+    shared_starts: BTreeMap<TopicId, Column>,
+    /// (index, fork) after `invalidation_floor_index`, for nodes that validate their caches.
+    invalidations: VecDeque<(u64, TopicId)>,
+    invalidation_floor_index: u64,
+    recently_expired_names: VecDeque<String>,
+    /// The index of the last command that can have made data deletable.
+    release_index: u64,
+}
+
+fn get_epoch_bucket(name: &str) -> u32 {
+    name.bytes().fold(0u32, |hash, byte| hash.wrapping_mul(31).wrapping_add(byte.into()))
+        % EPOCH_BUCKET_COUNT
+}
+
+impl Catalog {
+    pub fn apply(&mut self, index: u64, command: CatalogCommand) -> CatalogResult {
+        self.counters.index = index;
+        match command {
+            CatalogCommand::Bootstrap { cluster_uid, shards } => {
+                if self.map.shards.is_empty() {
+                    let map = self.get_map_mut();
+                    (map.cluster_uid, map.shards) = (cluster_uid, shards);
+                }
+            }
+            CatalogCommand::CreateTopic { name, partition_count, config, highest_term } => {
+                return self.create_topic(name, partition_count, config, highest_term);
+            }
+            CatalogCommand::AlterTopic { topic_id, expected, config } => {
+                let topic = self.map.get_topic_by_id(topic_id).ok_or(CatalogError::NotFound)?;
+                if topic.config != expected {
+                    return Err(CatalogError::Conflict);
+                }
+                let topic = Topic { config, ..Topic::clone(topic) };
+                self.get_map_mut().insert_topic(topic);
+            }
+            CatalogCommand::Drop { name, expected_id } => {
+                return self.drop_name(&name, expected_id);
+            }
+            CatalogCommand::FinishTopicDeletion { topic_id } => {
+                self.finish_topic_deletion(topic_id)
+            }
+            CatalogCommand::AdvanceStarts { starts } => self.advance_starts(starts),
+            CatalogCommand::CreateFork(fork) => return self.create_fork(*fork),
+            CatalogCommand::RenewForks { fork_ids, lease_ms } => {
+                fork_ids.into_iter().for_each(|fork_id| self.renew_fork(fork_id, lease_ms));
+            }
+            CatalogCommand::Tick { elapsed_ms } => self.advance_clock(elapsed_ms),
+        }
+        Ok(0)
+    }
+
+    pub fn get_index(&self) -> u64 {
+        self.counters.index
+    }
+
+    pub fn get_map(&self) -> &Arc<ClusterMap> {
+        &self.map
+    }
+
+    fn get_map_mut(&mut self) -> &mut ClusterMap {
+        self.dirty_keys.insert(Key::Map);
+        let map = Arc::make_mut(&mut self.map);
+        map.version = self.counters.index;
+        map
+    }
+
+    pub fn check_name_is_free(&self, name: &str) -> Result<(), CatalogError> {
+        if self.fork_ids.contains_key(name) || self.map.get_topic(name).is_some() {
+            return Err(CatalogError::AlreadyExists);
+        }
+        if self.map.deleted_topics.iter().any(|topic| topic.name == name) {
+            return Err(CatalogError::BeingDeleted);
+        }
+        Ok(())
+    }
+
+    /// Returns an epoch base that keeps the leader epochs of `name` rising. With another root its
+    /// partitions are on other shards, whose terms may be lower.
+    fn get_epoch_base(&self, name: &str, root_id: TopicId, highest_term: u32) -> u32 {
+        self.epoch_floors.get(&get_epoch_bucket(name)).map_or(0, |&(previous_root_id, base)| {
+            base.saturating_add(if previous_root_id == root_id {
+                1
+            } else {
+                highest_term.saturating_add(1)
+            })
+        })
+    }
+
+    fn raise_epoch_floor(&mut self, name: &str, root_id: TopicId, epoch_base: u32) {
+        let bucket = get_epoch_bucket(name);
+        let floor = self.epoch_floors.entry(bucket).or_insert((root_id, epoch_base));
+        // No topic has the ID 0, so a bucket of mixed roots always takes the larger step.
+        *floor = (if floor.0 == root_id { root_id } else { 0 }, floor.1.max(epoch_base));
+        self.dirty_keys.insert(Key::EpochFloor(bucket));
+    }
+
+    fn create_topic(
+        &mut self,
+        name: String,
+        partition_count: u32,
+        config: TopicConfig,
+        highest_term: u32,
+    ) -> CatalogResult {
+        self.check_name_is_free(&name)?;
+        let shard_count = self.map.shards.len() as u32;
+        if shard_count == 0 {
+            return Err(CatalogError::Conflict);
+        }
+        self.counters.last_id += 1;
+        let root_id = self.counters.last_id;
+        let first_shard_id = (self.counters.partition_total % u64::from(shard_count)) as u32;
+        self.counters.partition_total += u64::from(partition_count);
+        let placement = Placement { root_id, partition_count, first_shard_id, shard_count };
+        let epoch_base = self.get_epoch_base(&name, root_id, highest_term);
+        self.get_map_mut().insert_topic(Topic { name, placement, epoch_base, config });
+        self.start_offsets.insert(root_id, vec![0; partition_count as usize]);
+        self.dirty_keys.insert(Key::StartOffsets(root_id));
+        Ok(root_id)
+    }
+
+    fn drop_name(&mut self, name: &str, expected_id: Option<TopicId>) -> CatalogResult {
+        let topic_id = self.map.get_topic(name).map(|topic| topic.placement.root_id);
+        let id = topic_id.or(self.fork_ids.get(name).copied());
+        let id = id
+            .filter(|&id| expected_id.is_none_or(|expected| expected == id))
+            .ok_or(CatalogError::NotFound)?;
+        if topic_id.is_some() {
+            self.get_map_mut().mark_topic_deleted(name);
+        } else {
+            self.drop_fork(id);
+        }
+        Ok(id)
+    }
+
+    /// Every shard now refuses the topic, so a node with an old map cannot reach it by its name.
+    fn finish_topic_deletion(&mut self, topic_id: TopicId) {
+        let mut topics = self.map.deleted_topics.iter();
+        let Some(index) = topics.position(|topic| topic.placement.root_id == topic_id) else {
+            return;
+        };
+        let topic = self.get_map_mut().deleted_topics.remove(index);
+        self.raise_epoch_floor(&topic.name, topic_id, topic.epoch_base);
+        self.start_offsets.remove(&topic_id);
+        self.shared_starts.remove(&topic_id);
+        self.dirty_keys.insert(Key::StartOffsets(topic_id));
+        self.release_index = self.counters.index;
+    }
+
+    fn advance_starts(&mut self, starts: Vec<(LogId, i64)>) {
+        for (LogId { owner_id, partition }, offset) in starts {
+            let start = self
+                .start_offsets
+                .get_mut(&owner_id)
+                .and_then(|starts| starts.get_mut(partition as usize));
+            if let Some(start) = start.filter(|start| **start < offset) {
+                *start = offset;
+                self.dirty_keys.insert(Key::StartOffsets(owner_id));
+                self.release_index = self.counters.index;
+            }
+        }
+    }
+}

@@ -1,0 +1,128 @@
+//! Derives from the live forks which offsets of expired and dropped logs must stay.
+//!
+//! Below a committed start, and in a dropped log, a new fork can only read what its parent already
+//! pins. So the pinned set there never grows, and a table of any age is safe to act on.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+
+use super::Catalog;
+use crate::fork::ForkDescriptor;
+use crate::shard::PinnedRanges;
+use crate::{LogId, TopicId};
+
+/// A consistent view of the catalog, for work that is too long for the controller's task.
+pub struct CatalogSnapshot {
+    catalog_index: u64,
+    last_id: TopicId,
+    start_offsets: BTreeMap<TopicId, Vec<i64>>,
+    /// Sorted by ID.
+    pub forks: Vec<Arc<ForkDescriptor>>,
+}
+
+impl Catalog {
+    /// While this is unchanged, an earlier [`PinTable`] frees as much as a new one would.
+    pub fn get_release_index(&self) -> u64 {
+        self.release_index
+    }
+
+    pub fn take_snapshot(&self) -> CatalogSnapshot {
+        CatalogSnapshot {
+            catalog_index: self.counters.index,
+            last_id: self.counters.last_id,
+            start_offsets: self.start_offsets.clone(),
+            forks: self.forks.values().map(|fork| fork.descriptor.clone()).collect(),
+        }
+    }
+}
+
+pub struct PinTable {
+    pub catalog_index: u64,
+    last_id: TopicId,
+    /// Sorted.
+    fork_ids: Vec<TopicId>,
+    start_offsets: BTreeMap<TopicId, Vec<i64>>,
+    /// By root, then by partition.
+    root_pins: BTreeMap<TopicId, Vec<PinnedRanges>>,
+    tail_pins: BTreeMap<LogId, PinnedRanges>,
+}
+
+fn add_range(ranges: &mut PinnedRanges, range: Range<i64>) {
+    // Forks are added in order of creation, so most ranges extend the last.
+    if let Some(last) =
+        ranges.last_mut().filter(|last| (last.start..=last.end).contains(&range.start))
+    {
+        last.end = last.end.max(range.end);
+        return;
+    }
+    let overlap = ranges.partition_point(|r| r.end < range.start)
+        ..ranges.partition_point(|r| r.start <= range.end);
+    let merged =
+        ranges[overlap.clone()].iter().fold(range, |a, b| a.start.min(b.start)..a.end.max(b.end));
+    ranges.splice(overlap, [merged]);
+}
+
+impl PinTable {
+    /// Returns a table without pins, and the forks that must all be added before it is used.
+    pub fn new(snapshot: CatalogSnapshot) -> (Self, Vec<Arc<ForkDescriptor>>) {
+        let CatalogSnapshot { catalog_index, last_id, start_offsets, forks } = snapshot;
+        let fork_ids = forks.iter().map(|fork| fork.id).collect();
+        let (root_pins, tail_pins) = Default::default();
+        (Self { catalog_index, last_id, fork_ids, start_offsets, root_pins, tail_pins }, forks)
+    }
+
+    pub fn add_fork(&mut self, fork: &ForkDescriptor) {
+        let root_id = fork.placement.root_id;
+        let start_offsets = self.start_offsets.get(&root_id);
+        let root_pins = self.root_pins.entry(root_id).or_default();
+        root_pins.resize(root_pins.len().max(fork.placement.partition_count as usize), Vec::new());
+        fork.prefixes.visit_rows(|partition, prefix| {
+            for extent in prefix.iter_extents(root_id, prefix.start) {
+                let Range { start, end } = extent.offsets;
+                if extent.owner_id == root_id {
+                    let end =
+                        start_offsets.map_or(end, |offsets| end.min(offsets[partition as usize]));
+                    if start < end {
+                        add_range(&mut root_pins[partition as usize], start..end);
+                    }
+                } else if self.fork_ids.binary_search(&extent.owner_id).is_err() {
+                    add_range(
+                        self.tail_pins
+                            .entry(LogId { owner_id: extent.owner_id, partition })
+                            .or_default(),
+                        start..end,
+                    );
+                }
+            }
+        });
+    }
+
+    /// An ID that this table has never seen is of a newer topic or fork, not of a dropped one.
+    pub fn is_dropped(&self, owner_id: TopicId) -> bool {
+        owner_id <= self.last_id
+            && !self.start_offsets.contains_key(&owner_id)
+            && self.fork_ids.binary_search(&owner_id).is_err()
+    }
+
+    /// The committed start of a live topic's log, and the pins below it.
+    pub fn get_topic_pins(&self, log_id: LogId) -> Option<(i64, PinnedRanges)> {
+        let start_offset =
+            *self.start_offsets.get(&log_id.owner_id)?.get(log_id.partition as usize)?;
+        let pins = self
+            .root_pins
+            .get(&log_id.owner_id)
+            .and_then(|pins| pins.get(log_id.partition as usize));
+        Some((start_offset, pins.cloned().unwrap_or_default()))
+    }
+
+    /// The pins of a dropped topic or fork, sorted by partition.
+    pub fn get_dropped_pins(&self, owner_id: TopicId) -> Vec<(u32, PinnedRanges)> {
+        let root_pins = (0..).zip(self.root_pins.get(&owner_id).into_iter().flatten());
+        let log_ids = LogId { owner_id, partition: 0 }..=LogId { owner_id, partition: u32::MAX };
+        let tail_pins =
+            self.tail_pins.range(log_ids).map(|(log_id, ranges)| (log_id.partition, ranges));
+        let pins = root_pins.chain(tail_pins).filter(|(_, ranges)| !ranges.is_empty());
+        pins.map(|(partition, ranges)| (partition, ranges.clone())).collect()
+    }
+}

@@ -1,0 +1,44 @@
+//! Builds the key-value changes of a checkpoint.
+
+use bytes::{BufMut, Bytes, BytesMut};
+use serde::Serialize;
+
+/// `None` deletes the key. A later change of a key overrides an earlier one.
+pub type Change = (Bytes, Option<Bytes>);
+
+const BUFFER_SIZE: usize = 16 << 10;
+
+/// Keys and values share buffers, since a checkpoint can have tens of thousands.
+#[derive(Default)]
+pub(crate) struct ChangeList {
+    buffer: BytesMut,
+    changes: Vec<Change>,
+}
+
+impl ChangeList {
+    fn serialize(&mut self, value: &impl Serialize) -> Bytes {
+        if self.buffer.capacity() < 128 {
+            self.buffer.reserve(BUFFER_SIZE);
+        }
+        postcard::to_io(value, (&mut self.buffer).writer()).expect("writing to memory succeeds");
+        self.buffer.split().freeze()
+    }
+
+    pub fn set(&mut self, key: &impl Serialize, value: &impl Serialize) {
+        let change = (self.serialize(key), Some(self.serialize(value)));
+        self.changes.push(change);
+    }
+
+    pub fn set_encoded(&mut self, key: &impl Serialize, value: Option<Bytes>) {
+        let key = self.serialize(key);
+        self.changes.push((key, value));
+    }
+
+    pub fn remove(&mut self, key: &impl Serialize) {
+        self.set_encoded(key, None);
+    }
+
+    pub fn take(&mut self) -> Vec<Change> {
+        std::mem::take(self).changes
+    }
+}

@@ -1,0 +1,31 @@
+//! What a fork inherits. A descriptor names every log that it reads, so it stays whole when its
+//! ancestors are dropped, and a read never climbs a chain of parents.
+
+mod column;
+mod prefix;
+
+use serde::{Deserialize, Serialize};
+
+pub(crate) use self::column::Column;
+pub use self::prefix::{Extent, Prefix, PrefixTable};
+use crate::{Placement, TopicId};
+
+/// Everything about a fork that never changes.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ForkDescriptor {
+    pub id: TopicId,
+    pub name: String,
+    pub parent_id: TopicId,
+    pub parent_name: String,
+    pub root_name: String,
+    pub owner: String,
+    pub depth: u32,
+    pub created_at_ms: i64,
+    pub placement: Placement,
+    /// Added to a shard's term to give a partition's leader epoch.
+    pub epoch_base: u32,
+    pub requires_idempotence: Option<bool>,
+    /// The configs that chose the prefixes, as they were given, except `fork.offsets`.
+    pub configs: Vec<(String, String)>,
+    pub prefixes: PrefixTable,
+}

@@ -1,0 +1,195 @@
+//! The records that a fork inherits in one partition, and a table of them for all partitions.
+
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+
+use super::Column;
+use crate::TopicId;
+
+/// Offsets that one log holds.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Extent {
+    pub owner_id: TopicId,
+    pub offsets: Range<i64>,
+}
+
+/// An immutable run of records with dense offsets, spread over the root topic and ancestors' tails.
+///
+/// A timestamp stands for an offset that is looked up on first use, since creation must not read
+/// history. `start..end` then bounds the run, and is what the fork pins.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Prefix {
+    pub start: i64,
+    pub end: i64,
+    /// The run starts at the first record at or after this time, or is empty at `end`.
+    pub start_timestamp: Option<i64>,
+    /// The run ends before its first record at or after this time.
+    pub end_timestamp: Option<i64>,
+    /// (first offset, fork), ascending. The root topic holds the offsets below the first.
+    pub tails: Vec<(i64, TopicId)>,
+}
+
+impl Prefix {
+    pub fn is_resolved(&self) -> bool {
+        self.start_timestamp.is_none() && self.end_timestamp.is_none()
+    }
+
+    /// Shrinks the bounds, and forgets the tails that lie outside them.
+    pub fn restrict(&mut self, offsets: Range<i64>) {
+        (self.start, self.end) = (offsets.start, offsets.end);
+        if offsets.is_empty() {
+            *self = Self { start: self.end, end: self.end, ..Self::default() };
+            return;
+        }
+        self.tails.truncate(self.tails.partition_point(|(offset, _)| *offset < offsets.end));
+        let started_count = self.tails.partition_point(|(offset, _)| *offset <= offsets.start);
+        self.tails.drain(..started_count.saturating_sub(1));
+    }
+
+    /// Ends the run before its first record at or after `timestamp`, if that is earlier.
+    pub fn end_at_timestamp(&mut self, timestamp: i64) {
+        self.end_timestamp =
+            Some(self.end_timestamp.map_or(timestamp, |other| other.min(timestamp)));
+    }
+
+    /// Starts the run at its first record at or after `timestamp`.
+    pub fn start_at_timestamp(&mut self, timestamp: i64) {
+        self.start_timestamp = self.start_timestamp.max(Some(timestamp));
+    }
+
+    /// The non-empty extents from `offset` to the end. Finding the first is a binary search.
+    pub fn iter_extents(&self, root_id: TopicId, offset: i64) -> impl Iterator<Item = Extent> + '_ {
+        let offset = offset.max(self.start);
+        let first_index = self.tails.partition_point(|(first_offset, _)| *first_offset <= offset);
+        let get_extent = move |index: usize| {
+            let (start, owner_id) =
+                index.checked_sub(1).map_or((offset, root_id), |i| self.tails[i]);
+            let end = self.tails.get(index).map_or(self.end, |(next_offset, _)| *next_offset);
+            Extent { owner_id, offsets: start.max(offset)..end.min(self.end) }
+        };
+        (first_index..=self.tails.len()).map(get_extent).filter(|extent| !extent.offsets.is_empty())
+    }
+}
+
+/// The prefixes of all partitions, by column. A fork of 2,000 partitions takes 2 to 4 bytes for
+/// each fork point, and shares its start offsets with the forks made at about the same time.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct PrefixTable {
+    row_count: u32,
+    /// The partition minus the row index, which is constant for a contiguous range.
+    partition_gaps: Column,
+    pub(crate) starts: Column,
+    ends: Column,
+    start_timestamps: Column,
+    end_timestamps: Column,
+    /// Where each row's tails end in the next two columns.
+    tail_ends: Column,
+    tail_offsets: Column,
+    tail_owners: Column,
+}
+
+/// A fork's timestamps are never negative.
+const NO_TIMESTAMP: i64 = -1;
+
+impl PrefixTable {
+    /// `rows` is sorted by partition. A partition without a row starts empty at offset 0.
+    pub fn new(rows: &[(u32, Prefix)]) -> Self {
+        let rows = rows.iter().filter(|(_, prefix)| prefix.end > 0);
+        let prefixes = rows.clone().map(|(_, prefix)| prefix);
+        let tails = prefixes.clone().flat_map(|prefix| &prefix.tails);
+        let count_tails = |tail_count: &mut usize, prefix: &Prefix| {
+            *tail_count += prefix.tails.len();
+            Some(*tail_count as i64)
+        };
+        Self {
+            row_count: rows.clone().count() as u32,
+            partition_gaps: Column::new(
+                rows.zip(0..).map(|((partition, _), row)| i64::from(*partition) - row),
+            ),
+            starts: Column::new(prefixes.clone().map(|prefix| prefix.start)),
+            ends: Column::new(prefixes.clone().map(|prefix| prefix.end)),
+            start_timestamps: Column::new(
+                prefixes.clone().map(|p| p.start_timestamp.unwrap_or(NO_TIMESTAMP)),
+            ),
+            end_timestamps: Column::new(
+                prefixes.clone().map(|p| p.end_timestamp.unwrap_or(NO_TIMESTAMP)),
+            ),
+            tail_ends: Column::new(prefixes.scan(0, count_tails)),
+            tail_offsets: Column::new(tails.clone().map(|(offset, _)| *offset)),
+            tail_owners: Column::new(tails.map(|(_, owner_id)| *owner_id as i64)),
+        }
+    }
+
+    /// The number of partitions that do not start empty at offset 0.
+    pub fn get_row_count(&self) -> u32 {
+        self.row_count
+    }
+
+    pub fn get_heap_size(&self) -> usize {
+        let Self {
+            row_count: _,
+            partition_gaps,
+            starts,
+            ends,
+            start_timestamps,
+            end_timestamps,
+            tail_ends,
+            tail_offsets,
+            tail_owners,
+        } = self;
+        [
+            partition_gaps,
+            starts,
+            ends,
+            start_timestamps,
+            end_timestamps,
+            tail_ends,
+            tail_offsets,
+            tail_owners,
+        ]
+        .map(Column::get_heap_size)
+        .iter()
+        .sum()
+    }
+
+    fn get_partition(&self, row: usize) -> u32 {
+        (self.partition_gaps.get(row) + row as i64) as u32
+    }
+
+    fn read_row(&self, row: usize, prefix: &mut Prefix) {
+        let get_timestamp =
+            |column: &Column| Some(column.get(row)).filter(|&time| time != NO_TIMESTAMP);
+        (prefix.start, prefix.end) = (self.starts.get(row), self.ends.get(row));
+        prefix.start_timestamp = get_timestamp(&self.start_timestamps);
+        prefix.end_timestamp = get_timestamp(&self.end_timestamps);
+        let first_tail = row.checked_sub(1).map_or(0, |previous| self.tail_ends.get(previous));
+        let tails = first_tail as usize..self.tail_ends.get(row) as usize;
+        prefix.tails.clear();
+        prefix
+            .tails
+            .extend(tails.map(|i| (self.tail_offsets.get(i), self.tail_owners.get(i) as TopicId)));
+    }
+
+    pub fn get(&self, partition: u32) -> Prefix {
+        let (mut low, mut high) = (0, self.row_count as usize);
+        while low < high {
+            let middle = low.midpoint(high);
+            if self.get_partition(middle) < partition { low = middle + 1 } else { high = middle }
+        }
+        let mut prefix = Prefix::default();
+        if low < self.row_count as usize && self.get_partition(low) == partition {
+            self.read_row(low, &mut prefix);
+        }
+        prefix
+    }
+
+    /// Visits each row in partition order, without allocating for each.
+    pub fn visit_rows(&self, mut visit: impl FnMut(u32, &Prefix)) {
+        let mut prefix = Prefix::default();
+        for row in 0..self.row_count as usize {
+            self.read_row(row, &mut prefix);
+            visit(self.get_partition(row), &prefix);
+        }
+    }
+}

@@ -1,0 +1,111 @@
+//! The entries of a shard's Raft log, and their results.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use forklog_groups::GroupCommand;
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+
+use crate::{LogId, TopicId};
+
+/// Sorted and disjoint.
+pub type PinnedRanges = Vec<Range<i64>>;
+
+/// What the first append to a tail needs, so that apply never consults the catalog.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct TailOrigin {
+    /// The fork's resolved prefix. Its end is the tail's first offset.
+    pub inherited: Range<i64>,
+    /// The fork existed at this index of the catalog.
+    pub catalog_index: u64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct AppendItem {
+    pub log_id: LogId,
+    /// `None` for a topic.
+    pub tail_origin: Option<TailOrigin>,
+    pub batch_size: u32,
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum ShardCommand {
+    /// The items' batches follow the command. See [`encode_append`].
+    Append {
+        append_time_ms: i64,
+        items: SmallVec<[AppendItem; 2]>,
+    },
+    AllocateProducerId {
+        time_ms: i64,
+    },
+    Group {
+        time_ms: i64,
+        command: GroupCommand,
+    },
+    /// Refuses all later appends to the topic and reads of it. Its forks can still read.
+    CloseTopic {
+        topic_id: TopicId,
+    },
+    /// For each topic log: advances its start to one that the catalog has committed and, if the
+    /// pins below that offset are given, deletes the chunks there that they do not touch.
+    TrimLogs {
+        logs: Vec<(LogId, i64, Option<PinnedRanges>)>,
+    },
+    /// Deletes all that topics and forks hold, except the listed ranges of their partitions. The
+    /// catalog had dropped them by `catalog_index`.
+    DropOwners {
+        catalog_index: u64,
+        owners: Vec<(TopicId, Vec<(u32, PinnedRanges)>)>,
+    },
+    ExpireProducers {
+        topic_ids: Vec<TopicId>,
+        before_ms: i64,
+    },
+}
+
+/// Encodes an entry that appends each validated batch. The cache keeps slices of this buffer.
+pub fn encode_append(
+    append_time_ms: i64,
+    items: SmallVec<[AppendItem; 2]>,
+    batches: &[Bytes],
+) -> Bytes {
+    let command = ShardCommand::Append { append_time_ms, items };
+    let header_size =
+        postcard::experimental::serialized_size(&command).expect("a command is serializable");
+    let entry = Vec::with_capacity(header_size + batches.iter().map(Bytes::len).sum::<usize>());
+    let mut entry = postcard::to_extend(&command, entry).expect("a command is serializable");
+    batches.iter().for_each(|batch| entry.extend_from_slice(batch));
+    entry.into()
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Appended {
+    pub base_offset: i64,
+    pub start_offset: i64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum AppendError {
+    #[error("the topic or fork was dropped")]
+    Dropped,
+    #[error("the fork must be validated again; retry")]
+    StaleCatalog,
+    #[error("the producer epoch is older than {current_epoch}")]
+    StaleEpoch { current_epoch: i16 },
+    #[error("expected the sequence {expected_sequence}")]
+    OutOfOrderSequence { expected_sequence: i32 },
+    #[error("the batch was appended earlier, and its offset is no longer known")]
+    DuplicateSequence,
+}
+
+pub type AppendResult = Result<Appended, AppendError>;
+
+#[derive(Debug)]
+pub enum ShardOutput {
+    None,
+    /// One result for each item.
+    Appended(SmallVec<[AppendResult; 2]>),
+    ProducerId(i64),
+    TopicClosed,
+}

@@ -1,0 +1,203 @@
+//! A shard's state machine: it deduplicates batches, assigns offsets, and records where each batch
+//! is. It holds partitions of many topics, the tails of their forks, and consumer groups.
+
+mod checkpoint;
+mod command;
+mod deletion;
+mod log;
+mod producer;
+mod read;
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use bytes::Bytes;
+use forklog_groups::GroupStore;
+use forklog_kafka::records::{BatchHeader, StoredBatch};
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+
+pub use self::checkpoint::SealedChunks;
+pub use self::command::{
+    AppendError, AppendItem, AppendResult, Appended, PinnedRanges, ShardCommand, ShardOutput,
+    TailOrigin, encode_append,
+};
+pub use self::deletion::{HeldChunk, RetentionPoint};
+pub use self::log::{CachedBatch, Chunk, Log};
+pub use self::read::{Location, LogSource, ReadError};
+use crate::changes::ChangeList;
+use crate::{LogId, ShardId, TopicId};
+
+/// A producer ID is a time-ordered sequence followed by the ID of the shard that issued it.
+const PRODUCER_ID_SHARD_BITS: u32 = 16;
+const PRODUCER_SEQUENCES_PER_SECOND: i64 = 1 << 14;
+
+/// The logs of one topic or fork in this shard.
+#[derive(Default)]
+struct Owner {
+    /// Sorted by partition.
+    logs: Vec<(u32, Log)>,
+    /// It was dropped, and only pins keep its logs.
+    is_dropped: bool,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+struct Counters {
+    /// Tails that were dropped up to this catalog index may have been deleted.
+    min_catalog_index: u64,
+    next_producer_sequence: i64,
+}
+
+#[derive(Default)]
+pub struct Shard {
+    shard_id: ShardId,
+    owners: BTreeMap<TopicId, Owner>,
+    /// Deleted topics. A node with an old cluster map may still send appends for them.
+    closed_topics: BTreeSet<TopicId>,
+    counters: Counters,
+    groups: GroupStore,
+    /// The live chunk ordinals of each segment, sorted, by seal index.
+    segments: BTreeMap<u64, SmallVec<[u32; 4]>>,
+    segment_bytes: u64,
+    /// Logs with changes that no checkpoint has.
+    dirty_logs: Vec<LogId>,
+    changes: ChangeList,
+    /// For each seal whose batches are still cached: its index, and each log's end offset.
+    cached_seals: VecDeque<(u64, Vec<(LogId, i64)>)>,
+    /// Segments that have lost chunks since their files were last updated.
+    shrunk_segments: BTreeSet<u64>,
+    /// Changes whenever there may be something new to delete.
+    collection_version: u64,
+}
+
+impl Shard {
+    /// Applies a committed entry, and calls `on_append` for each log that grew.
+    pub fn apply(
+        &mut self,
+        term: u64,
+        entry: &Bytes,
+        mut on_append: impl FnMut(LogId),
+    ) -> ShardOutput {
+        let (command, rest) =
+            postcard::take_from_bytes(entry).expect("a committed entry is a command");
+        match command {
+            ShardCommand::Append { append_time_ms, items } => {
+                let mut batches = entry.slice_ref(rest);
+                let append_item = |item: AppendItem| {
+                    let bytes = batches.split_to(item.batch_size as usize);
+                    let batch = StoredBatch { base_offset: 0, leader_epoch: term as i32, bytes };
+                    let result = self.append_batch(&item, CachedBatch { batch, append_time_ms });
+                    if result.is_ok() {
+                        on_append(item.log_id);
+                    }
+                    result
+                };
+                return ShardOutput::Appended(items.into_iter().map(append_item).collect());
+            }
+            ShardCommand::AllocateProducerId { time_ms } => {
+                // A clock that is wrong by centuries must not exhaust the sequence.
+                let seconds = (time_ms / 1000).clamp(0, i64::from(u32::MAX));
+                let sequence = self
+                    .counters
+                    .next_producer_sequence
+                    .max(seconds * PRODUCER_SEQUENCES_PER_SECOND);
+                self.counters.next_producer_sequence = sequence + 1;
+                return ShardOutput::ProducerId(
+                    sequence << PRODUCER_ID_SHARD_BITS | i64::from(self.shard_id),
+                );
+            }
+            ShardCommand::Group { time_ms, command } => self.groups.apply(command, time_ms),
+            ShardCommand::CloseTopic { topic_id } => {
+                self.close_topic(topic_id);
+                return ShardOutput::TopicClosed;
+            }
+            ShardCommand::TrimLogs { logs } => self.trim_logs(logs),
+            ShardCommand::DropOwners { catalog_index, owners } => {
+                self.drop_owners(catalog_index, owners)
+            }
+            ShardCommand::ExpireProducers { topic_ids, before_ms } => {
+                self.expire_producers(&topic_ids, before_ms)
+            }
+        }
+        ShardOutput::None
+    }
+
+    fn append_batch(&mut self, item: &AppendItem, batch: CachedBatch) -> AppendResult {
+        let LogId { owner_id, partition } = item.log_id;
+        if self.is_dropped(owner_id) {
+            return Err(AppendError::Dropped);
+        }
+        if self.get_log(item.log_id).is_none() {
+            if item
+                .tail_origin
+                .as_ref()
+                .is_some_and(|tail| tail.catalog_index < self.counters.min_catalog_index)
+            {
+                return Err(AppendError::StaleCatalog);
+            }
+            let inherited = item.tail_origin.as_ref().map_or(0..0, |tail| tail.inherited.clone());
+            let logs = &mut self.owners.entry(owner_id).or_default().logs;
+            logs.reserve_exact(1);
+            logs.insert(
+                logs.partition_point(|(other, _)| *other < partition),
+                (partition, Log::new(inherited)),
+            );
+            self.collection_version += 1;
+        }
+        let header =
+            BatchHeader::parse(&batch.batch.bytes).expect("the leader validated the batch");
+        self.get_log_for_update(item.log_id).expect("the log exists").append(&header, batch)
+    }
+
+    fn is_dropped(&self, owner_id: TopicId) -> bool {
+        self.closed_topics.contains(&owner_id)
+            || self.owners.get(&owner_id).is_some_and(|owner| owner.is_dropped)
+    }
+
+    pub fn get_log(&self, log_id: LogId) -> Option<&Log> {
+        let logs = &self.owners.get(&log_id.owner_id)?.logs;
+        let index =
+            logs.binary_search_by_key(&log_id.partition, |(partition, _)| *partition).ok()?;
+        Some(&logs[index].1)
+    }
+
+    /// The logs of a topic or fork that exist here, by partition.
+    pub fn get_logs(&self, owner_id: TopicId) -> &[(u32, Log)] {
+        self.owners.get(&owner_id).map_or(&[], |owner| &owner.logs)
+    }
+
+    fn get_log_for_update(&mut self, log_id: LogId) -> Option<&mut Log> {
+        let log = find_log_mut(&mut self.owners, log_id)?;
+        if !std::mem::replace(&mut log.is_dirty, true) {
+            self.dirty_logs.push(log_id);
+        }
+        Some(log)
+    }
+
+    pub fn get_groups(&self) -> &GroupStore {
+        &self.groups
+    }
+
+    pub fn get_min_catalog_index(&self) -> u64 {
+        self.counters.min_catalog_index
+    }
+
+    /// The batch bytes of all live chunks.
+    pub fn get_segment_bytes(&self) -> u64 {
+        self.segment_bytes
+    }
+
+    /// The seal indexes of the segments that have live chunks, ascending from `first_index`.
+    pub fn iter_segments(&self, first_index: u64) -> impl Iterator<Item = u64> {
+        self.segments.range(first_index..).map(|(seal_index, _)| *seal_index)
+    }
+
+    pub fn get_live_ordinals(&self, seal_index: u64) -> &[u32] {
+        self.segments.get(&seal_index).map_or(&[], |ordinals| ordinals)
+    }
+}
+
+fn find_log_mut(owners: &mut BTreeMap<TopicId, Owner>, log_id: LogId) -> Option<&mut Log> {
+    let logs = &mut owners.get_mut(&log_id.owner_id)?.logs;
+    let index = logs.binary_search_by_key(&log_id.partition, |(partition, _)| *partition).ok()?;
+    Some(&mut logs[index].1)
+}
