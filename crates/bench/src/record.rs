@@ -194,11 +194,12 @@ mod tests {
             let key = format.encode(&RecordIdentity::new(Source::History, 0, sequence), &mut value);
             key.len() + value.len()
         };
-        let sizes: Vec<_> = (0..200_000).map(get_size).collect();
+        let sizes: Vec<_> = (0..4_000_000).map(get_size).collect();
         assert!((200..210).contains(sizes.iter().min().unwrap()));
         assert_eq!(sizes.iter().max(), Some(&10_000));
         let mean = sizes.iter().sum::<usize>() / sizes.len();
-        assert!(mean.abs_diff(MEAN_RECORD_SIZE) <= 5, "the mean is {mean}");
+        // The standard error of the mean is 0.5.
+        assert!(mean.abs_diff(MEAN_RECORD_SIZE) <= 2, "the mean is {mean}");
     }
 
     #[test]
