@@ -1,1 +1,16 @@
+//! A forklog node. It connects the state machines to replication and storage, and serves the Kafka
+//! protocol. All of its I/O goes through [`forklog_env::Environment`].
 
+mod admin;
+mod cluster;
+mod controller;
+mod error;
+mod forks;
+mod kafka;
+mod metrics;
+mod node;
+mod shards;
+mod startup;
+mod topics;
+
+pub use startup::{NodeHandle, start_node};

@@ -47,7 +47,9 @@ pub enum CatalogCommand {
     FinishTopicDeletion {
         topic_id: TopicId,
     },
+    /// With a `map_version`, it is refused if topic configs have changed since.
     AdvanceStarts {
+        map_version: Option<u64>,
         starts: Vec<(LogId, i64)>,
     },
     CreateFork(Box<NewFork>),

@@ -92,7 +92,12 @@ impl Catalog {
             CatalogCommand::FinishTopicDeletion { topic_id } => {
                 self.finish_topic_deletion(topic_id)
             }
-            CatalogCommand::AdvanceStarts { starts } => self.advance_starts(starts),
+            CatalogCommand::AdvanceStarts { map_version, starts } => {
+                if map_version.is_some_and(|version| version != self.map.version) {
+                    return Err(CatalogError::Conflict);
+                }
+                self.advance_starts(starts);
+            }
             CatalogCommand::CreateFork(fork) => return self.create_fork(*fork),
             CatalogCommand::RenewForks { fork_ids, lease_ms } => {
                 fork_ids.into_iter().for_each(|fork_id| self.renew_fork(fork_id, lease_ms));

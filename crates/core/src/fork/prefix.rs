@@ -47,6 +47,12 @@ impl Prefix {
         self.tails.drain(..started_count.saturating_sub(1));
     }
 
+    /// Replaces the timestamps with the offsets that they were found to stand for.
+    pub fn resolve_to(&mut self, offsets: Range<i64>) {
+        (self.start_timestamp, self.end_timestamp) = (None, None);
+        self.restrict(offsets);
+    }
+
     /// Ends the run before its first record at or after `timestamp`, if that is earlier.
     pub fn end_at_timestamp(&mut self, timestamp: i64) {
         self.end_timestamp =

@@ -75,6 +75,11 @@ impl Log {
         self.end_offset
     }
 
+    /// The resolved prefix with which a tail was created.
+    pub fn get_inherited_offsets(&self) -> Range<i64> {
+        self.start_offset..self.base_offset
+    }
+
     pub(super) fn append(&mut self, header: &BatchHeader, mut batch: CachedBatch) -> AppendResult {
         let (base_offset, start_offset) = (self.end_offset, self.start_offset);
         if header.producer_id >= 0 {

@@ -130,10 +130,8 @@ impl Shard {
     ) -> Result<Prefix, ReadError> {
         let mut contents = source.prefix.clone();
         if let Some(log) = self.get_own_log(source, catalog_index)? {
-            // A tail was created with the resolved prefix.
-            (contents.start_timestamp, contents.end_timestamp) = (None, None);
             if source.is_fork() {
-                contents.restrict(log.start_offset..log.base_offset);
+                contents.resolve_to(log.get_inherited_offsets());
                 contents.tails.push((log.base_offset, source.log_id.owner_id));
             }
             contents.restrict(log.start_offset..log.end_offset);

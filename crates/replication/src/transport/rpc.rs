@@ -35,7 +35,8 @@ pub enum RpcError {
     NoResponse,
 }
 
-type Reply = oneshot::Sender<Result<Bytes, RpcError>>;
+/// `None` if the caller ignores the response.
+type Reply = Option<oneshot::Sender<Result<Bytes, RpcError>>>;
 
 /// Calls one peer on one channel. It connects on demand.
 pub struct RpcClient {
@@ -62,7 +63,10 @@ impl RpcClient {
                     Err(error) => {
                         tracing::debug!(peer, ?channel, %error, "cannot connect");
                         let waiting_calls = std::iter::from_fn(|| receiver.try_recv().ok());
-                        for (_, reply) in std::iter::once(call).chain(waiting_calls) {
+                        for reply in std::iter::once(call)
+                            .chain(waiting_calls)
+                            .filter_map(|(_, reply)| reply)
+                        {
                             let _ = reply.send(Err(RpcError::Unreachable));
                         }
                     }
@@ -72,9 +76,14 @@ impl RpcClient {
         Self { calls }
     }
 
+    /// Sends `request` and ignores the response.
+    pub fn send(&self, request: Bytes) {
+        let _ = self.calls.send((request, None));
+    }
+
     pub async fn call(&self, request: Bytes, call_timeout: Duration) -> Result<Bytes, RpcError> {
         let (reply, response) = oneshot::channel();
-        let _ = self.calls.send((request, reply));
+        let _ = self.calls.send((request, Some(reply)));
         match timeout(call_timeout, response).await {
             Ok(Ok(result)) => result,
             _ => Err(RpcError::NoResponse),
@@ -93,7 +102,10 @@ async fn exchange_calls(
     let (mut next_call, mut last_id) = (Some(first_call), KEEPALIVE_ID);
     let mut last_activity = Instant::now();
     loop {
-        if let Some((request, reply)) = next_call.take().filter(|(_, reply)| !reply.is_closed()) {
+        if let Some((request, reply)) = next_call
+            .take()
+            .filter(|(_, reply)| reply.as_ref().is_none_or(|reply| !reply.is_closed()))
+        {
             if pending.is_empty() {
                 last_activity = Instant::now();
             }
@@ -111,7 +123,7 @@ async fn exchange_calls(
             frame = frames.read_frame(&mut reader) => {
                 let (id, response) = decode_frame::<u64>(frame?)?;
                 last_activity = Instant::now();
-                if let Some(reply) = pending.remove(&id) {
+                if let Some(reply) = pending.remove(&id).flatten() {
                     let _ = reply.send(Ok(response));
                 }
             }

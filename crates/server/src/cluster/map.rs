@@ -1,0 +1,139 @@
+//! Distributes the cluster map and keeps a copy on disk. Every version is committed state, so a node
+//! may take it from any peer.
+
+use std::io;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::ensure;
+use forklog_api::NodeConfig;
+use forklog_core::catalog::ClusterMap;
+use forklog_core::{NodeId, decode, encode};
+use forklog_env::Environment;
+use forklog_replication::Channel;
+use forklog_storage::{read_checked_file, write_checked_file};
+use serde::de::DeserializeOwned;
+use tokio::time::{Instant, sleep};
+
+use super::Request;
+use crate::node::Node;
+
+const RETRY_DELAY: Duration = Duration::from_millis(200);
+const PROPAGATION_TIMEOUT: Duration = Duration::from_secs(1);
+
+fn get_map_path(config: &NodeConfig) -> PathBuf {
+    config.data_dir.join("cluster-map")
+}
+
+/// A corrupt file counts as missing, since its content can be had again.
+async fn read_replaceable_file<T: DeserializeOwned>(
+    environment: &Environment,
+    path: &std::path::Path,
+) -> io::Result<Option<T>> {
+    match read_checked_file(environment, path).await {
+        Err(error) if error.kind() == io::ErrorKind::InvalidData => Ok(None),
+        result => result?.map(|bytes| decode(&bytes)).transpose(),
+    }
+}
+
+/// Refuses a data directory that belongs to another node, whose votes this one would repeat.
+pub(crate) async fn check_directory_owner(
+    environment: &Environment,
+    config: &NodeConfig,
+) -> anyhow::Result<()> {
+    let node_ids: Vec<_> = config.get_initial_nodes().iter().map(|node| node.node_id).collect();
+    let (path, expected) =
+        (config.data_dir.join("node"), (config.cluster_id.clone(), config.node_id, node_ids));
+    match read_replaceable_file::<(String, NodeId, Vec<NodeId>)>(environment, &path).await? {
+        Some(owner) => ensure!(
+            owner == expected,
+            "the data directory {} belongs to (cluster_id, node_id, IDs of initial_nodes) {owner:?}, not {expected:?}",
+            config.data_dir.display()
+        ),
+        None => write_checked_file(environment, &path, &encode(&expected)).await?,
+    }
+    Ok(())
+}
+
+pub(crate) async fn load_map(
+    environment: &Environment,
+    config: &NodeConfig,
+) -> io::Result<ClusterMap> {
+    Ok(read_replaceable_file(environment, &get_map_path(config)).await?.unwrap_or_default())
+}
+
+/// Adopts `map` if it is newer than this node's.
+pub(crate) fn publish_map(node: &Node, map: Arc<ClusterMap>) {
+    let is_successor = |current: &ClusterMap| {
+        map.version > current.version
+            && (current.version == 0 || map.cluster_uid == current.cluster_uid)
+    };
+    let previous =
+        node.map.rcu(|current| if is_successor(current) { map.clone() } else { current.clone() });
+    if is_successor(&previous) {
+        node.gossip.map_changed.notify_one();
+        node.gossip.report_changed.notify_one();
+    } else if map.version > previous.version {
+        tracing::error!("a peer has the map of another cluster with the same cluster_id");
+    }
+}
+
+pub(super) async fn fetch_newer_maps(node: Arc<Node>) {
+    loop {
+        let view_changed = node.gossip.view_changed.notified();
+        let version = node.map.load().version;
+        let newest = node
+            .gossip
+            .get_view()
+            .live_nodes
+            .iter()
+            .map(|(id, report)| (report.map_version, *id))
+            .max();
+        let Some((_, source)) = newest.filter(|(newest_version, _)| *newest_version > version)
+        else {
+            view_changed.await;
+            continue;
+        };
+        if let Ok(map) = node.peers.call(source, Channel::ControlRpc, &Request::GetMap).await {
+            publish_map(&node, map);
+        }
+        if node.map.load().version == version {
+            sleep(RETRY_DELAY).await;
+        }
+    }
+}
+
+/// Opens this node's replicas, and stores each map.
+pub(super) async fn act_on_maps(node: Arc<Node>) {
+    loop {
+        let map = node.map.load_full();
+        let act = async {
+            let known_shards = node.shards.get_status();
+            for (shard_id, replicas) in (0..).zip(&map.shards) {
+                if replicas.contains(&node.config.node_id) && !known_shards.contains_key(&shard_id)
+                {
+                    node.shards.add_group(shard_id, replicas.clone()).await?;
+                }
+            }
+            write_checked_file(&node.environment, &get_map_path(&node.config), &encode(&map)).await
+        };
+        match act.await {
+            Ok(()) => node.gossip.map_changed.notified().await,
+            Err(error) => {
+                tracing::error!(%error, "cannot act on the cluster map; retrying");
+                sleep(RETRY_DELAY * 5).await;
+            }
+        }
+    }
+}
+
+/// Waits briefly until all live nodes have `version`, so that a client sees its change on any node.
+pub(crate) async fn wait_for_map_everywhere(node: &Node, version: u64) {
+    let deadline = Instant::now() + PROPAGATION_TIMEOUT;
+    while Instant::now() < deadline
+        && node.gossip.get_view().live_nodes.values().any(|r| r.map_version < version)
+    {
+        sleep(Duration::from_millis(2)).await;
+    }
+}

@@ -1,0 +1,22 @@
+//! How nodes learn about each other, without the controller.
+
+mod gossip;
+mod map;
+mod rpc;
+mod view;
+
+use std::sync::Arc;
+
+use forklog_env::Pool;
+
+pub(crate) use self::gossip::Gossip;
+pub(crate) use self::map::{check_directory_owner, load_map, publish_map, wait_for_map_everywhere};
+pub(crate) use self::rpc::{Peers, Request, serve_peer};
+pub(crate) use self::view::{ClusterView, DiskReport, NodeReport};
+use crate::node::Node;
+
+pub(crate) fn spawn_tasks(node: &Arc<Node>) {
+    node.environment.spawn(Pool::Background, gossip::send_reports(node.clone()));
+    node.environment.spawn(Pool::Background, map::fetch_newer_maps(node.clone()));
+    node.environment.spawn(Pool::Background, map::act_on_maps(node.clone()));
+}

@@ -1,0 +1,204 @@
+//! The requests that nodes send each other, and their routing.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use forklog_core::{NodeId, ShardId, decode, encode};
+use forklog_env::{Pool, Stream};
+use forklog_replication::{Channel, Dialer, RpcClient, RpcHandler, accept_peer, serve_rpc};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, sleep, timeout};
+
+use super::NodeReport;
+use super::gossip::handle_report;
+use crate::controller::ControllerRequest;
+use crate::error::{RequestError, Result};
+use crate::node::{Node, TrafficClass};
+use crate::shards::ShardRequest;
+use crate::{controller, shards};
+
+const CALL_TIMEOUT: Duration = Duration::from_secs(30);
+/// A leader is looked for during about two elections.
+const LEADER_SEARCH_TIMEOUT: Duration = Duration::from_secs(3);
+const LEADER_SEARCH_DELAY: Duration = Duration::from_millis(20);
+
+/// The response to each is a `Result<T, RequestError>`.
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Request {
+    Report {
+        report: NodeReport,
+        wall_time_ms: i64,
+    },
+    /// Returns the `ClusterMap`.
+    GetMap,
+    Controller(ControllerRequest),
+    Shard(ShardRequest),
+}
+
+fn get_pool(channel: Channel) -> Pool {
+    if channel == Channel::ForkRpc { Pool::Fork } else { Pool::Background }
+}
+
+/// Clients for each other node and each RPC channel.
+pub(crate) struct Peers {
+    dialer: Dialer,
+    clients: BTreeMap<(Channel, NodeId), RpcClient>,
+}
+
+impl Peers {
+    pub fn new(dialer: Dialer, addresses: &BTreeMap<NodeId, String>) -> Self {
+        let mut clients = BTreeMap::new();
+        for channel in [Channel::ControlRpc, Channel::ForkRpc, Channel::RepairRpc] {
+            for (&peer, address) in addresses.iter().filter(|(peer, _)| **peer != dialer.node_id) {
+                let client = RpcClient::new(
+                    dialer.clone(),
+                    peer,
+                    address.clone(),
+                    channel,
+                    get_pool(channel),
+                );
+                clients.insert((channel, peer), client);
+            }
+        }
+        Self { dialer, clients }
+    }
+
+    /// Sends `request` to every peer, and ignores the responses.
+    pub fn broadcast(&self, channel: Channel, request: &Bytes) {
+        for (_, client) in self.clients.range((channel, 0)..=(channel, NodeId::MAX)) {
+            client.send(request.clone());
+        }
+    }
+
+    async fn call_encoded(&self, peer: NodeId, channel: Channel, request: Bytes) -> Result<Bytes> {
+        let client = self.clients.get(&(channel, peer));
+        let client = client.ok_or_else(|| {
+            RequestError::not_leader(format!("node {peer} is not in initial_nodes"))
+        })?;
+        Ok(client.call(request, CALL_TIMEOUT).await?)
+    }
+
+    pub async fn call<T: DeserializeOwned>(
+        &self,
+        peer: NodeId,
+        channel: Channel,
+        request: &Request,
+    ) -> Result<T> {
+        decode_response(&self.call_encoded(peer, channel, encode(request)).await?)
+    }
+}
+
+fn decode_response<T: DeserializeOwned>(response: &[u8]) -> Result<T> {
+    decode(response).map_err(|error| {
+        RequestError::timed_out(format!("malformed response from a peer: {error}"))
+    })?
+}
+
+impl Node {
+    /// Calls a node, which can be this one.
+    pub async fn call<T: DeserializeOwned>(
+        self: &Arc<Self>,
+        node_id: NodeId,
+        class: TrafficClass,
+        request: &Request,
+    ) -> Result<T> {
+        if node_id != self.config.node_id {
+            return self.peers.call(node_id, class.get_rpc_channel(), request).await;
+        }
+        let response =
+            timeout(CALL_TIMEOUT, self.clone().handle_request(node_id, encode(request))).await?;
+        decode_response(&response.expect("the request was just encoded"))
+    }
+
+    /// Calls the node that `find_leader` names, again while the request is refused without effect.
+    async fn call_leader<T: DeserializeOwned>(
+        self: &Arc<Self>,
+        class: TrafficClass,
+        request: Request,
+        group_name: &str,
+        find_leader: impl Fn(&super::ClusterView) -> Option<NodeId>,
+    ) -> Result<T> {
+        let deadline = Instant::now() + LEADER_SEARCH_TIMEOUT;
+        loop {
+            let leader = find_leader(&self.gossip.get_view());
+            let result = match leader {
+                Some(leader) => self.call(leader, class, &request).await,
+                None => Err(RequestError::not_leader(format!("{group_name} has no leader"))),
+            };
+            match result {
+                Err(error)
+                    if error.is(forklog_kafka::protocol::ResponseError::NotLeaderOrFollower)
+                        && Instant::now() < deadline =>
+                {
+                    sleep(LEADER_SEARCH_DELAY).await;
+                }
+                result => return result,
+            }
+        }
+    }
+
+    pub async fn call_controller<T: DeserializeOwned>(
+        self: &Arc<Self>,
+        class: TrafficClass,
+        request: ControllerRequest,
+    ) -> Result<T> {
+        self.call_leader(class, Request::Controller(request), "the controller", |view| {
+            view.controller_leader
+        })
+        .await
+    }
+
+    pub async fn call_shard_leader<T: DeserializeOwned>(
+        self: &Arc<Self>,
+        class: TrafficClass,
+        shard_id: ShardId,
+        request: ShardRequest,
+    ) -> Result<T> {
+        self.call_leader(class, Request::Shard(request), "a shard", |view| {
+            view.get_shard(shard_id).leader
+        })
+        .await
+    }
+}
+
+#[async_trait]
+impl RpcHandler for Node {
+    async fn handle_request(self: Arc<Self>, peer: NodeId, request: Bytes) -> io::Result<Bytes> {
+        Ok(match decode(&request)? {
+            Request::Report { report, wall_time_ms } => {
+                handle_report(&self, peer, report, wall_time_ms);
+                Bytes::new()
+            }
+            Request::GetMap => encode(&Result::<_>::Ok(self.map.load_full())),
+            Request::Controller(request) => controller::handle_request(&self, request).await,
+            Request::Shard(request) => shards::handle_request(&self, request).await,
+        })
+    }
+}
+
+/// Hands an inbound peer connection to the pool and the component of its channel.
+pub(crate) fn serve_peer(node: &Arc<Node>, stream: Box<dyn Stream>) {
+    let node = node.clone();
+    node.environment.clone().spawn(Pool::Background, async move {
+        let connection = match accept_peer(&node.peers.dialer, stream).await {
+            Ok(connection) => connection,
+            Err(error) => return tracing::warn!(%error, "refused a peer connection"),
+        };
+        match (connection.channel, &node.controller) {
+            (Channel::ShardRaft, _) => node.shards.accept_link(connection),
+            (Channel::ControllerRaft, Some(controller)) => controller.host.accept_link(connection),
+            (Channel::ControllerRaft, None) => {
+                tracing::warn!(connection.peer, "initial_nodes differs on a peer")
+            }
+            (channel, _) => node.environment.clone().spawn(get_pool(channel), async move {
+                let result = serve_rpc(connection, node).await;
+                tracing::debug!(?channel, ?result, "an inbound RPC connection ended");
+            }),
+        }
+    });
+}

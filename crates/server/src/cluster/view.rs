@@ -1,0 +1,135 @@
+//! What one node believes about the others. It is only ever a hint for routing and admission.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use forklog_core::{NodeId, ShardId};
+use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
+
+/// Reports that waited in a queue make the other clocks look slow by up to this much.
+const MAX_REPORT_DELAY_MS: i64 = 60_000;
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct DiskReport {
+    pub used_bytes: u64,
+    /// The part that only pins and tails hold.
+    pub fork_held_bytes: u64,
+    pub is_over_fork_budget: bool,
+    pub is_full: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct LedShard {
+    pub shard_id: ShardId,
+    pub term: u64,
+    pub in_sync_replicas: Vec<NodeId>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct NodeReport {
+    pub kafka_address: String,
+    pub rack: Option<String>,
+    pub led_shards: Vec<LedShard>,
+    /// The term in which it leads the controller.
+    pub controller_term: Option<u64>,
+    pub map_version: u64,
+    /// The highest catalog index on which its stored state depends.
+    pub catalog_index: u64,
+    pub recovering_replica_count: u32,
+    pub disk: DiskReport,
+}
+
+#[derive(Clone, Debug, Default)]
+pub(crate) struct ShardView {
+    pub leader: Option<NodeId>,
+    /// Never falls, so that leader epochs only rise.
+    pub term: u64,
+    pub in_sync_replicas: Vec<NodeId>,
+}
+
+pub(crate) struct ClusterView {
+    /// The nodes that reported recently, this one included.
+    pub live_nodes: BTreeMap<NodeId, Arc<NodeReport>>,
+    pub controller_leader: Option<NodeId>,
+    pub highest_catalog_index: u64,
+    shards: Vec<ShardView>,
+    created_at: Instant,
+    /// The live nodes' wall clocks at `created_at`, sorted.
+    wall_times_ms: Vec<i64>,
+    own_wall_time_ms: i64,
+}
+
+impl ClusterView {
+    pub fn new(
+        previous: Option<&Self>,
+        live_nodes: BTreeMap<NodeId, Arc<NodeReport>>,
+        own_wall_time_ms: i64,
+        peer_wall_times_ms: Vec<i64>,
+    ) -> Self {
+        let terms = previous.into_iter().flat_map(|view| &view.shards).map(|shard| shard.term);
+        let mut shards: Vec<_> =
+            terms.map(|term| ShardView { term, ..ShardView::default() }).collect();
+        for (&node_id, report) in &live_nodes {
+            for LedShard { shard_id, term, in_sync_replicas } in report.led_shards.iter().cloned() {
+                shards.resize(shards.len().max(shard_id as usize + 1), ShardView::default());
+                if term >= shards[shard_id as usize].term {
+                    shards[shard_id as usize] =
+                        ShardView { leader: Some(node_id), term, in_sync_replicas };
+                }
+            }
+        }
+        let controller_terms =
+            live_nodes.iter().filter_map(|(id, report)| Some((report.controller_term?, *id)));
+        let mut wall_times_ms = peer_wall_times_ms;
+        wall_times_ms.push(own_wall_time_ms);
+        wall_times_ms.sort_unstable();
+        let catalog_indexes = live_nodes.values().map(|report| report.catalog_index);
+        Self {
+            controller_leader: controller_terms.max().map(|(_, node_id)| node_id),
+            highest_catalog_index: catalog_indexes
+                .chain(previous.map(|view| view.highest_catalog_index))
+                .max()
+                .unwrap_or(0),
+            live_nodes,
+            shards,
+            created_at: Instant::now(),
+            wall_times_ms,
+            own_wall_time_ms,
+        }
+    }
+
+    pub fn get_shard(&self, shard_id: ShardId) -> &ShardView {
+        static UNKNOWN: ShardView =
+            ShardView { leader: None, term: 0, in_sync_replicas: Vec::new() };
+        self.shards.get(shard_id as usize).unwrap_or(&UNKNOWN)
+    }
+
+    pub fn get_highest_term(&self) -> u32 {
+        self.shards.iter().map(|shard| shard.term as u32).max().unwrap_or(0)
+    }
+
+    /// A time that one wrong clock cannot make much too early, for stamping appends.
+    pub fn get_append_time_ms(&self) -> i64 {
+        let median = self.wall_times_ms[self.wall_times_ms.len() / 2];
+        self.own_wall_time_ms.clamp(median, median + MAX_REPORT_DELAY_MS) + self.get_age_ms()
+    }
+
+    /// A time that one wrong clock cannot make too late, for deciding what has expired.
+    pub fn get_expiry_time_ms(&self) -> i64 {
+        self.wall_times_ms[(self.wall_times_ms.len() - 1) / 2] + self.get_age_ms()
+    }
+
+    fn get_age_ms(&self) -> i64 {
+        self.created_at.elapsed().as_millis() as i64
+    }
+
+    pub fn find_node_over_fork_budget(
+        &self,
+        mut node_ids: impl Iterator<Item = NodeId>,
+    ) -> Option<NodeId> {
+        node_ids.find(|node_id| {
+            self.live_nodes.get(node_id).is_some_and(|report| report.disk.is_over_fork_budget)
+        })
+    }
+}

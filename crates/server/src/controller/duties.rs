@@ -1,0 +1,130 @@
+//! What the controller's leader does unasked.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use forklog_core::catalog::{Catalog, CatalogCommand, MAX_TICK_MS, PinTable, assign_replicas};
+use tokio::time::{Instant, sleep};
+
+use super::Controller;
+use crate::cluster::publish_map;
+use crate::error::Result;
+use crate::node::{Node, TrafficClass};
+use crate::shards::ShardRequest;
+
+const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(100);
+const MIN_PIN_TABLE_INTERVAL: Duration = Duration::from_secs(1);
+const MAX_PIN_TABLE_INTERVAL: Duration = Duration::from_secs(10);
+/// About a millisecond of work.
+const PIN_ROWS_BETWEEN_YIELDS: u32 = 50_000;
+
+fn get_controller(node: &Node) -> &Controller {
+    node.controller.as_ref().expect("the task runs on voters only")
+}
+
+/// Forms the cluster, and finishes the deletion of topics.
+pub(super) async fn maintain_catalog(node: Arc<Node>) {
+    let controller = get_controller(&node);
+    loop {
+        sleep(MAINTENANCE_INTERVAL).await;
+        if !controller.is_leader() {
+            continue;
+        }
+        let map = controller.read_local(|catalog| catalog.get_map().clone()).await;
+        publish_map(&node, map.clone());
+        if map.shards.is_empty() {
+            bootstrap_cluster(&node).await;
+        }
+        let deletions =
+            map.deleted_topics.iter().map(|topic| finish_deletion(&node, topic.placement));
+        futures::future::join_all(deletions).await;
+    }
+}
+
+/// Waits for all initial nodes, since their racks decide the placement.
+async fn bootstrap_cluster(node: &Node) {
+    let view = node.gossip.get_view().clone();
+    let get_rack = |node_id| Some((node_id, view.live_nodes.get(&node_id)?.rack.clone()));
+    let nodes: Option<Vec<_>> =
+        node.config.get_initial_nodes().iter().map(|node| get_rack(node.node_id)).collect();
+    if let Some(nodes) = nodes {
+        let shards = assign_replicas(&nodes, node.config.get_initial_shard_count());
+        // A topic ID on the wire starts with this, and must not be zero.
+        let cluster_uid = node.environment.generate_random_u64() | 1;
+        let _ = get_controller(node)
+            .commit(node, &CatalogCommand::Bootstrap { cluster_uid, shards })
+            .await;
+    }
+}
+
+async fn finish_deletion(node: &Arc<Node>, placement: forklog_core::Placement) -> Result<()> {
+    let topic_id = placement.root_id;
+    let close_topic = |shard_id| {
+        node.call_shard_leader::<()>(
+            TrafficClass::Production,
+            shard_id,
+            ShardRequest::CloseTopic { shard_id, topic_id },
+        )
+    };
+    futures::future::try_join_all(placement.iter_shard_ids().map(close_topic)).await?;
+    get_controller(node)
+        .commit(node, &CatalogCommand::FinishTopicDeletion { topic_id })
+        .await
+        .map(drop)
+}
+
+/// The clock advances by this leader's monotonic time, so neither a wall clock nor downtime can end
+/// a lease early.
+pub(super) async fn advance_lease_clock(node: Arc<Node>) {
+    let controller = get_controller(&node);
+    let (mut last_tick, mut was_counting) = (Instant::now(), false);
+    loop {
+        tokio::time::sleep_until(last_tick + Duration::from_millis(MAX_TICK_MS / 2)).await;
+        let term = controller.host.get_status().get(&super::GROUP_ID).map(|status| status.term);
+        let is_counting =
+            controller.is_leader() && controller.read_local(Catalog::has_leases).await;
+        let elapsed_ms =
+            std::mem::replace(&mut last_tick, Instant::now()).elapsed().as_millis() as u64;
+        if std::mem::replace(&mut was_counting, is_counting) && is_counting {
+            let result = controller.commit(&node, &CatalogCommand::Tick { elapsed_ms }).await;
+            // Another leader may have counted the time since.
+            let current_term =
+                controller.host.get_status().get(&super::GROUP_ID).map(|status| status.term);
+            was_counting = result.is_ok() && current_term == term;
+        }
+    }
+}
+
+/// Rebuilds the table after drops and retention, in a tenth of one thread's time at most.
+pub(super) async fn maintain_pin_table(node: Arc<Node>) {
+    let controller = get_controller(&node);
+    let mut interval = MIN_PIN_TABLE_INTERVAL;
+    loop {
+        sleep(interval).await;
+        if !controller.is_leader() {
+            controller.pin_table.store(None);
+            continue;
+        }
+        let table_index = controller.pin_table.load().as_ref().map(|table| table.catalog_index);
+        if table_index >= Some(controller.read_local(Catalog::get_release_index).await) {
+            continue;
+        }
+        let Ok(snapshot) = controller.read_confirmed(&node, Catalog::take_snapshot).await else {
+            continue;
+        };
+        let start_time = Instant::now();
+        let (mut table, forks) = PinTable::new(snapshot);
+        let mut row_count = 0;
+        for fork in forks {
+            table.add_fork(&fork);
+            row_count += 1 + fork.prefixes.get_row_count();
+            if row_count >= PIN_ROWS_BETWEEN_YIELDS {
+                row_count = 0;
+                tokio::task::yield_now().await;
+            }
+        }
+        controller.pin_table.store(Some(Arc::new(table)));
+        interval =
+            (start_time.elapsed() * 10).clamp(MIN_PIN_TABLE_INTERVAL, MAX_PIN_TABLE_INTERVAL);
+    }
+}

@@ -1,0 +1,193 @@
+//! The controller: the catalog on its own Raft host, so that a storm of forks shares no thread, WAL
+//! or connection with production.
+
+mod duties;
+mod requests;
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::Arc;
+
+use arc_swap::ArcSwapOption;
+use async_trait::async_trait;
+use bytes::Bytes;
+use forklog_core::catalog::{Catalog, CatalogCommand, CatalogResult, PinTable};
+use forklog_core::{Change, NodeId, decode, encode};
+use forklog_env::Pool;
+use forklog_replication::{
+    Channel, GroupFiles, GroupId, Host, HostOptions, Priority, StateMachine,
+};
+use serde::{Deserialize, Serialize};
+use tokio::sync::Semaphore;
+
+pub(crate) use self::requests::{
+    ControllerRequest, Lookup, Pins, Resolution, TopicKey, handle_request,
+};
+use crate::cluster::{Peers, Request};
+use crate::error::{RequestError, Result};
+use crate::node::{Node, TrafficClass};
+
+const GROUP_ID: GroupId = 0;
+/// From this many nodes, the controller has five voters instead of three.
+const LARGE_CLUSTER_SIZE: usize = 15;
+/// Bounds the entries that cluster control can find ahead of its own.
+const MAX_FORK_PROPOSALS_IN_FLIGHT: usize = 512;
+
+pub(crate) struct CatalogMachine(pub Catalog);
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Committed {
+    pub result: CatalogResult,
+    pub map_version: u64,
+}
+
+impl StateMachine for CatalogMachine {
+    type Output = Committed;
+    type Files = ();
+
+    fn restore(_group_id: GroupId, entries: BTreeMap<Bytes, Bytes>) -> io::Result<Self> {
+        Catalog::restore(entries).map(Self)
+    }
+
+    fn apply(&mut self, index: u64, _term: u64, command: &Bytes) -> Committed {
+        let result = self.0.apply(index, decode(command).expect("a committed entry is a command"));
+        Committed { result, map_version: self.0.get_map().version }
+    }
+
+    fn take_checkpoint(&mut self, _index: u64) -> (Vec<Change>, ()) {
+        (self.0.take_checkpoint(), ())
+    }
+}
+
+struct CatalogFiles(Arc<Peers>);
+
+#[async_trait]
+impl GroupFiles<CatalogMachine> for CatalogFiles {
+    async fn write_files(&self, _group_id: GroupId, _index: u64, _files: &()) -> io::Result<()> {
+        Ok(())
+    }
+
+    async fn fetch_snapshot(&self, source: NodeId, _group_id: GroupId) -> io::Result<Bytes> {
+        let request = Request::Controller(ControllerRequest::GetSnapshot);
+        self.0
+            .call(source, Channel::RepairRpc, &request)
+            .await
+            .map_err(|error| io::Error::other(error.message))
+    }
+
+    async fn fetch_files(
+        &self,
+        _source: NodeId,
+        _group_id: GroupId,
+        _machine: &CatalogMachine,
+    ) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+pub(crate) struct Controller {
+    pub host: Host<CatalogMachine>,
+    pin_table: ArcSwapOption<PinTable>,
+    fork_proposals: Semaphore,
+}
+
+impl Controller {
+    /// Returns `None` on a node that is not a voter. The voters are the nodes with the lowest IDs.
+    pub async fn open(options: HostOptions, peers: Arc<Peers>) -> io::Result<Option<Self>> {
+        let voter_count = if options.peer_addresses.len() >= LARGE_CLUSTER_SIZE { 5 } else { 3 };
+        let voters: Vec<_> = options.peer_addresses.keys().copied().take(voter_count).collect();
+        if !voters.contains(&options.dialer.node_id) {
+            return Ok(None);
+        }
+        let host = Host::open(options, Arc::new(CatalogFiles(peers))).await?;
+        host.add_group(GROUP_ID, voters).await?;
+        Ok(Some(Self {
+            host,
+            pin_table: ArcSwapOption::empty(),
+            fork_proposals: Semaphore::new(MAX_FORK_PROPOSALS_IN_FLIGHT),
+        }))
+    }
+
+    pub fn is_leader(&self) -> bool {
+        self.host.get_status().get(&GROUP_ID).is_some_and(|status| status.is_established_leader)
+    }
+
+    /// Damage starts a repair from a peer.
+    pub async fn verify_checkpoint(&self) {
+        self.host.read_snapshot(GROUP_ID).await;
+    }
+
+    /// Reads the local replica, which may be behind.
+    pub async fn read_local<T: Send + 'static>(
+        &self,
+        read: impl FnOnce(&Catalog) -> T + Send + 'static,
+    ) -> T {
+        self.host
+            .call(Priority::High, |replicas| {
+                read(&replicas.get_mut(GROUP_ID).expect("open adds the group").get_machine().0)
+            })
+            .await
+    }
+
+    async fn read_confirmed<T: Send + 'static>(
+        &self,
+        node: &Node,
+        read: impl FnOnce(&Catalog) -> T + Send + 'static,
+    ) -> Result<T> {
+        let seen_index = node.gossip.get_view().highest_catalog_index;
+        let read_if_whole = move |machine: &mut CatalogMachine, _| {
+            check_catalog_index(&machine.0, seen_index).map(|()| read(&machine.0))
+        };
+        self.host.read_confirmed(Priority::High, GROUP_ID, read_if_whole).await?
+    }
+
+    async fn commit(&self, node: &Node, command: &CatalogCommand) -> Result<Committed> {
+        let (command, seen_index) = (encode(command), node.gossip.get_view().highest_catalog_index);
+        let (reply, result) = tokio::sync::oneshot::channel();
+        let propose = move |replicas: &mut forklog_replication::Replicas<CatalogMachine>| {
+            let replica = replicas.get_mut(GROUP_ID)?;
+            replica.get_leader_term().ok_or(forklog_replication::ReplicaError::NotLeader)?;
+            check_catalog_index(&replica.get_machine().0, seen_index)
+                .map(|()| replica.propose(command, reply))
+        };
+        self.host.call(Priority::High, propose).await?;
+        let committed =
+            result.await.unwrap_or(Err(forklog_replication::ReplicaError::OutcomeUnknown))?;
+        if committed.map_version > node.map.load().version {
+            crate::cluster::publish_map(
+                node,
+                self.read_local(|catalog| catalog.get_map().clone()).await,
+            );
+        }
+        Ok(committed)
+    }
+}
+
+/// A catalog that lost entries on all its voters would reuse IDs and release data that forks read.
+fn check_catalog_index(catalog: &Catalog, seen_index: u64) -> Result<()> {
+    if catalog.get_index() < seen_index {
+        let index = catalog.get_index();
+        return Err(RequestError::not_leader(format!(
+            "the catalog is at index {index}, but a node has seen index {seen_index}"
+        )));
+    }
+    Ok(())
+}
+
+/// Commits `command` through the controller's leader.
+pub(crate) async fn commit_command(
+    node: &Arc<Node>,
+    class: TrafficClass,
+    command: CatalogCommand,
+) -> Result<Committed> {
+    let is_fork_work = class == TrafficClass::Fork;
+    node.call_controller(class, ControllerRequest::Commit { command, is_fork_work }).await
+}
+
+pub(crate) fn spawn_tasks(node: &Arc<Node>) {
+    if node.controller.is_some() {
+        node.environment.spawn(Pool::Background, duties::maintain_catalog(node.clone()));
+        node.environment.spawn(Pool::Background, duties::advance_lease_clock(node.clone()));
+        node.environment.spawn(Pool::Background, duties::maintain_pin_table(node.clone()));
+    }
+}

@@ -1,0 +1,113 @@
+//! The error of any operation that a client asked for, in Kafka's terms.
+
+use std::fmt::Display;
+
+use forklog_core::catalog::CatalogError;
+use forklog_core::shard::{AppendError, ReadError};
+use forklog_kafka::protocol::ResponseError;
+use forklog_replication::{ReplicaError, RpcError};
+use forklog_storage::SegmentError;
+use serde::{Deserialize, Serialize};
+
+pub(crate) type Result<T, E = RequestError> = std::result::Result<T, E>;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct RequestError {
+    pub code: i16,
+    pub message: String,
+}
+
+impl RequestError {
+    pub fn new(error: ResponseError, message: impl Display) -> Self {
+        Self { code: error.code(), message: message.to_string() }
+    }
+
+    pub fn not_leader(message: impl Display) -> Self {
+        Self::new(ResponseError::NotLeaderOrFollower, message)
+    }
+
+    /// The operation may still take effect.
+    pub fn timed_out(message: impl Display) -> Self {
+        Self::new(ResponseError::RequestTimedOut, message)
+    }
+
+    pub fn invalid_config(message: impl Display) -> Self {
+        Self::new(ResponseError::InvalidConfig, message)
+    }
+
+    pub fn is(&self, error: ResponseError) -> bool {
+        self.code == error.code()
+    }
+
+    pub fn is_retriable(&self) -> bool {
+        ResponseError::try_from_code(self.code).is_some_and(|error| error.is_retriable())
+    }
+}
+
+impl From<ReplicaError> for RequestError {
+    fn from(error: ReplicaError) -> Self {
+        match error {
+            ReplicaError::NotLeader => Self::not_leader(error),
+            ReplicaError::OutcomeUnknown => Self::timed_out(error),
+        }
+    }
+}
+
+impl From<RpcError> for RequestError {
+    fn from(error: RpcError) -> Self {
+        match error {
+            RpcError::Unreachable => Self::not_leader(error),
+            RpcError::NoResponse => Self::timed_out(error),
+        }
+    }
+}
+
+impl From<tokio::time::error::Elapsed> for RequestError {
+    fn from(_: tokio::time::error::Elapsed) -> Self {
+        Self::timed_out("the operation did not finish in time")
+    }
+}
+
+impl From<ReadError> for RequestError {
+    fn from(error: ReadError) -> Self {
+        match error {
+            ReadError::Dropped => Self::new(ResponseError::UnknownTopicOrPartition, error),
+            ReadError::Unavailable => Self::not_leader(error),
+        }
+    }
+}
+
+impl From<SegmentError> for RequestError {
+    fn from(error: SegmentError) -> Self {
+        Self::new(ResponseError::KafkaStorageError, error)
+    }
+}
+
+impl From<AppendError> for RequestError {
+    fn from(error: AppendError) -> Self {
+        let code = match error {
+            AppendError::Dropped => ResponseError::UnknownTopicOrPartition,
+            AppendError::StaleCatalog => ResponseError::NotEnoughReplicas,
+            AppendError::StaleEpoch { .. } => ResponseError::InvalidProducerEpoch,
+            AppendError::OutOfOrderSequence { .. } => ResponseError::OutOfOrderSequenceNumber,
+            AppendError::DuplicateSequence => ResponseError::DuplicateSequenceNumber,
+        };
+        Self::new(code, error)
+    }
+}
+
+impl From<CatalogError> for RequestError {
+    fn from(error: CatalogError) -> Self {
+        let code = match error {
+            CatalogError::AlreadyExists | CatalogError::BeingDeleted => {
+                ResponseError::TopicAlreadyExists
+            }
+            CatalogError::NotFound | CatalogError::ParentNotFound => {
+                ResponseError::UnknownTopicOrPartition
+            }
+            CatalogError::BelowStart { .. } => ResponseError::InvalidConfig,
+            CatalogError::Conflict => ResponseError::NotLeaderOrFollower,
+        };
+        Self::new(code, error)
+    }
+}

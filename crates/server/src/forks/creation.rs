@@ -1,0 +1,88 @@
+//! Creates a fork: one parallel query to the partitions' leaders, then one catalog entry.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use forklog_api::FORK_PARENT;
+use forklog_core::TopicId;
+use forklog_core::catalog::{CatalogCommand, CatalogError, NewFork};
+use forklog_core::fork::PrefixTable;
+use forklog_kafka::protocol::ResponseError;
+use tokio::time::{Instant, sleep};
+
+use super::options::ForkOptions;
+use super::{Access, PointRequest, Principal, query_points};
+use crate::controller::commit_command;
+use crate::error::{RequestError, Result};
+use crate::node::{Node, TrafficClass};
+
+/// A descriptor grows with the partitions in which ancestors have records that the fork reads.
+const MAX_DESCRIPTOR_BYTES: usize = 1 << 20;
+/// A shard learns a start that the catalog committed within one retention pass.
+const RETENTION_RACE_TIMEOUT: Duration = Duration::from_secs(5);
+const RETENTION_RACE_DELAY: Duration = Duration::from_millis(10);
+
+/// Returns the fork's ID, which is 0 with `is_dry_run`, and its partition count.
+pub(crate) async fn create_fork(
+    node: &Arc<Node>,
+    principal: &Principal,
+    name: &str,
+    partition_count: Option<u32>,
+    configs: &BTreeMap<String, String>,
+    is_dry_run: bool,
+) -> Result<(TopicId, u32)> {
+    let parent = node.resolve_name(configs[FORK_PARENT].trim(), Access::Use).await?;
+    let parent_partition_count = parent.get_placement().partition_count;
+    if let Some(count) = partition_count.filter(|&count| count != parent_partition_count) {
+        let message = format!(
+            "a fork's partition count is -1 or its parent's, {parent_partition_count}, but not {count}"
+        );
+        return Err(RequestError::new(ResponseError::InvalidPartitions, message));
+    }
+    let options = ForkOptions::parse(&node.config, principal, configs, parent_partition_count)?;
+    let default_point = options.timestamp.map_or(PointRequest::End, PointRequest::Timestamp);
+    let get_point = |partition| {
+        options.offsets.get(partition).map_or(default_point, |&offset| PointRequest::Offset(offset))
+    };
+    let points: Vec<_> =
+        options.partitions.iter().map(|partition| (*partition, get_point(partition))).collect();
+    let deadline = Instant::now() + RETENTION_RACE_TIMEOUT;
+    loop {
+        let rows = query_points(node, principal, &parent, &points, options.history_ms).await?;
+        let prefixes = PrefixTable::new(&rows);
+        if prefixes.get_heap_size() > MAX_DESCRIPTOR_BYTES {
+            let tail_count: usize = rows.iter().map(|(_, prefix)| prefix.tails.len()).sum();
+            let message = format!(
+                "the fork would inherit {tail_count} tails of its ancestors, above the limit of {MAX_DESCRIPTOR_BYTES} bytes of metadata; select fewer partitions"
+            );
+            return Err(RequestError::new(ResponseError::PolicyViolation, message));
+        }
+        if is_dry_run {
+            return Ok((0, parent_partition_count));
+        }
+        let view = node.gossip.get_view().clone();
+        let fork = NewFork {
+            name: name.to_owned(),
+            parent_id: parent.get_id(),
+            owner: principal.name.to_string(),
+            created_at_ms: view.get_expiry_time_ms(),
+            lease_ms: options.lease_ms,
+            requires_idempotence: options.requires_idempotence,
+            configs: options.stored_configs.clone(),
+            prefixes,
+            highest_term: view.get_highest_term(),
+        };
+        match commit_command(node, TrafficClass::Fork, CatalogCommand::CreateFork(Box::new(fork)))
+            .await?
+            .result
+        {
+            Ok(fork_id) => return Ok((fork_id, parent_partition_count)),
+            // The next query sees the new start, and refuses an explicit offset with the new range.
+            Err(CatalogError::BelowStart { .. }) if Instant::now() < deadline => {
+                sleep(RETENTION_RACE_DELAY).await
+            }
+            Err(error) => return Err(error.into()),
+        }
+    }
+}

@@ -1,0 +1,15 @@
+//! Forks as a node serves them: name resolution, creation and admission.
+
+mod admission;
+mod creation;
+mod options;
+mod points;
+mod resolver;
+mod target;
+
+pub(crate) use self::admission::{ForkAdmission, create_pin_budget_error};
+pub(crate) use self::creation::create_fork;
+pub(crate) use self::options::check_lease;
+pub(crate) use self::points::{PointQuery, PointRequest, answer_point_query, query_points};
+pub(crate) use self::resolver::{Access, Resolver};
+pub(crate) use self::target::{Principal, Target};

@@ -1,0 +1,119 @@
+//! The topic configs of a request to create a fork.
+
+use std::collections::BTreeMap;
+
+use forklog_api::{
+    FORK_HISTORY_MS, FORK_LEASE_MS, FORK_MODE, FORK_OFFSETS, FORK_PARENT, FORK_PARTITIONS,
+    FORK_TIMESTAMP, NodeConfig, PRODUCER_IDEMPOTENCE_REQUIRED, parse_fork_offsets,
+    parse_partitions, parse_timestamp,
+};
+use forklog_kafka::protocol::ResponseError;
+
+use super::Principal;
+use crate::error::{RequestError, Result};
+use crate::topics::{parse_boolean, parse_integer};
+
+const DEFAULT_LEASE_MS: i64 = 3_600_000;
+
+pub(super) struct ForkOptions {
+    pub offsets: BTreeMap<u32, i64>,
+    pub timestamp: Option<i64>,
+    /// Sorted.
+    pub partitions: Vec<u32>,
+    pub history_ms: Option<i64>,
+    pub lease_ms: i64,
+    pub requires_idempotence: Option<bool>,
+    /// What `DescribeConfigs` cannot derive later.
+    pub stored_configs: Vec<(String, String)>,
+}
+
+pub(crate) fn check_lease(config: &NodeConfig, principal: &Principal, lease_ms: i64) -> Result<()> {
+    if lease_ms == 0 || lease_ms < -1 {
+        return Err(RequestError::invalid_config(format!(
+            "{FORK_LEASE_MS} must be positive or -1, but is {lease_ms}"
+        )));
+    }
+    let max_lease_ms = config.max_fork_lease_ms;
+    if principal.is_agent && !(1..=max_lease_ms).contains(&lease_ms) {
+        let message = format!(
+            "{FORK_LEASE_MS}={lease_ms} takes an administrator; the maximum is {max_lease_ms}"
+        );
+        return Err(RequestError::new(ResponseError::PolicyViolation, message));
+    }
+    Ok(())
+}
+
+impl ForkOptions {
+    pub fn parse(
+        node_config: &NodeConfig,
+        principal: &Principal,
+        configs: &BTreeMap<String, String>,
+        partition_count: u32,
+    ) -> Result<Self> {
+        let mut options = Self {
+            offsets: BTreeMap::new(),
+            timestamp: None,
+            partitions: Vec::new(),
+            history_ms: None,
+            lease_ms: DEFAULT_LEASE_MS.min(node_config.max_fork_lease_ms),
+            requires_idempotence: None,
+            stored_configs: Vec::new(),
+        };
+        for (name, value) in configs {
+            let invalid =
+                |message: String| RequestError::invalid_config(format!("{name}: {message}"));
+            match name.as_str() {
+                FORK_PARENT => {}
+                FORK_OFFSETS => options.offsets = parse_fork_offsets(value).map_err(invalid)?,
+                FORK_TIMESTAMP => {
+                    options.timestamp = Some(parse_timestamp(value).map_err(invalid)?)
+                }
+                FORK_PARTITIONS => {
+                    options.partitions =
+                        parse_partitions(value, partition_count).map_err(invalid)?
+                }
+                FORK_HISTORY_MS => options.history_ms = Some(parse_integer(name, value, 0)?),
+                FORK_LEASE_MS => options.lease_ms = parse_integer(name, value, -1)?,
+                FORK_MODE if value.trim() == "severed" => {}
+                FORK_MODE => {
+                    return Err(invalid(format!(
+                        "the mode {value:?} is not supported; use severed"
+                    )));
+                }
+                PRODUCER_IDEMPOTENCE_REQUIRED => {
+                    options.requires_idempotence = Some(parse_boolean(name, value)?)
+                }
+                _ => return Err(invalid("this is not a config of a fork".into())),
+            }
+        }
+        check_lease(node_config, principal, options.lease_ms)?;
+        // Canonical forms have a bounded length.
+        let stored = [
+            (FORK_TIMESTAMP, options.timestamp.map(|timestamp| timestamp.to_string())),
+            (FORK_HISTORY_MS, options.history_ms.map(|history_ms| history_ms.to_string())),
+            (
+                FORK_PARTITIONS,
+                configs
+                    .get(FORK_PARTITIONS)
+                    .map(|_| forklog_api::format_partitions(&options.partitions)),
+            ),
+        ];
+        options.stored_configs = stored
+            .into_iter()
+            .filter_map(|(name, value)| Some((name.to_owned(), value?)))
+            .collect();
+        if options.partitions.is_empty() {
+            options.partitions = (0..partition_count).collect();
+        }
+        match options
+            .offsets
+            .keys()
+            .find(|partition| options.partitions.binary_search(partition).is_err())
+        {
+            Some(partition) => Err(RequestError::invalid_config(format!(
+                "{FORK_OFFSETS} names partition {partition}, which is not among the inherited ones of the parent's {partition_count}"
+            ))),
+            None => Ok(options),
+        }
+    }
+}

@@ -1,0 +1,214 @@
+//! Asks the leaders of a topic's or fork's partitions which records lie before a point. It writes
+//! nothing to a shard, and reads a block only to check an explicit offset against a timestamp.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use forklog_core::fork::Prefix;
+use forklog_core::shard::{LogSource, Shard};
+use forklog_core::{NodeId, ShardId};
+use forklog_kafka::protocol::ResponseError;
+use futures::future::try_join_all;
+use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, sleep};
+
+use super::{Principal, Target};
+use crate::cluster::Request;
+use crate::error::{RequestError, Result};
+use crate::node::{Node, TrafficClass};
+use crate::shards::{LogReader, ShardRequest};
+
+const RETRY_TIMEOUT: Duration = Duration::from_secs(5);
+const RETRY_DELAY: Duration = Duration::from_millis(25);
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) enum PointRequest {
+    End,
+    Offset(i64),
+    Timestamp(i64),
+    /// All records, with any timestamps resolved.
+    ResolvedEnd,
+    /// The fork's own prefix, with any timestamps resolved.
+    ResolvedForkPoint,
+}
+
+type PartitionQuery = (LogSource, PointRequest);
+
+/// The partitions that one node leads, by shard.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct PointQuery {
+    catalog_index: u64,
+    principal_key: u64,
+    history_ms: Option<i64>,
+    shards: BTreeMap<ShardId, Vec<PartitionQuery>>,
+}
+
+/// Returns each partition's prefix, sorted by partition. Each is confirmed by a quorum.
+pub(crate) async fn query_points(
+    node: &Arc<Node>,
+    principal: &Principal,
+    target: &Target,
+    points: &[(u32, PointRequest)],
+    history_ms: Option<i64>,
+) -> Result<Vec<(u32, Prefix)>> {
+    let deadline = Instant::now() + RETRY_TIMEOUT;
+    let mut target = target.clone();
+    loop {
+        match query_leaders(node, principal, &target, points, history_ms).await {
+            Err(error)
+                if error.is_retriable()
+                    && !error.is(ResponseError::UnknownTopicOrPartition)
+                    && Instant::now() < deadline =>
+            {
+                sleep(RETRY_DELAY).await;
+                // A shard refuses a fork that was validated before its last collection.
+                let key = crate::controller::TopicKey::Id(target.get_id());
+                target = node.resolve(key, super::Access::Inspect).await.map_err(|error| {
+                    if error.is(ResponseError::UnknownTopicId) {
+                        forklog_core::shard::ReadError::Dropped.into()
+                    } else {
+                        error
+                    }
+                })?;
+            }
+            result => return result,
+        }
+    }
+}
+
+async fn query_leaders(
+    node: &Arc<Node>,
+    principal: &Principal,
+    target: &Target,
+    points: &[(u32, PointRequest)],
+    history_ms: Option<i64>,
+) -> Result<Vec<(u32, Prefix)>> {
+    let (placement, view) = (target.get_placement(), node.gossip.get_view().clone());
+    let mut shards_by_leader = BTreeMap::<NodeId, BTreeMap<ShardId, Vec<_>>>::new();
+    for &(partition, point) in points {
+        let shard_id = placement.get_shard_id(partition);
+        let leader = view.get_shard(shard_id).leader;
+        let leader = leader.ok_or_else(|| {
+            RequestError::not_leader(format!("partition {partition} has no leader"))
+        })?;
+        shards_by_leader
+            .entry(leader)
+            .or_default()
+            .entry(shard_id)
+            .or_default()
+            .push((target.get_source(partition), point));
+    }
+    let calls = shards_by_leader.into_iter().map(|(leader, shards)| async move {
+        let query = PointQuery {
+            catalog_index: target.get_catalog_index(),
+            principal_key: principal.key,
+            history_ms,
+            shards,
+        };
+        node.call::<Vec<(u32, Prefix)>>(
+            leader,
+            TrafficClass::Fork,
+            &Request::Shard(ShardRequest::QueryPoints(query)),
+        )
+        .await
+    });
+    let mut prefixes: Vec<_> = try_join_all(calls).await?.into_iter().flatten().collect();
+    prefixes.sort_unstable_by_key(|(partition, _)| *partition);
+    Ok(prefixes)
+}
+
+/// Cuts `contents` as far as resident summaries allow.
+fn cut_by_time(
+    shard: &Shard,
+    source: &LogSource,
+    mut contents: Prefix,
+    point: PointRequest,
+    history_ms: Option<i64>,
+    now_ms: i64,
+) -> Result<Prefix> {
+    match point {
+        PointRequest::Timestamp(timestamp) => contents.end_at_timestamp(timestamp),
+        PointRequest::End => {}
+        _ => return Ok(contents),
+    }
+    if let Some(history_ms) = history_ms {
+        contents.start_at_timestamp((contents.end_timestamp.unwrap_or(now_ms) - history_ms).max(0));
+    }
+    shard.tighten_bounds(source, &mut contents)?;
+    Ok(contents)
+}
+
+async fn cut_at_offset(
+    reader: &LogReader<'_>,
+    contents: Prefix,
+    offset: i64,
+    history_ms: Option<i64>,
+    now_ms: i64,
+) -> Result<Prefix> {
+    let mut prefix = reader.resolve_prefix(contents).await?;
+    let (partition, start, end) = (reader.source.log_id.partition, prefix.start, prefix.end);
+    if !(start..=end).contains(&offset) {
+        return Err(RequestError::invalid_config(format!(
+            "the fork point {offset} of partition {partition} is outside the parent's range, {start} to {end}"
+        )));
+    }
+    let Some(history_ms) = history_ms else {
+        prefix.restrict(start..offset);
+        return Ok(prefix);
+    };
+    let record = reader.find_timestamp(&prefix, offset, i64::MIN).await?;
+    prefix.restrict(start..offset);
+    prefix.start_at_timestamp(
+        record.map_or(now_ms, |record| record.timestamp).saturating_sub(history_ms).max(0),
+    );
+    reader.resolve_prefix(prefix).await
+}
+
+pub(crate) async fn answer_point_query(
+    node: &Node,
+    query: PointQuery,
+) -> Result<Vec<(u32, Prefix)>> {
+    let PointQuery { catalog_index, principal_key, history_ms, shards } = query;
+    let now_ms = node.gossip.get_view().get_expiry_time_ms();
+    let answer_shard = |(shard_id, partitions): (ShardId, Vec<PartitionQuery>)| async move {
+        let read = node.shards.read_confirmed(
+            TrafficClass::Fork.get_priority(),
+            shard_id,
+            move |machine, _| {
+                let read_partition = |(source, point): PartitionQuery| {
+                    let contents = machine.shard.get_contents(&source, catalog_index)?;
+                    Ok((
+                        cut_by_time(&machine.shard, &source, contents, point, history_ms, now_ms)?,
+                        source,
+                        point,
+                    ))
+                };
+                partitions.into_iter().map(read_partition).collect::<Result<Vec<_>>>()
+            },
+        );
+        let mut prefixes = Vec::new();
+        for (contents, source, point) in read.await?? {
+            let reader = LogReader {
+                node,
+                class: TrafficClass::Fork,
+                principal_key,
+                shard_id,
+                source: Arc::new(source),
+            };
+            let prefix = match point {
+                PointRequest::End | PointRequest::Timestamp(_) => contents,
+                PointRequest::Offset(offset) => {
+                    cut_at_offset(&reader, contents, offset, history_ms, now_ms).await?
+                }
+                PointRequest::ResolvedEnd => reader.resolve_prefix(contents).await?,
+                PointRequest::ResolvedForkPoint => {
+                    reader.resolve_prefix(reader.source.prefix.clone()).await?
+                }
+            };
+            prefixes.push((reader.source.log_id.partition, prefix));
+        }
+        Result::<_>::Ok(prefixes)
+    };
+    Ok(try_join_all(shards.into_iter().map(answer_shard)).await?.into_iter().flatten().collect())
+}

@@ -1,0 +1,226 @@
+//! Resolves names that the cluster map lacks, which are mostly forks.
+//!
+//! Descriptors are fetched on demand and cached. Each answer follows a controller read that began
+//! after the request, and that names the forks dropped since the previous read. One such read serves
+//! all requests that are waiting.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use forklog_core::TopicId;
+use forklog_core::fork::ForkDescriptor;
+use forklog_env::HashMap;
+use forklog_kafka::protocol::ResponseError;
+use tokio::sync::{mpsc, oneshot};
+use tokio::time::{Instant, timeout};
+
+use super::Target;
+use crate::controller::{ControllerRequest, Lookup, Resolution, TopicKey};
+use crate::error::{RequestError, Result};
+use crate::node::{Node, TrafficClass};
+
+/// A descriptor that was not used for one or two of these leaves the cache.
+const SWEEP_INTERVAL: Duration = Duration::from_secs(30);
+const MAX_KEYS_PER_ROUND: usize = 4096;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Access {
+    /// Renews the fork's lease.
+    Use,
+    Inspect,
+}
+
+struct Query {
+    key: TopicKey,
+    access: Access,
+    reply: oneshot::Sender<Result<Target>>,
+}
+
+pub(crate) struct Resolver(mpsc::UnboundedSender<Query>);
+
+pub(crate) struct ResolverRequests(mpsc::UnboundedReceiver<Query>);
+
+impl Resolver {
+    pub fn new() -> (Self, ResolverRequests) {
+        let (sender, receiver) = mpsc::unbounded_channel();
+        (Self(sender), ResolverRequests(receiver))
+    }
+}
+
+impl Node {
+    pub fn find_topic(&self, key: &TopicKey) -> Option<Arc<forklog_core::catalog::Topic>> {
+        let map = self.map.load();
+        match key {
+            TopicKey::Name(name) => map.get_topic(name).cloned(),
+            TopicKey::Id(id) => map.get_topic_by_id(*id).cloned(),
+        }
+    }
+
+    /// Starts resolving at once, so that a caller can start many and then await them.
+    pub fn resolve(
+        &self,
+        key: TopicKey,
+        access: Access,
+    ) -> impl Future<Output = Result<Target>> + use<> {
+        let pending = self.find_topic(&key).ok_or_else(|| {
+            let (reply, result) = oneshot::channel();
+            let _ = self.resolver.0.send(Query { key, access, reply });
+            result
+        });
+        async move {
+            match pending {
+                Ok(topic) => Ok(Target::Topic(topic)),
+                Err(result) => result
+                    .await
+                    .unwrap_or_else(|_| Err(RequestError::not_leader("the node is stopping"))),
+            }
+        }
+    }
+
+    pub async fn resolve_name(&self, name: &str, access: Access) -> Result<Target> {
+        self.resolve(TopicKey::Name(name.to_owned()), access).await
+    }
+}
+
+struct CachedFork {
+    descriptor: Arc<ForkDescriptor>,
+    covered_until: Option<Instant>,
+    was_used: bool,
+}
+
+#[derive(Default)]
+struct ForkCache {
+    validated_index: u64,
+    forks: HashMap<TopicId, CachedFork>,
+    ids: HashMap<String, TopicId>,
+}
+
+impl ForkCache {
+    fn find(&mut self, key: &TopicKey) -> Option<&mut CachedFork> {
+        match key {
+            TopicKey::Name(name) => self.forks.get_mut(self.ids.get(name)?),
+            TopicKey::Id(id) => self.forks.get_mut(id),
+        }
+    }
+
+    fn invalidate(&mut self, fork_ids: Option<Vec<TopicId>>) {
+        let Some(fork_ids) = fork_ids else {
+            self.forks.clear();
+            return self.ids.clear();
+        };
+        for fork in fork_ids.iter().filter_map(|fork_id| self.forks.remove(fork_id)) {
+            self.ids.remove(&fork.descriptor.name);
+        }
+    }
+
+    fn sweep(&mut self) {
+        self.forks.retain(|_, fork| std::mem::take(&mut fork.was_used));
+        self.ids.retain(|_, fork_id| self.forks.contains_key(fork_id));
+    }
+
+    fn accept_lookup(
+        &mut self,
+        key: &TopicKey,
+        lookup: Lookup,
+        request_time: Instant,
+    ) -> Result<Target> {
+        match lookup {
+            Lookup::Topic(topic) => Ok(Target::Topic(topic)),
+            Lookup::Fork { descriptor, covered_ms } => {
+                let covered_until =
+                    covered_ms.map(|covered_ms| request_time + Duration::from_millis(covered_ms));
+                self.ids.insert(descriptor.name.clone(), descriptor.id);
+                self.forks.insert(
+                    descriptor.id,
+                    CachedFork { descriptor: descriptor.clone(), covered_until, was_used: true },
+                );
+                Ok(Target::Fork { descriptor, catalog_index: self.validated_index })
+            }
+            Lookup::Missing { has_expired } => Err(match key {
+                TopicKey::Name(name) if has_expired => RequestError::new(
+                    ResponseError::UnknownTopicOrPartition,
+                    format!("the fork {name} expired: its lease ended without use"),
+                ),
+                TopicKey::Name(name) => RequestError::new(
+                    ResponseError::UnknownTopicOrPartition,
+                    format!("no topic or fork is named {name}"),
+                ),
+                TopicKey::Id(_) => {
+                    RequestError::new(ResponseError::UnknownTopicId, "no topic or fork has that ID")
+                }
+            }),
+        }
+    }
+
+    /// Answers `queries`, except those whose cached fork this round invalidates.
+    async fn run_round(&mut self, node: &Arc<Node>, queries: Vec<Query>) -> Vec<Query> {
+        let request_time = Instant::now();
+        let mut keys = BTreeMap::<TopicKey, bool>::new();
+        for Query { key, access, .. } in &queries {
+            let is_use = *access == Access::Use;
+            if self.find(key).is_none_or(|fork| {
+                is_use && fork.covered_until.is_some_and(|time| time <= request_time)
+            }) {
+                *keys.entry(key.clone()).or_default() |= is_use;
+            }
+        }
+        let request = ControllerRequest::Resolve {
+            validated_index: self.validated_index,
+            keys: keys.clone().into_iter().collect(),
+        };
+        let resolution = match node.call_controller::<Resolution>(TrafficClass::Fork, request).await
+        {
+            Ok(resolution) => resolution,
+            Err(error) => {
+                let error = RequestError::not_leader(format!(
+                    "cannot reach the fork catalog: {}",
+                    error.message
+                ));
+                queries.into_iter().for_each(|query| drop(query.reply.send(Err(error.clone()))));
+                return Vec::new();
+            }
+        };
+        self.validated_index = resolution.catalog_index;
+        self.invalidate(resolution.invalidations);
+        let mut results = BTreeMap::new();
+        for (key, lookup) in keys.into_keys().zip(resolution.lookups) {
+            let result = self.accept_lookup(&key, lookup, request_time);
+            results.insert(key, result);
+        }
+        let (mut unanswered, catalog_index) = (Vec::new(), self.validated_index);
+        for query in queries {
+            let result = results.get(&query.key).cloned().or_else(|| {
+                let fork = self.find(&query.key)?;
+                fork.was_used = true;
+                Some(Ok(Target::Fork { descriptor: fork.descriptor.clone(), catalog_index }))
+            });
+            match result {
+                Some(result) => drop(query.reply.send(result)),
+                None => unanswered.push(query),
+            }
+        }
+        unanswered
+    }
+}
+
+impl ResolverRequests {
+    pub async fn serve(mut self, node: Arc<Node>) {
+        let (mut cache, mut queries, mut last_sweep) =
+            (ForkCache::default(), Vec::new(), Instant::now());
+        loop {
+            if queries.is_empty() {
+                let _ = timeout(SWEEP_INTERVAL, self.0.recv_many(&mut queries, MAX_KEYS_PER_ROUND))
+                    .await;
+            }
+            queries.retain(|query| !query.reply.is_closed());
+            if !queries.is_empty() {
+                queries = cache.run_round(&node, queries).await;
+            }
+            if last_sweep.elapsed() >= SWEEP_INTERVAL {
+                last_sweep = Instant::now();
+                cache.sweep();
+            }
+        }
+    }
+}

@@ -1,0 +1,140 @@
+//! What a name denotes, and who is asking.
+
+use std::hash::BuildHasher;
+use std::sync::Arc;
+
+use forklog_core::catalog::Topic;
+use forklog_core::fork::{ForkDescriptor, Prefix};
+use forklog_core::shard::LogSource;
+use forklog_core::{LogId, Placement, TopicId};
+use forklog_kafka::protocol::ResponseError;
+
+use crate::error::{RequestError, Result};
+use crate::node::TrafficClass;
+
+const AGENT_CLIENT_ID_PREFIX: &str = "agent-";
+
+/// A client, named by its `client.id`.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Principal {
+    pub name: Arc<str>,
+    pub is_agent: bool,
+    /// Fork capacity is shared fairly among these.
+    pub key: u64,
+}
+
+impl Principal {
+    pub fn from_client_id(client_id: &str) -> Self {
+        let key = forklog_env::HashSet::<()>::default().hasher().hash_one(client_id);
+        Self {
+            name: client_id.into(),
+            is_agent: client_id.starts_with(AGENT_CLIENT_ID_PREFIX),
+            key,
+        }
+    }
+
+    /// The class of its work on `target`.
+    pub fn get_class(&self, target: &Target) -> TrafficClass {
+        if self.is_agent || target.is_fork() {
+            TrafficClass::Fork
+        } else {
+            TrafficClass::Production
+        }
+    }
+
+    pub fn check_production_access(&self, topic_name: &str) -> Result<()> {
+        if self.is_agent {
+            let message = format!(
+                "the agent {} cannot change the production topic {topic_name}; fork it",
+                self.name
+            );
+            return Err(RequestError::new(ResponseError::TopicAuthorizationFailed, message));
+        }
+        Ok(())
+    }
+}
+
+#[derive(Clone)]
+pub(crate) enum Target {
+    Topic(Arc<Topic>),
+    /// The fork existed at `catalog_index`, which was confirmed after the request arrived.
+    Fork {
+        descriptor: Arc<ForkDescriptor>,
+        catalog_index: u64,
+    },
+}
+
+impl Target {
+    pub fn is_fork(&self) -> bool {
+        matches!(self, Self::Fork { .. })
+    }
+
+    pub fn get_id(&self) -> TopicId {
+        match self {
+            Self::Topic(topic) => topic.placement.root_id,
+            Self::Fork { descriptor, .. } => descriptor.id,
+        }
+    }
+
+    pub fn get_name(&self) -> &str {
+        match self {
+            Self::Topic(topic) => &topic.name,
+            Self::Fork { descriptor, .. } => &descriptor.name,
+        }
+    }
+
+    pub fn get_placement(&self) -> Placement {
+        match self {
+            Self::Topic(topic) => topic.placement,
+            Self::Fork { descriptor, .. } => descriptor.placement,
+        }
+    }
+
+    pub fn get_catalog_index(&self) -> u64 {
+        match self {
+            Self::Topic(_) => 0,
+            Self::Fork { catalog_index, .. } => *catalog_index,
+        }
+    }
+
+    pub fn get_idempotence_override(&self) -> Option<bool> {
+        match self {
+            Self::Topic(topic) => topic.config.requires_idempotence,
+            Self::Fork { descriptor, .. } => descriptor.requires_idempotence,
+        }
+    }
+
+    /// Committed records are never truncated, so an epoch only has to rise with leadership.
+    pub fn get_leader_epoch(&self, term: u64) -> i32 {
+        let base = match self {
+            Self::Topic(topic) => topic.epoch_base,
+            Self::Fork { descriptor, .. } => descriptor.epoch_base,
+        };
+        i32::try_from(u64::from(base) + term).unwrap_or(i32::MAX)
+    }
+
+    pub fn check_partition(&self, partition: i32) -> Result<u32> {
+        let partition_count = self.get_placement().partition_count;
+        u32::try_from(partition).ok().filter(|&partition| partition < partition_count).ok_or_else(
+            || {
+                let message = format!(
+                    "{} has {partition_count} partitions, and none numbered {partition}",
+                    self.get_name()
+                );
+                RequestError::new(ResponseError::UnknownTopicOrPartition, message)
+            },
+        )
+    }
+
+    pub fn get_source(&self, partition: u32) -> LogSource {
+        let prefix = match self {
+            Self::Topic(_) => Prefix::default(),
+            Self::Fork { descriptor, .. } => descriptor.prefixes.get(partition),
+        };
+        LogSource {
+            log_id: LogId { owner_id: self.get_id(), partition },
+            root_id: self.get_placement().root_id,
+            prefix,
+        }
+    }
+}

@@ -1,0 +1,246 @@
+//! DescribeConfigs, AlterConfigs and IncrementalAlterConfigs.
+
+use std::sync::Arc;
+
+use forklog_api::{
+    FORK_EXPIRES_AT_MS, FORK_LEASE_MS, FORK_MODE, FORK_OFFSETS, FORK_PARENT, FORK_PARTITIONS,
+    ForkSummary, PRODUCER_IDEMPOTENCE_REQUIRED, RETENTION_BYTES, RETENTION_MS, format_fork_offsets,
+    format_partitions, parse_partitions,
+};
+use forklog_core::fork::ForkDescriptor;
+use forklog_kafka::protocol::ResponseError;
+use forklog_kafka::protocol::messages::describe_configs_response::{
+    DescribeConfigsResourceResult, DescribeConfigsResult,
+};
+use forklog_kafka::protocol::messages::{
+    AlterConfigsRequest, AlterConfigsResponse, DescribeConfigsRequest, DescribeConfigsResponse,
+    IncrementalAlterConfigsRequest, IncrementalAlterConfigsResponse, alter_configs_response,
+    incremental_alter_configs_response,
+};
+
+use super::produce::MAX_BATCH_SIZE;
+use super::{Client, split_error};
+use crate::controller::ControllerRequest;
+use crate::error::{RequestError, Result};
+use crate::forks::{Access, PointRequest, Principal, Target, query_points};
+use crate::node::{Node, TrafficClass};
+use crate::topics::{FIXED_CONFIGS, alter_topic};
+
+const TOPIC_RESOURCE: i8 = 2;
+const BROKER_RESOURCE: i8 = 4;
+const DYNAMIC_TOPIC_SOURCE: i8 = 1;
+const DEFAULT_SOURCE: i8 = 5;
+const SET_OPERATION: i8 = 0;
+const DELETE_OPERATION: i8 = 1;
+
+fn create_entry(
+    name: &str,
+    value: impl ToString,
+    is_default: bool,
+    is_read_only: bool,
+) -> DescribeConfigsResourceResult {
+    DescribeConfigsResourceResult::default()
+        .with_name(name.to_owned().into())
+        .with_value(Some(value.to_string().into()))
+        .with_config_source(if is_default { DEFAULT_SOURCE } else { DYNAMIC_TOPIC_SOURCE })
+        .with_read_only(is_read_only)
+        .with_documentation(None)
+}
+
+async fn describe_fork(
+    node: &Arc<Node>,
+    principal: &Principal,
+    target: &Target,
+    fork: &ForkDescriptor,
+) -> Result<Vec<(String, String)>> {
+    let (mut configs, partition_count) = (fork.configs.clone(), fork.placement.partition_count);
+    let partitions = match configs.iter().find(|(name, _)| name == FORK_PARTITIONS) {
+        Some((_, text)) => {
+            parse_partitions(text, partition_count).map_err(RequestError::invalid_config)?
+        }
+        None => {
+            let partitions: Vec<_> = (0..partition_count).collect();
+            configs.push((FORK_PARTITIONS.into(), format_partitions(&partitions)));
+            partitions
+        }
+    };
+    let mut prefixes: std::collections::BTreeMap<_, _> =
+        partitions.into_iter().map(|partition| (partition, fork.prefixes.get(partition))).collect();
+    let unresolved = prefixes.iter().filter(|(_, prefix)| !prefix.is_resolved());
+    let points: Vec<_> =
+        unresolved.map(|(partition, _)| (*partition, PointRequest::ResolvedForkPoint)).collect();
+    prefixes.extend(query_points(node, principal, target, &points, None).await?);
+    let offsets = prefixes.into_iter().map(|(partition, prefix)| (partition, prefix.end)).collect();
+    let summary: ForkSummary = node
+        .call_controller(TrafficClass::Fork, ControllerRequest::GetForkSummary { fork_id: fork.id })
+        .await?;
+    let derived = [
+        (FORK_PARENT, fork.parent_name.clone()),
+        (FORK_OFFSETS, format_fork_offsets(&offsets)),
+        (FORK_MODE, "severed".into()),
+        (FORK_LEASE_MS, summary.lease_ms.to_string()),
+        (FORK_EXPIRES_AT_MS, summary.expires_at_ms.unwrap_or(-1).to_string()),
+    ];
+    configs.extend(derived.map(|(name, value)| (name.to_owned(), value)));
+    Ok(configs)
+}
+
+async fn describe_topic(
+    node: Arc<Node>,
+    principal: Principal,
+    name: String,
+) -> Result<Vec<DescribeConfigsResourceResult>> {
+    let target = node.resolve_name(&name, Access::Inspect).await?;
+    let idempotence = target.get_idempotence_override();
+    let is_required = idempotence.unwrap_or(node.config.producer_idempotence_required);
+    let mut entries = vec![
+        create_entry(
+            PRODUCER_IDEMPOTENCE_REQUIRED,
+            is_required,
+            idempotence.is_none(),
+            target.is_fork(),
+        ),
+        create_entry("max.message.bytes", MAX_BATCH_SIZE, true, true),
+    ];
+    entries.extend(FIXED_CONFIGS.map(|(name, value)| create_entry(name, value, true, true)));
+    match &target {
+        Target::Topic(topic) => {
+            let config = &topic.config;
+            entries.push(create_entry(
+                RETENTION_MS,
+                config.get_retention_ms().unwrap_or(-1),
+                config.retention_ms.is_none(),
+                false,
+            ));
+            entries.push(create_entry(
+                RETENTION_BYTES,
+                config.retention_bytes.unwrap_or(-1),
+                config.retention_bytes.is_none(),
+                false,
+            ));
+        }
+        Target::Fork { descriptor, .. } => {
+            let configs = describe_fork(&node, &principal, &target, descriptor).await?;
+            entries
+                .extend(configs.iter().map(|(name, value)| create_entry(name, value, false, true)));
+        }
+    }
+    Ok(entries)
+}
+
+fn check_topic_resource(resource_type: i8) -> Result<()> {
+    if resource_type != TOPIC_RESOURCE {
+        return Err(RequestError::new(
+            ResponseError::InvalidRequest,
+            "only topics have configs; a node's settings are in its config file",
+        ));
+    }
+    Ok(())
+}
+
+impl Client {
+    pub(super) async fn describe_configs(
+        &self,
+        request: DescribeConfigsRequest,
+    ) -> DescribeConfigsResponse {
+        let mut response = DescribeConfigsResponse::default();
+        for resource in request.resources {
+            let result = match check_topic_resource(resource.resource_type) {
+                Ok(()) => {
+                    let name = resource.resource_name.to_string();
+                    let class = if self.node.map.load().get_topic(&name).is_some() {
+                        self.get_class()
+                    } else {
+                        TrafficClass::Fork
+                    };
+                    let description =
+                        describe_topic(self.node.clone(), self.principal.clone(), name);
+                    self.node
+                        .environment
+                        .spawn_with_handle(class.get_worker_pool(), description)
+                        .await
+                }
+                Err(_) if resource.resource_type == BROKER_RESOURCE => {
+                    Ok(vec![create_entry("auto.create.topics.enable", false, true, true)])
+                }
+                Err(error) => Err(error),
+            };
+            let mut entry = DescribeConfigsResult::default()
+                .with_resource_type(resource.resource_type)
+                .with_resource_name(resource.resource_name);
+            (entry.error_code, entry.error_message) = split_error(&result);
+            entry.configs = result.unwrap_or_default();
+            if let Some(names) = resource.configuration_keys.filter(|names| !names.is_empty()) {
+                entry.configs.retain(|config| names.contains(&config.name));
+            }
+            response.results.push(entry);
+        }
+        response
+    }
+
+    pub(super) async fn replace_configs(
+        &self,
+        request: AlterConfigsRequest,
+    ) -> AlterConfigsResponse {
+        let mut response = AlterConfigsResponse::default();
+        for resource in request.resources {
+            let changes: Vec<_> = resource
+                .configs
+                .iter()
+                .map(|config| (config.name.as_str(), config.value.as_deref()))
+                .collect();
+            let alter = async {
+                check_topic_resource(resource.resource_type)?;
+                alter_topic(
+                    &self.node,
+                    &self.principal,
+                    &resource.resource_name,
+                    &changes,
+                    false,
+                    request.validate_only,
+                )
+                .await
+            };
+            let mut entry = alter_configs_response::AlterConfigsResourceResponse::default()
+                .with_resource_type(resource.resource_type);
+            (entry.error_code, entry.error_message) = split_error(&alter.await);
+            response.responses.push(entry.with_resource_name(resource.resource_name));
+        }
+        response
+    }
+
+    pub(super) async fn update_configs(
+        &self,
+        request: IncrementalAlterConfigsRequest,
+    ) -> IncrementalAlterConfigsResponse {
+        let mut response = IncrementalAlterConfigsResponse::default();
+        for resource in request.resources {
+            let alter = async {
+                check_topic_resource(resource.resource_type)?;
+                let changes = resource.configs.iter().map(|config| match config.config_operation {
+                    SET_OPERATION => Ok((config.name.as_str(), config.value.as_deref())),
+                    DELETE_OPERATION => Ok((config.name.as_str(), None)),
+                    _ => Err(RequestError::invalid_config(
+                        "no config is a list, so only SET and DELETE are supported",
+                    )),
+                });
+                let changes = changes.collect::<Result<Vec<_>>>()?;
+                alter_topic(
+                    &self.node,
+                    &self.principal,
+                    &resource.resource_name,
+                    &changes,
+                    true,
+                    request.validate_only,
+                )
+                .await
+            };
+            let mut entry =
+                incremental_alter_configs_response::AlterConfigsResourceResponse::default()
+                    .with_resource_type(resource.resource_type);
+            (entry.error_code, entry.error_message) = split_error(&alter.await);
+            response.responses.push(entry.with_resource_name(resource.resource_name));
+        }
+        response
+    }
+}

@@ -1,0 +1,145 @@
+//! Decodes each request other than Produce, and passes it to its handler.
+
+use std::io;
+
+use bytes::{BufMut, Bytes};
+use forklog_api::{ADMIN_API_KEY, AdminError, AdminErrorKind};
+use forklog_groups::RequestContext;
+use forklog_kafka::protocol::ResponseError;
+use forklog_kafka::protocol::messages::{ApiKey, RequestHeader};
+use forklog_kafka::wire::{decode_request, encode_response};
+
+use super::connection::{Connection, create_protocol_error};
+use super::versions::{is_supported, list_versions};
+
+const MAX_ADMIN_REQUEST_SIZE: usize = 64 << 10;
+
+impl Connection {
+    pub(super) async fn handle_request(
+        &mut self,
+        header: RequestHeader,
+        mut body: Bytes,
+    ) -> io::Result<()> {
+        let (version, correlation_id) = (header.request_api_version, header.correlation_id);
+        let key = match ApiKey::try_from(header.request_api_key) {
+            Ok(key) if is_supported(key, version) => key,
+            Ok(ApiKey::ApiVersions) => {
+                let response =
+                    list_versions().with_error_code(ResponseError::UnsupportedVersion.code());
+                return encode_response(&mut self.output, correlation_id, 0, &response)
+                    .map_err(io::Error::other);
+            }
+            _ if header.request_api_key == ADMIN_API_KEY && version == 0 => {
+                return self.handle_admin(correlation_id, &body).await;
+            }
+            // Without the response's schema, Kafka also closes the connection.
+            _ => {
+                return Err(create_protocol_error(format!(
+                    "unsupported API key {} or version {version}",
+                    header.request_api_key
+                )));
+            }
+        };
+        macro_rules! decode {
+            () => {
+                decode_request(&mut body, version).map_err(create_protocol_error)?
+            };
+        }
+        macro_rules! respond {
+            ($response:expr) => {{
+                let response = $response;
+                encode_response(&mut self.output, correlation_id, version, &response)
+                    .map_err(io::Error::other)
+            }};
+        }
+        macro_rules! coordinate {
+            ($method:ident) => {{
+                let (context, request) = (self.create_group_context(version), decode!());
+                // Boxed, so that an idle connection does not have room for every handler's state.
+                respond!(
+                    Box::pin(
+                        self.broker
+                            .coordinators
+                            .select(&self.client.principal)
+                            .$method(&context, request)
+                    )
+                    .await
+                )
+            }};
+        }
+        let client = &mut self.client;
+        match key {
+            ApiKey::Fetch => self.handle_fetch(correlation_id, version, decode!()).await,
+            ApiKey::ApiVersions => respond!(list_versions()),
+            ApiKey::Metadata => {
+                let response =
+                    Box::pin(client.describe_metadata(correlation_id, version, decode!())).await?;
+                self.output.append(response);
+                Ok(())
+            }
+            ApiKey::DescribeCluster => respond!(client.describe_cluster()),
+            ApiKey::ListOffsets => {
+                respond!(Box::pin(client.list_offsets(version, decode!())).await)
+            }
+            ApiKey::OffsetForLeaderEpoch => {
+                respond!(Box::pin(client.find_epoch_ends(decode!())).await)
+            }
+            ApiKey::DeleteRecords => respond!(Box::pin(client.delete_records(decode!())).await),
+            ApiKey::InitProducerId => {
+                respond!(Box::pin(client.allocate_producer_id(decode!())).await)
+            }
+            ApiKey::CreateTopics => respond!(Box::pin(client.create_topics(decode!())).await),
+            ApiKey::DeleteTopics => respond!(Box::pin(client.delete_topics(decode!())).await),
+            ApiKey::DescribeConfigs => respond!(Box::pin(client.describe_configs(decode!())).await),
+            ApiKey::AlterConfigs => respond!(Box::pin(client.replace_configs(decode!())).await),
+            ApiKey::IncrementalAlterConfigs => {
+                respond!(Box::pin(client.update_configs(decode!())).await)
+            }
+            ApiKey::FindCoordinator => respond!(client.find_coordinator(version, decode!())),
+            ApiKey::JoinGroup => coordinate!(join_group),
+            ApiKey::SyncGroup => coordinate!(sync_group),
+            ApiKey::Heartbeat => coordinate!(heartbeat),
+            ApiKey::LeaveGroup => coordinate!(leave_group),
+            ApiKey::OffsetCommit => coordinate!(commit_offsets),
+            ApiKey::OffsetFetch => coordinate!(fetch_offsets),
+            ApiKey::OffsetDelete => coordinate!(delete_offsets),
+            ApiKey::ListGroups => coordinate!(list_groups),
+            ApiKey::DescribeGroups => coordinate!(describe_groups),
+            ApiKey::DeleteGroups => coordinate!(delete_groups),
+            _ => unreachable!("{key:?} is advertised without a handler"),
+        }
+    }
+
+    fn create_group_context(&self, version: i16) -> RequestContext {
+        let client = &self.client;
+        let host = client.remote_address.rsplit_once(':').map_or("", |(host, _)| host);
+        RequestContext {
+            namespace: super::groups::get_namespace(&client.principal),
+            client_id: client.principal.name.to_string(),
+            client_host: format!("/{host}"),
+            version,
+        }
+    }
+
+    async fn handle_admin(&mut self, correlation_id: i32, body: &[u8]) -> io::Result<()> {
+        let (node, principal) = (self.client.node.clone(), self.client.principal.clone());
+        let request = serde_json::from_slice(&body[..body.len().min(MAX_ADMIN_REQUEST_SIZE)])
+            .map_err(|error| {
+                AdminError::new(
+                    AdminErrorKind::InvalidArgument,
+                    format!("malformed request: {error}"),
+                )
+            });
+        let pool = self.client.get_class().get_worker_pool();
+        let response = self.client.node.environment.spawn_with_handle(pool, async move {
+            serde_json::to_vec(
+                &async { crate::admin::execute(&node, &principal, request?).await }.await,
+            )
+        });
+        let response = Bytes::from(response.await?);
+        self.output.put_u32(response.len() as u32 + 4);
+        self.output.put_i32(correlation_id);
+        self.output.push_bytes(response);
+        Ok(())
+    }
+}

@@ -1,0 +1,179 @@
+//! The part of a fetch that runs on the Raft host's task.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use forklog_core::ShardId;
+use forklog_core::shard::LogSource;
+use forklog_kafka::protocol::ResponseError;
+use forklog_replication::{ReplicaError, Replicas};
+use smallvec::SmallVec;
+use tokio::sync::mpsc;
+use tokio::time::Instant;
+
+use crate::error::{RequestError, Result};
+use crate::node::{Node, TrafficClass};
+use crate::shards::{ReadPlan, ShardMachine, Watcher};
+
+pub(super) struct SlotRead {
+    pub slot_index: u32,
+    pub shard_id: ShardId,
+    pub source: Arc<LogSource>,
+    pub catalog_index: u64,
+    pub fetch_offset: i64,
+    pub max_bytes: usize,
+    pub is_watched: bool,
+}
+
+pub(super) enum SlotState {
+    /// The fetch offset is the end, in this term. The log is watched.
+    AtEnd {
+        term: u64,
+    },
+    Readable(ReadPlan),
+    /// It has records, but the response has no room for them.
+    Deferred,
+}
+
+pub(super) type SlotResult = (SlotRead, Result<(Range<i64>, SlotState)>);
+
+/// One visit to the shards.
+#[derive(Clone)]
+pub(super) struct Visit {
+    pub changes: mpsc::UnboundedSender<u32>,
+    pub remaining_bytes: usize,
+    /// Nothing is in the response yet, so one batch is sent whatever its size.
+    pub is_response_empty: bool,
+}
+
+impl Visit {
+    fn read_slot(
+        &mut self,
+        machine: &mut ShardMachine,
+        term: u64,
+        read: &SlotRead,
+    ) -> Result<(Range<i64>, SlotState)> {
+        let offsets = machine.shard.get_offsets(&read.source, read.catalog_index)?;
+        if read.fetch_offset == offsets.end {
+            if !read.is_watched {
+                machine.add_watcher(
+                    read.source.log_id,
+                    Watcher { sender: self.changes.clone(), slot_index: read.slot_index },
+                );
+            }
+            return Ok((offsets, SlotState::AtEnd { term }));
+        }
+        if !offsets.contains(&read.fetch_offset) {
+            return Err(RequestError::new(ResponseError::OffsetOutOfRange, ""));
+        }
+        if self.remaining_bytes == 0 && !self.is_response_empty {
+            return Ok((offsets, SlotState::Deferred));
+        }
+        let max_bytes = read.max_bytes.min(self.remaining_bytes);
+        let plan =
+            ReadPlan::new(&machine.shard, &read.source, read.fetch_offset..offsets.end, max_bytes)?;
+        if plan.byte_count > self.remaining_bytes && !self.is_response_empty {
+            return Ok((offsets, SlotState::Deferred));
+        }
+        self.remaining_bytes = self.remaining_bytes.saturating_sub(plan.byte_count);
+        self.is_response_empty = false;
+        Ok((offsets, SlotState::Readable(plan)))
+    }
+
+    /// Returns `None` if the answer needs a quorum round.
+    fn read_under_lease(
+        &mut self,
+        replicas: &mut Replicas<ShardMachine>,
+        read: &SlotRead,
+        now: Instant,
+    ) -> Option<Result<(Range<i64>, SlotState)>> {
+        let leader = replicas
+            .get_mut(read.shard_id)
+            .ok()
+            .and_then(|replica| Some((replica.get_leader_term()?, replica)));
+        let Some((term, replica)) = leader else {
+            return Some(Err(ReplicaError::NotLeader.into()));
+        };
+        let result =
+            replica.has_lease(now).then(|| self.read_slot(replica.get_machine_mut(), term, read));
+        result.filter(|result| {
+            !result.as_ref().is_err_and(|error| error.is(ResponseError::OffsetOutOfRange))
+        })
+    }
+
+    /// Reads the slots, and returns those of `shard_terms` whose lease does not hold. Leadership is
+    /// established at a time after the call, so no answer is stale.
+    pub async fn read_slots(
+        &mut self,
+        node: &Node,
+        class: TrafficClass,
+        reads: Vec<SlotRead>,
+        mut shard_terms: SmallVec<[(ShardId, u64); 8]>,
+    ) -> (Vec<SlotResult>, SmallVec<[(ShardId, u64); 8]>) {
+        let mut visit = self.clone();
+        let read_all = move |replicas: &mut Replicas<ShardMachine>| {
+            let now = Instant::now();
+            shard_terms.retain(|(shard_id, term)| {
+                !replicas.get_mut(*shard_id).is_ok_and(|replica| {
+                    replica.get_leader_term() == Some(*term) && replica.has_lease(now)
+                })
+            });
+            let (mut results, mut unconfirmed) = (Vec::with_capacity(reads.len()), Vec::new());
+            for read in reads {
+                match visit.read_under_lease(replicas, &read, now) {
+                    Some(result) => results.push((read, result)),
+                    None => unconfirmed.push(read),
+                }
+            }
+            (visit, results, unconfirmed, shard_terms)
+        };
+        let (visit, mut results, unconfirmed, expired_terms) =
+            node.shards.call(class.get_priority(), read_all).await;
+        *self = visit;
+        if !unconfirmed.is_empty() {
+            Box::pin(self.read_confirmed(node, class, unconfirmed, &mut results)).await;
+        }
+        (results, expired_terms)
+    }
+
+    /// All shards confirm in parallel; the reads then run in order, as they share the byte budget.
+    async fn read_confirmed(
+        &mut self,
+        node: &Node,
+        class: TrafficClass,
+        reads: Vec<SlotRead>,
+        results: &mut Vec<SlotResult>,
+    ) {
+        let mut visit = self.clone();
+        let shard_ids: std::collections::BTreeSet<_> =
+            reads.iter().map(|read| read.shard_id).collect();
+        let confirm = |&shard_id| {
+            node.shards
+                .read_confirmed(class.get_priority(), shard_id, move |_, term| (shard_id, term))
+        };
+        let confirmations = futures::future::join_all(shard_ids.iter().map(confirm)).await;
+        let confirmed_terms: Vec<_> = confirmations.into_iter().flatten().collect();
+        let read_all = move |replicas: &mut Replicas<ShardMachine>| {
+            let read_slot = |read: SlotRead| {
+                let result = replicas.get_mut(read.shard_id).map_err(RequestError::from).and_then(
+                    |replica| {
+                        let term = replica
+                            .get_leader_term()
+                            .filter(|&term| confirmed_terms.contains(&(read.shard_id, term)));
+                        visit.read_slot(
+                            replica.get_machine_mut(),
+                            term.ok_or(ReplicaError::NotLeader)?,
+                            &read,
+                        )
+                    },
+                );
+                (read, result)
+            };
+            let results: Vec<_> = reads.into_iter().map(read_slot).collect();
+            (visit, results)
+        };
+        let (visit, confirmed_results) = node.shards.call(class.get_priority(), read_all).await;
+        *self = visit;
+        results.extend(confirmed_results);
+    }
+}

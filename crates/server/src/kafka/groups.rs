@@ -1,0 +1,222 @@
+//! Connects the group coordinators to the shards. A group's coordinator is its shard's leader.
+
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use forklog_core::shard::ShardCommand;
+use forklog_core::{ShardId, encode};
+use forklog_env::Pool;
+use forklog_groups::{
+    BackendError, Coordinator, GroupBackend, GroupCommand, GroupKey, GroupStore, TopicReference,
+};
+use forklog_kafka::protocol::ResponseError;
+use forklog_kafka::protocol::messages::{
+    BrokerId, FindCoordinatorRequest, FindCoordinatorResponse, find_coordinator_response,
+};
+use forklog_kafka::protocol::protocol::StrBytes;
+use futures::future::BoxFuture;
+
+use super::Client;
+use crate::controller::TopicKey;
+use crate::forks::{Access, Principal, Target};
+use crate::node::{Node, TrafficClass};
+
+const GROUP_KEY_TYPE: i8 = 0;
+
+pub(super) struct Backend {
+    node: Arc<Node>,
+    class: TrafficClass,
+}
+
+pub(super) struct Coordinators {
+    production: Arc<Coordinator<Backend>>,
+    agents: Arc<Coordinator<Backend>>,
+}
+
+impl Coordinators {
+    pub fn new(node: &Arc<Node>) -> Self {
+        let create = |pool, class| {
+            Coordinator::new(node.environment.clone(), pool, Backend { node: node.clone(), class })
+        };
+        Self {
+            production: create(Pool::Production, TrafficClass::Production),
+            agents: create(Pool::Fork, TrafficClass::Fork),
+        }
+    }
+
+    pub fn select(&self, principal: &Principal) -> &Coordinator<Backend> {
+        if principal.is_agent { &self.agents } else { &self.production }
+    }
+}
+
+pub(super) fn get_namespace(principal: &Principal) -> String {
+    if principal.is_agent { principal.name.to_string() } else { String::new() }
+}
+
+/// Part of the stored format: groups are found by this hash, which is FNV-1a.
+fn find_group_shard(node: &Node, key: &GroupKey) -> Option<ShardId> {
+    let bytes = key.namespace.bytes().chain([0]).chain(key.group_id.bytes());
+    let hash =
+        bytes.fold(0x811c_9dc5u32, |hash, byte| (hash ^ u32::from(byte)).wrapping_mul(0x0100_0193));
+    hash.checked_rem(node.map.load().shards.len() as u32)
+}
+
+impl Backend {
+    async fn resolve_keys(
+        &self,
+        keys: impl Iterator<Item = TopicKey>,
+        access: Access,
+    ) -> Result<Vec<Option<Target>>, BackendError> {
+        let resolutions: Vec<_> = keys.map(|key| self.node.resolve(key, access)).collect();
+        let mut targets = Vec::new();
+        for resolution in resolutions {
+            targets.push(match resolution.await {
+                Ok(target) => Some(target),
+                Err(error)
+                    if error.is(ResponseError::UnknownTopicOrPartition)
+                        || error.is(ResponseError::UnknownTopicId) =>
+                {
+                    None
+                }
+                Err(_) => return Err(BackendError::Unavailable),
+            });
+        }
+        Ok(targets)
+    }
+}
+
+#[async_trait]
+impl GroupBackend for Backend {
+    fn get_shard_id(&self, key: &GroupKey) -> Option<u32> {
+        find_group_shard(&self.node, key)
+    }
+
+    fn get_leader_term(&self, shard_id: u32) -> Option<u64> {
+        self.node
+            .shards
+            .get_status()
+            .get(&shard_id)
+            .filter(|status| status.is_established_leader)
+            .map(|status| status.term)
+    }
+
+    fn list_led_shards(&self) -> Vec<u32> {
+        self.node.list_led_shards()
+    }
+
+    async fn read_store<T: Send + 'static>(
+        &self,
+        shard_id: u32,
+        term: u64,
+        read: impl FnOnce(&GroupStore) -> T + Send + 'static,
+    ) -> Result<T, BackendError> {
+        let result = self.node.shards.read_confirmed(
+            self.class.get_priority(),
+            shard_id,
+            move |machine, current_term| {
+                (current_term == term).then(|| read(machine.shard.get_groups()))
+            },
+        );
+        result.await.ok().flatten().ok_or(BackendError::NotCoordinator)
+    }
+
+    fn commit_command(
+        &self,
+        shard_id: u32,
+        term: u64,
+        command: GroupCommand,
+    ) -> BoxFuture<'static, Result<(), BackendError>> {
+        let command = ShardCommand::Group {
+            time_ms: self.node.gossip.get_view().get_expiry_time_ms(),
+            command,
+        };
+        let result = self.node.shards.propose(
+            self.class.get_priority(),
+            shard_id,
+            Some(term),
+            encode(&command),
+        );
+        Box::pin(async move {
+            result.await.map(drop).map_err(|error| match error {
+                forklog_replication::ReplicaError::NotLeader => BackendError::NotCoordinator,
+                forklog_replication::ReplicaError::OutcomeUnknown => BackendError::Unavailable,
+            })
+        })
+    }
+
+    async fn resolve_topics(
+        &self,
+        names: &[&str],
+    ) -> Result<Vec<Option<TopicReference>>, BackendError> {
+        let keys: Vec<_> = names.iter().map(|name| TopicKey::Name((*name).to_owned())).collect();
+        let to_reference = |target: Target| TopicReference {
+            id: target.get_id(),
+            is_fork: target.is_fork(),
+            partition_count: target.get_placement().partition_count,
+        };
+        Ok(self
+            .resolve_keys(keys.into_iter(), Access::Use)
+            .await?
+            .into_iter()
+            .map(|target| target.map(to_reference))
+            .collect())
+    }
+
+    async fn resolve_topic_names(&self, ids: &[u64]) -> Result<Vec<Option<String>>, BackendError> {
+        let targets =
+            self.resolve_keys(ids.iter().copied().map(TopicKey::Id), Access::Inspect).await?;
+        Ok(targets.into_iter().map(|target| Some(target?.get_name().to_owned())).collect())
+    }
+}
+
+impl Client {
+    fn find_group_coordinator(
+        &self,
+        key_type: i8,
+        group_id: StrBytes,
+    ) -> find_coordinator_response::Coordinator {
+        let key =
+            GroupKey { namespace: get_namespace(&self.principal), group_id: group_id.to_string() };
+        let entry = find_coordinator_response::Coordinator::default()
+            .with_key(group_id)
+            .with_node_id(BrokerId(-1))
+            .with_port(-1);
+        if key_type != GROUP_KEY_TYPE {
+            // Clients retry most errors for ever, and treat this one as fatal.
+            let error = ResponseError::TransactionalIdAuthorizationFailed;
+            return entry
+                .with_error_code(error.code())
+                .with_error_message(Some("transactions are not supported".into()));
+        }
+        let leader = find_group_shard(&self.node, &key)
+            .and_then(|shard_id| self.node.gossip.get_view().get_shard(shard_id).leader);
+        match self.list_brokers().into_iter().find(|(node_id, ..)| Some(*node_id as u32) == leader)
+        {
+            Some((node_id, host, port, _)) => entry
+                .with_node_id(BrokerId(node_id))
+                .with_host(host)
+                .with_port(port)
+                .with_error_message(None),
+            None => entry.with_error_code(ResponseError::CoordinatorNotAvailable.code()),
+        }
+    }
+
+    pub(super) fn find_coordinator(
+        &self,
+        version: i16,
+        request: FindCoordinatorRequest,
+    ) -> FindCoordinatorResponse {
+        let find = |group_id| self.find_group_coordinator(request.key_type, group_id);
+        if version >= 4 {
+            return FindCoordinatorResponse::default()
+                .with_coordinators(request.coordinator_keys.into_iter().map(find).collect());
+        }
+        let entry = find(request.key);
+        FindCoordinatorResponse::default()
+            .with_error_code(entry.error_code)
+            .with_error_message(entry.error_message)
+            .with_node_id(entry.node_id)
+            .with_host(entry.host)
+            .with_port(entry.port)
+    }
+}

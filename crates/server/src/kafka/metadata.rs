@@ -1,0 +1,172 @@
+//! Metadata and DescribeCluster, from this node's map and view.
+
+use std::io;
+
+use forklog_core::catalog::ClusterMap;
+use forklog_kafka::protocol::ResponseError;
+use forklog_kafka::protocol::messages::describe_cluster_response::DescribeClusterBroker;
+use forklog_kafka::protocol::messages::metadata_response::{
+    MetadataResponseBroker, MetadataResponsePartition, MetadataResponseTopic,
+};
+use forklog_kafka::protocol::messages::{
+    BrokerId, DescribeClusterResponse, MetadataRequest, MetadataResponse, TopicName,
+};
+use forklog_kafka::wire::{OutputBuffer, encode_response};
+
+use super::{Client, finish_fork_work};
+use crate::cluster::ClusterView;
+use crate::controller::{ControllerRequest, TopicKey};
+use crate::forks::{Access, Target};
+use crate::node::TrafficClass;
+
+/// A larger response is built away from the production threads.
+const MAX_INLINE_PARTITIONS: u32 = 64;
+const MAX_RESPONSE_PARTITIONS: u32 = 1_000_000;
+
+fn describe_partitions(
+    target: &Target,
+    map: &ClusterMap,
+    view: &ClusterView,
+) -> Vec<MetadataResponsePartition> {
+    let placement = target.get_placement();
+    let to_brokers = |node_ids: &mut dyn Iterator<Item = &u32>| {
+        node_ids.map(|&id| BrokerId(id as i32)).collect()
+    };
+    let describe = |partition: u32| {
+        let shard_id = placement.get_shard_id(partition);
+        let (shard, replicas) = (
+            view.get_shard(shard_id),
+            map.shards.get(shard_id as usize).map_or(&[][..], Vec::as_slice),
+        );
+        MetadataResponsePartition::default()
+            .with_partition_index(partition as i32)
+            .with_error_code(if shard.leader.is_some() {
+                0
+            } else {
+                ResponseError::LeaderNotAvailable.code()
+            })
+            .with_leader_id(BrokerId(shard.leader.map_or(-1, |leader| leader as i32)))
+            .with_leader_epoch(target.get_leader_epoch(shard.term))
+            .with_replica_nodes(to_brokers(&mut replicas.iter()))
+            .with_isr_nodes(to_brokers(&mut shard.in_sync_replicas.iter()))
+            .with_offline_replicas(to_brokers(
+                &mut replicas.iter().filter(|id| !view.live_nodes.contains_key(id)),
+            ))
+    };
+    (0..placement.partition_count).map(describe).collect()
+}
+
+impl Client {
+    /// All topics, and an agent's own forks. Other forks are left out, so that a pattern
+    /// subscription never picks one up.
+    async fn list_visible_targets(&mut self) -> Vec<Target> {
+        let mut targets: Vec<_> =
+            self.node.map.load().iter_topics().cloned().map(Target::Topic).collect();
+        if self.principal.is_agent {
+            let request = ControllerRequest::ListForksOf { owner: self.principal.name.to_string() };
+            let names = finish_fork_work(
+                self.get_fork_deadline(),
+                self.node.call_controller::<Vec<String>>(TrafficClass::Fork, request),
+            )
+            .await;
+            let keys = names.unwrap_or_default().into_iter().map(|name| Ok(TopicKey::Name(name)));
+            targets.extend(self.resolve_all(keys, Access::Inspect).await.into_iter().flatten());
+        }
+        targets
+    }
+
+    pub(super) async fn describe_metadata(
+        &mut self,
+        correlation_id: i32,
+        version: i16,
+        request: MetadataRequest,
+    ) -> io::Result<OutputBuffer> {
+        let (mut targets, mut topics) = (Vec::new(), Vec::new());
+        match request.topics.filter(|topics| version > 0 || !topics.is_empty()) {
+            None => targets.extend(self.list_visible_targets().await.into_iter().enumerate()),
+            Some(mut requested) => {
+                let mut seen = forklog_env::HashSet::default();
+                requested.retain(|topic| seen.insert((topic.name.clone(), topic.topic_id)));
+                let create_key = |topic: &forklog_kafka::protocol::messages::metadata_request::MetadataRequestTopic| match &topic.name {
+                    Some(name) if !name.is_empty() => self.create_key(name, uuid::Uuid::nil()),
+                    _ => self.create_key("", topic.topic_id),
+                };
+                let keys: Vec<_> = requested.iter().map(create_key).collect();
+                for (topic, target) in
+                    requested.into_iter().zip(self.resolve_all(keys, Access::Inspect).await)
+                {
+                    let mut entry = MetadataResponseTopic::default().with_topic_id(topic.topic_id);
+                    entry.name = topic.name.or_else(|| (version < 12).then(TopicName::default));
+                    match target {
+                        Ok(target) => targets.push((topics.len(), target)),
+                        Err(error) if error.is(ResponseError::NotLeaderOrFollower) => {
+                            entry.error_code = ResponseError::LeaderNotAvailable.code()
+                        }
+                        Err(error) => entry.error_code = error.code,
+                    }
+                    topics.push(entry);
+                }
+            }
+        }
+        topics.resize(topics.len().max(targets.len()), MetadataResponseTopic::default());
+        let mut partition_count = 0;
+        targets.retain(|(index, target)| {
+            let topic = &mut topics[*index];
+            (topic.name, topic.topic_id) = (
+                Some(TopicName(target.get_name().to_owned().into())),
+                self.encode_topic_id(target.get_id()),
+            );
+            partition_count = MAX_RESPONSE_PARTITIONS
+                .saturating_add(1)
+                .min(partition_count + target.get_placement().partition_count);
+            if partition_count > MAX_RESPONSE_PARTITIONS {
+                topic.error_code = ResponseError::PolicyViolation.code();
+            }
+            topic.error_code == 0
+        });
+        let to_broker = |(id, host, port, rack): (i32, _, _, _)| {
+            MetadataResponseBroker::default()
+                .with_node_id(id.into())
+                .with_host(host)
+                .with_port(port)
+                .with_rack(rack)
+        };
+        let mut response = MetadataResponse::default()
+            .with_brokers(self.list_brokers().into_iter().map(to_broker).collect())
+            .with_cluster_id(Some(self.node.config.cluster_id.clone().into()))
+            // Every node accepts the requests that clients send to the controller.
+            .with_controller_id(BrokerId(self.node.config.node_id as i32))
+            .with_topics(topics);
+        let (map, view) = (self.node.map.load_full(), self.node.gossip.get_view().clone());
+        let encode = async move {
+            for (index, target) in &targets {
+                response.topics[*index].partitions = describe_partitions(target, &map, &view);
+            }
+            let mut output = OutputBuffer::default();
+            encode_response(&mut output, correlation_id, version, &response)
+                .map(|()| output)
+                .map_err(io::Error::other)
+        };
+        if partition_count <= MAX_INLINE_PARTITIONS || self.get_class() == TrafficClass::Fork {
+            return encode.await;
+        }
+        self.node
+            .environment
+            .spawn_with_handle(TrafficClass::Production.get_worker_pool(), encode)
+            .await
+    }
+
+    pub(super) fn describe_cluster(&self) -> DescribeClusterResponse {
+        let to_broker = |(id, host, port, rack): (i32, _, _, _)| {
+            DescribeClusterBroker::default()
+                .with_broker_id(id.into())
+                .with_host(host)
+                .with_port(port)
+                .with_rack(rack)
+        };
+        DescribeClusterResponse::default()
+            .with_cluster_id(self.node.config.cluster_id.clone().into())
+            .with_controller_id(BrokerId(self.node.config.node_id as i32))
+            .with_brokers(self.list_brokers().into_iter().map(to_broker).collect())
+    }
+}

@@ -1,0 +1,184 @@
+//! The Kafka protocol.
+
+mod configs;
+mod connection;
+mod dispatch;
+mod fetch;
+mod groups;
+mod metadata;
+mod offsets;
+mod produce;
+mod topics;
+mod versions;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use forklog_core::{ShardId, TopicId};
+use forklog_env::{Pool, Stream};
+use forklog_kafka::protocol::ResponseError;
+use forklog_kafka::protocol::protocol::StrBytes;
+use tokio::time::Instant;
+use uuid::Uuid;
+
+use self::connection::Connection;
+use self::groups::Coordinators;
+use crate::controller::TopicKey;
+use crate::error::{RequestError, Result};
+use crate::forks::{Access, Principal, Target};
+use crate::node::{Node, TrafficClass};
+
+/// Kafka answers in order, so production waits this long at most for fork work on its connection.
+const SHARED_CONNECTION_TIMEOUT: Duration = Duration::from_millis(25);
+/// Below the request timeouts of clients.
+const FORK_WORK_TIMEOUT: Duration = Duration::from_secs(8);
+
+pub(crate) struct Broker {
+    node: Arc<Node>,
+    coordinators: Coordinators,
+}
+
+impl Broker {
+    pub fn new(node: Arc<Node>) -> Arc<Self> {
+        Arc::new(Self { coordinators: Coordinators::new(&node), node })
+    }
+
+    pub fn serve_client(self: &Arc<Self>, stream: Box<dyn Stream>, remote_address: String) {
+        let client = Client {
+            node: self.node.clone(),
+            principal: Principal::default(),
+            remote_address,
+            has_production_traffic: false,
+            has_fork_traffic: false,
+        };
+        // The first request decides the pool, so that a storm of agents never reaches production.
+        self.node
+            .environment
+            .spawn(Pool::Background, Connection::new(self.clone(), client).start(stream));
+    }
+}
+
+/// Who is on a connection, and what it has been used for.
+struct Client {
+    node: Arc<Node>,
+    principal: Principal,
+    remote_address: String,
+    has_production_traffic: bool,
+    has_fork_traffic: bool,
+}
+
+impl Client {
+    /// The class whose threads should serve the connection.
+    fn get_class(&self) -> TrafficClass {
+        let is_fork =
+            self.principal.is_agent || (self.has_fork_traffic && !self.has_production_traffic);
+        if is_fork { TrafficClass::Fork } else { TrafficClass::Production }
+    }
+
+    /// Returns the class of reading or writing `target`.
+    fn record_use(&mut self, target: &Target) -> TrafficClass {
+        let class = self.principal.get_class(target);
+        match class {
+            TrafficClass::Production => self.has_production_traffic = true,
+            TrafficClass::Fork => self.has_fork_traffic = true,
+        }
+        class
+    }
+
+    fn get_fork_deadline(&self) -> Instant {
+        Instant::now()
+            + if self.has_production_traffic {
+                SHARED_CONNECTION_TIMEOUT
+            } else {
+                FORK_WORK_TIMEOUT
+            }
+    }
+
+    /// Resolves all `keys` with at most one controller round, and records a use of each target.
+    async fn resolve_all(
+        &mut self,
+        keys: impl IntoIterator<Item = Result<TopicKey>>,
+        access: Access,
+    ) -> Vec<Result<Target>> {
+        let node = self.node.clone();
+        let start = |key: Result<TopicKey>| {
+            let key = key?;
+            let is_production = access == Access::Use
+                && !self.principal.is_agent
+                && node.find_topic(&key).is_some();
+            self.has_production_traffic |= is_production;
+            Ok(node.resolve(key, access))
+        };
+        let resolutions: Vec<Result<_>> = keys.into_iter().map(start).collect();
+        let (deadline, mut targets) =
+            (self.get_fork_deadline(), Vec::with_capacity(resolutions.len()));
+        for resolution in resolutions {
+            let target = async { finish_fork_work(deadline, resolution?).await }.await;
+            if let (Ok(target), Access::Use) = (&target, access) {
+                self.record_use(target);
+            }
+            targets.push(target);
+        }
+        targets
+    }
+
+    fn encode_topic_id(&self, topic_id: TopicId) -> Uuid {
+        Uuid::from_u64_pair(self.node.map.load().cluster_uid, topic_id)
+    }
+
+    /// Requests name a topic by its ID, or by its name if the ID is nil.
+    fn create_key(&self, name: &str, uuid: Uuid) -> Result<TopicKey> {
+        if uuid.is_nil() {
+            return crate::topics::check_name(name).map(|()| TopicKey::Name(name.to_owned()));
+        }
+        let (cluster_uid, topic_id) = uuid.as_u64_pair();
+        if cluster_uid != self.node.map.load().cluster_uid {
+            return Err(RequestError::new(
+                ResponseError::UnknownTopicId,
+                "the topic ID is of another cluster",
+            ));
+        }
+        Ok(TopicKey::Id(topic_id))
+    }
+
+    /// The leader's ID and epoch, if another node is known to lead the shard.
+    fn find_other_leader(&self, target: &Target, shard_id: ShardId) -> Option<(i32, i32)> {
+        let view = self.node.gossip.get_view();
+        let shard = view.get_shard(shard_id);
+        let leader = shard.leader.filter(|&leader| leader != self.node.config.node_id)?;
+        Some((leader as i32, target.get_leader_epoch(shard.term)))
+    }
+
+    /// The live nodes: ID, host, port and rack.
+    fn list_brokers(&self) -> Vec<(i32, StrBytes, i32, Option<StrBytes>)> {
+        let view = self.node.gossip.get_view();
+        let describe = |(node_id, report): (&u32, &Arc<crate::cluster::NodeReport>)| {
+            let (host, port) = report.kafka_address.rsplit_once(':')?;
+            let host = host.trim_start_matches('[').trim_end_matches(']');
+            Some((
+                *node_id as i32,
+                host.to_owned().into(),
+                port.parse().ok()?,
+                report.rack.clone().map(Into::into),
+            ))
+        };
+        view.live_nodes.iter().filter_map(describe).collect()
+    }
+}
+
+/// Gives up on work that has no effect yet, with an error that every client retries.
+async fn finish_fork_work<T>(
+    deadline: Instant,
+    work: impl Future<Output = Result<T>>,
+) -> Result<T> {
+    let result = tokio::time::timeout_at(deadline, work).await;
+    result.unwrap_or_else(|_| Err(RequestError::not_leader("fork work is delayed by load; retry")))
+}
+
+/// The error code and message of a response.
+fn split_error<T>(result: &Result<T>) -> (i16, Option<StrBytes>) {
+    result
+        .as_ref()
+        .err()
+        .map_or((0, None), |error| (error.code, Some(error.message.clone().into())))
+}

@@ -1,0 +1,160 @@
+//! CreateTopics and DeleteTopics, for topics and forks. The entries of one request run concurrently.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use forklog_api::FORK_PARENT;
+use forklog_core::TopicId;
+use forklog_core::catalog::CatalogError;
+use forklog_env::Pool;
+use forklog_kafka::protocol::ResponseError;
+use forklog_kafka::protocol::messages::create_topics_request::CreatableTopic;
+use forklog_kafka::protocol::messages::create_topics_response::CreatableTopicResult;
+use forklog_kafka::protocol::messages::delete_topics_response::DeletableTopicResult;
+use forklog_kafka::protocol::messages::{
+    CreateTopicsRequest, CreateTopicsResponse, DeleteTopicsRequest, DeleteTopicsResponse, TopicName,
+};
+use futures::StreamExt;
+use uuid::Uuid;
+
+use super::{Client, split_error};
+use crate::error::{RequestError, Result};
+use crate::forks::{Access, Principal, create_fork};
+use crate::node::Node;
+use crate::topics::{check_name, create_topic, drop_topic_or_fork};
+
+const CONCURRENT_OPERATIONS: usize = 256;
+
+fn is_fork(topic: &CreatableTopic) -> bool {
+    topic.configs.iter().any(|config| config.name.as_str() == FORK_PARENT && config.value.is_some())
+}
+
+fn get_replication_factor(node: &Node) -> i16 {
+    node.config.get_initial_nodes().len().min(3) as i16
+}
+
+/// Returns the ID and the partition count.
+async fn create(
+    node: Arc<Node>,
+    principal: Principal,
+    topic: CreatableTopic,
+    is_dry_run: bool,
+) -> Result<(TopicId, u32)> {
+    check_name(&topic.name)?;
+    if !topic.assignments.is_empty() {
+        return Err(RequestError::new(
+            ResponseError::InvalidReplicaAssignment,
+            "manual replica assignment is not supported",
+        ));
+    }
+    // A request for fewer replicas is met by more.
+    if topic.replication_factor != -1
+        && !(1..=get_replication_factor(&node)).contains(&topic.replication_factor)
+    {
+        let message = format!(
+            "every partition has {} replicas, so {} is not possible",
+            get_replication_factor(&node),
+            topic.replication_factor
+        );
+        return Err(RequestError::new(ResponseError::InvalidReplicationFactor, message));
+    }
+    let partition_count =
+        (topic.num_partitions != -1).then_some(topic.num_partitions.max(0) as u32);
+    let to_pair = |config: &forklog_kafka::protocol::messages::create_topics_request::CreatableTopicConfig| Some((config.name.to_string(), config.value.as_ref()?.to_string()));
+    let configs: BTreeMap<_, _> = topic.configs.iter().filter_map(to_pair).collect();
+    if is_dry_run && node.resolve_name(&topic.name, Access::Inspect).await.is_ok() {
+        return Err(CatalogError::AlreadyExists.into());
+    }
+    if is_fork(&topic) {
+        let created =
+            create_fork(&node, &principal, &topic.name, partition_count, &configs, is_dry_run)
+                .await?;
+        node.metrics.created_forks.inc_by((!is_dry_run).into());
+        return Ok(created);
+    }
+    let partition_count = partition_count.unwrap_or(1);
+    Ok((
+        create_topic(&node, &principal, &topic.name, partition_count, &configs, is_dry_run).await?,
+        partition_count,
+    ))
+}
+
+/// Admin clients look for another node on NOT_CONTROLLER, and give up on NOT_LEADER_OR_FOLLOWER.
+fn split_admin_error<T>(
+    result: &Result<T>,
+) -> (i16, Option<forklog_kafka::protocol::protocol::StrBytes>) {
+    let (code, message) = split_error(result);
+    (
+        if code == ResponseError::NotLeaderOrFollower.code() {
+            ResponseError::NotController.code()
+        } else {
+            code
+        },
+        message,
+    )
+}
+
+impl Client {
+    pub(super) async fn create_topics(
+        &mut self,
+        request: CreateTopicsRequest,
+    ) -> CreateTopicsResponse {
+        self.has_fork_traffic |= request.topics.iter().any(is_fork);
+        let client = &*self;
+        let create_entry = |topic: CreatableTopic| async move {
+            let mut entry = CreatableTopicResult::default().with_name(topic.name.clone());
+            let pool = if is_fork(&topic) { Pool::Fork } else { Pool::Background };
+            let creation =
+                create(client.node.clone(), client.principal.clone(), topic, request.validate_only);
+            let result = client.node.environment.spawn_with_handle(pool, creation).await;
+            (entry.error_code, entry.error_message) = split_admin_error(&result);
+            if let Ok((topic_id, partition_count)) = result {
+                entry.topic_id =
+                    if topic_id == 0 { Uuid::nil() } else { client.encode_topic_id(topic_id) };
+                (entry.num_partitions, entry.replication_factor) =
+                    (partition_count as i32, get_replication_factor(&client.node));
+            }
+            entry
+        };
+        let entries =
+            futures::stream::iter(request.topics).map(create_entry).buffered(CONCURRENT_OPERATIONS);
+        CreateTopicsResponse::default().with_topics(entries.collect().await)
+    }
+
+    pub(super) async fn delete_topics(
+        &mut self,
+        request: DeleteTopicsRequest,
+    ) -> DeleteTopicsResponse {
+        let named = request.topic_names.into_iter().map(|name| (Some(name), Uuid::nil()));
+        let topics: Vec<_> = request
+            .topics
+            .into_iter()
+            .map(|topic| (topic.name, topic.topic_id))
+            .chain(named)
+            .collect();
+        let client = &*self;
+        let delete_entry = |(name, uuid): (Option<TopicName>, Uuid)| async move {
+            let key = client.create_key(name.as_ref().map_or("", |name| name), uuid);
+            let is_topic = key.as_ref().is_ok_and(|key| client.node.find_topic(key).is_some());
+            let (node, principal) = (client.node.clone(), client.principal.clone());
+            let deletion = async move { drop_topic_or_fork(&node, &principal, key?).await };
+            let result = client
+                .node
+                .environment
+                .spawn_with_handle(if is_topic { Pool::Background } else { Pool::Fork }, deletion)
+                .await;
+            let mut entry = DeletableTopicResult::default().with_name(name).with_topic_id(uuid);
+            (entry.error_code, entry.error_message) = split_admin_error(&result);
+            if let Ok(target) = result {
+                (entry.name, entry.topic_id) = (
+                    Some(TopicName(target.get_name().to_owned().into())),
+                    client.encode_topic_id(target.get_id()),
+                );
+            }
+            entry
+        };
+        let entries =
+            futures::stream::iter(topics).map(delete_entry).buffered(CONCURRENT_OPERATIONS);
+        DeleteTopicsResponse::default().with_responses(entries.collect().await)
+    }
+}

@@ -1,0 +1,78 @@
+//! The parts of a running node, shared by all of its tasks.
+
+use std::sync::Arc;
+
+use arc_swap::ArcSwap;
+use forklog_api::NodeConfig;
+use forklog_core::ShardId;
+use forklog_core::catalog::ClusterMap;
+use forklog_env::{Environment, Pool};
+use forklog_replication::{Channel, Host, Priority};
+use forklog_storage::{SegmentId, SegmentStore};
+use tokio::sync::mpsc;
+
+use crate::cluster::{Gossip, Peers};
+use crate::controller::Controller;
+use crate::forks::{ForkAdmission, Resolver};
+use crate::metrics::Metrics;
+use crate::shards::ShardMachine;
+
+/// Whose work a request is. It decides the threads, queues, caches and connections that it uses.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum TrafficClass {
+    Production,
+    Fork,
+}
+
+impl TrafficClass {
+    pub fn get_priority(self) -> Priority {
+        match self {
+            Self::Production => Priority::High,
+            Self::Fork => Priority::Low,
+        }
+    }
+
+    /// The pool for work that is too slow for the production threads.
+    pub fn get_worker_pool(self) -> Pool {
+        match self {
+            Self::Production => Pool::Background,
+            Self::Fork => Pool::Fork,
+        }
+    }
+
+    pub fn get_rpc_channel(self) -> Channel {
+        match self {
+            Self::Production => Channel::ControlRpc,
+            Self::Fork => Channel::ForkRpc,
+        }
+    }
+}
+
+pub(crate) struct Node {
+    pub environment: Environment,
+    pub config: NodeConfig,
+    pub map: ArcSwap<ClusterMap>,
+    pub gossip: Gossip,
+    pub peers: Arc<Peers>,
+    pub shards: Host<ShardMachine>,
+    pub segments: Arc<SegmentStore>,
+    /// Segments that a read found missing or corrupt.
+    pub suspect_segments: mpsc::UnboundedSender<SegmentId>,
+    /// Present on the controller's voters.
+    pub controller: Option<Controller>,
+    pub resolver: Resolver,
+    pub admission: ForkAdmission,
+    pub metrics: Metrics,
+}
+
+impl Node {
+    /// The shards that this node believes it leads.
+    pub fn list_led_shards(&self) -> Vec<ShardId> {
+        let status = self.shards.get_status();
+        status
+            .iter()
+            .filter(|(_, status)| status.is_established_leader)
+            .map(|(shard_id, _)| *shard_id)
+            .collect()
+    }
+}

@@ -1,0 +1,95 @@
+//! Writes a shard's segments, and copies them from a peer for catch-up and repair.
+
+use std::io;
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use forklog_core::NodeId;
+use forklog_core::shard::SealedChunks;
+use forklog_replication::{Channel, GroupFiles, GroupId};
+use forklog_storage::{ChunkBatch, SegmentId, SegmentManifest, SegmentStore};
+use futures::{StreamExt, TryStreamExt};
+use serde::de::DeserializeOwned;
+
+use super::{ShardMachine, ShardRequest};
+use crate::cluster::{Peers, Request};
+
+const CONCURRENT_COPIES: usize = 2;
+
+pub(crate) struct ShardFiles {
+    pub peers: Arc<Peers>,
+    pub segments: Arc<SegmentStore>,
+}
+
+impl ShardFiles {
+    async fn call<T: DeserializeOwned>(
+        &self,
+        source: NodeId,
+        request: ShardRequest,
+    ) -> io::Result<T> {
+        let result = self.peers.call(source, Channel::RepairRpc, &Request::Shard(request)).await;
+        result.map_err(|error| io::Error::other(error.message))
+    }
+
+    /// Copies the chunks that are live on `source`. Any other chunk was deleted by a committed entry,
+    /// which this replica applies before it serves the chunk's offsets.
+    pub async fn copy_segment(&self, source: NodeId, segment_id: SegmentId) -> io::Result<()> {
+        let manifest: Option<SegmentManifest> =
+            self.call(source, ShardRequest::DescribeSegment { segment_id }).await?;
+        let Some(manifest) = manifest else { return Ok(()) };
+        let read_range = |position, length| {
+            self.call(source, ShardRequest::ReadSegment { segment_id, position, length })
+        };
+        self.segments
+            .import_segment(segment_id, manifest, read_range)
+            .await
+            .map_err(io::Error::other)
+    }
+}
+
+#[async_trait]
+impl GroupFiles<ShardMachine> for ShardFiles {
+    async fn write_files(
+        &self,
+        shard_id: GroupId,
+        seal_index: u64,
+        chunks: &SealedChunks,
+    ) -> io::Result<()> {
+        if chunks.is_empty() {
+            return Ok(());
+        }
+        let convert_chunk = |batches: &Vec<forklog_core::shard::CachedBatch>| {
+            batches
+                .iter()
+                .map(|c| ChunkBatch { batch: c.batch.clone(), append_time_ms: c.append_time_ms })
+                .collect()
+        };
+        let chunks: Vec<_> = chunks.iter().map(convert_chunk).collect();
+        self.segments.write_segment(SegmentId { shard_id, seal_index }, &chunks).await
+    }
+
+    async fn fetch_snapshot(&self, source: NodeId, shard_id: GroupId) -> io::Result<Bytes> {
+        self.call(source, ShardRequest::GetSnapshot { shard_id }).await
+    }
+
+    async fn fetch_files(
+        &self,
+        source: NodeId,
+        shard_id: GroupId,
+        machine: &ShardMachine,
+    ) -> io::Result<()> {
+        let mut present = self.segments.list_segments(shard_id).await?;
+        present.sort_unstable();
+        let missing: Vec<_> = machine
+            .shard
+            .iter_segments(0)
+            .filter(|index| present.binary_search(index).is_err())
+            .collect();
+        futures::stream::iter(missing)
+            .map(|seal_index| self.copy_segment(source, SegmentId { shard_id, seal_index }))
+            .buffer_unordered(CONCURRENT_COPIES)
+            .try_collect()
+            .await
+    }
+}

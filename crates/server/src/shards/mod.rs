@@ -1,0 +1,61 @@
+//! This node's shard replicas: reads, retention, and the upkeep of their segment files.
+
+mod collector;
+mod disk_budget;
+mod files;
+mod machine;
+mod reader;
+mod requests;
+mod retention;
+mod upkeep;
+
+use std::sync::Arc;
+
+use forklog_core::shard::{ShardCommand, ShardOutput};
+use forklog_core::{ShardId, encode};
+use forklog_env::Pool;
+use forklog_replication::Priority;
+use forklog_storage::SegmentId;
+use tokio::sync::mpsc;
+
+pub(crate) use self::files::ShardFiles;
+pub(crate) use self::machine::{ShardMachine, Watcher};
+pub(crate) use self::reader::{LogReader, ReadPlan};
+pub(crate) use self::requests::{ShardRequest, handle_request};
+pub(crate) use self::retention::advance_starts;
+use crate::error::Result;
+use crate::node::Node;
+
+pub(crate) fn spawn_tasks(node: &Arc<Node>, suspect_segments: mpsc::UnboundedReceiver<SegmentId>) {
+    let environment = &node.environment;
+    environment.spawn(Pool::Background, retention::enforce_retention(node.clone()));
+    environment.spawn(Pool::Background, collector::collect_garbage(node.clone()));
+    environment.spawn(Pool::Background, disk_budget::measure_disk(node.clone()));
+    environment.spawn(Pool::Background, upkeep::free_dead_chunks(node.clone()));
+    environment.spawn(Pool::Background, upkeep::scrub_files(node.clone()));
+    environment.spawn(Pool::Background, upkeep::repair_segments(node.clone(), suspect_segments));
+}
+
+impl Node {
+    /// Runs `access` on the local replica, which may be behind its group.
+    pub fn access_shard<T: Send + 'static, F: FnOnce(&mut ShardMachine) -> T + Send + 'static>(
+        &self,
+        priority: Priority,
+        shard_id: ShardId,
+        access: F,
+    ) -> impl Future<Output = Result<T>> + use<T, F> {
+        self.shards.call(priority, move |replicas| {
+            Ok(access(replicas.get_mut(shard_id)?.get_machine_mut()))
+        })
+    }
+
+    /// Commits `command` in a shard that this node leads.
+    pub async fn commit_to_shard(
+        &self,
+        priority: Priority,
+        shard_id: ShardId,
+        command: &ShardCommand,
+    ) -> Result<ShardOutput> {
+        Ok(self.shards.propose(priority, shard_id, None, encode(command)).await?)
+    }
+}

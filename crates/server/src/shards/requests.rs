@@ -1,0 +1,121 @@
+//! Requests from other nodes to a shard's replica.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use forklog_core::catalog::ShardHoldings;
+use forklog_core::shard::{ShardCommand, ShardOutput};
+use forklog_core::{LogId, ShardId, TopicId, encode};
+use forklog_replication::Priority;
+use forklog_storage::{SegmentId, SegmentManifest};
+use serde::{Deserialize, Serialize};
+
+use crate::error::{RequestError, Result};
+use crate::forks::{PointQuery, answer_point_query};
+use crate::node::Node;
+
+/// About 100 microseconds on the production thread.
+const LOGS_PER_CALL: usize = 2000;
+
+/// Each variant's comment names the response.
+#[derive(Serialize, Deserialize)]
+pub(crate) enum ShardRequest {
+    /// Each partition's prefix.
+    QueryPoints(PointQuery),
+    /// The producer ID.
+    AllocateProducerId { shard_id: ShardId },
+    /// `()`
+    CloseTopic { shard_id: ShardId, topic_id: TopicId },
+    /// [`ShardHoldings`]
+    GetHoldings { shard_id: ShardId },
+    /// The checkpoint.
+    GetSnapshot { shard_id: ShardId },
+    /// The [`SegmentManifest`], or `None` if all of the segment was deleted.
+    DescribeSegment { segment_id: SegmentId },
+    /// The bytes.
+    ReadSegment { segment_id: SegmentId, position: u64, length: u32 },
+}
+
+pub(crate) async fn handle_request(node: &Arc<Node>, request: ShardRequest) -> Bytes {
+    match request {
+        ShardRequest::QueryPoints(query) => encode(&answer_point_query(node, query).await),
+        ShardRequest::AllocateProducerId { shard_id } => {
+            let command = ShardCommand::AllocateProducerId {
+                time_ms: node.gossip.get_view().get_expiry_time_ms(),
+            };
+            encode(&node.commit_to_shard(Priority::Low, shard_id, &command).await.map(|output| {
+                match output {
+                    ShardOutput::ProducerId(producer_id) => producer_id,
+                    output => unreachable!("an allocation returned {output:?}"),
+                }
+            }))
+        }
+        ShardRequest::CloseTopic { shard_id, topic_id } => encode(
+            &node
+                .commit_to_shard(Priority::High, shard_id, &ShardCommand::CloseTopic { topic_id })
+                .await
+                .map(drop),
+        ),
+        ShardRequest::GetHoldings { shard_id } => encode(&get_holdings(node, shard_id).await),
+        ShardRequest::GetSnapshot { shard_id } => encode(
+            &node
+                .shards
+                .read_snapshot(shard_id)
+                .await
+                .ok_or_else(|| RequestError::timed_out("no checkpoint is readable")),
+        ),
+        ShardRequest::DescribeSegment { segment_id } => {
+            encode(&describe_segment(node, segment_id).await)
+        }
+        ShardRequest::ReadSegment { segment_id, position, length } => {
+            let result = node.segments.read_segment_range(segment_id, position, length).await;
+            encode(&result.map_err(|error| node.report_segment_error(segment_id, error)))
+        }
+    }
+}
+
+async fn describe_segment(node: &Node, segment_id: SegmentId) -> Result<Option<SegmentManifest>> {
+    let ordinals = super::upkeep::get_live_ordinals(node, segment_id).await?;
+    let ordinals = ordinals
+        .ok_or_else(|| RequestError::timed_out("this replica has not written the segment yet"))?;
+    if ordinals.is_empty() {
+        return Ok(None);
+    }
+    let result = node.segments.describe_segment(segment_id, ordinals).await;
+    result.map(Some).map_err(|error| node.report_segment_error(segment_id, error))
+}
+
+async fn get_holdings(node: &Node, shard_id: ShardId) -> Result<ShardHoldings> {
+    let (mut holdings, mut next_id) = (ShardHoldings::default(), Some(0));
+    while let Some(first_id) = next_id {
+        let map = node.map.load_full();
+        let add_page = move |machine: &mut super::ShardMachine| {
+            let mut log_count = 0;
+            for (owner_id, is_dropped) in machine.shard.iter_owners(first_id) {
+                if log_count >= LOGS_PER_CALL {
+                    return (holdings, Some(owner_id));
+                }
+                let logs = machine.shard.get_logs(owner_id);
+                log_count += logs.len();
+                if !is_dropped && map.get_topic_by_id(owner_id).is_none() {
+                    holdings
+                        .tail_bytes
+                        .push((owner_id, logs.iter().map(|(_, log)| log.count_bytes()).sum()));
+                    continue;
+                }
+                for (partition, log) in logs {
+                    let chunks = log.list_held_chunks(if is_dropped {
+                        i64::MAX
+                    } else {
+                        log.get_start_offset()
+                    });
+                    holdings.held_chunks.push((LogId { owner_id, partition: *partition }, chunks));
+                }
+            }
+            (holdings, None)
+        };
+        (holdings, next_id) = node.access_shard(Priority::Low, shard_id, add_page).await?;
+    }
+    holdings.held_chunks.retain(|(_, chunks)| !chunks.is_empty());
+    Ok(holdings)
+}

@@ -1,0 +1,177 @@
+//! Keeps segment files equal to what the shards' state says: frees dead chunks, scrubs, and repairs.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use forklog_core::ShardId;
+use forklog_replication::Priority;
+use forklog_storage::{SegmentError, SegmentId};
+use tokio::sync::mpsc;
+use tokio::time::{Instant, sleep, sleep_until};
+
+use super::{ShardFiles, ShardMachine};
+use crate::error::Result;
+use crate::node::Node;
+
+const PASS_INTERVAL: Duration = Duration::from_secs(1);
+const REPAIR_RETRY_DELAY: Duration = Duration::from_secs(1);
+
+fn list_local_shards(node: &Node) -> Vec<ShardId> {
+    node.shards.get_status().keys().copied().collect()
+}
+
+/// Returns `None` for a segment that is not written yet. One that this replica's state does not
+/// reach is never taken for garbage, so a lost checkpoint deletes nothing.
+pub(super) async fn get_live_ordinals(
+    node: &Node,
+    segment_id: SegmentId,
+) -> Result<Option<Vec<u32>>> {
+    let SegmentId { shard_id, seal_index } = segment_id;
+    let get_ordinals = move |machine: &mut ShardMachine| {
+        (seal_index <= machine.durable_index)
+            .then(|| machine.shard.get_live_ordinals(seal_index).to_vec())
+    };
+    node.access_shard(Priority::Low, shard_id, get_ordinals).await
+}
+
+async fn shrink_segment(node: &Node, segment_id: SegmentId) {
+    if let Ok(Some(ordinals)) = get_live_ordinals(node, segment_id).await
+        && let Err(error) = node.segments.retain_chunks(segment_id, &ordinals).await
+    {
+        node.report_segment_error(segment_id, error);
+    }
+}
+
+/// After a restart or a snapshot: repeats deletions that were interrupted or never seen, and finds
+/// missing files.
+async fn reconcile_shard(node: Arc<Node>, shard_id: ShardId) {
+    let list_segments =
+        |machine: &mut ShardMachine| machine.shard.iter_segments(0).collect::<BTreeSet<_>>();
+    let Ok(mut seal_indexes) = node.access_shard(Priority::Low, shard_id, list_segments).await
+    else {
+        return;
+    };
+    seal_indexes.extend(node.segments.list_segments(shard_id).await.unwrap_or_default());
+    for seal_index in seal_indexes {
+        shrink_segment(&node, SegmentId { shard_id, seal_index }).await;
+    }
+}
+
+pub(super) async fn free_dead_chunks(node: Arc<Node>) {
+    loop {
+        sleep(PASS_INTERVAL).await;
+        for shard_id in list_local_shards(&node) {
+            let take_work = |machine: &mut ShardMachine| {
+                let seal_indexes: Vec<_> =
+                    std::iter::from_fn(|| machine.shard.pop_shrunk_segment(machine.durable_index))
+                        .collect();
+                (std::mem::take(&mut machine.is_reconciliation_due), seal_indexes)
+            };
+            let Ok((is_reconciliation_due, seal_indexes)) =
+                node.access_shard(Priority::Low, shard_id, take_work).await
+            else {
+                continue;
+            };
+            if is_reconciliation_due {
+                node.environment
+                    .spawn(forklog_env::Pool::Background, reconcile_shard(node.clone(), shard_id));
+            }
+            for seal_index in seal_indexes {
+                shrink_segment(&node, SegmentId { shard_id, seal_index }).await;
+            }
+        }
+    }
+}
+
+async fn verify_segment(node: &Node, segment_id: SegmentId) -> Result<(), SegmentError> {
+    match get_live_ordinals(node, segment_id).await {
+        Ok(Some(ordinals)) if !ordinals.is_empty() => {
+            node.segments.verify_segment(segment_id, &ordinals).await.map(drop)
+        }
+        _ => Ok(()),
+    }
+}
+
+/// Reads every segment and checkpoint once in each `scrub_interval_ms`, at an even pace. It starts
+/// at a random file, so that a node that restarts often still reaches all.
+pub(super) async fn scrub_files(node: Arc<Node>) {
+    let interval = Duration::from_millis(node.config.scrub_interval_ms);
+    loop {
+        sleep(PASS_INTERVAL.min(interval)).await;
+        // `None` is the shard's checkpoint.
+        let mut files = Vec::new();
+        for shard_id in list_local_shards(&node) {
+            let list_segments = |machine: &mut ShardMachine| {
+                machine.shard.iter_segments(0).map(Some).collect::<Vec<_>>()
+            };
+            let seal_indexes =
+                node.access_shard(Priority::Low, shard_id, list_segments).await.unwrap_or_default();
+            files.extend(
+                seal_indexes.into_iter().chain([None]).map(|seal_index| (shard_id, seal_index)),
+            );
+        }
+        let (start_time, file_count) = (Instant::now(), files.len() as u32);
+        files.rotate_left(
+            (node.environment.generate_random_u64() % u64::from(file_count.max(1))) as usize,
+        );
+        for (position, (shard_id, seal_index)) in (1..).zip(files) {
+            sleep_until(start_time + interval / file_count * position).await;
+            let Some(seal_index) = seal_index else {
+                node.shards.read_snapshot(shard_id).await;
+                continue;
+            };
+            let segment_id = SegmentId { shard_id, seal_index };
+            if let Err(error) = verify_segment(&node, segment_id).await {
+                node.report_segment_error(segment_id, error);
+            }
+        }
+        if let Some(controller) = &node.controller {
+            controller.verify_checkpoint().await;
+        }
+    }
+}
+
+/// Returns whether the segment is now intact. A read that raced a deletion also reports a segment,
+/// so it is verified first.
+async fn repair_segment(node: &Node, segment_id: SegmentId) -> bool {
+    let files = ShardFiles { peers: node.peers.clone(), segments: node.segments.clone() };
+    let replicas =
+        node.map.load().shards.get(segment_id.shard_id as usize).cloned().unwrap_or_default();
+    let Err(damage) = verify_segment(node, segment_id).await else {
+        shrink_segment(node, segment_id).await;
+        return true;
+    };
+    for source in replicas.into_iter().filter(|&replica| replica != node.config.node_id) {
+        let result = files.copy_segment(source, segment_id).await;
+        if result.is_ok() && verify_segment(node, segment_id).await.is_ok() {
+            tracing::warn!(?segment_id, source, %damage, "repaired a segment");
+            node.metrics.repaired_segments.inc();
+            shrink_segment(node, segment_id).await;
+            return true;
+        }
+        tracing::debug!(?segment_id, source, %damage, ?result, "cannot repair a segment from this peer");
+    }
+    false
+}
+
+pub(super) async fn repair_segments(
+    node: Arc<Node>,
+    mut suspects: mpsc::UnboundedReceiver<SegmentId>,
+) {
+    let mut damaged = BTreeSet::new();
+    loop {
+        if damaged.is_empty() {
+            damaged.extend(suspects.recv().await);
+        } else {
+            sleep(REPAIR_RETRY_DELAY).await;
+        }
+        damaged.extend(std::iter::from_fn(|| suspects.try_recv().ok()));
+        for segment_id in damaged.clone() {
+            if repair_segment(&node, segment_id).await {
+                damaged.remove(&segment_id);
+            }
+        }
+        node.metrics.damaged_segments.set(damaged.len() as i64);
+    }
+}

@@ -1,0 +1,239 @@
+//! Starts a node, and gives its process a handle to it.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, anyhow};
+use arc_swap::ArcSwap;
+use forklog_api::{AdminError, AdminRequest, AdminResponse, NodeConfig};
+use forklog_env::{Environment, Listener, Pool, Stream};
+use forklog_replication::{Channel, Dialer, Host, HostOptions};
+use forklog_storage::{SegmentStore, SegmentStoreOptions, SyncMonitor};
+use tokio::sync::{Notify, mpsc};
+use tokio::time::{Instant, sleep};
+
+use crate::cluster::{self, Gossip, Peers};
+use crate::controller::{self, Controller};
+use crate::forks::{ForkAdmission, Principal, Resolver};
+use crate::metrics::Metrics;
+use crate::node::Node;
+use crate::shards::{self, ShardFiles};
+use crate::{admin, kafka};
+
+const MIB: u64 = 1 << 20;
+const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
+const HANDOVER_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// How `memory_limit_mb` is divided. The rest is for state machines, connections and buffers.
+struct MemoryBudget {
+    write_cache: u64,
+    replay_cache: u64,
+    catch_up_cache: u64,
+    fork_responses: u64,
+    controller_log: u64,
+}
+
+impl MemoryBudget {
+    fn new(config: &NodeConfig) -> Self {
+        let total = config.memory_limit_mb * MIB;
+        // The WAL grows to about twice the write cache.
+        let disk_share = config.disk_limit_mb.map_or(u64::MAX, |limit_mb| limit_mb * MIB / 16);
+        // With a chosen segment size, more than a few segments for each replica are of no use.
+        let replica_count = u64::from(config.get_initial_shard_count()) * 3
+            / config.get_initial_nodes().len() as u64;
+        let segment_share = config
+            .segment_size_kb
+            .map_or(u64::MAX, |size_kb| (size_kb << 10) * 4 * replica_count.max(1));
+        Self {
+            write_cache: (total * 35 / 100).min(disk_share).min(segment_share),
+            replay_cache: total * 20 / 100,
+            catch_up_cache: total * 5 / 100,
+            fork_responses: total * 10 / 100,
+            controller_log: (total / 64).min(disk_share / 4).min(segment_share).min(32 * MIB),
+        }
+    }
+}
+
+/// Recovers the node from its data directory and starts all of its tasks. Call it on
+/// [`Pool::Background`].
+pub async fn start_node(
+    environment: Environment,
+    config: NodeConfig,
+) -> anyhow::Result<NodeHandle> {
+    config.validate().map_err(|message| anyhow!(message))?;
+    let data_directory = config.data_dir.display();
+    environment.disk.create_directory(&config.data_dir).await.context("cannot create data_dir")?;
+    let directory_lock =
+        environment.disk.lock_directory(&config.data_dir).await.map_err(|error| {
+            match error.kind() {
+                io::ErrorKind::WouldBlock => {
+                    anyhow!("the data directory {data_directory} is in use by another process")
+                }
+                _ => anyhow!("cannot lock the data directory {data_directory}: {error}"),
+            }
+        })?;
+    let listen = async |key: &str, address: &str| {
+        environment
+            .network
+            .listen(address)
+            .await
+            .with_context(|| format!("cannot listen on {key} {address}"))
+    };
+    let kafka_listener = listen("kafka_address", &config.kafka_address).await?;
+    let peer_listener = listen("peer_address", &config.peer_address).await?;
+    cluster::check_directory_owner(&environment, &config).await?;
+    let node = open_node(environment.clone(), config.clone())
+        .await
+        .with_context(|| format!("cannot open the data directory {data_directory}"))?;
+
+    let peer_node = node.clone();
+    let accept_peer = move |stream, _| cluster::serve_peer(&peer_node, stream);
+    environment.spawn(Pool::Background, accept_connections(peer_listener, accept_peer));
+    let broker = kafka::Broker::new(node.clone());
+    environment.spawn(Pool::Background, async move {
+        let _directory_lock = directory_lock;
+        accept_connections(kafka_listener, |stream, address| broker.serve_client(stream, address))
+            .await;
+    });
+    Ok(NodeHandle(node))
+}
+
+async fn open_node(environment: Environment, config: NodeConfig) -> io::Result<Arc<Node>> {
+    let budget = MemoryBudget::new(&config);
+    let dialer = Dialer {
+        environment: environment.clone(),
+        cluster_id: config.cluster_id.clone(),
+        node_id: config.node_id,
+    };
+    let peer_addresses: BTreeMap<_, _> = config
+        .get_initial_nodes()
+        .into_iter()
+        .map(|node| (node.node_id, node.peer_address))
+        .collect();
+    let peers = Arc::new(Peers::new(dialer.clone(), &peer_addresses));
+    let sync_monitor = Arc::new(SyncMonitor::new());
+    let segment_options = SegmentStoreOptions {
+        directory: config.data_dir.join("segments"),
+        fork_cache_bytes: budget.replay_cache,
+        catch_up_cache_bytes: budget.catch_up_cache,
+        sync_monitor: sync_monitor.clone(),
+    };
+    let segments = Arc::new(SegmentStore::open(&environment, segment_options).await?);
+
+    let status_listener = Arc::new(Notify::new());
+    let create_host_options = |directory: &str, channel, pool, memory_bytes: u64| HostOptions {
+        dialer: dialer.clone(),
+        channel,
+        pool,
+        peer_addresses: peer_addresses.clone(),
+        directory: config.data_dir.join(directory),
+        election_timeout: Duration::from_millis(config.election_timeout_ms),
+        memory_bytes,
+        checkpoint_bytes: None,
+        wal_file_size: config
+            .wal_file_size_kb
+            .map_or((memory_bytes / 16 / MIB).clamp(1, 32) * MIB, |kb| kb << 10),
+        sync_monitor: None,
+        status_listener: status_listener.clone(),
+    };
+    let shard_options = HostOptions {
+        checkpoint_bytes: config.segment_size_kb.map(|size_kb| size_kb << 10),
+        sync_monitor: Some(sync_monitor.clone()),
+        ..create_host_options("shards", Channel::ShardRaft, Pool::Production, budget.write_cache)
+    };
+    let shard_files = ShardFiles { peers: peers.clone(), segments: segments.clone() };
+    let shards = Host::open(shard_options, Arc::new(shard_files)).await?;
+    let controller_options = HostOptions {
+        checkpoint_bytes: Some(
+            (budget.controller_log / 4).min(config.segment_size_kb.map_or(MIB, |kb| kb << 10)),
+        ),
+        ..create_host_options(
+            "controller",
+            Channel::ControllerRaft,
+            Pool::Background,
+            budget.controller_log,
+        )
+    };
+    let controller = Controller::open(controller_options, peers.clone()).await?;
+
+    let (suspect_segments, suspect_receiver) = mpsc::unbounded_channel();
+    let (resolver, resolver_requests) = Resolver::new();
+    let node = Arc::new(Node {
+        map: ArcSwap::from_pointee(cluster::load_map(&environment, &config).await?),
+        gossip: Gossip::new(&environment, status_listener),
+        admission: ForkAdmission::new(budget.fork_responses),
+        metrics: Metrics::new(sync_monitor),
+        environment,
+        config,
+        peers,
+        shards,
+        segments,
+        suspect_segments,
+        controller,
+        resolver,
+    });
+    cluster::spawn_tasks(&node);
+    controller::spawn_tasks(&node);
+    shards::spawn_tasks(&node, suspect_receiver);
+    node.environment.spawn(Pool::Fork, resolver_requests.serve(node.clone()));
+    Ok(node)
+}
+
+async fn accept_connections(
+    mut listener: Box<dyn Listener>,
+    serve: impl Fn(Box<dyn Stream>, String),
+) {
+    loop {
+        match listener.accept().await {
+            Ok((stream, remote_address)) => serve(stream, remote_address),
+            Err(error) => {
+                tracing::warn!(%error, "cannot accept a connection");
+                sleep(ACCEPT_RETRY_DELAY).await;
+            }
+        }
+    }
+}
+
+#[derive(Clone)]
+pub struct NodeHandle(Arc<Node>);
+
+impl NodeHandle {
+    /// A node is ready when its replicas have caught up and it knows a leader for every shard.
+    pub fn check_readiness(&self) -> Result<(), String> {
+        admin::check_readiness(&self.0)
+    }
+
+    /// Returns OpenMetrics text.
+    pub fn encode_metrics(&self) -> String {
+        self.0.metrics.encode(&self.0)
+    }
+
+    pub async fn execute_admin(&self, request: AdminRequest) -> Result<AdminResponse, AdminError> {
+        admin::execute(&self.0, &Principal::default(), request).await
+    }
+
+    /// Hands over the leaderships that have a successor. All acknowledged data is already durable,
+    /// so the process can exit at any time.
+    pub async fn shut_down(&self) {
+        let node = &self.0;
+        node.shards.start_shutdown();
+        let controller_host = node.controller.as_ref().map(|controller| &controller.host);
+        controller_host.inspect(|host| host.start_shutdown());
+        let deadline = Instant::now() + HANDOVER_TIMEOUT;
+        let can_hand_over = || {
+            let tables = [Some(node.shards.get_status()), controller_host.map(Host::get_status)];
+            tables
+                .iter()
+                .flatten()
+                .flat_map(|table| table.values())
+                .any(|status| status.in_sync_replicas.len() > 1)
+        };
+        while can_hand_over() && Instant::now() < deadline {
+            sleep(Duration::from_millis(10)).await;
+        }
+        // Clients learn the new leaders from this node's errors, and its vote may still be needed.
+        sleep(Duration::from_millis(100)).await;
+    }
+}

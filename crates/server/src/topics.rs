@@ -1,0 +1,195 @@
+//! Creates, alters and deletes topics, and drops forks.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use forklog_api::{PRODUCER_IDEMPOTENCE_REQUIRED, RETENTION_BYTES, RETENTION_MS};
+use forklog_core::TopicId;
+use forklog_core::catalog::{CatalogCommand, TopicConfig};
+use forklog_kafka::protocol::ResponseError;
+use tokio::time::{sleep, timeout};
+
+use crate::cluster::wait_for_map_everywhere;
+use crate::controller::{TopicKey, commit_command};
+use crate::error::{RequestError, Result};
+use crate::forks::{Access, Principal, Target};
+use crate::node::{Node, TrafficClass};
+
+const MAX_NAME_LENGTH: usize = 249;
+const MAX_PARTITION_COUNT: u32 = 100_000;
+const DELETION_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// Kafka configs that have one possible value here. Any other value is refused, never ignored.
+pub(crate) const FIXED_CONFIGS: [(&str, &str); 5] = [
+    ("cleanup.policy", "delete"),
+    ("compression.type", "producer"),
+    ("message.timestamp.type", "CreateTime"),
+    ("min.insync.replicas", "2"),
+    ("unclean.leader.election.enable", "false"),
+];
+
+pub(crate) fn check_name(name: &str) -> Result<()> {
+    let is_legal = |character: char| character.is_ascii_alphanumeric() || "._-".contains(character);
+    if name.is_empty()
+        || name.len() > MAX_NAME_LENGTH
+        || name == "."
+        || name == ".."
+        || !name.chars().all(is_legal)
+    {
+        let message = format!(
+            "a name has 1 to {MAX_NAME_LENGTH} ASCII letters, digits, '.', '_' or '-', and is not . or .."
+        );
+        return Err(RequestError::new(ResponseError::InvalidTopicException, message));
+    }
+    Ok(())
+}
+
+pub(crate) fn parse_integer(name: &str, value: &str, minimum: i64) -> Result<i64> {
+    let number = value.trim().parse().ok().filter(|number| *number >= minimum);
+    number.ok_or_else(|| {
+        RequestError::invalid_config(format!(
+            "{name} must be an integer of at least {minimum}, but is {value:.40}"
+        ))
+    })
+}
+
+pub(crate) fn parse_boolean(name: &str, value: &str) -> Result<bool> {
+    let parsed = value.trim().to_ascii_lowercase().parse();
+    parsed.map_err(|_| {
+        RequestError::invalid_config(format!("{name} must be true or false, but is {value:.40}"))
+    })
+}
+
+/// A `value` of `None` restores the default.
+fn set_config(config: &mut TopicConfig, name: &str, value: Option<&str>) -> Result<()> {
+    match name {
+        RETENTION_MS => {
+            config.retention_ms = value.map(|value| parse_integer(name, value, -1)).transpose()?
+        }
+        RETENTION_BYTES => {
+            config.retention_bytes =
+                value.map(|value| parse_integer(name, value, -1)).transpose()?
+        }
+        PRODUCER_IDEMPOTENCE_REQUIRED => {
+            config.requires_idempotence =
+                value.map(|value| parse_boolean(name, value)).transpose()?
+        }
+        // A majority always syncs, which satisfies a lower minimum too.
+        "min.insync.replicas" if value == Some("1") => {}
+        _ => match FIXED_CONFIGS.iter().find(|(fixed_name, _)| *fixed_name == name) {
+            Some((_, fixed)) if value.is_none_or(|value| value.trim() == *fixed) => {}
+            Some((_, fixed)) => {
+                return Err(RequestError::invalid_config(format!(
+                    "only {name}={fixed} is supported"
+                )));
+            }
+            None if name.starts_with("fork.") => {
+                return Err(RequestError::invalid_config(format!(
+                    "{name:.80} is not supported without fork.parent"
+                )));
+            }
+            None => {
+                return Err(RequestError::invalid_config(format!(
+                    "the topic config {name:.80} is not supported"
+                )));
+            }
+        },
+    }
+    Ok(())
+}
+
+async fn change_map(node: &Arc<Node>, command: CatalogCommand) -> Result<TopicId> {
+    let committed = commit_command(node, TrafficClass::Production, command).await?;
+    wait_for_map_everywhere(node, committed.map_version).await;
+    Ok(committed.result?)
+}
+
+/// Returns the topic's ID, which is 0 with `is_dry_run`.
+pub(crate) async fn create_topic(
+    node: &Arc<Node>,
+    principal: &Principal,
+    name: &str,
+    partition_count: u32,
+    configs: &BTreeMap<String, String>,
+    is_dry_run: bool,
+) -> Result<TopicId> {
+    principal.check_production_access(name)?;
+    if !(1..=MAX_PARTITION_COUNT).contains(&partition_count) {
+        let message =
+            format!("a topic has 1 to {MAX_PARTITION_COUNT} partitions, but not {partition_count}");
+        return Err(RequestError::new(ResponseError::InvalidPartitions, message));
+    }
+    let mut config = TopicConfig::default();
+    configs.iter().try_for_each(|(name, value)| set_config(&mut config, name, Some(value)))?;
+    if is_dry_run {
+        return Ok(0);
+    }
+    let highest_term = node.gossip.get_view().get_highest_term();
+    change_map(
+        node,
+        CatalogCommand::CreateTopic {
+            name: name.to_owned(),
+            partition_count,
+            config,
+            highest_term,
+        },
+    )
+    .await
+}
+
+/// With `is_incremental`, configs that are not named keep their values.
+pub(crate) async fn alter_topic(
+    node: &Arc<Node>,
+    principal: &Principal,
+    name: &str,
+    changes: &[(&str, Option<&str>)],
+    is_incremental: bool,
+    is_dry_run: bool,
+) -> Result<()> {
+    let Target::Topic(topic) = node.resolve_name(name, Access::Inspect).await? else {
+        return Err(RequestError::invalid_config(format!(
+            "{name} is a fork, whose configs cannot change; `forklog fork renew` sets its lease"
+        )));
+    };
+    principal.check_production_access(name)?;
+    let mut config = if is_incremental { topic.config.clone() } else { TopicConfig::default() };
+    changes.iter().try_for_each(|(name, value)| set_config(&mut config, name, *value))?;
+    if !is_dry_run {
+        let (topic_id, expected) = (topic.placement.root_id, topic.config.clone());
+        change_map(node, CatalogCommand::AlterTopic { topic_id, expected, config }).await?;
+    }
+    Ok(())
+}
+
+/// Returns what was dropped. A topic's name is free again when this returns.
+pub(crate) async fn drop_topic_or_fork(
+    node: &Arc<Node>,
+    principal: &Principal,
+    key: TopicKey,
+) -> Result<Target> {
+    let target = node.resolve(key, Access::Inspect).await?;
+    let command = CatalogCommand::Drop {
+        name: target.get_name().to_owned(),
+        expected_id: Some(target.get_id()),
+    };
+    if target.is_fork() {
+        commit_command(node, TrafficClass::Fork, command).await?.result?;
+        return Ok(target);
+    }
+    principal.check_production_access(target.get_name())?;
+    let topic_id = change_map(node, command).await?;
+    let is_present = || {
+        let map = node.map.load();
+        map.iter_topics()
+            .chain(&map.deleted_topics)
+            .any(|topic| topic.placement.root_id == topic_id)
+    };
+    timeout(DELETION_TIMEOUT, async {
+        while is_present() {
+            sleep(Duration::from_millis(5)).await;
+        }
+    })
+    .await?;
+    Ok(target)
+}
