@@ -1,1 +1,16 @@
+//! Runs the shipped server as a whole cluster on [`forklog_simenv`], under the workload and the
+//! checker of [`forklog_verify`], while it injects faults. See `docs/simulator.md`.
 
+mod cluster;
+mod nemesis;
+mod node;
+mod run;
+mod settings;
+mod trace;
+
+pub use cluster::{Cluster, RECOVERY_TIMEOUT, wait_until};
+pub use nemesis::{DataLossFault, Fault, NetworkFault, NodeFault};
+pub use node::Node;
+pub use run::{RunOptions, RunSummary, run_seed};
+pub use settings::{ClusterSettings, FaultSettings};
+pub use trace::enable_tracing;

@@ -1,0 +1,138 @@
+//! The nodes of one run, and the conditions that a run waits for.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use forklog_api::{InitialNode, NodeConfig};
+use forklog_simenv::{Host, SimulatedNetwork, Simulation};
+use tokio::time::{Instant, sleep};
+
+use crate::{ClusterSettings, Node};
+
+const KAFKA_PORT: u16 = 9092;
+const PEER_PORT: u16 = 9094;
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// The virtual time in which a cluster without faults must recover from the earlier ones.
+pub const RECOVERY_TIMEOUT: Duration = Duration::from_secs(120);
+
+/// Repeats `check` until it succeeds. After `timeout`, returns its last error.
+pub async fn wait_until<T>(timeout: Duration, check: impl AsyncFn() -> Result<T>) -> Result<T> {
+    let deadline = Instant::now() + timeout;
+    loop {
+        match check().await {
+            Err(_) if Instant::now() < deadline => sleep(POLL_INTERVAL).await,
+            result => return result.with_context(|| format!("timeout after {timeout:?}")),
+        }
+    }
+}
+
+pub struct Cluster {
+    pub simulation: Simulation,
+    /// In the order of their IDs, which start at 1.
+    pub nodes: Vec<Node>,
+}
+
+impl Cluster {
+    /// Adds the hosts and starts their servers.
+    pub fn start(simulation: Simulation, settings: &ClusterSettings) -> Result<Self> {
+        simulation.get_network().set_profile(settings.network_profile);
+        simulation.get_network().mark_framed_port(PEER_PORT);
+        let initial_nodes: Vec<_> = (1..=settings.node_count)
+            .map(|node_id| InitialNode {
+                node_id,
+                peer_address: format!("node-{node_id}:{PEER_PORT}"),
+            })
+            .collect();
+        let create_node = |InitialNode { node_id, peer_address }| {
+            let host = simulation.add_host(&format!("node-{node_id}"));
+            host.set_scheduling_profile(settings.scheduling_profile);
+            host.get_disk().set_latency(settings.disk_latency);
+            let config = NodeConfig {
+                node_id,
+                data_dir: "/data".into(),
+                kafka_address: format!("{}:{KAFKA_PORT}", host.get_name()),
+                peer_address,
+                initial_nodes: initial_nodes.clone(),
+                ..settings.node_config.clone()
+            };
+            Node::new(host, config)
+        };
+        let nodes = initial_nodes.iter().cloned().map(create_node).collect();
+        let cluster = Self { simulation, nodes };
+        cluster.start_servers()?;
+        Ok(cluster)
+    }
+
+    pub fn get_network(&self) -> &SimulatedNetwork {
+        self.simulation.get_network()
+    }
+
+    pub fn get_node(&self, node_id: u32) -> &Node {
+        &self.nodes[node_id as usize - 1]
+    }
+
+    pub fn list_other_nodes(&self, node: &Node) -> Vec<&Node> {
+        self.nodes.iter().filter(|other| other.get_id() != node.get_id()).collect()
+    }
+
+    pub fn list_kafka_addresses(&self) -> Vec<String> {
+        self.nodes.iter().map(|node| node.config.kafka_address.clone()).collect()
+    }
+
+    /// Starts each server that is not running.
+    pub fn start_servers(&self) -> Result<()> {
+        self.nodes.iter().try_for_each(Node::start_server)
+    }
+
+    /// Blocks both directions between `node` and the other nodes. Clients still reach it.
+    pub fn isolate_node(&self, node: &Node) {
+        let other_hosts: Vec<Host> =
+            self.list_other_nodes(node).iter().map(|other| other.host.clone()).collect();
+        self.get_network().partition_hosts(std::slice::from_ref(&node.host), &other_hosts);
+    }
+
+    /// Runs `task`, but fails as soon as a node stops itself without an injected cause.
+    pub async fn supervise<T>(&self, task: impl Future<Output = Result<T>>) -> Result<T> {
+        let mut task = std::pin::pin!(task);
+        loop {
+            let result = tokio::time::timeout(POLL_INTERVAL, &mut task).await;
+            self.nodes.iter().try_for_each(Node::check_stop_reason)?;
+            if let Ok(result) = result {
+                return result;
+            }
+        }
+    }
+
+    async fn check_health(&self) -> Result<()> {
+        self.nodes.iter().try_for_each(Node::check_readiness)?;
+        for node in &self.nodes {
+            for shard in node.get_cluster_status().await?.shards {
+                ensure!(
+                    shard.leader.is_some() && shard.in_sync_replicas.len() == shard.replicas.len(),
+                    "node {} reports {shard:?}",
+                    node.get_id()
+                );
+            }
+        }
+        Ok(())
+    }
+
+    /// Waits until every node is ready and reports that all replicas are in sync.
+    pub async fn wait_until_healthy(&self) -> Result<()> {
+        (wait_until(RECOVERY_TIMEOUT, async || self.check_health().await).await)
+            .context("the cluster is not healthy")
+    }
+
+    pub async fn wait_until_segments_are_deleted(&self) -> Result<()> {
+        let check_disks = async || {
+            for node in &self.nodes {
+                let (node_id, byte_count) = (node.get_id(), node.get_segment_bytes());
+                let paths = node.host.get_disk().list_files(node.get_data_path("segments"));
+                ensure!(byte_count == 0, "node {node_id} has {byte_count} bytes; files: {paths:?}");
+            }
+            Ok(())
+        };
+        (wait_until(RECOVERY_TIMEOUT, check_disks).await)
+            .context("segments remain after all topics and forks were dropped")
+    }
+}

@@ -1,0 +1,123 @@
+//! One server process on a simulated host.
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail};
+use forklog_api::{AdminRequest, AdminResponse, ClusterStatus, NodeConfig};
+use forklog_env::{Environment, Pool};
+use forklog_server::NodeHandle;
+use forklog_simenv::{Host, INJECTED_SYNC_ERROR};
+use parking_lot::Mutex;
+use tokio::sync::oneshot;
+
+const CALL_TIMEOUT: Duration = Duration::from_secs(10);
+
+#[derive(Default)]
+struct NodeState {
+    start_count: u64,
+    /// The server of the latest process, once it has recovered.
+    server: Option<(Environment, NodeHandle)>,
+}
+
+pub struct Node {
+    pub host: Host,
+    pub config: NodeConfig,
+    state: Arc<Mutex<NodeState>>,
+}
+
+impl Node {
+    pub(crate) fn new(host: Host, config: NodeConfig) -> Self {
+        Self { host, config, state: Arc::default() }
+    }
+
+    pub fn get_id(&self) -> u32 {
+        self.config.node_id
+    }
+
+    /// Returns the path of an entry of the data directory, such as `shards/wal`.
+    pub fn get_data_path(&self, entry: impl AsRef<Path>) -> PathBuf {
+        self.config.data_dir.join(entry)
+    }
+
+    pub fn get_segment_bytes(&self) -> u64 {
+        self.host.get_disk().get_used_bytes(self.get_data_path("segments"))
+    }
+
+    /// Identifies the current process, or returns `None` if the node is stopped.
+    pub fn get_process_id(&self) -> Option<u64> {
+        self.host.is_running().then(|| self.state.lock().start_count)
+    }
+
+    /// Fails if the latest process stopped itself for any reason but an injected sync failure.
+    pub fn check_stop_reason(&self) -> Result<()> {
+        match self.host.get_stop_reason() {
+            Some(reason) if !reason.contains(INJECTED_SYNC_ERROR) => {
+                bail!("node {} stopped: {reason}", self.get_id())
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Starts the server unless it is running, and returns before it has recovered.
+    pub fn start_server(&self) -> Result<()> {
+        if self.host.is_running() {
+            return Ok(());
+        }
+        self.check_stop_reason()?;
+        tracing::info!(node_id = self.get_id(), "starting node");
+        let environment = self.host.start_process();
+        let start_count = self.state.lock().start_count + 1;
+        *self.state.lock() = NodeState { start_count, server: None };
+        let (state, config) = (self.state.clone(), self.config.clone());
+        environment.clone().spawn(Pool::Background, async move {
+            match forklog_server::start_node(environment.clone(), config).await {
+                Ok(handle) => state.lock().server = Some((environment, handle)),
+                Err(error) => environment.runtime.stop_node(&format!("cannot start: {error:#}")),
+            }
+        });
+        Ok(())
+    }
+
+    fn get_server(&self) -> Result<(Environment, NodeHandle)> {
+        let server = self.state.lock().server.clone().filter(|_| self.host.is_running());
+        server.with_context(|| format!("node {} has not started", self.get_id()))
+    }
+
+    /// Runs `call` as a task of the node, so that a pause or a kill applies to it.
+    async fn call_server<F>(&self, call: impl FnOnce(NodeHandle) -> F) -> Result<F::Output>
+    where
+        F: Future<Output: Send> + Send + 'static,
+    {
+        let (environment, handle) = self.get_server()?;
+        let (sender, receiver) = oneshot::channel();
+        let call = call(handle);
+        environment.spawn(Pool::Background, async move { drop(sender.send(call.await)) });
+        let result = tokio::time::timeout(CALL_TIMEOUT, receiver).await;
+        (result.ok().and_then(Result::ok))
+            .with_context(|| format!("node {} did not answer in {CALL_TIMEOUT:?}", self.get_id()))
+    }
+
+    pub fn check_readiness(&self) -> Result<()> {
+        (self.get_server()?.1.check_readiness().map_err(anyhow::Error::msg))
+            .with_context(|| format!("node {} is not ready", self.get_id()))
+    }
+
+    pub async fn execute_admin(&self, request: AdminRequest) -> Result<AdminResponse> {
+        Ok(self.call_server(|handle| async move { handle.execute_admin(request).await }).await??)
+    }
+
+    pub async fn get_cluster_status(&self) -> Result<ClusterStatus> {
+        match self.execute_admin(AdminRequest::ClusterStatus).await? {
+            AdminResponse::ClusterStatus(status) => Ok(status),
+            response => bail!("expected a cluster status, but got {response:?}"),
+        }
+    }
+
+    /// Like SIGTERM, followed by SIGKILL if the server does not finish in time.
+    pub async fn shut_down(&self) {
+        let _ = self.call_server(|handle| async move { handle.shut_down().await }).await;
+        self.host.kill_process();
+    }
+}

@@ -1,0 +1,109 @@
+//! One run: a workload under faults, then the checks of safety, liveness and disk reclamation.
+
+use std::fs::File;
+use std::io::BufWriter;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail};
+use forklog_simenv::{Simulation, run_simulation};
+use forklog_verify::{History, Progress, Workload, WorkloadOptions, check_history};
+use rand::Rng;
+
+use crate::nemesis::Nemesis;
+use crate::settings::choose_value;
+use crate::{Cluster, ClusterSettings, Fault, FaultSettings, RECOVERY_TIMEOUT, enable_tracing};
+
+#[derive(Clone, Debug, Default)]
+pub struct RunOptions {
+    /// Replaces the faults that the seed enables.
+    pub faults: Option<Vec<Fault>>,
+    /// See [`enable_tracing`].
+    pub trace_filter: Option<String>,
+    /// Receives the history as JSON lines.
+    pub history_path: Option<PathBuf>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct RunSummary {
+    pub trace_hash: u64,
+    pub virtual_time: Duration,
+    pub injected_faults: Vec<Fault>,
+    pub progress: Progress,
+}
+
+/// Returns an error for any violation, including a panic.
+pub fn run_seed(seed: u64, options: &RunOptions) -> Result<RunSummary> {
+    run_simulation(seed, async |simulation| run_cluster(simulation, options).await)
+        .map_err(|panic| anyhow::Error::msg(panic.message))?
+}
+
+fn generate_workload_options(random: &mut impl Rng) -> WorkloadOptions {
+    WorkloadOptions {
+        partition_count: random.random_range(1..=4),
+        producer_count: random.random_range(1..=4),
+        forker_count: random.random_range(1..=4),
+        step_interval: Duration::from_millis(choose_value(random, &[30, 100, 100, 300])),
+        request_timeout: Duration::from_secs(choose_value(random, &[2, 2, 10])),
+        finish_timeout: RECOVERY_TIMEOUT,
+        ..WorkloadOptions::new_light(random.random())
+    }
+}
+
+async fn run_cluster(simulation: Simulation, options: &RunOptions) -> Result<RunSummary> {
+    let _guard = options.trace_filter.as_deref().map(enable_tracing).transpose()?;
+    let mut random = simulation.create_random_generator();
+    let cluster_settings = ClusterSettings::generate(&mut random);
+    let workload_options = generate_workload_options(&mut random);
+    let mut fault_settings = FaultSettings::generate(&mut random);
+    if let Some(faults) = &options.faults {
+        fault_settings.enabled_faults.clone_from(faults);
+    }
+    tracing::warn!("{cluster_settings:?}\n{workload_options:?}\n{fault_settings:?}");
+
+    let cluster = Cluster::start(simulation.clone(), &cluster_settings)?;
+    let environment = simulation.add_host("clients").start_process();
+    let bootstrap_servers = cluster.list_kafka_addresses().join(",");
+    let mut workload = Workload::start(environment, &bootstrap_servers, workload_options);
+
+    let mut final_history = None;
+    let run_phases = async {
+        let injected_faults = Nemesis::new(&cluster, &fault_settings).inject_faults().await?;
+        tracing::warn!("all faults have ended");
+        cluster.wait_until_healthy().await?;
+        match workload.finish().await {
+            Ok(history) => final_history = Some(history),
+            Err(error) => {
+                final_history = Some(error.history);
+                bail!(error.message);
+            }
+        }
+        tracing::warn!("dropping all topics and forks");
+        workload.clean_up().await?;
+        cluster.wait_until_segments_are_deleted().await?;
+        Ok(injected_faults)
+    };
+    let result = cluster.supervise(run_phases).await;
+
+    // A safety violation is often the cause of a later failure, so it is reported first. The
+    // history of an aborted run lacks the pending requests, without which the checker is unsound.
+    save_history(final_history.as_ref().unwrap_or(&workload.take_history()), options)?;
+    if let Some(violation) =
+        final_history.and_then(|history| check_history(&history).violations.into_iter().next())
+    {
+        bail!("{violation}");
+    }
+    let virtual_time = simulation.get_elapsed_time();
+    Ok(RunSummary {
+        injected_faults: result.with_context(|| format!("at {virtual_time:?}"))?,
+        trace_hash: simulation.get_trace_hash(),
+        virtual_time,
+        progress: workload.get_progress(),
+    })
+}
+
+fn save_history(history: &History, options: &RunOptions) -> Result<()> {
+    let Some(path) = &options.history_path else { return Ok(()) };
+    (File::create(path).and_then(|file| history.write_json_lines(BufWriter::new(file))))
+        .with_context(|| format!("cannot write {}", path.display()))
+}

@@ -1,0 +1,189 @@
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use forklog_client::OffsetQuery;
+use forklog_simenv::{DEFAULT_CAPACITY_BYTES, DiskImage, INJECTED_SYNC_ERROR};
+use forklog_simulator::{Node, wait_until};
+use tokio::time::sleep;
+
+use crate::scenario::*;
+
+/// Commits a batch on the leader and one follower only, stops the leader, and makes that follower
+/// forget the batch. If the follower then voted, the third node would lead without the batch.
+async fn check_no_vote_after_data_loss(
+    scenario: &Scenario,
+    copy_disk: impl AsyncFn(&Node) -> DiskImage,
+    lose_data: impl Fn(&Node, &DiskImage) -> Result<()>,
+) -> Result<()> {
+    scenario.append_records(TOPIC, 0..10).await?;
+    let (leader, [damaged, lagging]) = scenario.get_roles().await?;
+    let (partition, batch) = (get_partition(TOPIC), scenario.prepare_batch(10..20).await?);
+    let image = copy_disk(damaged).await;
+    sleep(Duration::from_secs(3)).await;
+    scenario.cluster.isolate_node(lagging);
+    assert_eq!(scenario.connect(leader).await?.produce(&partition, batch).await?, 10);
+
+    leader.host.kill_process();
+    damaged.host.kill_process();
+    lose_data(damaged, &image)?;
+    scenario.cluster.get_network().heal_links(1.0);
+    damaged.start_server()?;
+    for node in [damaged, lagging].into_iter().cycle().take(40) {
+        sleep(Duration::from_millis(500)).await;
+        if let Ok(connection) = scenario.connect(node).await {
+            let result = connection.list_offset(&partition, OffsetQuery::Latest).await;
+            assert!(result.is_err(), "node {} answered {result:?}", node.get_id());
+        }
+    }
+
+    leader.start_server()?;
+    scenario.cluster.wait_until_healthy().await?;
+    // With the third node, the repaired node is the quorum.
+    leader.host.kill_process();
+    scenario.check_records(TOPIC, 0..20).await
+}
+
+fn restore_image(node: &Node, image: &DiskImage) -> Result<()> {
+    node.host.restore_disk(image);
+    Ok(())
+}
+
+#[test]
+fn wiped_node_does_not_vote_until_it_has_caught_up() {
+    run_scenario(async |scenario| {
+        check_no_vote_after_data_loss(scenario, async |_| DiskImage::default(), restore_image).await
+    });
+}
+
+#[test]
+fn node_restored_from_a_file_copy_does_not_vote_until_it_has_caught_up() {
+    run_scenario(async |scenario| {
+        let copy_disk = async |node: &Node| node.host.get_disk().copy_files().await;
+        check_no_vote_after_data_loss(scenario, copy_disk, restore_image).await
+    });
+}
+
+#[test]
+fn node_restored_from_a_block_snapshot_does_not_vote_until_it_has_caught_up() {
+    run_scenario(async |scenario| {
+        let copy_disk = async |node: &Node| node.host.get_disk().take_snapshot();
+        check_no_vote_after_data_loss(scenario, copy_disk, restore_image).await
+    });
+}
+
+#[test]
+fn flipped_bit_in_the_last_acknowledged_wal_entry_is_not_taken_for_a_torn_tail() {
+    let flip_bit = |node: &Node, _: &DiskImage| {
+        let (disk, value) = (node.host.get_disk(), create_value(15));
+        let location =
+            disk.list_files(node.get_data_path("shards/wal")).into_iter().find_map(|path| {
+                let content = disk.read_file(&path).ok()?;
+                let suffix = &value.as_bytes()[value.len() - 8..];
+                Some((path, content.windows(suffix.len()).position(|window| window == suffix)?))
+            });
+        let (path, position) = location.context("record 15 is not in the WAL")?;
+        Ok(disk.flip_bit(path, position as u64, 0)?)
+    };
+    run_scenario(async |scenario| {
+        check_no_vote_after_data_loss(scenario, async |_| DiskImage::default(), flip_bit).await
+    });
+}
+
+#[test]
+fn flipped_bit_anywhere_in_a_segment_is_never_served_and_is_repaired() {
+    run_scenario(async |scenario| {
+        scenario.append_records(TOPIC, 0..300).await?;
+        let (leader, _) = scenario.get_roles().await?;
+        let disk = leader.host.get_disk();
+        let path = disk.list_files(leader.get_data_path("segments")).remove(0);
+        let original = disk.read_file(&path)?;
+        for position in (0..8).map(|index| index * (original.len() - 1) / 7) {
+            disk.flip_bit(&path, position as u64, 3)?;
+            scenario.restart_cluster().await?;
+            scenario.check_records(TOPIC, 0..300).await?;
+            wait_until(TIMEOUT, async || {
+                ensure!(disk.read_file(&path)? == original, "{path:?}:{position} is corrupt");
+                Ok(())
+            })
+            .await?;
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn corrupt_checkpoint_does_not_make_live_data_look_unreferenced() {
+    run_scenario(async |scenario| {
+        scenario.append_records(TOPIC, 0..1000).await?;
+        scenario.create_fork(FORK, TOPIC).await?;
+        scenario.client.delete_records(&get_partition(TOPIC), 500).await?;
+        for node in &scenario.cluster.nodes {
+            for directory in ["shards/checkpoints", "controller/checkpoints"] {
+                let (disk, path) = (node.host.get_disk(), node.get_data_path(directory));
+                let flip_bit = async || disk.flip_random_bit(&path).context("no checkpoint");
+                wait_until(10 * TIMEOUT, flip_bit).await?;
+            }
+            let segment_bytes = node.get_segment_bytes();
+            node.host.kill_process();
+            scenario.cluster.isolate_node(node);
+            node.start_server()?;
+            sleep(Duration::from_secs(10)).await;
+            assert!(node.get_segment_bytes() >= segment_bytes, "segments were deleted");
+            scenario.cluster.get_network().heal_links(1.0);
+            scenario.cluster.wait_until_healthy().await?;
+        }
+        scenario.restart_cluster().await?;
+        scenario.check_records(TOPIC, 500..1000).await?;
+        scenario.check_records(FORK, 0..1000).await
+    });
+}
+
+#[test]
+fn failed_sync_stops_the_node() {
+    run_scenario(async |scenario| {
+        let (leader, _) = scenario.get_roles().await?;
+        leader.host.get_disk().set_sync_failure(true);
+        scenario.append_records(TOPIC, 0..100).await?;
+        assert!(leader.host.get_stop_reason().context("no stop")?.contains(INJECTED_SYNC_ERROR));
+        scenario.restart_cluster().await?;
+        scenario.check_records(TOPIC, 0..100).await
+    });
+}
+
+#[test]
+fn full_disks_give_an_explicit_error_and_recover_when_space_returns() {
+    run_scenario(async |scenario| {
+        let connection = scenario.connect(scenario.get_roles().await?.0).await?;
+        let (partition, producer) =
+            (get_partition(TOPIC), scenario.client.init_producer_id().await?);
+        let disks = Vec::from_iter(scenario.cluster.nodes.iter().map(|node| node.host.get_disk()));
+        disks.iter().for_each(|disk| disk.set_capacity_bytes(disk.get_used_bytes("/") + 100_000));
+        let mut offset = 0;
+        let (batch, error) = loop {
+            ensure!(offset < 100_000, "{offset} records were acknowledged on full disks");
+            let batch = create_batch(producer, offset as i32, offset..offset + 10);
+            offset += 10;
+            if let Err(error) = connection.produce(&partition, batch.clone()).await {
+                break (batch, error);
+            }
+        };
+        assert!(error.get_code().is_some() && error.is_retriable(), "{error}");
+
+        disks.iter().for_each(|disk| disk.set_capacity_bytes(DEFAULT_CAPACITY_BYTES));
+        scenario.append_batch(&partition, &batch).await?;
+        scenario.check_records(TOPIC, 0..offset).await
+    });
+}
+
+#[test]
+fn stopped_cluster_restored_from_copies_serves_all_records() {
+    run_scenario(async |scenario| {
+        scenario.append_records(TOPIC, 0..305).await?;
+        scenario.cluster.nodes.iter().for_each(|node| node.host.kill_process());
+        for node in &scenario.cluster.nodes {
+            node.host.restore_disk(&node.host.get_disk().copy_files().await);
+        }
+        scenario.restart_cluster().await?;
+        scenario.check_records(TOPIC, 0..305).await
+    });
+}

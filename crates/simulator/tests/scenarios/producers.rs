@@ -1,0 +1,123 @@
+use bytes::BytesMut;
+use forklog_client::protocol::messages::list_offsets_request::{
+    ListOffsetsPartition, ListOffsetsTopic,
+};
+use forklog_client::protocol::messages::produce_request::{PartitionProduceData, TopicProduceData};
+use forklog_client::protocol::messages::{ListOffsetsRequest, ProduceRequest};
+use forklog_client::{FetchOptions, ResponseError};
+use futures::future::join_all;
+
+use crate::scenario::*;
+
+#[test]
+fn retry_after_failover_restart_or_rebuild_returns_the_original_offset() {
+    run_scenario(async |scenario| {
+        let (partition, batch) = (get_partition(TOPIC), scenario.prepare_batch(10..20).await?);
+        scenario.append_records(TOPIC, 0..10).await?;
+        assert_eq!(scenario.append_batch(&partition, &batch).await?, 10);
+        // Checkpoints then replace the WAL entry of the batch.
+        scenario.append_records(TOPIC, 20..1000).await?;
+
+        scenario.get_roles().await?.0.host.kill_process();
+        assert_eq!(scenario.append_batch(&partition, &batch).await?, 10);
+        scenario.restart_cluster().await?;
+        assert_eq!(scenario.append_batch(&partition, &batch).await?, 10);
+        for node in &scenario.cluster.nodes {
+            node.host.erase_disk();
+            node.start_server()?;
+            scenario.cluster.wait_until_healthy().await?;
+        }
+        assert_eq!(scenario.append_batch(&partition, &batch).await?, 10);
+        scenario.check_records(TOPIC, 0..1000).await
+    });
+}
+
+#[test]
+fn failure_of_one_pipelined_batch_leaves_no_gap_or_reordering() {
+    run_scenario(async |scenario| {
+        let connection = scenario.connect(scenario.get_roles().await?.0).await?;
+        let producer = scenario.client.init_producer_id().await?;
+        let batches = [0, 10, 20, 30, 40].map(|id| create_batch(producer, id as i32, id..id + 10));
+        let send_batches = async |batches: [_; 5]| {
+            let appends = batches.map(|batch| connection.produce(&get_partition(TOPIC), batch));
+            Vec::from_iter(join_all(appends).await.into_iter().map(Result::ok))
+        };
+        let mut first_attempts = batches.clone();
+        let mut corrupt_batch = BytesMut::from(&batches[2][..]);
+        corrupt_batch[100] ^= 1;
+        first_attempts[2] = corrupt_batch.freeze();
+
+        assert_eq!(send_batches(first_attempts).await, [Some(0), Some(10), None, None, None]);
+        assert_eq!(send_batches(batches).await, [0, 10, 20, 30, 40].map(Some));
+        scenario.check_records(TOPIC, 0..50).await
+    });
+}
+
+#[test]
+fn successor_of_a_refused_first_batch_on_a_fork_gets_a_retriable_error() {
+    run_scenario(async |scenario| {
+        scenario.create_fork(FORK, TOPIC).await?;
+        let connection = scenario.connect(scenario.get_roles().await?.0).await?;
+        let (partition, producer) =
+            (get_partition(FORK), scenario.client.init_producer_id().await?);
+        let [first, second] = [0, 10].map(|id| create_batch(producer, id as i32, id..id + 10));
+
+        // To the shard, a first batch that admission refused is one that was never sent.
+        let error = connection.produce(&partition, second.clone()).await.unwrap_err();
+        assert_ne!(error.get_code(), Some(ResponseError::OutOfOrderSequenceNumber));
+        assert!(error.is_retriable(), "{error}");
+
+        assert_eq!(scenario.append_batch(&partition, &first).await?, 0);
+        assert_eq!(scenario.append_batch(&partition, &second).await?, 10);
+        Ok(())
+    });
+}
+
+#[test]
+fn error_reply_has_offset_minus_one() {
+    run_scenario(async |scenario| {
+        let (leader, [follower, _]) = scenario.get_roles().await?;
+        for (node, topic, index) in
+            [(follower, TOPIC, 0), (leader, "missing", 0), (leader, TOPIC, 7)]
+        {
+            let connection = scenario.connect(node).await?;
+            let partition = PartitionProduceData::default()
+                .with_index(index)
+                .with_records(Some(scenario.prepare_batch(0..1).await?));
+            let data = TopicProduceData::default()
+                .with_name(create_topic_name(topic))
+                .with_partition_data(vec![partition]);
+            let request = ProduceRequest::default().with_acks(-1).with_topic_data(vec![data]);
+            let reply = &connection.send(&request).await?.responses[0].partition_responses[0];
+            assert!(reply.error_code != 0 && reply.base_offset == -1, "{reply:?}");
+
+            let partition =
+                ListOffsetsPartition::default().with_partition_index(index).with_timestamp(-1);
+            let query = ListOffsetsTopic::default()
+                .with_name(create_topic_name(topic))
+                .with_partitions(vec![partition]);
+            let request = ListOffsetsRequest::default().with_topics(vec![query]);
+            let reply = &connection.send(&request).await?.topics[0].partitions[0];
+            assert!(reply.error_code != 0 && reply.offset == -1, "{reply:?}");
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn fetch_size_limit_cuts_only_a_suffix_and_keeps_the_first_batch() {
+    run_scenario(async |scenario| {
+        scenario.append_records(TOPIC, 0..195).await?;
+        scenario.create_fork(FORK, TOPIC).await?;
+        scenario.append_records(FORK, 195..300).await?;
+        let connection = scenario.connect(scenario.get_roles().await?.0).await?;
+        for (offset, max_bytes) in [(0, 1), (3, 5000), (180, 1), (180, 9000), (290, 1)] {
+            let options = FetchOptions { max_bytes, ..FetchOptions::default() };
+            let records = connection.fetch(&get_partition(FORK), offset, options).await?;
+            assert!(records.next_offset > offset, "no record at offset {offset}");
+            assert!(records.batches.len() == 1 || records.get_byte_count() <= max_bytes as usize);
+            assert_eq!(parse_record_ids(&records)?, Vec::from_iter(offset..records.next_offset));
+        }
+        Ok(())
+    });
+}

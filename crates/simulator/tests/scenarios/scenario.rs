@@ -1,0 +1,194 @@
+//! A cluster with one topic, and a client whose records are identified by numbers.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use bytes::Bytes;
+use forklog_client::protocol::messages::metadata_request::MetadataRequestTopic;
+use forklog_client::protocol::messages::{MetadataRequest, TopicName};
+use forklog_client::{
+    BatchBuilder, Client, ClientConfig, Compression, Connection, FetchOptions, FetchedRecords,
+    ForkOptions, OffsetQuery, ProducerIdentity, TopicPartition,
+};
+use forklog_simulator::{Cluster, ClusterSettings, Node, enable_tracing, wait_until};
+
+pub const TOPIC: &str = "events";
+pub const FORK: &str = "what-if";
+pub const TIMEOUT: Duration = Duration::from_secs(60);
+const SEED_COUNT: u64 = 5;
+
+pub struct Scenario {
+    pub cluster: Cluster,
+    pub client: Client,
+}
+
+/// Runs `test` on the default cluster, once for each seed.
+pub fn run_scenario(test: impl AsyncFn(&Scenario) -> Result<()>) {
+    run_scenario_with(&ClusterSettings::default(), test);
+}
+
+/// `SIMULATOR_TRACE=FILTER` prints the log of each run.
+pub fn run_scenario_with(settings: &ClusterSettings, test: impl AsyncFn(&Scenario) -> Result<()>) {
+    for seed in 0..SEED_COUNT {
+        let result = forklog_simenv::run_test(seed, async |simulation| {
+            let filter = std::env::var("SIMULATOR_TRACE").ok();
+            let _guard = filter.map(|filter| enable_tracing(&filter)).transpose()?;
+            let environment = simulation.add_host("client").start_process();
+            let cluster = Cluster::start(simulation, settings)?;
+            let config = ClientConfig::new(&cluster.list_kafka_addresses().join(","), "service");
+            let scenario = Scenario { cluster, client: Client::new(environment, config) };
+            let run_test = async {
+                scenario.cluster.wait_until_healthy().await?;
+                scenario.client.create_topic(TOPIC, 1, &[]).await?;
+                test(&scenario).await
+            };
+            scenario.cluster.supervise(run_test).await
+        });
+        result.unwrap_or_else(|error| panic!("seed {seed}: {error:?}"));
+    }
+}
+
+pub fn get_partition(topic: &str) -> TopicPartition {
+    TopicPartition::new(topic, 0)
+}
+
+pub fn create_topic_name(topic: &str) -> TopicName {
+    TopicName(get_partition(topic).topic)
+}
+
+/// The value is long, so that a hundred records fill several segments.
+pub fn create_value(record_id: i64) -> String {
+    format!("record-{record_id:0>193}")
+}
+
+pub fn create_batch(producer: ProducerIdentity, sequence: i32, record_ids: Range<i64>) -> Bytes {
+    let mut builder = BatchBuilder::new();
+    for record_id in record_ids {
+        builder.append_record(record_id, None, Some(create_value(record_id).as_bytes()), &[]);
+    }
+    builder.finish(Compression::None, producer.create_stamp(sequence))
+}
+
+pub fn parse_record_ids(records: &FetchedRecords) -> Result<Vec<i64>> {
+    let mut values = Vec::new();
+    records.for_each_record(|record| values.push(record.value.unwrap_or_default().to_vec()))?;
+    let parse_value =
+        |value| Ok(String::from_utf8(value)?.trim_start_matches("record-").parse()?);
+    values.into_iter().map(parse_value).collect()
+}
+
+impl Scenario {
+    pub async fn connect(&self, node: &Node) -> Result<Connection> {
+        let config = Arc::new(ClientConfig::new("", "service"));
+        let environment = self.client.get_environment();
+        Ok(Connection::open(environment, &node.config.kafka_address, config).await?)
+    }
+
+    /// Returns the leader of [`TOPIC`] in the metadata of `observer`, and its epoch.
+    pub async fn query_leader(&self, observer: &Node) -> Result<(&Node, i32)> {
+        let topic = MetadataRequestTopic::default().with_name(Some(create_topic_name(TOPIC)));
+        let request = MetadataRequest::default().with_topics(Some(vec![topic]));
+        let response = self.connect(observer).await?.send(&request).await?;
+        let partition = response.topics[0].partitions.first().context("no partition")?;
+        let leader_id = u32::try_from(partition.leader_id.0).context("no leader")?;
+        Ok((self.cluster.get_node(leader_id), partition.leader_epoch))
+    }
+
+    /// Returns the leader of [`TOPIC`] and the other two nodes, once leadership is balanced.
+    pub async fn get_roles(&self) -> Result<(&Node, [&Node; 2])> {
+        self.cluster.wait_until_healthy().await?;
+        tokio::time::sleep(Duration::from_secs(5)).await;
+        let (leader, _) = self.query_leader(&self.cluster.nodes[0]).await?;
+        let followers = self.cluster.list_other_nodes(leader);
+        Ok((leader, [followers[0], followers[1]]))
+    }
+
+    pub async fn wait_for_successor(&self, old_leader: &Node) -> Result<&Node> {
+        wait_until(TIMEOUT, async || {
+            let (leader, _) =
+                self.query_leader(self.cluster.list_other_nodes(old_leader)[0]).await?;
+            ensure!(leader.get_id() != old_leader.get_id(), "node {} leads", leader.get_id());
+            Ok(leader)
+        })
+        .await
+    }
+
+    /// Repeats `request` on the leader of `partition` until it succeeds.
+    pub async fn retry_on_leader<T>(
+        &self,
+        partition: &TopicPartition,
+        request: impl AsyncFn(Connection) -> forklog_client::Result<T>,
+    ) -> Result<T> {
+        wait_until(TIMEOUT, async || {
+            self.client.invalidate_topic_metadata(&partition.topic);
+            let metadata = self.client.try_get_topic_metadata(&partition.topic).await?;
+            let leader_id = metadata.get_leader(partition.partition)?;
+            Ok(request(self.client.get_connection(leader_id).await?).await?)
+        })
+        .await
+    }
+
+    /// Returns the first batch of a new producer.
+    pub async fn prepare_batch(&self, record_ids: Range<i64>) -> Result<Bytes> {
+        Ok(create_batch(self.client.init_producer_id().await?, 0, record_ids))
+    }
+
+    pub async fn append_batch(&self, partition: &TopicPartition, batch: &Bytes) -> Result<i64> {
+        self.retry_on_leader(partition, async |leader| {
+            leader.produce(partition, batch.clone()).await
+        })
+        .await
+    }
+
+    /// Appends batches of ten records to partition 0.
+    pub async fn append_records(&self, topic: &str, record_ids: Range<i64>) -> Result<()> {
+        let producer = self.client.init_producer_id().await?;
+        for first_id in record_ids.clone().step_by(10) {
+            let sequence = (first_id - record_ids.start) as i32;
+            let batch =
+                create_batch(producer, sequence, first_id..record_ids.end.min(first_id + 10));
+            self.append_batch(&get_partition(topic), &batch).await?;
+        }
+        Ok(())
+    }
+
+    /// Creates a fork at the end of `parent`.
+    pub async fn create_fork(&self, name: &str, parent: &str) -> Result<()> {
+        Ok(self.client.create_fork(name, &ForkOptions::new(parent)).await.map(drop)?)
+    }
+
+    pub async fn read_records(&self, topic: &str) -> Result<Vec<i64>> {
+        let partition = &get_partition(topic);
+        self.retry_on_leader(partition, async |leader| {
+            let mut offset = leader.list_offset(partition, OffsetQuery::Earliest).await?.offset;
+            let end_offset = leader.list_offset(partition, OffsetQuery::Latest).await?.offset;
+            let mut record_ids = Vec::new();
+            while offset < end_offset {
+                let records = leader.fetch(partition, offset, FetchOptions::default()).await?;
+                record_ids.extend(parse_record_ids(&records).expect("served records are intact"));
+                offset = records.next_offset;
+            }
+            Ok(record_ids)
+        })
+        .await
+    }
+
+    /// Checks that partition 0 of `topic` holds exactly `expected`.
+    pub async fn check_records(
+        &self,
+        topic: &str,
+        expected: impl IntoIterator<Item = i64>,
+    ) -> Result<()> {
+        assert_eq!(self.read_records(topic).await?, Vec::from_iter(expected), "records of {topic}");
+        Ok(())
+    }
+
+    /// Cuts the power of all nodes, which also empties their caches, and waits for recovery.
+    pub async fn restart_cluster(&self) -> Result<()> {
+        self.cluster.nodes.iter().for_each(|node| node.host.cut_power());
+        self.cluster.start_servers()?;
+        self.cluster.wait_until_healthy().await
+    }
+}

@@ -1,0 +1,29 @@
+use forklog_simulator::{Fault, RunOptions, RunSummary, run_seed};
+
+fn check_seed(seed: u64, options: &RunOptions) -> RunSummary {
+    run_seed(seed, options).unwrap_or_else(|error| panic!("seed {seed}, {options:?}: {error:#}"))
+}
+
+#[test]
+fn fixed_seeds_have_no_violation() {
+    for seed in 0..32 {
+        let progress = check_seed(seed, &RunOptions::default()).progress;
+        assert!(progress.get_ok_count("append") > 0, "seed {seed}: {progress:?}");
+    }
+}
+
+#[test]
+fn each_fault_alone_causes_no_violation() {
+    for (seed, fault) in (1000..).zip(Fault::list_all()) {
+        let options = RunOptions { faults: Some(vec![fault]), ..RunOptions::default() };
+        assert!(check_seed(seed, &options).injected_faults.contains(&fault));
+    }
+}
+
+#[test]
+fn seed_replays_exactly() {
+    let options = RunOptions { faults: Some(Fault::list_all().collect()), ..RunOptions::default() };
+    for seed in 2000..2003 {
+        assert_eq!(check_seed(seed, &options), check_seed(seed, &options));
+    }
+}
