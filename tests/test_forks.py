@@ -143,7 +143,8 @@ def test_describe_configs_resolves_fork_points(
     assert configs["fork.offsets"] == "0:5,1:2"
     assert configs["fork.lease.ms"] == "600000"
     assert configs["fork.mode"] == "severed"
-    assert int(configs["fork.expires.at.ms"]) / 1000 == pytest.approx(time.time() + 600, abs=60)
+    # A fork lives at least for its lease; the server adds a tenth, so that renewals are rare.
+    assert 590 < int(configs["fork.expires.at.ms"]) / 1000 - time.time() < 670
 
 
 @pytest.mark.parametrize("fork_point", [12, 38])

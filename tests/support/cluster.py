@@ -79,8 +79,12 @@ class Cluster:
 
 
 def start_process(command: list[str], log_path: Path) -> subprocess.Popen[bytes]:
+    # FORKLOG_* variables would override the nodes' settings.
+    variables = {key: value for key, value in os.environ.items() if not key.startswith("FORKLOG_")}
     with log_path.open("ab") as log:
-        return subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=log, stderr=log)
+        return subprocess.Popen(
+            command, env=variables, stdin=subprocess.DEVNULL, stdout=log, stderr=log
+        )
 
 
 def find_free_base_port() -> int:

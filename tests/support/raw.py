@@ -202,6 +202,15 @@ class RawClient:
         with contextlib.closing(self.connect_node()) as connection:
             return connection.call(build_metadata(topic)).topics[0]
 
+    def are_only_running_nodes_listed(self) -> bool:
+        node_ids = {key for key, node in self.cluster.nodes.items() if node.is_running()}
+        for node_id in node_ids:
+            with contextlib.closing(self.connect_node(node_id)) as connection:
+                brokers = connection.call(MetadataRequest(version=12, topics=[])).brokers
+            if {broker.node_id for broker in brokers} != node_ids:
+                return False
+        return True
+
     def find_leader(self, topic: str, partition: int = 0) -> int:
         """Returns the ID of the node that leads `partition` and can confirm its end offset."""
 
