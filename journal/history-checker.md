@@ -44,6 +44,18 @@ which fork a name denoted, where a fork point is, and whether a request without 
 - A partition without records in a response that has other records is not an empty fetch: a size
   limit can be the cause.
 
+## Measured
+
+Development builds, on a loaded 32-core host.
+
+- Checking 291,445 operations (102 MB, 1.7 million records read, 13,252 logs) took 2.2 s and 161 MB,
+  parsing included. 252 operations were ambiguous. A 20-minute history was not measured.
+- No false alarm in 400 seeds against the in-memory server of `crates/verify/tests/workload`, which
+  loses replies and delays requests past their timeout. Nine bugs planted in it are each reported.
+- In a copy of the real server whose leaders answered reads without a quorum round, 10 pauses and
+  partitions in 40 s gave three violations (end offset, high watermark, out of range). That is few:
+  a deposed leader is wrong only briefly, so use runs of minutes for this class of bug.
+
 ## Wrong guess
 
 The first version rejected offsets above the number of records sent before it modelled them, to
