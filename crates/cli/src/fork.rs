@@ -170,11 +170,8 @@ async fn create_fork(
     ];
     let configs: Vec<_> =
         configs.into_iter().filter_map(|(key, value)| Some((key.into(), value?))).collect();
-    let configs = client
-        .create_topic(name, -1, &configs)
-        .await
-        .context(format!("cannot create fork {name}"))?;
-    let result = json!({"name": name, "parent_name": parent, "configs": configs});
+    client.create_topic(name, -1, &configs).await.context(format!("cannot create fork {name}"))?;
+    let result = json!({"name": name, "parent_name": parent});
     output.print_result(&result, || format!("Created fork {name} of {parent}."))
 }
 

@@ -75,11 +75,11 @@ async fn print_group_records(
                 records => printer.print_records(&records?)?,
             },
             _ = commit_timer.tick() => {
-                // A commit fails during a rebalance, after which the records are delivered again.
+                // A commit would cancel a join in progress.
+                let positions = consumer.wait_for_assignment().await?;
+                // If a rebalance fails the commit, the records are delivered again.
                 let _ = consumer.commit().await;
-                if let Some(ranges) = end_ranges
-                    && is_at_end(&consumer.wait_for_assignment().await?, ranges)
-                {
+                if end_ranges.is_some_and(|ranges| is_at_end(&positions, ranges)) {
                     break;
                 }
             }

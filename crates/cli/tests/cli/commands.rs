@@ -155,20 +155,27 @@ fn resumes_a_group_after_the_last_printed_record() {
 #[test]
 fn shows_a_dead_node_in_the_cluster_status() {
     let mut cluster = TestCluster::start(&[]);
-    let runner = &cluster.runner;
-    let wait_for_status = |expected_liveness: Value, has_problems: bool| {
+    // A node answers with its own view, so each surviving node is checked.
+    let runners = [0, 2].map(|index| CommandRunner {
+        bootstrap_servers: cluster.nodes.get_description().nodes[index].kafka_address.clone(),
+    });
+    let wait_for_status = |runner: &CommandRunner, liveness: Value, has_problems: bool| {
         wait_until("the status shows the expected nodes and problems", || {
             let status = runner.run_json("cluster status");
-            let is_expected = list_field(&status["nodes"], "is_alive") == expected_liveness
+            let is_expected = list_field(&status["nodes"], "is_alive") == liveness
                 && (status["problems"] != json!([])) == has_problems;
             is_expected.then_some(status)
         })
     };
-    let status = wait_for_status(json!([true, true, true]), false);
-    assert_eq!(list_field(&status["nodes"], "node_id"), json!([1, 2, 3]));
+    for runner in &runners {
+        let status = wait_for_status(runner, json!([true, true, true]), false);
+        assert_eq!(list_field(&status["nodes"], "node_id"), json!([1, 2, 3]));
+    }
     cluster.nodes.kill_node(2).unwrap();
-    wait_for_status(json!([true, false, true]), true);
-    assert!(runner.run_text("cluster status --shards").contains("2 of 3 alive"));
+    for runner in &runners {
+        wait_for_status(runner, json!([true, false, true]), true);
+        assert!(runner.run_text("cluster status --shards").contains("2 of 3 alive"));
+    }
 }
 
 #[test]
