@@ -90,6 +90,7 @@ impl From<AppendError> for RequestError {
             AppendError::StaleCatalog => ResponseError::NotEnoughReplicas,
             AppendError::StaleEpoch { .. } => ResponseError::InvalidProducerEpoch,
             AppendError::OutOfOrderSequence { .. } => ResponseError::OutOfOrderSequenceNumber,
+            AppendError::UnknownProducer => ResponseError::UnknownProducerId,
             AppendError::DuplicateSequence => ResponseError::DuplicateSequenceNumber,
         };
         Self::new(code, error)

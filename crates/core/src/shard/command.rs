@@ -93,6 +93,8 @@ pub enum AppendError {
     StaleCatalog,
     #[error("the producer epoch is older than {current_epoch}")]
     StaleEpoch { current_epoch: i16 },
+    #[error("the log has no batch of this producer, which must start at sequence 0")]
+    UnknownProducer,
     #[error("expected the sequence {expected_sequence}")]
     OutOfOrderSequence { expected_sequence: i32 },
     #[error("the batch was appended earlier, and its offset is no longer known")]

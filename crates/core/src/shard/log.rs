@@ -95,7 +95,7 @@ impl Log {
                     if header.base_sequence != 0
                         && header.producer_id > self.max_expired_producer_id =>
                 {
-                    return Err(AppendError::OutOfOrderSequence { expected_sequence: 0 });
+                    return Err(AppendError::UnknownProducer);
                 }
                 Err(index) => {
                     reserve_one(&mut self.producers);

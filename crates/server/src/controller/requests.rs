@@ -253,7 +253,7 @@ fn summarize_fork(catalog: &Catalog, entry: &ForkEntry, now_ms: i64) -> ForkSumm
         owner: fork.owner.clone(),
         depth: fork.depth,
         partition_count: fork.placement.partition_count,
-        inherited_partition_count: fork.prefixes.get_row_count(),
+        inherited_partition_count: crate::forks::list_inherited_partitions(fork).len() as u32,
         created_at_ms: fork.created_at_ms,
         lease_ms: entry.get_lease_ms(),
         expires_at_ms: catalog

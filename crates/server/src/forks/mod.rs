@@ -9,7 +9,7 @@ mod target;
 
 pub(crate) use self::admission::{ForkAdmission, create_pin_budget_error};
 pub(crate) use self::creation::create_fork;
-pub(crate) use self::options::check_lease;
+pub(crate) use self::options::{check_lease, list_inherited_partitions};
 pub(crate) use self::points::{PointQuery, PointRequest, answer_point_query, query_points};
 pub(crate) use self::resolver::{Access, Resolver};
 pub(crate) use self::target::{Principal, Target};

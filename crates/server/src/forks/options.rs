@@ -43,6 +43,14 @@ pub(crate) fn check_lease(config: &NodeConfig, principal: &Principal, lease_ms: 
     Ok(())
 }
 
+/// The partitions that `fork.partitions` selected, or all.
+pub(crate) fn list_inherited_partitions(fork: &forklog_core::fork::ForkDescriptor) -> Vec<u32> {
+    let partition_count = fork.placement.partition_count;
+    let selection = fork.configs.iter().find(|(name, _)| name == FORK_PARTITIONS);
+    let selected = selection.and_then(|(_, text)| parse_partitions(text, partition_count).ok());
+    selected.unwrap_or_else(|| (0..partition_count).collect())
+}
+
 impl ForkOptions {
     pub fn parse(
         node_config: &NodeConfig,

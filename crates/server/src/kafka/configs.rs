@@ -5,7 +5,7 @@ use std::sync::Arc;
 use forklog_api::{
     FORK_EXPIRES_AT_MS, FORK_LEASE_MS, FORK_MODE, FORK_OFFSETS, FORK_PARENT, FORK_PARTITIONS,
     ForkSummary, PRODUCER_IDEMPOTENCE_REQUIRED, RETENTION_BYTES, RETENTION_MS, format_fork_offsets,
-    format_partitions, parse_partitions,
+    format_partitions,
 };
 use forklog_core::fork::ForkDescriptor;
 use forklog_kafka::protocol::ResponseError;
@@ -53,17 +53,11 @@ async fn describe_fork(
     target: &Target,
     fork: &ForkDescriptor,
 ) -> Result<Vec<(String, String)>> {
-    let (mut configs, partition_count) = (fork.configs.clone(), fork.placement.partition_count);
-    let partitions = match configs.iter().find(|(name, _)| name == FORK_PARTITIONS) {
-        Some((_, text)) => {
-            parse_partitions(text, partition_count).map_err(RequestError::invalid_config)?
-        }
-        None => {
-            let partitions: Vec<_> = (0..partition_count).collect();
-            configs.push((FORK_PARTITIONS.into(), format_partitions(&partitions)));
-            partitions
-        }
-    };
+    let (mut configs, partitions) =
+        (fork.configs.clone(), crate::forks::list_inherited_partitions(fork));
+    if !configs.iter().any(|(name, _)| name == FORK_PARTITIONS) {
+        configs.push((FORK_PARTITIONS.into(), format_partitions(&partitions)));
+    }
     let mut prefixes: std::collections::BTreeMap<_, _> =
         partitions.into_iter().map(|partition| (partition, fork.prefixes.get(partition))).collect();
     let unresolved = prefixes.iter().filter(|(_, prefix)| !prefix.is_resolved());

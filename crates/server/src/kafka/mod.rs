@@ -75,14 +75,11 @@ impl Client {
         if is_fork { TrafficClass::Fork } else { TrafficClass::Production }
     }
 
-    /// Returns the class of reading or writing `target`.
-    fn record_use(&mut self, target: &Target) -> TrafficClass {
-        let class = self.principal.get_class(target);
-        match class {
+    fn record_use(&mut self, target: &Target) {
+        match self.principal.get_class(target) {
             TrafficClass::Production => self.has_production_traffic = true,
             TrafficClass::Fork => self.has_fork_traffic = true,
         }
-        class
     }
 
     fn get_fork_deadline(&self) -> Instant {

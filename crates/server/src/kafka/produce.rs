@@ -95,7 +95,9 @@ impl Connection {
         };
         let known: Vec<_> =
             request.topic_data.iter().map(|topic| find_known(&topic.name)).collect();
-        known.iter().flatten().for_each(|target| drop(client.record_use(target)));
+        for target in known.iter().flatten() {
+            client.record_use(target);
+        }
         let unknown = request.topic_data.iter().zip(&known).filter(|(_, target)| target.is_none());
         let keys: Vec<_> =
             unknown.map(|(topic, _)| client.create_key(&topic.name, Uuid::nil())).collect();
@@ -204,7 +206,10 @@ impl Connection {
         let key = (name.to_owned(), append.partition, append.producer_id);
         match &mut append.result {
             Ok(_) => drop(failures.remove(&key)),
-            Err(error) if error.is(ResponseError::OutOfOrderSequenceNumber) => {
+            Err(error)
+                if error.is(ResponseError::OutOfOrderSequenceNumber)
+                    || error.is(ResponseError::UnknownProducerId) =>
+            {
                 *error = failures.get(&key).unwrap_or(error).clone()
             }
             Err(error) if error.is_retriable() => {
@@ -244,6 +249,10 @@ impl Connection {
                 }
                 Err(error) => {
                     metrics.append_errors.inc();
+                    if error.is(ResponseError::UnknownProducerId) {
+                        // Without a start offset, the Java client repeats the batch for ever.
+                        partition.log_start_offset = 0;
+                    }
                     if let (Ok(target), true) = (
                         target,
                         header.request_api_version >= 10
