@@ -48,7 +48,8 @@ pub struct ProducerConfig {
     pub buffer_memory: usize,
     /// A batch of this age is not retried again. Default: 120 s.
     pub delivery_timeout: Duration,
-    /// Called on the producer's task for each completed batch. It must not block.
+    /// Called on the producer's task for each completed batch, in send order for each partition.
+    /// It must not block.
     pub on_delivery: Option<DeliveryCallback>,
 }
 

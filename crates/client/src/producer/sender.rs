@@ -170,8 +170,8 @@ impl Sender {
     }
 
     fn abandon_window(&mut self, index: usize, error: &ClientError) {
-        for (completion, error) in self.partitions[index].window.abandon_batches(error) {
-            self.complete_batch(index, completion, Err(error));
+        for (completion, result) in self.partitions[index].window.abandon_batches(error) {
+            self.complete_batch(index, completion, result);
         }
     }
 
@@ -340,10 +340,11 @@ impl Sender {
 
     fn handle_batch_result(&mut self, batch: SentBatch, result: Result<i64>) {
         let index = batch.partition_index;
-        if let Some(completion) =
-            self.partitions[index].window.finish_attempt(batch.batch_id, &result)
+        self.partitions[index].window.finish_attempt(batch.batch_id, result);
+        while let Some((completion, base_offset)) =
+            self.partitions[index].window.take_acknowledged_batch()
         {
-            self.complete_batch(index, completion, result);
+            self.complete_batch(index, completion, Ok(base_offset));
         }
         let window = &mut self.partitions[index].window;
         if !window.has_failed() {

@@ -19,7 +19,7 @@ const WINDOW_SIZE: usize = 5;
 #[derive(Default)]
 pub(super) struct Window {
     /// In sequence order. A batch acknowledged ahead of an earlier one keeps its slot, so that the
-    /// earlier one stays within the broker's memory.
+    /// earlier one stays within the broker's memory and completes first.
     batches: VecDeque<SequencedBatch>,
     /// The number of leading `batches` sent since the last restart.
     sent_count: usize,
@@ -35,9 +35,9 @@ pub(super) struct Window {
 
 struct SequencedBatch {
     bytes: Bytes,
-    batch_id: u64,
-    /// `None` once acknowledged.
-    completion: Option<Completion>,
+    completion: Completion,
+    /// `Some` once acknowledged.
+    base_offset: Option<i64>,
     was_outcome_unknown: bool,
 }
 
@@ -75,8 +75,8 @@ impl Window {
             self.next_sequence.wrapping_add(batch.completion.record_count) & i32::MAX;
         self.batches.push_back(SequencedBatch {
             bytes: batch.builder.finish(codec, stamp),
-            batch_id: batch.completion.batch_id,
-            completion: Some(batch.completion),
+            completion: batch.completion,
+            base_offset: None,
             was_outcome_unknown: false,
         });
     }
@@ -85,36 +85,42 @@ impl Window {
     pub fn start_attempt(&mut self) -> Option<(u64, Bytes)> {
         while let Some(batch) = self.batches.get(self.sent_count) {
             self.sent_count += 1;
-            if batch.completion.is_some() {
+            if batch.base_offset.is_none() {
                 self.in_flight_count += 1;
-                return Some((batch.batch_id, batch.bytes.clone()));
+                return Some((batch.completion.batch_id, batch.bytes.clone()));
             }
         }
         None
     }
 
-    /// Records the response for `batch_id`, and returns its completion if it was acknowledged.
-    pub fn finish_attempt(&mut self, batch_id: u64, result: &Result<i64>) -> Option<Completion> {
+    /// Records the response for `batch_id`.
+    pub fn finish_attempt(&mut self, batch_id: u64, result: Result<i64>) {
         self.in_flight_count -= 1;
-        let index = self.batches.iter().position(|batch| batch.batch_id == batch_id);
+        let index = self.batches.iter().position(|batch| batch.completion.batch_id == batch_id);
         let index = index.expect("a batch in flight stays in the window");
         let batch = &mut self.batches[index];
-        let Err(error) = result else {
-            let completion = batch.completion.take();
-            self.is_known_to_broker = true;
-            while self.batches.pop_front_if(|batch| batch.completion.is_none()).is_some() {
-                self.sent_count = self.sent_count.saturating_sub(1);
+        let error = match result {
+            Ok(base_offset) => {
+                batch.base_offset = Some(base_offset);
+                self.is_known_to_broker = true;
+                return;
             }
-            return completion;
+            Err(error) => error,
         };
         batch.was_outcome_unknown |= error.is_outcome_unknown();
         // A later batch is judged only once it is first: its error, such as an out-of-order
         // sequence, can be a consequence of an earlier batch's.
-        let is_final = index == 0 && !is_retriable(error);
+        let is_final = index == 0 && !is_retriable(&error);
         if index == 0 || self.failure.is_none() {
-            self.failure = Some(Failure { error: error.clone(), is_final });
+            self.failure = Some(Failure { error, is_final });
         }
-        None
+    }
+
+    /// Removes the first batch if it is acknowledged, and returns its base offset too.
+    pub fn take_acknowledged_batch(&mut self) -> Option<(Completion, i64)> {
+        let base_offset = self.batches.front()?.base_offset?;
+        self.sent_count = self.sent_count.saturating_sub(1);
+        Some((self.batches.pop_front()?.completion, base_offset))
     }
 
     /// Returns the failure that stopped the window, and rewinds it to the first batch.
@@ -124,13 +130,15 @@ impl Window {
     }
 
     pub fn has_batch_older_than(&self, min_age: Duration) -> bool {
-        let completion = self.batches.front().and_then(|batch| batch.completion.as_ref());
-        completion.is_some_and(|completion| completion.creation_time.elapsed() >= min_age)
+        self.batches
+            .front()
+            .is_some_and(|batch| batch.completion.creation_time.elapsed() >= min_age)
     }
 
-    /// Fails all batches, none of which is in flight. The broker may or may not have their
-    /// sequences, so later batches start a new epoch, which also fences any delayed request.
-    pub fn abandon_batches(&mut self, error: &ClientError) -> Vec<(Completion, ClientError)> {
+    /// Removes all batches, none of which is in flight, and fails those not acknowledged. The broker
+    /// may or may not have their sequences, so later batches start a new epoch, which also fences
+    /// any delayed request.
+    pub fn abandon_batches(&mut self, error: &ClientError) -> Vec<(Completion, Result<i64>)> {
         if self.is_empty() {
             return Vec::new();
         }
@@ -138,11 +146,9 @@ impl Window {
             Self { epoch_increment: self.epoch_increment.saturating_add(1), ..Self::default() };
         let batches = std::mem::replace(self, next).batches.into_iter();
         batches
-            .filter_map(|batch| {
-                Some((
-                    batch.completion?,
-                    error.clone().with_earlier_outcome(batch.was_outcome_unknown),
-                ))
+            .map(|batch| {
+                let error = error.clone().with_earlier_outcome(batch.was_outcome_unknown);
+                (batch.completion, batch.base_offset.ok_or(error))
             })
             .collect()
     }

@@ -1,3 +1,4 @@
+use std::sync::Arc;
 use std::time::Duration;
 
 use forklog_client::protocol::messages::ApiKey;
@@ -23,7 +24,13 @@ async fn appends_once_and_in_order_under_faults() {
     ];
     for seed in 0..40 {
         let (cluster, mut random) = (FakeCluster::new(seed), StdRng::seed_from_u64(seed));
+        let (report_sender, reports) = std::sync::mpsc::channel();
         let config = ProducerConfig {
+            on_delivery: Some(Arc::new(move |report| {
+                report_sender
+                    .send((report.partition.partition, report.result.clone().unwrap()))
+                    .unwrap();
+            })),
             batch_size: 150,
             buffer_memory: 4000,
             request_shape: [RequestShape::Wide, RequestShape::SinglePartition][seed as usize % 2],
@@ -51,7 +58,10 @@ async fn appends_once_and_in_order_under_faults() {
         for (delivery, expected_offset) in deliveries {
             assert_eq!(delivery.await, Ok(expected_offset), "seed {seed}");
         }
+        let reports: Vec<_> = reports.try_iter().collect();
         for (partition, expected) in expected_values.iter().enumerate() {
+            let base_offsets = reports.iter().filter(|report| report.0 == partition as i32);
+            assert!(base_offsets.is_sorted(), "seed {seed}: batches completed out of order");
             assert_eq!(&cluster.read_values(partition), expected, "seed {seed}");
         }
     }
