@@ -1,0 +1,50 @@
+# Recovery of a replica that has forgotten something
+
+**Problem.** Raft assumes that a replica never forgets a vote or an acknowledged entry. An erased disk,
+a restored copy or a corrupt WAL breaks that, and one such replica plus one that merely lags can elect
+a leader without a committed entry.
+
+## Rejoining
+
+| Option | Assessment |
+| --- | --- |
+| A new replica ID, added as a learner, promoted, and the old ID removed | Clean in Raft's terms. It takes three configuration changes for each of a node's 24 to 48 replicas, and a second mechanism for the case in which a majority is suspect, since then no configuration change can commit. Not measured. |
+| The same ID, with a recovery exchange as in Viewstamped Replication | Chosen. |
+
+The replica asks every other voter for its term and last log position. A vote that it cast is known to
+the candidate, so it adopts the highest term and marks that term as voted. An entry that it
+acknowledged is known to the leader that sent it, or else to another follower if it was committed, so
+the highest position bounds what it must hold before it votes.
+
+The same exchange covers three cases that would otherwise each need code: a new group (all logs are
+empty), a whole cluster restored from copies (the most recent log is caught up at once, and the others
+vote for it), and a corrupt checkpoint. It needs no controller.
+
+**Why every voter and not a majority.** With five voters, the forgotten vote can be for a candidate
+outside the answering majority, and the replica would vote twice in that term. With three voters the
+two rules are the same. The price: a replica cannot recover while another voter of its group is down.
+
+**Two traps in raft-rs.** A leader never probes below what a follower once acknowledged, so the query
+resets that follower's progress, once for each recovery. A heartbeat's commit index relies on the same
+number; a recovering replica ignores it, or it would commit entries of a divergent log. Frames of a
+peer's earlier connection are dropped, since one could acknowledge entries that the peer has lost.
+
+**A moving target.** Under load the leader's last position is always ahead of the follower's. Any answer
+since the start of recovery is a valid bound, so each voter's lowest one is kept.
+
+## Noticing
+
+| Option | Assessment |
+| --- | --- |
+| Distrust every unclean restart | A power loss of all nodes then needs all three replicas back, which breaks the promise for one replica down. |
+| File identity (inode and birth time) alone | Misses block snapshots and `rsync --inplace`. Kept as a first check. |
+| Peers remember a boot count and a WAL position | A restored copy that boots again has the same count as the boot that it lost. |
+| Peers remember (incarnation, random boot ID, WAL position); the node keeps where each boot ended | Chosen. |
+
+Every Raft frame carries the triple, and idle peers get an empty frame twice a second, so followers of
+one leader also remember each other. Their memory goes into their WAL once a second. That record does
+not advance the advertised position: in the first sketch it did, and idle nodes would have kept each
+other writing for ever.
+
+What remains undetectable: a block-level rollback by less than about a second, or one that no reachable
+peer has seen past. It looks exactly like a power loss.
