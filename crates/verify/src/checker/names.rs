@@ -103,8 +103,8 @@ impl<'a> Incarnation<'a> {
             && lease_end.is_none_or(|lease_end| operation.completed_ns < lease_end.value)
     }
 
-    /// A creation grants a whole lease. A use guarantees half of one, because it renews
-    /// synchronously only once half of the lease has passed.
+    /// A creation and each use guarantee a whole lease. A node over its pin budget refuses
+    /// renewals, so the cluster under test must have disk space to spare.
     fn compute_lease_ends(&mut self) {
         let Some(specification) = self.get_fork_specification() else { return };
         let lease_ns = get_minimum_duration_ns(specification.lease_ms);
@@ -113,7 +113,7 @@ impl<'a> Incarnation<'a> {
                 && matches!(operation.request, Request::Append { .. } | Request::Read { .. })
         });
         let renewals = uses.map(|operation| {
-            (operation.completed_ns, operation.invoked_ns.saturating_add(lease_ns / 2), operation)
+            (operation.completed_ns, operation.invoked_ns.saturating_add(lease_ns), operation)
         });
         let grant = (0, self.creation.invoked_ns.saturating_add(lease_ns), self.creation);
         self.lease_ends = Timeline::new(renewals.chain([grant]));

@@ -16,6 +16,11 @@ use crate::history::{Batch, Operation, Request};
 
 /// Kafka's limit: a broker remembers the offsets of this many batches of a producer.
 const REMEMBERED_BATCH_COUNT: usize = 5;
+const SEQUENCE_ERRORS: [ResponseError; 3] = [
+    ResponseError::OutOfOrderSequenceNumber,
+    ResponseError::DuplicateSequenceNumber,
+    ResponseError::UnknownProducerId,
+];
 
 /// Where one of the log's own batches is.
 #[derive(Clone, Copy)]
@@ -316,8 +321,7 @@ impl<'a> LogChecker<'a, '_> {
     fn check_refused_retries(&mut self, placements_by_producer: &BTreeMap<i64, Vec<&Placement>>) {
         for retry in self.operations {
             if let Request::Append { batch, .. } = &retry.request
-                && (retry.outcome.has_error(ResponseError::OutOfOrderSequenceNumber)
-                    || retry.outcome.has_error(ResponseError::DuplicateSequenceNumber))
+                && SEQUENCE_ERRORS.into_iter().any(|error| retry.outcome.has_error(error))
                 && self.incarnation.must_exist_throughout(retry)
                 && let Some(placements) = placements_by_producer.get(&batch.producer_id)
                 && let Ok(index) =
