@@ -1,3 +1,4 @@
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use forklog_client::{
@@ -42,32 +43,32 @@ fn new_leader_gives_no_stale_end_offset_or_fork_point() {
         let latency = Latency { delay_probability: 1.0, max_delay_ms: 30, ..Latency::default() };
         followers.iter().for_each(|node| node.host.get_disk().set_latency(latency));
 
-        let answer_counts = join_all(followers.map(async |node| {
-            let connection = scenario.connect(node).await.unwrap();
-            let mut answer_count = 0;
-            for index in 0..300 {
-                let partition = get_partition(TOPIC);
-                if let Ok(listed) = connection.list_offset(&partition, OffsetQuery::Latest).await {
-                    assert_eq!(listed.offset, 10);
-                    answer_count += 1;
-                }
-                if index % 30 == 0 {
-                    let name = format!("fork-{}-{index}", node.get_id());
-                    let configs = ForkOptions::new(TOPIC).to_configs();
-                    let connection = scenario.connect(node).await.unwrap();
-                    let environment = scenario.client.get_environment();
-                    environment.spawn(forklog_env::Pool::Fork, async move {
-                        if let Ok(configs) = connection.create_topic(&name, -1, &configs).await {
-                            assert_eq!(configs[forklog_api::FORK_OFFSETS], "0:10");
-                        }
-                    });
-                }
-                sleep(Duration::from_millis(10)).await;
+        let list_end_offsets = followers.map(async |node| {
+            let (connection, mut offsets) = (scenario.connect(node).await.unwrap(), Vec::new());
+            for _ in 0..600 {
+                let result =
+                    connection.list_offset(&get_partition(TOPIC), OffsetQuery::Latest).await;
+                offsets.extend(result.map(|listed| listed.offset));
+                sleep(Duration::from_millis(5)).await;
             }
-            answer_count
-        }));
-        assert!(answer_counts.await.iter().sum::<u32>() > 0, "no follower became the leader");
-        sleep(Duration::from_secs(10)).await;
+            offsets
+        });
+        let create_forks = (0..60).map(async |index| {
+            sleep(Duration::from_millis(50 * index)).await;
+            let (name, configs) = (format!("fork-{index}"), ForkOptions::new(TOPIC).to_configs());
+            let connection = scenario.connect(followers[index as usize % 2]).await.unwrap();
+            connection.create_topic(&name, -1, &configs).await.map(|_| name)
+        });
+        let (offsets, creations) = join(join_all(list_end_offsets), join_all(create_forks)).await;
+
+        assert_eq!(BTreeSet::from_iter(offsets.concat()), BTreeSet::from([10]));
+        assert!(creations.iter().any(Result::is_ok), "no fork was created: {creations:?}");
+        for creation in creations {
+            match creation {
+                Ok(name) => scenario.check_records(&name, 0..10).await?,
+                Err(error) => assert!(error.is_retriable(), "{error}"),
+            }
+        }
         Ok(())
     });
 }

@@ -1,11 +1,15 @@
+use std::time::Duration;
+
 use bytes::BytesMut;
+use forklog_client::FetchOptions;
 use forklog_client::protocol::messages::list_offsets_request::{
     ListOffsetsPartition, ListOffsetsTopic,
 };
 use forklog_client::protocol::messages::produce_request::{PartitionProduceData, TopicProduceData};
 use forklog_client::protocol::messages::{ListOffsetsRequest, ProduceRequest};
-use forklog_client::{FetchOptions, ResponseError};
+use forklog_simenv::DEFAULT_CAPACITY_BYTES;
 use futures::future::join_all;
+use tokio::time::sleep;
 
 use crate::scenario::*;
 
@@ -57,15 +61,24 @@ fn failure_of_one_pipelined_batch_leaves_no_gap_or_reordering() {
 fn successor_of_a_refused_first_batch_on_a_fork_gets_a_retriable_error() {
     run_scenario(async |scenario| {
         scenario.create_fork(FORK, TOPIC).await?;
-        let connection = scenario.connect(scenario.get_roles().await?.0).await?;
+        let (leader, _) = scenario.get_roles().await?;
+        let connection = scenario.connect(leader).await?;
         let (partition, producer) =
             (get_partition(FORK), scenario.client.init_producer_id().await?);
         let [first, second] = [0, 10].map(|id| create_batch(producer, id as i32, id..id + 10));
 
-        // To the shard, a first batch that admission refused is one that was never sent.
+        // With 3% of a disk free, admission refuses fork appends.
+        let disk = leader.host.get_disk();
+        scenario.append_records(TOPIC, 0..2000).await?;
+        sleep(Duration::from_secs(10)).await;
+        disk.set_capacity_bytes(disk.get_used_bytes("/") * 103 / 100);
+        sleep(Duration::from_secs(3)).await;
+        let refusal = connection.produce(&partition, first.clone()).await.unwrap_err();
+        assert!(refusal.is_retriable(), "{refusal}");
+        disk.set_capacity_bytes(DEFAULT_CAPACITY_BYTES);
+        sleep(Duration::from_secs(3)).await;
         let error = connection.produce(&partition, second.clone()).await.unwrap_err();
-        assert_ne!(error.get_code(), Some(ResponseError::OutOfOrderSequenceNumber));
-        assert!(error.is_retriable(), "{error}");
+        assert_eq!(error.get_code(), refusal.get_code());
 
         assert_eq!(scenario.append_batch(&partition, &first).await?, 0);
         assert_eq!(scenario.append_batch(&partition, &second).await?, 10);
