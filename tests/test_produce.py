@@ -77,6 +77,7 @@ def test_duplicate_returns_original_offset(raw: RawClient, log: str) -> None:
 def test_sequence_gap_and_stale_epoch_are_refused(raw: RawClient, log: str) -> None:
     producer_id, connection = raw.allocate_producer_id(), raw.connect_leader(log)
     for epoch, sequence, expected in [
+        (0, 1, (ErrorCode.UNKNOWN_PRODUCER_ID, -1)),
         (0, 0, (ErrorCode.NONE, 0)),
         (0, 2, (ErrorCode.OUT_OF_ORDER_SEQUENCE_NUMBER, -1)),
         (1, 0, (ErrorCode.NONE, 1)),
@@ -94,6 +95,25 @@ def test_fork_has_no_producer_state(
     assert raw.connect_leader(topic).produce_batch(topic, batch).base_offset == 0
     confluent.create_fork(fork, topic)
     assert raw.connect_leader(fork).produce_batch(fork, batch).base_offset == 1
+
+
+@pytest.mark.parametrize("linger_ms", [0, 100])
+def test_producer_outlives_fork_name(
+    confluent: ConfluentClient, raw: RawClient, topic: str, fork: str, linger_ms: int
+) -> None:
+    history = raw.append_values(topic, make_values("history", 3))
+    with contextlib.closing(confluent.open_producer(linger_ms=linger_ms)) as producer:
+        for incarnation in range(3):
+            confluent.create_fork(fork, topic)
+            values = make_values(f"incarnation-{incarnation}", 200)
+            producer.acknowledged.clear()
+            for value in values:
+                producer.send_value(fork, 0, value)
+            producer.wait_for_outcomes(len(values))
+            assert producer.errors == []
+            assert producer.acknowledged == make_records(values, start=len(history))
+            assert confluent.read_topic(fork) == history + producer.acknowledged
+            confluent.delete_topic(fork)
 
 
 def test_invalid_batches_are_refused(raw: RawClient, topic: str) -> None:

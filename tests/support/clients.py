@@ -50,6 +50,13 @@ class Producer(ABC):
     def close(self) -> None:
         """Waits for the outcome of every send."""
 
+    def wait_for_outcomes(self, count: int) -> None:
+        def has_all_outcomes() -> bool:
+            self.poll_outcomes()
+            return len(self.acknowledged) + len(self.errors) >= count
+
+        wait_until(has_all_outcomes, f"the outcomes of {count} sends")
+
 
 class Consumer(ABC):
     """A consumer that starts at the earliest offset and never commits by itself."""

@@ -179,6 +179,12 @@ struct Shared {
     memory: Semaphore,
 }
 
+impl Shared {
+    fn get_identity(&self) -> ProducerIdentity {
+        *self.identity.get().expect("the identity precedes the first record")
+    }
+}
+
 impl Producer {
     pub fn new(client: &Client, mut config: ProducerConfig) -> Self {
         config.buffer_memory = config.buffer_memory.min(u32::MAX as usize);

@@ -14,7 +14,7 @@ use futures::stream::FuturesUnordered;
 use tokio::time::{Instant, sleep_until};
 
 use super::accumulator::Completion;
-use super::window::Window;
+use super::window::{Recovery, Window};
 use super::{BatchReport, RequestShape, Shared};
 use crate::client::Router;
 use crate::connection::build_produce_request;
@@ -278,7 +278,7 @@ impl Sender {
 
     /// Returns the partition's next batch to send or resend.
     fn take_batch(&mut self, index: usize) -> Option<(u64, Bytes)> {
-        let identity = *self.shared.identity.get().expect("the identity precedes the first record");
+        let identity = self.shared.get_identity();
         let window = &mut self.partitions[index].window;
         if window.has_failed() {
             return None;
@@ -352,8 +352,10 @@ impl Sender {
         } else if !window.has_requests_in_flight()
             && let Some(failure) = window.restart()
         {
-            if failure.is_final {
-                self.abandon_window(index, &failure.error);
+            match failure.recovery {
+                Recovery::Resend => {}
+                Recovery::ResendInNewEpoch => window.renumber_batches(self.shared.get_identity()),
+                Recovery::Abandon => self.abandon_window(index, &failure.error),
             }
             self.retry_partition(index, &failure.error, self.shared.config.delivery_timeout);
         }

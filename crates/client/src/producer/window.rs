@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use forklog_kafka::protocol::ResponseError;
-use forklog_kafka::records::Compression;
+use forklog_kafka::records::{Compression, ProducerStamp, restamp_batch};
 
 use super::accumulator::{Completion, OpenBatch};
 use crate::{ClientError, ProducerIdentity, Result};
@@ -43,7 +43,13 @@ struct SequencedBatch {
 
 pub(super) struct Failure {
     pub error: ClientError,
-    pub is_final: bool,
+    pub recovery: Recovery,
+}
+
+pub(super) enum Recovery {
+    Resend,
+    ResendInNewEpoch,
+    Abandon,
 }
 
 impl Window {
@@ -69,10 +75,7 @@ impl Window {
 
     /// Gives `batch` the next sequence numbers and encodes it.
     pub fn push_batch(&mut self, batch: OpenBatch, identity: ProducerIdentity, codec: Compression) {
-        let mut stamp = identity.create_stamp(self.next_sequence);
-        stamp.producer_epoch = stamp.producer_epoch.saturating_add(self.epoch_increment);
-        self.next_sequence =
-            self.next_sequence.wrapping_add(batch.completion.record_count) & i32::MAX;
+        let stamp = self.allocate_stamp(identity, batch.completion.record_count);
         self.batches.push_back(SequencedBatch {
             bytes: batch.builder.finish(codec, stamp),
             completion: batch.completion,
@@ -81,8 +84,18 @@ impl Window {
         });
     }
 
+    fn allocate_stamp(&mut self, identity: ProducerIdentity, record_count: i32) -> ProducerStamp {
+        let mut stamp = identity.create_stamp(self.next_sequence);
+        stamp.producer_epoch = stamp.producer_epoch.saturating_add(self.epoch_increment);
+        self.next_sequence = self.next_sequence.wrapping_add(record_count) & i32::MAX;
+        stamp
+    }
+
     /// Returns the ID and the bytes of the next batch to send, and counts it as in flight.
     pub fn start_attempt(&mut self) -> Option<(u64, Bytes)> {
+        if !self.is_known_to_broker && self.has_requests_in_flight() {
+            return None;
+        }
         while let Some(batch) = self.batches.get(self.sent_count) {
             self.sent_count += 1;
             if batch.base_offset.is_none() {
@@ -110,9 +123,9 @@ impl Window {
         batch.was_outcome_unknown |= error.is_outcome_unknown();
         // A later batch is judged only once it is first: its error, such as an out-of-order
         // sequence, can be a consequence of an earlier batch's.
-        let is_final = index == 0 && !is_retriable(&error);
+        let recovery = if index == 0 { select_recovery(&error) } else { Recovery::Resend };
         if index == 0 || self.failure.is_none() {
-            self.failure = Some(Failure { error, is_final });
+            self.failure = Some(Failure { error, recovery });
         }
     }
 
@@ -142,15 +155,31 @@ impl Window {
         if self.is_empty() {
             return Vec::new();
         }
-        let next =
-            Self { epoch_increment: self.epoch_increment.saturating_add(1), ..Self::default() };
-        let batches = std::mem::replace(self, next).batches.into_iter();
-        batches
+        self.start_epoch()
+            .into_iter()
             .map(|batch| {
                 let error = error.clone().with_earlier_outcome(batch.was_outcome_unknown);
                 (batch.completion, batch.base_offset.ok_or(error))
             })
             .collect()
+    }
+
+    /// Numbers the unacknowledged batches, none of which is in flight, from sequence 0 of a new
+    /// epoch. The log has no batch of this producer, so none of them becomes a duplicate.
+    pub fn renumber_batches(&mut self, identity: ProducerIdentity) {
+        for mut batch in self.start_epoch() {
+            if batch.base_offset.is_none() {
+                let stamp = self.allocate_stamp(identity, batch.completion.record_count);
+                batch.bytes = restamp_batch(batch.bytes, stamp);
+            }
+            self.batches.push_back(batch);
+        }
+    }
+
+    /// Returns the batches of the previous epoch.
+    fn start_epoch(&mut self) -> VecDeque<SequencedBatch> {
+        let epoch_increment = self.epoch_increment.saturating_add(1);
+        std::mem::replace(self, Self { epoch_increment, ..Self::default() }).batches
     }
 
     /// An exhausted window must not send: it would reuse sequences of its last epoch.
@@ -159,7 +188,13 @@ impl Window {
     }
 }
 
-/// A batch that a broker finds corrupt would be resent with the same bytes.
-fn is_retriable(error: &ClientError) -> bool {
-    error.is_retriable() && error.get_code() != Some(ResponseError::CorruptMessage)
+fn select_recovery(error: &ClientError) -> Recovery {
+    match error.get_code() {
+        // The name was dropped and created again.
+        Some(ResponseError::UnknownProducerId) => Recovery::ResendInNewEpoch,
+        // The batch would be resent with the same bytes.
+        Some(ResponseError::CorruptMessage) => Recovery::Abandon,
+        _ if error.is_retriable() => Recovery::Resend,
+        _ => Recovery::Abandon,
+    }
 }

@@ -3,12 +3,13 @@ use std::time::Duration;
 
 use forklog_client::protocol::messages::ApiKey;
 use forklog_client::*;
+use futures::future::join_all;
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use tokio::time::sleep;
 
-use crate::fake_cluster::{FakeCluster, Fault, PARTITION_COUNT, TOPIC};
+use crate::fake_cluster::{FakeCluster, Fault, Log, PARTITION_COUNT, TOPIC};
 
 async fn send_value(producer: &Producer, partition: usize, value: &[u8]) -> Delivery {
     producer.send(ProducerRecord::new(TOPIC, value).with_partition(partition as i32)).await.unwrap()
@@ -98,6 +99,30 @@ async fn continues_in_new_epoch_after_failed_batch() {
         assert_eq!(producer.flush().await, Err(error));
         assert_eq!(producer.flush().await, Ok(()));
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn restarts_sequence_in_log_that_lacks_producer() {
+    let cluster = FakeCluster::new(0);
+    let config = ProducerConfig { batch_size: 1, ..ProducerConfig::default() };
+    let producer = Producer::new(&cluster.create_client(), config);
+    assert_eq!(send_value(&producer, 0, b"old").await.await, Ok(0));
+
+    cluster.lock().logs[0] = Log::default();
+    let refusals = [ResponseError::UnknownProducerId; 3].map(Fault::Refuse);
+    // The first renumbered batch is refused, and then appended without a response.
+    let later_faults = [Fault::Refuse(ResponseError::NotEnoughReplicas), Fault::LoseResponse];
+    for fault in refusals.into_iter().chain(later_faults) {
+        cluster.inject_fault(ApiKey::Produce, fault);
+    }
+    let mut deliveries = Vec::new();
+    for value in [b"a", b"b", b"c"] {
+        deliveries.push(send_value(&producer, 0, value).await);
+    }
+    assert_eq!(join_all(deliveries).await, [Ok(0), Ok(1), Ok(2)]);
+    assert_eq!(cluster.read_values(0), [b"a", b"b", b"c"]);
+    let header = cluster.lock().logs[0].batches[0].parse_header().unwrap();
+    assert_eq!((header.producer_epoch, header.base_sequence), (1, 0));
 }
 
 #[tokio::test(start_paused = true)]

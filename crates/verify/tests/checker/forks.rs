@@ -137,7 +137,7 @@ fn detects_a_lease_that_expires_early() {
         if is_used {
             builder.read("a", 0, &[100]);
         }
-        builder.advance_time(LEASE_MS / 5).refuse_read("a", 0, UnknownTopicOrPartition);
+        builder.advance_time(LEASE_MS * 9 / 10).refuse_read("a", 0, UnknownTopicOrPartition);
         if is_used {
             builder.assert_violates(Promise::ForkExists);
         } else {

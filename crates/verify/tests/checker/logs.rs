@@ -1,6 +1,8 @@
 use forklog_verify::history::{Batch, Failure, Outcome, RecordRun, Records, Request, Response};
 use forklog_verify::{History, Promise, check_history};
-use kafka_protocol::ResponseError::{OffsetOutOfRange, OutOfOrderSequenceNumber};
+use kafka_protocol::ResponseError::{
+    OffsetOutOfRange, OutOfOrderSequenceNumber, UnknownProducerId,
+};
 
 use crate::builder::*;
 
@@ -34,6 +36,13 @@ fn allows_a_sequence_error_only_after_five_later_batches() {
         builder.send("main", batch, create_offset(sequence.into()));
     }
     builder.send("main", create_first_batch(), refusal).assert_legal();
+}
+
+#[test]
+fn detects_a_log_that_lost_its_producer_state() {
+    Builder::new()
+        .send("main", create_first_batch(), create_refusal(UnknownProducerId))
+        .assert_violates(Promise::RetryOffset);
 }
 
 #[test]

@@ -146,6 +146,7 @@ impl Store {
             {
                 earlier.push(header);
             }
+            None if earlier.is_empty() => return Err(ResponseError::UnknownProducerId),
             None => return Err(ResponseError::OutOfOrderSequenceNumber),
         }
         if bug != Some(Bug::LostAppend) || earlier.len() != 9 {
