@@ -61,9 +61,10 @@ impl Member {
     pub async fn run(mut self, mut commands: mpsc::UnboundedReceiver<Command>) {
         loop {
             // A command cancels the current step, which is then repeated.
+            let is_joining = self.generation.is_none();
             let command = tokio::select! {
                 biased;
-                command = commands.recv() => command,
+                command = receive_command(&mut commands, is_joining) => command,
                 result = self.run_step() => match result {
                     Ok(()) => continue,
                     Err(error) => { _ = self.events.send(Event::Failed(error)); return; }
@@ -266,10 +267,7 @@ impl Member {
 
     /// Commits the positions that differ from their committed offsets.
     async fn commit_positions(&mut self) -> Result<()> {
-        let Some(generation) = &self.generation else {
-            let message = "the consumer has no assignment to commit".into();
-            return Err(ClientError::from_code(ResponseError::RebalanceInProgress, message));
-        };
+        let generation = self.generation.as_ref().ok_or_else(create_no_assignment_error)?;
         let mut offsets = generation.progress.get_positions();
         offsets.retain(|partition, offset| generation.committed.get(partition) != Some(offset));
         if offsets.is_empty() {
@@ -307,4 +305,25 @@ impl Member {
         }
         result
     }
+}
+
+/// Refuses commits while `is_joining`, without returning: a cancelled join can leave a member ID
+/// in the group, for which the next rebalance waits.
+async fn receive_command(
+    commands: &mut mpsc::UnboundedReceiver<Command>,
+    is_joining: bool,
+) -> Option<Command> {
+    loop {
+        match commands.recv().await? {
+            Command::Commit(result) if is_joining => {
+                _ = result.send(Err(create_no_assignment_error()));
+            }
+            command => return Some(command),
+        }
+    }
+}
+
+fn create_no_assignment_error() -> ClientError {
+    let message = "the consumer has no assignment to commit".into();
+    ClientError::from_code(ResponseError::RebalanceInProgress, message)
 }

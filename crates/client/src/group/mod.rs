@@ -128,7 +128,8 @@ impl GroupConsumer {
         self.assignment_count
     }
 
-    /// Commits the positions of the current assignment, with one attempt.
+    /// Commits the positions of the current assignment, with one attempt. While the member joins,
+    /// it fails with `RebalanceInProgress` and the join continues.
     pub async fn commit(&mut self) -> Result<()> {
         self.execute_command(Command::Commit).await
     }

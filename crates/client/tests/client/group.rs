@@ -69,6 +69,21 @@ async fn expired_member_rejoins_at_committed_offset() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn commit_does_not_cancel_join() {
+    let cluster = FakeCluster::new(0);
+    cluster.inject_fault(ApiKey::JoinGroup, Fault::Hang);
+    let config = GroupConfig::new("group", vec![TOPIC.into()]);
+    let mut consumer = GroupConsumer::new(&cluster.create_client(), config);
+    for _ in 0..3 {
+        sleep(Duration::from_secs(1)).await;
+        let error = consumer.commit().await.unwrap_err();
+        assert_eq!(error.get_code(), Some(ResponseError::RebalanceInProgress));
+    }
+    assert_eq!(cluster.count_requests(ApiKey::JoinGroup), 1);
+    consumer.wait_for_assignment().await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
 async fn unknown_topic_stops_consumer() {
     let config = GroupConfig::new("group", vec!["missing".into()]);
     let mut consumer = GroupConsumer::new(&FakeCluster::new(0).create_client(), config);
