@@ -1,7 +1,9 @@
 //! Tests of the `forklog` binary, with real processes, sockets and disks.
 
 mod commands;
+mod demo;
 mod dev;
 mod fork_model;
 mod server;
 mod support;
+mod verify;

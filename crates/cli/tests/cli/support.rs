@@ -10,12 +10,11 @@ use serde_json::Value;
 use tempfile::TempDir;
 
 const BINARY: &str = env!("CARGO_BIN_EXE_forklog");
-const TEST_PORTS: PortSelection = PortSelection::Search(24_000..25_000);
 const TIMEOUT: Duration = Duration::from_secs(60);
 pub const SMALL_NODE_SETTINGS: [&str; 2] = ["memory_limit_mb=32", "initial_shard_count=6"];
 
 pub fn reserve_ports(port_count: u16) -> PortRange {
-    PortRange::select(&TEST_PORTS, port_count).unwrap()
+    PortRange::select(&PortSelection::default(), port_count).unwrap()
 }
 
 /// The temporary directory of the system can be a file system without direct I/O.
@@ -147,7 +146,6 @@ impl TestCluster {
     pub fn start(settings: &[&str]) -> Self {
         let directory = create_directory();
         let nodes = LocalCluster::start(&ClusterOptions {
-            ports: TEST_PORTS,
             binary: Some(BINARY.into()),
             settings: SMALL_NODE_SETTINGS.iter().chain(settings).map(|&text| text.into()).collect(),
             ready_timeout: TIMEOUT,
