@@ -42,9 +42,10 @@ since the start of recovery is a valid bound, so each voter's lowest one is kept
 | Peers remember (incarnation, random boot ID, WAL position); the node keeps where each boot ended | Chosen. |
 
 Every Raft frame carries the triple, and idle peers get an empty frame twice a second, so followers of
-one leader also remember each other. Their memory goes into their WAL once a second. That record does
-not advance the advertised position: in the first sketch it did, and idle nodes would have kept each
-other writing for ever.
+one leader also remember each other. Their memory goes into their WAL once a second. At first that record
+did not advance the advertised position, to spare idle nodes a write a second. That lost acknowledged data
+in the simulator: an idle node's position stood still, so a follower that was cut off later could not tell
+a snapshot of it from the real disk. The position now rises every second.
 
 What remains undetectable: a block-level rollback by less than about a second, or one that no reachable
 peer has seen past. It looks exactly like a power loss.

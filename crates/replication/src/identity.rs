@@ -135,7 +135,15 @@ impl DiskIdentity {
 
     async fn save(&self) -> io::Result<()> {
         let payload = postcard::to_stdvec(&self.history).map_err(io::Error::other)?;
-        write_checked_file(&self.environment, &self.path, &payload).await
+        loop {
+            match write_checked_file(&self.environment, &self.path, &payload).await {
+                Err(error) if error.kind() == io::ErrorKind::StorageFull => {
+                    tracing::error!(%error, "cannot write the identity file; waiting for disk space");
+                    tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+                }
+                result => return result,
+            }
+        }
     }
 }
 

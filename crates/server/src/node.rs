@@ -66,6 +66,16 @@ pub(crate) struct Node {
 }
 
 impl Node {
+    /// One node's clock alone must not date an entry, since it could make the entry expire early.
+    pub fn check_cluster_time(&self) -> crate::error::Result<()> {
+        if self.gossip.get_view().get_clock_count() < self.config.initial_nodes.len().min(2) {
+            return Err(crate::error::RequestError::not_leader(
+                "this node has not heard from a peer yet",
+            ));
+        }
+        Ok(())
+    }
+
     /// The shards that this node believes it leads.
     pub fn list_led_shards(&self) -> Vec<ShardId> {
         let status = self.shards.get_status();

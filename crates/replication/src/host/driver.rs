@@ -35,13 +35,14 @@ pub(super) struct Witnesses {
     positions: BTreeMap<NodeId, DiskPosition>,
     /// The WAL record that holds them.
     pub sequence: Option<u64>,
-    changed_at: Option<Instant>,
+    written_at: Instant,
 }
 
 impl Witnesses {
-    pub fn append_record(&mut self, wal: &mut Wal) {
-        self.changed_at = None;
-        self.sequence = Some(wal.append(encode_witness_record(&self.positions)));
+    pub fn append_record(&mut self, context: &mut Context) {
+        self.written_at = context.now;
+        context.last_appended_sequence = context.wal.append(encode_witness_record(&self.positions));
+        self.sequence = Some(context.last_appended_sequence);
     }
 }
 
@@ -102,7 +103,7 @@ impl<M: StateMachine> Replicas<M> {
             witnesses: Witnesses {
                 positions: contents.witnesses,
                 sequence: contents.witness_sequence,
-                changed_at: None,
+                written_at: now,
             },
             durable_sequence: last_sequence,
             pending_release: None,
@@ -211,9 +212,11 @@ impl<M: StateMachine> Replicas<M> {
         for replica in self.replicas.values_mut().filter(|replica| replica.is_poll_required) {
             replica.poll(&mut self.context);
         }
-        // Records of witnesses do not count, or idle peers would keep each other writing.
-        let sequence = self.durable_sequence.min(self.context.last_appended_sequence);
-        self.context.outbox.flush(self.identity.get_position(sequence), self.context.now);
+        // Records of witnesses count too. They keep an idle disk's position rising, so that any peer
+        // can recognize a copy of it that is a few seconds old.
+        self.context
+            .outbox
+            .flush(self.identity.get_position(self.durable_sequence), self.context.now);
         if std::mem::take(&mut self.context.has_status_changed) {
             self.publish_status();
         }
@@ -247,8 +250,11 @@ impl<M: StateMachine> Replicas<M> {
         for replica in self.replicas.values_mut() {
             replica.tick(&mut self.context);
         }
-        if self.witnesses.changed_at.is_some_and(|time| now >= time + WITNESS_INTERVAL) {
-            self.witnesses.append_record(&mut self.context.wal);
+        let is_witness_due = now >= self.witnesses.written_at + WITNESS_INTERVAL;
+        if is_witness_due
+            && self.witnesses.sequence.is_none_or(|last| last <= self.durable_sequence)
+        {
+            self.witnesses.append_record(&mut self.context);
         }
         self.poll_replicas();
         self.reclaim_memory();
@@ -294,7 +300,6 @@ impl<M: StateMachine> Replicas<M> {
         let remembered = self.witnesses.positions.entry(peer).or_default();
         if frame.sender_position.supersedes(remembered) {
             *remembered = frame.sender_position;
-            self.witnesses.changed_at.get_or_insert(self.context.now);
         }
         // Give every peer a chance to expose an old disk before this one takes part.
         let grace_end = self.replica_options.boot_time + self.replica_options.election_timeout;

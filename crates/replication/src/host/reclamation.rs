@@ -8,16 +8,29 @@ use crate::{Replica, StateMachine};
 /// Copying this much forward costs less than keeping a WAL file for it.
 const CHEAP_COPY_BYTES: u64 = 32 << 10;
 
+const MIN_CATCH_UP_BYTES: u64 = 4 << 20;
+
 impl<M: StateMachine> Replicas<M> {
     /// Evicts flushed entries, oldest first, until all replicas fit the budget.
     pub(super) fn reclaim_memory(&mut self) {
         let shared = &self.host.0;
+        // A follower that installs a snapshot needs the entries that arrive meanwhile.
+        let get_limit = |replica: &Replica<M>| {
+            let budget = shared.options.memory_bytes;
+            if replica.is_follower_behind_checkpoint() {
+                budget + (budget / 2).max(MIN_CATCH_UP_BYTES)
+            } else {
+                budget
+            }
+        };
         let memory_bytes = loop {
             let memory_bytes = self.replicas.values().map(Replica::get_memory_bytes).sum();
             let evictable =
                 self.replicas.values_mut().filter(|r| r.get_oldest_evictable_time().is_some());
-            match evictable.min_by_key(|replica| replica.get_oldest_evictable_time()) {
-                Some(replica) if memory_bytes > shared.options.memory_bytes => {
+            match evictable
+                .min_by_key(|r| (r.is_follower_behind_checkpoint(), r.get_oldest_evictable_time()))
+            {
+                Some(replica) if memory_bytes > get_limit(replica) => {
                     replica.evict_oldest_entries()
                 }
                 _ => break memory_bytes,
@@ -55,17 +68,14 @@ impl<M: StateMachine> Replicas<M> {
             }
         }
         if is_old(self.witnesses.sequence) {
-            self.witnesses.append_record(&mut context.wal);
+            self.witnesses.append_record(context);
         }
         let needed = self.replicas.values().filter_map(Replica::get_oldest_needed_sequence);
         if let Some(oldest) =
             needed.chain(self.witnesses.sequence).min().filter(|&s| s >= end_sequence)
         {
             // The records that replace the released ones may not be durable yet.
-            self.pending_release = Some((
-                context.last_appended_sequence.max(self.witnesses.sequence.unwrap_or(0)),
-                oldest,
-            ));
+            self.pending_release = Some((context.last_appended_sequence, oldest));
         }
     }
 }

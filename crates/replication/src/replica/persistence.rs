@@ -218,6 +218,27 @@ impl<M: StateMachine> Replica<M> {
             .then_some(*time)
     }
 
+    /// Whether a responsive follower lacks entries that the next eviction would remove.
+    pub(crate) fn is_follower_behind_checkpoint(&self) -> bool {
+        let (Some(leadership), Some((_, position))) =
+            (&self.leadership, self.checkpoints.evictable.front())
+        else {
+            return false;
+        };
+        leadership.followers.iter().any(|(&node_id, follower)| {
+            leadership.is_stamp_younger_than(
+                follower.echoed_stamp,
+                Instant::now(),
+                self.options.election_timeout,
+            ) && self
+                .raft
+                .raft
+                .prs()
+                .get(node_id.into())
+                .is_some_and(|progress| progress.matched < position.index)
+        })
+    }
+
     pub(crate) fn evict_oldest_entries(&mut self) {
         if let Some((_, position)) = self.checkpoints.evictable.pop_front() {
             self.raft.mut_store().remove_through(position);

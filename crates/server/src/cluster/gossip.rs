@@ -82,10 +82,16 @@ pub(super) fn handle_report(node: &Node, sender: NodeId, report: NodeReport, wal
     if !is_own && !is_urgent {
         return;
     }
-    reports.retain(|_, received| now < received.received_at + LIVENESS_TIMEOUT);
-    let live_nodes =
-        reports.iter().map(|(node_id, received)| (*node_id, received.report.clone())).collect();
+    let is_live = |received: &ReceivedReport| now < received.received_at + LIVENESS_TIMEOUT;
+    let live_nodes = reports
+        .iter()
+        .filter(|(_, r)| is_live(r))
+        .map(|(node_id, r)| (*node_id, r.report.clone()))
+        .collect();
     let peer_reports = reports.iter().filter(|(node_id, _)| **node_id != node.config.node_id);
+    // After a pause no peer is live yet. Their last clocks still keep this node's from deciding alone.
+    let has_live_peer = peer_reports.clone().any(|(_, received)| is_live(received));
+    let peer_reports = peer_reports.filter(|(_, received)| is_live(received) || !has_live_peer);
     let peer_times = peer_reports
         .map(|(_, r)| r.wall_time_ms + (now - r.received_at).as_millis() as i64)
         .collect();

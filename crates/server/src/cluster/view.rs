@@ -120,6 +120,11 @@ impl ClusterView {
         self.wall_times_ms[(self.wall_times_ms.len() - 1) / 2] + self.get_age_ms()
     }
 
+    /// The number of nodes whose clocks the two times above rest on.
+    pub fn get_clock_count(&self) -> usize {
+        self.wall_times_ms.len()
+    }
+
     fn get_age_ms(&self) -> i64 {
         self.created_at.elapsed().as_millis() as i64
     }

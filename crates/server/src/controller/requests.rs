@@ -226,16 +226,23 @@ async fn resolve(
         })
     };
     let mut resolution = read().await?;
+    let (is_within_budget, now_ms) =
+        (check_pin_budget(node).is_ok(), node.gossip.get_view().get_expiry_time_ms());
     let mut fork_ids = Vec::new();
     for (lookup, (_, is_use)) in resolution.lookups.iter_mut().zip(keys.iter()) {
         if let Lookup::Fork { descriptor, covered_ms: Some(covered_ms @ 0) } = lookup
             && *is_use
         {
-            fork_ids.push(descriptor.id);
             *covered_ms = REFUSED_RENEWAL_COVERAGE_MS;
+            // Its creation reserved headroom for the longest lease.
+            if is_within_budget
+                || now_ms - descriptor.created_at_ms < node.config.max_fork_lease_ms / 2
+            {
+                fork_ids.push(descriptor.id);
+            }
         }
     }
-    if fork_ids.is_empty() || check_pin_budget(node).is_err() {
+    if fork_ids.is_empty() {
         return Ok(resolution);
     }
     controller.commit(node, &CatalogCommand::RenewForks { fork_ids, lease_ms: None }).await?;

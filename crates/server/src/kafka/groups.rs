@@ -92,6 +92,7 @@ impl GroupBackend for Backend {
     }
 
     fn get_leader_term(&self, shard_id: u32) -> Option<u64> {
+        self.node.check_cluster_time().ok()?;
         self.node
             .shards
             .get_status()

@@ -17,7 +17,7 @@ use forklog_kafka::protocol::messages::{
     ApiKey, InitProducerIdRequest, InitProducerIdResponse, ProduceRequest, ProduceResponse,
     RequestHeader, TopicName,
 };
-use forklog_kafka::records::validate_batch;
+use forklog_kafka::records::{BatchHeader, validate_batch};
 use forklog_kafka::wire::{decode_request, encode_response};
 use forklog_replication::{ReplicaError, Replicas};
 use futures::future::BoxFuture;
@@ -41,8 +41,8 @@ const MAX_UNFLUSHED_PERCENT: [u64; 2] = [120, 70];
 struct PartitionAppend {
     topic_index: usize,
     partition: i32,
-    producer_id: i64,
-    byte_count: usize,
+    /// Present if the batch is well-formed.
+    header: Option<BatchHeader>,
     result: Result<Appended>,
 }
 
@@ -59,8 +59,9 @@ pub(super) struct ProduceOutcome {
 pub(super) struct ProduceState {
     /// Forks that were validated after all buffered requests had arrived.
     targets: HashMap<String, Target>,
-    /// The retriable error of a producer's last batch, by topic, partition and producer ID.
-    failures: HashMap<(String, i32, i64), RequestError>,
+    /// By topic, partition, producer ID and epoch: the base sequence and the retriable error of the
+    /// first batch that awaits a retry.
+    failures: HashMap<(String, i32, i64, i16), (i32, RequestError)>,
 }
 
 impl ProduceState {
@@ -134,13 +135,8 @@ impl Connection {
         for (topic_index, topic) in request.topic_data.into_iter().enumerate() {
             for data in topic.partition_data {
                 let result = Err(RequestError::timed_out(""));
-                let mut append = PartitionAppend {
-                    topic_index,
-                    partition: data.index,
-                    producer_id: -1,
-                    byte_count: 0,
-                    result,
-                };
+                let mut append =
+                    PartitionAppend { topic_index, partition: data.index, header: None, result };
                 let prepare = async {
                     check_request(request.acks, request.transactional_id.is_some())?;
                     let target = &topics[topic_index].1;
@@ -200,26 +196,34 @@ impl Connection {
     /// caused it. OUT_OF_ORDER_SEQUENCE_NUMBER would make a client bump its epoch and duplicate.
     fn carry_failure_forward(&mut self, name: &str, append: &mut PartitionAppend) {
         let failures = &mut self.produce_state.failures;
-        if append.producer_id < 0 || (append.result.is_ok() && failures.is_empty()) {
+        let Some(header) = append.header.filter(|header| header.producer_id >= 0) else { return };
+        if append.result.is_ok() && failures.is_empty() {
             return;
         }
-        let key = (name.to_owned(), append.partition, append.producer_id);
-        match &mut append.result {
-            Ok(_) => drop(failures.remove(&key)),
-            Err(error)
-                if error.is(ResponseError::OutOfOrderSequenceNumber)
-                    || error.is(ResponseError::UnknownProducerId) =>
-            {
-                *error = failures.get(&key).unwrap_or(error).clone()
+        let key = (name.to_owned(), append.partition, header.producer_id, header.producer_epoch);
+        let is_successor = |(sequence, _): &(i32, _)| {
+            (1..1 << 30).contains(&(header.base_sequence.wrapping_sub(*sequence) & i32::MAX))
+        };
+        let earlier_failure = failures.remove(&key).filter(is_successor);
+        let Err(error) = &mut append.result else { return };
+        let is_gap = error.is(ResponseError::OutOfOrderSequenceNumber)
+            || error.is(ResponseError::UnknownProducerId);
+        if let Some((_, cause)) = earlier_failure.as_ref().filter(|_| is_gap) {
+            *error = cause.clone();
+            if error.is(ResponseError::UnknownTopicOrPartition) {
+                // The name exists by now.
+                *error = RequestError::new(
+                    ResponseError::NotEnoughReplicas,
+                    "an earlier batch was refused; retry",
+                );
             }
-            Err(error) if error.is_retriable() => {
-                if failures.len() >= MAX_REMEMBERED_FAILURES {
-                    failures.clear();
-                }
-                failures.insert(key, error.clone());
-            }
-            Err(_) => {}
         }
+        if failures.len() >= MAX_REMEMBERED_FAILURES {
+            failures.clear();
+        }
+        let failure = earlier_failure
+            .or_else(|| error.is_retriable().then(|| (header.base_sequence, error.clone())));
+        failures.extend(failure.map(|failure| (key, failure)));
     }
 
     pub(super) fn finish_produce(&mut self, outcome: ProduceOutcome) -> io::Result<()> {
@@ -243,7 +247,9 @@ impl Connection {
             (partition.error_code, partition.error_message) = split_error(&append.result);
             match append.result {
                 Ok(appended) => {
-                    metrics.appended_bytes.inc_by(append.byte_count as u64);
+                    metrics
+                        .appended_bytes
+                        .inc_by(append.header.map_or(0, |header| header.size as u64));
                     (partition.base_offset, partition.log_start_offset) =
                         (appended.base_offset, appended.start_offset);
                 }
@@ -352,6 +358,7 @@ async fn propose_append(
     fork_deadline: Instant,
 ) -> Result<impl Future<Output = Result<SmallVec<[forklog_core::shard::AppendResult; 2]>>> + use<>>
 {
+    node.check_cluster_time()?;
     check_disk_space(node, class, shard_id)?;
     let mut permit = None;
     if class == TrafficClass::Fork {
@@ -412,7 +419,7 @@ impl Client {
         }
         let (header, batch) = validate_batch(records)
             .map_err(|error| RequestError::new(error.get_error_code(), error))?;
-        (append.producer_id, append.byte_count) = (header.producer_id, batch.len());
+        append.header = Some(header);
         let target = target.as_ref().map_err(Clone::clone)?;
         let partition = target.check_partition(append.partition)?;
         if header.producer_id < 0

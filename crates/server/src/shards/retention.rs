@@ -17,6 +17,8 @@ use crate::error::Result;
 use crate::node::{Node, TrafficClass};
 
 const PASS_INTERVAL: Duration = Duration::from_secs(2);
+/// Clock reports are delayed by the network, so an append time can be slightly early.
+const CLOCK_SLACK_MS: i64 = 1000;
 const PRODUCER_EXPIRY_MS: i64 = 24 * 3_600_000;
 /// Producers are expired in batches, once the oldest is this far past its expiry.
 const PRODUCER_EXPIRY_SLACK_MS: i64 = 3_600_000;
@@ -100,7 +102,7 @@ pub(super) async fn enforce_retention(node: Arc<Node>) {
             continue;
         }
         let (now_ms, known_times) =
-            (view.get_expiry_time_ms(), std::mem::take(&mut boundary_times));
+            (view.get_expiry_time_ms() - CLOCK_SLACK_MS, std::mem::take(&mut boundary_times));
         let map = node.map.load_full();
         let mut starts = BTreeMap::<ShardId, Vec<_>>::new();
         for shard_id in node.list_led_shards() {

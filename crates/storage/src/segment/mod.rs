@@ -19,6 +19,7 @@ use forklog_kafka::records::{RecordPosition, StoredBatch};
 use parking_lot::Mutex;
 
 use self::directory::SegmentDirectory;
+use self::index::Extent;
 use self::index::split_into_runs;
 use self::output::{OutputRegistry, SegmentOutput};
 use self::reader::CachedReader;
@@ -111,7 +112,8 @@ impl SegmentStore {
         Ok(self.catch_up_reader.read_chunk_index(ReadClass::CatchUp, chunk).await?.marks.clone())
     }
 
-    /// Verifies the index and the live blocks on disk, and returns their total length.
+    /// Verifies the index, the live blocks and the padding on disk, and returns the length of the
+    /// first two.
     pub async fn verify_segment(
         &self,
         id: SegmentId,
@@ -127,6 +129,14 @@ impl SegmentStore {
             run.split_content(&run_bytes)
                 .try_for_each(|(extent, bytes)| extent.check_content(id, &bytes))?;
             byte_count += run.length as u64;
+        }
+        if let Some(Extent { position, length, .. }) = root.groups.last().map(|group| group.extent)
+        {
+            let end = position + u64::from(length);
+            let padding_length = (end.next_multiple_of(PAGE_SIZE as u64) - end) as usize;
+            if file.read_range(end, padding_length).await?.iter().any(|&byte| byte != 0) {
+                return Err(SegmentError::Corrupt(format!("{id}: the padding is not zero")));
+            }
         }
         Ok(byte_count)
     }

@@ -73,10 +73,10 @@ fn never_serves_a_flipped_bit() {
             let read_result = check_chunk(&store, FORK, &chunks, 0)
                 .await
                 .and(check_chunk(&store, ReadClass::CatchUp, &chunks, 1).await);
-            for result in [read_result, store.verify_segment(ID, &[0, 1]).await.map(drop)] {
-                let is_corrupt = matches!(result, Err(SegmentError::Corrupt(_)));
-                assert_eq!(is_corrupt, position < checked_length, "{position}: {result:?}");
-            }
+            let is_corrupt = matches!(read_result, Err(SegmentError::Corrupt(_)));
+            assert_eq!(is_corrupt, position < checked_length, "{position}: {read_result:?}");
+            let result = store.verify_segment(ID, &[0, 1]).await;
+            assert!(matches!(result, Err(SegmentError::Corrupt(_))), "{position}: {result:?}");
             host.get_disk().flip_bit(PATH, position, position as u8 % 8).unwrap();
         }
     });
