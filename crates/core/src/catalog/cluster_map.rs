@@ -81,6 +81,7 @@ impl ClusterMap {
 pub fn assign_replicas(nodes: &[(NodeId, Option<String>)], shard_count: u32) -> Vec<Vec<NodeId>> {
     let node_count = nodes.len();
     let mut follower_counts = vec![0; node_count];
+    let mut pair_counts = vec![vec![0; node_count]; node_count];
     let assign_shard = |shard_index: usize| {
         let (leader, round) = (shard_index % node_count, shard_index / node_count);
         let mut chosen = vec![leader];
@@ -93,10 +94,12 @@ pub fn assign_replicas(nodes: &[(NodeId, Option<String>)], shard_count: u32) -> 
                     .count()
             };
             let candidates = rotation.filter(|index| !chosen.contains(index));
-            let best =
-                candidates.min_by_key(|&index| (count_rack_peers(index), follower_counts[index]));
+            let best = candidates.min_by_key(|&index| {
+                (count_rack_peers(index), follower_counts[index], pair_counts[leader][index])
+            });
             let follower = best.expect("there are more nodes than chosen replicas");
             follower_counts[follower] += 1;
+            pair_counts[leader][follower] += 1;
             chosen.push(follower);
         }
         chosen.into_iter().map(|index| nodes[index].0).collect()

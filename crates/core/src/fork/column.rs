@@ -35,3 +35,23 @@ impl Column {
         self.bytes.as_ref().map_or(0, |bytes| bytes.len())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn returns_values_of_every_width() {
+        for shift in 0..64 {
+            let values = [i64::MAX >> shift, -1, i64::MIN >> shift, 0, (i64::MAX >> shift) / 3];
+            let column = Column::new(values.into_iter());
+            assert_eq!(std::array::from_fn(|index| column.get(index)), values);
+        }
+    }
+
+    #[test]
+    fn constant_column_stores_nothing() {
+        let column = Column::new([i64::MIN; 100].into_iter());
+        assert_eq!((column.get(99), column.get_heap_size()), (i64::MIN, 0));
+    }
+}

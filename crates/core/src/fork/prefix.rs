@@ -59,8 +59,10 @@ impl Prefix {
             Some(self.end_timestamp.map_or(timestamp, |other| other.min(timestamp)));
     }
 
-    /// Starts the run at its first record at or after `timestamp`.
+    /// Starts the run at its first record at or after `timestamp`, or empties it at its end.
     pub fn start_at_timestamp(&mut self, timestamp: i64) {
+        // The start is looked up first, so a later time could find a record past the run's end.
+        let timestamp = timestamp.min(self.end_timestamp.unwrap_or(timestamp));
         self.start_timestamp = self.start_timestamp.max(Some(timestamp));
     }
 

@@ -151,6 +151,7 @@ impl Shard {
     }
 
     fn delete_producers(&mut self, log_id: LogId, before_ms: i64) {
+        self.get_log_for_update(log_id);
         let Some(log) = find_log_mut(&mut self.owners, log_id) else { return };
         for producer in
             log.producers.extract_if(.., |producer| producer.last_append_time_ms < before_ms)
@@ -213,7 +214,6 @@ impl Shard {
     pub(super) fn expire_producers(&mut self, topic_ids: &[TopicId], before_ms: i64) {
         for &topic_id in topic_ids {
             for log_id in self.list_log_ids(topic_id) {
-                self.get_log_for_update(log_id);
                 self.delete_producers(log_id, before_ms);
             }
         }

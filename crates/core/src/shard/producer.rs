@@ -8,6 +8,8 @@ use super::AppendError;
 
 /// Kafka clients have at most this many batches in flight for a partition.
 const REMEMBERED_BATCH_COUNT: usize = 5;
+/// A sequence that is further behind is taken to be ahead.
+const MAX_APPENDED_COUNT: i32 = 1 << 30;
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 struct RecentBatch {
@@ -22,6 +24,9 @@ pub(super) struct Producer {
     epoch: i16,
     pub last_append_time_ms: i64,
     recent_batches: SmallVec<[RecentBatch; 1]>,
+    /// How many sequences before the expected one are known to be in the log. After an expiry the
+    /// first of them need not be 0.
+    appended_count: i32,
     #[serde(skip)]
     pub is_dirty: bool,
 }
@@ -38,6 +43,7 @@ impl Producer {
             epoch: -1,
             last_append_time_ms: 0,
             recent_batches: SmallVec::new(),
+            appended_count: 0,
             is_dirty: false,
         }
     }
@@ -60,11 +66,11 @@ impl Producer {
         if header.base_sequence == expected_sequence {
             return Ok(None);
         }
-        // Sequences have no gaps, so a batch that ends before the remembered ones is in the log.
-        let end_sequence = add_sequences(header.base_sequence, header.record_count);
-        if recent_batches
-            .first()
-            .is_some_and(|first| add_sequences(first.base_sequence, -end_sequence) < 1 << 30)
+        // Clients report this error as success, so the whole batch must be known to be in the log.
+        let distance = add_sequences(expected_sequence, -header.base_sequence);
+        let remembered_count: i32 = recent_batches.iter().map(|b| b.record_count).sum();
+        if !recent_batches.is_empty()
+            && (remembered_count + header.record_count..=self.appended_count).contains(&distance)
         {
             return Err(AppendError::DuplicateSequence);
         }
@@ -74,11 +80,13 @@ impl Producer {
     pub fn record_batch(&mut self, header: &BatchHeader, base_offset: i64, append_time_ms: i64) {
         if std::mem::replace(&mut self.epoch, header.producer_epoch) != header.producer_epoch {
             self.recent_batches.clear();
+            self.appended_count = 0;
         } else if self.recent_batches.len() == REMEMBERED_BATCH_COUNT {
             self.recent_batches.remove(0);
         }
         let (base_sequence, record_count) = (header.base_sequence, header.record_count);
         self.recent_batches.push(RecentBatch { base_sequence, record_count, base_offset });
+        self.appended_count = (self.appended_count + record_count).min(MAX_APPENDED_COUNT);
         self.last_append_time_ms = append_time_ms;
         self.is_dirty = true;
     }

@@ -1,0 +1,12 @@
+//! Tests of the catalog and the shards through their public API.
+
+mod cluster;
+mod leases;
+mod model;
+mod placement;
+mod prefixes;
+mod producers;
+mod races;
+mod reads;
+mod replica;
+mod usage;

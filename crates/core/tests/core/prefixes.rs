@@ -1,0 +1,64 @@
+//! The encoding of prefixes.
+
+use forklog_core::fork::{Prefix, PrefixTable};
+use forklog_core::{decode, encode};
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+
+fn generate_prefix(random: &mut StdRng, max_offset: i64) -> Prefix {
+    let mut offsets: Vec<_> =
+        (0..random.random_range(2..6)).map(|_| random.random_range(0..=max_offset)).collect();
+    offsets.sort_unstable();
+    let (start, end) = (offsets.remove(0), offsets.pop().unwrap());
+    let tails = offsets.into_iter().map(|offset| (offset, random.random())).collect();
+    let mut generate_timestamp =
+        || random.random_bool(0.5).then(|| random.random_range(0..=max_offset));
+    let (start_timestamp, end_timestamp) = (generate_timestamp(), generate_timestamp());
+    Prefix { start, end, start_timestamp, end_timestamp, tails }
+}
+
+pub fn list_rows(table: &PrefixTable) -> Vec<(u32, Prefix)> {
+    let mut rows = Vec::new();
+    table.visit_rows(|partition, prefix| rows.push((partition, prefix.clone())));
+    rows
+}
+
+#[test]
+fn table_returns_its_rows_and_empty_prefixes_for_other_partitions() {
+    let mut random = StdRng::seed_from_u64(1);
+    for shift in 0..63 {
+        let (density, mut rows) = (random.random_range(0.0..1.2_f64).min(1.0), Vec::new());
+        for partition in 0..100 {
+            if random.random_bool(density) {
+                rows.push((partition, generate_prefix(&mut random, i64::MAX >> shift)));
+            }
+        }
+        let table: PrefixTable = decode(&encode(&PrefixTable::new(&rows))).unwrap();
+        rows.retain(|(_, prefix)| prefix.end > 0);
+        assert_eq!(list_rows(&table), rows);
+        for partition in 0..101 {
+            let row = rows.iter().find(|(other, _)| *other == partition);
+            assert_eq!(table.get(partition), row.map(|row| row.1.clone()).unwrap_or_default());
+        }
+    }
+}
+
+#[test]
+fn table_of_one_partition_stores_no_rows() {
+    let prefix = Prefix { start: 1 << 40, end: 1 << 41, ..Prefix::default() };
+    assert_eq!(PrefixTable::new(&[(1999, prefix)]).get_heap_size(), 0);
+}
+
+#[test]
+fn restriction_forgets_the_tails_outside_it() {
+    let mut prefix =
+        Prefix { end: 40, tails: vec![(10, 2), (20, 3), (30, 4)], ..Prefix::default() };
+    let list_extents = |prefix: &Prefix, offset| {
+        Vec::from_iter(prefix.iter_extents(1, offset).map(|e| (e.owner_id, e.offsets)))
+    };
+    assert_eq!(list_extents(&prefix, 5), [(1, 5..10), (2, 10..20), (3, 20..30), (4, 30..40)]);
+    prefix.restrict(25..30);
+    assert_eq!(prefix.tails, [(20, 3)]);
+    assert_eq!(list_extents(&prefix, 0), [(3, 25..30)]);
+    assert_eq!(list_extents(&prefix, 30), []);
+}

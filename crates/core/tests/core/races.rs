@@ -1,0 +1,164 @@
+//! Creation, appends, retention and drops, in each order.
+
+use forklog_core::catalog::{CatalogCommand, CatalogError, NewFork, TopicConfig};
+use forklog_core::shard::{AppendError, ReadError};
+use forklog_kafka::records::ProducerStamp;
+
+use crate::cluster::{Cluster, build_batch, describe_fork};
+
+#[test]
+fn fork_after_retention_passed_its_point_is_refused() {
+    let (mut cluster, topic_id) = Cluster::with_chunks(5);
+    let fork = cluster.prepare_fork("fork", topic_id, 0..25);
+    cluster.advance_start(topic_id, 0, 30);
+    let expected = CatalogError::BelowStart { partition: 0, offset: 25, start_offset: 30 };
+    assert_eq!(cluster.commit_fork(fork), Err(expected));
+}
+
+#[test]
+fn fork_after_retention_passed_its_start_begins_at_the_new_start() {
+    let (mut cluster, topic_id) = Cluster::with_chunks(5);
+    let fork = cluster.prepare_fork("fork", topic_id, 0..25);
+    cluster.advance_start(topic_id, 0, 15);
+    cluster.collect_garbage();
+    let fork_id = cluster.commit_fork(fork).unwrap();
+    assert_eq!(cluster.read_timestamps(fork_id), Vec::from_iter(15..25));
+}
+
+#[test]
+fn fork_before_retention_stays_whole_and_pins_nothing_newer() {
+    let (mut cluster, topic_id) = Cluster::with_chunks(5);
+    let fork_id = cluster.create_fork("fork", topic_id, 0..25);
+    cluster.advance_start(topic_id, 0, 50);
+    cluster.collect_garbage();
+    assert_eq!(cluster.read_timestamps(fork_id), Vec::from_iter(0..25));
+    assert_eq!(cluster.count_chunks(), 3);
+}
+
+#[test]
+fn retention_that_saw_an_older_config_is_refused() {
+    let (mut cluster, topic_id) = Cluster::with_chunks(1);
+    let map_version = Some(cluster.catalog.get_map().version);
+    let config = TopicConfig { retention_ms: Some(-1), ..TopicConfig::default() };
+    let expected = TopicConfig::default();
+    cluster.commit(CatalogCommand::AlterTopic { topic_id, expected, config }).unwrap();
+    let starts = vec![(cluster.get_target(topic_id).get_source(0).log_id, 10)];
+    let result = cluster.commit(CatalogCommand::AdvanceStarts { map_version, starts });
+    assert_eq!(result, Err(CatalogError::Conflict));
+}
+
+#[test]
+fn append_before_collection_leaves_no_orphan_tail() {
+    let (mut cluster, topic_id) = Cluster::with_chunks(1);
+    let fork_id = cluster.create_fork("fork", topic_id, 0..10);
+    let old_target = cluster.get_target(fork_id);
+    cluster.drop_name("fork");
+    cluster.collect_garbage();
+    let version = cluster.shards[0][0].shard.get_collection_version();
+    cluster.append(&old_target, 0, build_batch(&[0], ProducerStamp::NONE)).unwrap().unwrap();
+    assert_ne!(cluster.shards[0][0].shard.get_collection_version(), version);
+    cluster.collect_garbage();
+    assert!(cluster.shards[0][0].shard.get_logs(fork_id).is_empty());
+}
+
+#[test]
+fn append_after_collection_does_not_recreate_the_tail() {
+    let (mut cluster, topic_id) = Cluster::with_chunks(1);
+    let fork_id = cluster.create_fork("fork", topic_id, 0..10);
+    let old_target = cluster.get_target(fork_id);
+    cluster.append_timestamps(fork_id, &[100]);
+    cluster.drop_name("fork");
+    cluster.collect_garbage();
+    cluster.restart();
+    let result = cluster.append(&old_target, 0, build_batch(&[0], ProducerStamp::NONE));
+    assert_eq!(result, Ok(Err(AppendError::StaleCatalog)));
+    assert_eq!(cluster.get_contents(&old_target, 0), Err(ReadError::Unavailable));
+}
+
+#[test]
+fn child_after_its_parent_was_dropped_is_refused() {
+    let (mut cluster, topic_id) = Cluster::with_chunks(1);
+    let parent_id = cluster.create_fork("parent", topic_id, 0..10);
+    let child = cluster.prepare_fork("child", parent_id, 0..10);
+    cluster.drop_name("parent");
+    cluster.create_fork("parent", topic_id, 0..5);
+    assert_eq!(cluster.commit_fork(child), Err(CatalogError::ParentNotFound));
+}
+
+#[test]
+fn child_before_its_ancestors_were_dropped_stays_whole() {
+    let (mut cluster, topic_id) = Cluster::with_chunks(2);
+    let parent_id = cluster.create_fork("parent", topic_id, 0..2);
+    for timestamps in [[100, 101], [102, 103]] {
+        cluster.append_timestamps(parent_id, &timestamps);
+        cluster.flush();
+    }
+    let child_id = cluster.create_fork("child", parent_id, 0..3);
+    let old_parent = cluster.get_target(parent_id);
+    cluster.drop_name("parent");
+    cluster.drop_name("events");
+    cluster.finish_topic_deletion(topic_id);
+    cluster.collect_garbage();
+    cluster.restart();
+    assert_eq!(cluster.read_timestamps(child_id), [0, 1, 100]);
+    assert_eq!(cluster.count_chunks(), 2);
+    let result = cluster.append(&old_parent, 0, build_batch(&[0], ProducerStamp::NONE));
+    assert_eq!(result, Ok(Err(AppendError::Dropped)));
+}
+
+#[test]
+fn deleted_topic_keeps_its_name_until_shards_refuse_it() {
+    let (mut cluster, topic_id) = Cluster::with_chunks(1);
+    let old_target = cluster.get_target(topic_id);
+    cluster.drop_name("events");
+    assert_eq!(cluster.catalog.check_name_is_free("events"), Err(CatalogError::BeingDeleted));
+    cluster.finish_topic_deletion(topic_id);
+    cluster.collect_garbage();
+    cluster.restart();
+    assert_ne!(cluster.create_topic("events", 1), topic_id);
+    let result = cluster.append(&old_target, 0, build_batch(&[0], ProducerStamp::NONE));
+    assert_eq!(result, Ok(Err(AppendError::Dropped)));
+}
+
+#[test]
+fn reused_name_gets_a_new_id_and_invalidates_caches() {
+    let (mut cluster, topic_id) = Cluster::with_chunks(1);
+    let old_id = cluster.create_fork("fork", topic_id, 0..10);
+    let validated_index = cluster.catalog.get_index();
+    cluster.drop_name("fork");
+    cluster.restart();
+    assert!(cluster.create_fork("fork", topic_id, 0..10) > old_id);
+    assert_eq!(cluster.catalog.list_invalidations_after(validated_index), Some(vec![old_id]));
+    let restored = forklog_core::catalog::Catalog::restore(cluster.catalog_entries.clone());
+    assert_eq!(restored.unwrap().list_invalidations_after(validated_index), None);
+    let command = CatalogCommand::Drop { name: "fork".to_owned(), expected_id: Some(old_id) };
+    assert_eq!(cluster.commit(command), Err(CatalogError::NotFound));
+}
+
+#[test]
+fn leader_epochs_rise_across_name_reuse_and_continue_the_parent() {
+    let mut cluster = Cluster::new();
+    // Each topic's shard has its own term.
+    let roots = [(cluster.create_topic("a", 1), 50), (cluster.create_topic("b", 1), 1)];
+    let mut last_epoch = 0;
+    for root_index in [0, 0, 1, 1, 0, 1] {
+        let (root_id, term) = roots[root_index];
+        let fork = NewFork { highest_term: 50, ..describe_fork("reused", root_id, &[]) };
+        let fork_id = cluster.commit_fork(fork).unwrap();
+        cluster.commit_fork(describe_fork("child", fork_id, &[])).unwrap();
+        let get_epoch = |name| cluster.catalog.get_fork(name).unwrap().descriptor.epoch_base + term;
+        assert!(get_epoch("reused") > last_epoch);
+        last_epoch = get_epoch("reused");
+        assert!(get_epoch("child") >= last_epoch);
+        cluster.drop_name("child");
+        cluster.drop_name("reused");
+        cluster.restart_catalog();
+    }
+    for _ in 0..2 {
+        let topic_id = cluster.create_topic("reused", 1);
+        let epoch = cluster.catalog.get_map().get_topic("reused").unwrap().epoch_base + 1;
+        assert!(epoch > std::mem::replace(&mut last_epoch, epoch));
+        cluster.drop_name("reused");
+        cluster.finish_topic_deletion(topic_id);
+    }
+}
