@@ -8,7 +8,7 @@ use std::io;
 use std::path::{Path, PathBuf};
 
 use forklog_env::Environment;
-use forklog_storage::{read_checked_file, write_checked_file};
+use forklog_storage::{read_checked_file, retry_while_full, write_checked_file};
 use serde::{Deserialize, Serialize};
 
 /// A peer that remembers an older boot causes a needless, but safe, recovery.
@@ -135,15 +135,7 @@ impl DiskIdentity {
 
     async fn save(&self) -> io::Result<()> {
         let payload = postcard::to_stdvec(&self.history).map_err(io::Error::other)?;
-        loop {
-            match write_checked_file(&self.environment, &self.path, &payload).await {
-                Err(error) if error.kind() == io::ErrorKind::StorageFull => {
-                    tracing::error!(%error, "cannot write the identity file; waiting for disk space");
-                    tokio::time::sleep(std::time::Duration::from_secs(1)).await;
-                }
-                result => return result,
-            }
-        }
+        retry_while_full(|| write_checked_file(&self.environment, &self.path, &payload)).await
     }
 }
 

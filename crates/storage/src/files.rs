@@ -137,3 +137,18 @@ pub async fn read_checked_file(
     let payload = STATE_FILE_FORMAT.decode_envelope(&bytes);
     payload.map(Some).map_err(|error| add_path_to_error(path, error))
 }
+
+/// Repeats an idempotent `operation` until the disk has space for it.
+pub async fn retry_while_full<T, F: Future<Output = io::Result<T>>>(
+    operation: impl Fn() -> F,
+) -> io::Result<T> {
+    loop {
+        match operation().await {
+            Err(error) if is_disk_full(&error) => {
+                tracing::error!(%error, "waiting for disk space");
+                tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+            }
+            result => return result,
+        }
+    }
+}

@@ -11,7 +11,7 @@ mod sync_monitor;
 mod wal;
 
 pub use checkpoint::{Change, Checkpoint, CheckpointFile, CheckpointRecovery};
-pub use files::{read_checked_file, write_checked_file};
+pub use files::{read_checked_file, retry_while_full, write_checked_file};
 pub use segment::{
     AppendMark, ChunkBatch, ChunkId, ClassStatistics, MAX_TRANSFER_LENGTH, ReadClass, SegmentError,
     SegmentId, SegmentManifest, SegmentStatistics, SegmentStore, SegmentStoreOptions,

@@ -12,7 +12,7 @@ use forklog_core::catalog::ClusterMap;
 use forklog_core::{NodeId, decode, encode};
 use forklog_env::Environment;
 use forklog_replication::Channel;
-use forklog_storage::{read_checked_file, write_checked_file};
+use forklog_storage::{read_checked_file, retry_while_full, write_checked_file};
 use serde::de::DeserializeOwned;
 use tokio::time::{Instant, sleep};
 
@@ -51,7 +51,10 @@ pub(crate) async fn check_directory_owner(
             "the data directory {} belongs to (cluster_id, node_id, IDs of initial_nodes) {owner:?}, not {expected:?}",
             config.data_dir.display()
         ),
-        None => write_checked_file(environment, &path, &encode(&expected)).await?,
+        None => {
+            let payload = encode(&expected);
+            retry_while_full(|| write_checked_file(environment, &path, &payload)).await?;
+        }
     }
     Ok(())
 }
