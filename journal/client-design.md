@@ -25,6 +25,12 @@ protect the order:
 refusals, because a Kafka leader also sends them after a local append. A refusal that follows an
 attempt with an unknown outcome is itself reported as unknown.
 
+**A reused name.** A log that was dropped and created again has no producer state, and answers
+`UNKNOWN_PRODUCER_ID` to the next sequence. The partition then renumbers its unacknowledged batches
+from 0 in a new epoch, as stock clients do. It does so even after an attempt with an unknown outcome:
+that attempt can only have reached the dropped log. Failing such batches instead would fail most
+reuses, because a stale leader's `NOT_LEADER_OR_FOLLOWER` also counts as unknown.
+
 **Timeouts.** A connection has one timer, which responses do not move. A timer for each request
 would be registered and cancelled 60,000 times a second in the benchmark. A timeout closes the
 connection, because later responses would queue behind the missing one.

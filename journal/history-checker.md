@@ -38,7 +38,8 @@ which fork a name denoted, where a fork point is, and whether a request without 
 
 ## Deliberately weaker than it could be
 
-- A use guarantees half a lease, not a whole one, because a renewal is synchronous only after half.
+- A use guaranteed only half a lease while a renewal was synchronous only after half. The catalog now
+  adds its renewal interval to the lease, and the checker demands the whole lease.
 - A topic's existence is not checked for staleness, because production does not wait for the
   controller. A fork's is.
 - A partition without records in a response that has other records is not an empty fetch: a size
