@@ -1,0 +1,167 @@
+"""Faults, one at a time. All nodes are ready again before the next one starts."""
+
+import itertools
+import random
+import shutil
+import signal
+import subprocess
+import time
+from collections.abc import Callable
+from functools import partial
+from pathlib import Path
+
+from independent.cluster import NODE_IDS, TMPFS_SIZE, LocalCluster
+
+FILE_MAGIC = {"wal": b"FLOG_WAL", "segment": b"FLOG_SEG", "checkpoint": b"FLOGCKPT"}
+SECTOR_SIZE = 512
+
+
+class FaultInjector:
+    def __init__(self, cluster: LocalCluster, seed: int) -> None:
+        self.cluster = cluster
+        self.generator = random.Random(seed)
+        self.copy_directory = cluster.directory / "copy"
+        # Each fault takes the three node IDs in a random order.
+        self.faults: dict[str, Callable[[list[int]], None]] = {
+            "kill_one": partial(self.stop_nodes, 1, signal.SIGKILL),
+            "kill_two": partial(self.stop_nodes, 2, signal.SIGKILL),
+            "kill_all": partial(self.stop_nodes, 3, signal.SIGKILL),
+            "terminate_one": partial(self.stop_nodes, 1, signal.SIGTERM),
+            "pause_one": partial(self.pause_nodes, 1),
+            "pause_two": partial(self.pause_nodes, 2),
+            "isolate_one": lambda n: self.block_links(get_links(n[0])),
+            "isolate_all": lambda n: self.block_links(set(itertools.permutations(n, 2))),
+            "block_outbound": lambda n: self.block_links({(n[0], n[1]), (n[0], n[2])}),
+            "block_inbound": lambda n: self.block_links({(n[1], n[0]), (n[2], n[0])}),
+            "block_pair": lambda n: self.block_links({(n[0], n[1]), (n[1], n[0])}),
+            "disk_limit": self.limit_disk,
+        }
+        for method in ["erase", "restore_copy", "restore_in_place"]:
+            self.faults[method] = partial(self.revert_disk, method, False)
+            self.faults[f"{method}_with_lagging_peer"] = partial(self.revert_disk, method, True)
+        for kind in FILE_MAGIC:
+            self.faults[f"flip_{kind}"] = partial(self.flip_bits, kind)
+        if cluster.mount_points:
+            self.faults["fill_one_disk"] = partial(self.fill_disks, 1)
+            self.faults["fill_all_disks"] = partial(self.fill_disks, 3)
+
+    def run_faults(self, names: list[str], duration_s: float) -> None:
+        names = names or list(self.faults)
+        if unknown_names := set(names) - set(self.faults):
+            raise ValueError(f"unknown faults {unknown_names}; expected {list(self.faults)}")
+        deadline = time.monotonic() + duration_s
+        time.sleep(4)
+        queue: list[str] = []
+        while time.monotonic() < deadline:
+            queue = queue or self.generator.sample(names, len(names))
+            name, node_ids = queue.pop(), self.generator.sample(NODE_IDS, len(NODE_IDS))
+            start = time.monotonic()
+            print(f"{time.strftime('%T')} {start:.1f} {name} {node_ids}", flush=True)
+            self.cluster.recorder.write_event("fault", name=name, node_ids=node_ids)
+            self.faults[name](node_ids)
+            self.cluster.wait_until_ready()
+            time.sleep(self.generator.uniform(1, 3))
+
+    def hold_fault(self, has_quorum: bool) -> None:
+        start = time.monotonic()
+        time.sleep(self.generator.uniform(1, 5 if has_quorum else 3))
+        if not has_quorum:
+            self.cluster.recorder.write_event("no_quorum", start=start)
+
+    def stop_nodes(self, count: int, signal_number: int, node_ids: list[int]) -> None:
+        self.cluster.stop_nodes(node_ids[:count], signal_number)
+        self.hold_fault(has_quorum=count == 1)
+
+    def pause_nodes(self, count: int, node_ids: list[int]) -> None:
+        for node_id in node_ids[:count]:
+            self.cluster.processes[node_id].send_signal(signal.SIGSTOP)
+        time.sleep(0.05)
+        self.hold_fault(has_quorum=count == 1)
+        for node_id in node_ids[:count]:
+            self.cluster.processes[node_id].send_signal(signal.SIGCONT)
+
+    def block_links(self, links: set[tuple[int, int]]) -> None:
+        self.cluster.proxy.blocked_links = links
+        self.hold_fault(has_quorum=len(links) < 6)
+        if self.generator.random() < 0.5:
+            self.cluster.proxy.close_connections()
+        self.cluster.proxy.blocked_links = set()
+
+    def revert_disk(self, method: str, has_lagging_peer: bool, node_ids: list[int]) -> None:
+        """With a lagging peer, the only node that has the latest appends stays down for a time.
+
+        The other two must not form a quorum in that time.
+        """
+        target_id, lagging_id, current_id = node_ids
+        directory = self.cluster.get_data_directory(target_id)
+        if has_lagging_peer:
+            self.cluster.proxy.blocked_links = get_links(lagging_id)
+            time.sleep(1)
+        if method != "erase":
+            # `cp` fails on files that the running node deletes; such a copy is a valid input.
+            subprocess.run(["cp", "-a", directory, self.copy_directory], capture_output=True)
+        time.sleep(self.generator.uniform(2, 4))
+        self.cluster.stop_nodes([target_id, current_id] if has_lagging_peer else [target_id])
+        if method == "restore_in_place":
+            options = ["-aI", "--inplace", "--delete"]
+            subprocess.run(["rsync", *options, f"{self.copy_directory}/", directory], check=True)
+        else:
+            shutil.rmtree(directory)
+            if method == "restore_copy":
+                subprocess.run(["cp", "-a", self.copy_directory, directory], check=True)
+        shutil.rmtree(self.copy_directory, ignore_errors=True)
+        if has_lagging_peer:
+            self.cluster.proxy.close_connections()
+            self.cluster.proxy.blocked_links = set()
+            self.cluster.start_node(target_id)
+            time.sleep(6)
+
+    def flip_bits(self, kind: str, node_ids: list[int]) -> None:
+        """Flips one bit in a non-zero sector of up to 20 files of this kind."""
+        self.cluster.stop_nodes(node_ids[:1])
+        directory = self.cluster.get_data_directory(node_ids[0])
+        paths = [path for path in sorted(directory.rglob("*")) if has_magic(path, FILE_MAGIC[kind])]
+        count = min(len(paths), self.generator.choice([1, 3, 20]))
+        for path in self.generator.sample(paths, count):
+            data = path.read_bytes()
+            starts = range(0, len(data), SECTOR_SIZE)
+            start = self.generator.choice([i for i in starts if any(data[i : i + 16])])
+            position = min(start + self.generator.randrange(SECTOR_SIZE), len(data) - 1)
+            with path.open("r+b") as file:
+                file.seek(position)
+                file.write(bytes([data[position] ^ (1 << self.generator.randrange(8))]))
+            self.cluster.recorder.write_event("bit_flip", path=str(path), position=position)
+
+    def limit_disk(self, node_ids: list[int]) -> None:
+        self.cluster.stop_nodes(node_ids[:1])
+        paths = self.cluster.get_data_directory(node_ids[0]).rglob("*")
+        size_mb = sum(path.stat().st_blocks * 512 for path in paths) >> 20
+        self.cluster.start_node(node_ids[0], f"disk_limit_mb={max(size_mb, 1)}")
+        time.sleep(6)
+        self.cluster.stop_nodes(node_ids[:1])
+
+    def fill_disks(self, count: int, node_ids: list[int]) -> None:
+        paths = [self.cluster.get_data_directory(i).parent for i in node_ids[:count]]
+        for path in paths:
+            # The kernel refuses a size below the current usage, which can grow meanwhile.
+            while not resize_tmpfs(path, str(shutil.disk_usage(path).used + 4096)):
+                time.sleep(0.01)
+        time.sleep(8)
+        for path in paths:
+            resize_tmpfs(path, TMPFS_SIZE)
+
+
+def get_links(node_id: int) -> set[tuple[int, int]]:
+    return {link for link in itertools.permutations(NODE_IDS, 2) if node_id in link}
+
+
+def has_magic(path: Path, magic: bytes) -> bool:
+    if not path.is_file():
+        return False
+    with path.open("rb") as file:
+        return file.read(len(magic)) == magic
+
+
+def resize_tmpfs(path: Path, size: str) -> bool:
+    command = ["mount", "-o", f"remount,size={size}", str(path)]
+    return subprocess.run(command, capture_output=True).returncode == 0
