@@ -18,7 +18,9 @@ use crate::metrics::Metrics;
 use crate::shards::ShardMachine;
 
 /// Whose work a request is. It decides the threads, queues, caches and connections that it uses.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, serde::Serialize, serde::Deserialize,
+)]
 pub(crate) enum TrafficClass {
     Production,
     Fork,

@@ -172,10 +172,10 @@ impl Shard {
     pub(super) fn trim_logs(&mut self, logs: Vec<(LogId, i64, Option<PinnedRanges>)>) {
         for (log_id, start_offset, pins) in logs {
             let Some(log) = self.get_log_for_update(log_id) else { continue };
-            assert!(
-                start_offset <= log.end_offset,
-                "start {start_offset} is past the end of {log_id:?}"
-            );
+            if start_offset > log.end_offset {
+                // All replicas were restored to a state older than the catalog's.
+                continue;
+            }
             log.start_offset = log.start_offset.max(start_offset);
             if let Some(pins) = pins {
                 self.delete_chunks(log_id, start_offset, &pins);

@@ -124,8 +124,19 @@ impl<M: StateMachine> Replicas<M> {
     }
 
     /// The share of the memory budget that entries take which no durable checkpoint covers.
-    pub fn get_unflushed_percent(&self) -> u64 {
+    fn get_unflushed_percent(&self) -> u64 {
         self.unflushed_bytes * 100 / self.host.0.options.memory_bytes
+    }
+
+    /// Whether bulk proposals must wait, because unflushed entries take more than `percent` of the
+    /// memory budget or the group is not committing. One stuck group does not block the others.
+    pub fn is_backlogged(&self, group_id: GroupId, percent: u64) -> bool {
+        let max_uncommitted_bytes = self.host.0.options.memory_bytes / 4;
+        self.get_unflushed_percent() > percent
+            || self
+                .replicas
+                .get(&group_id)
+                .is_some_and(|replica| replica.get_uncommitted_bytes() > max_uncommitted_bytes)
     }
 
     pub(super) fn start_shutdown(&mut self) {

@@ -61,7 +61,7 @@ impl<M: StateMachine> Replicas<M> {
         for replica in self.replicas.values_mut().filter(|r| is_old(r.get_oldest_needed_sequence()))
         {
             let is_cheap = replica.are_live_entries_smaller_than(CHEAP_COPY_BYTES);
-            if is_cheap || wal_size > 2 * soft_limit.max(self.unflushed_bytes) {
+            if is_cheap || wal_size > (soft_limit * 3 / 2).max(2 * self.unflushed_bytes) {
                 replica.copy_records_forward(context);
             } else if wal_size > soft_limit {
                 replica.propose_checkpoint();

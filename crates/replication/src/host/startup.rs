@@ -40,6 +40,13 @@ impl<M: StateMachine> Host<M> {
         if let Some(error) = replay_error {
             return Err(io::Error::other(format!("cannot decode an intact WAL record: {error}")));
         }
+        if let Some(damage) =
+            recovery.corruption.as_ref().filter(|_| options.peer_addresses.len() == 1)
+        {
+            let message =
+                format!("{damage}; acknowledged entries follow, and no peer has a copy of them");
+            return Err(io::Error::new(io::ErrorKind::InvalidData, message));
+        }
         let incarnations = contents.groups.values().map(|group| group.state.trusted_incarnation);
         let highest_incarnation = incarnations.max().unwrap_or(0);
         let identity =

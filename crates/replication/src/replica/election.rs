@@ -10,6 +10,8 @@ use super::leadership::Leadership;
 use super::{Context, MAX_INFLIGHT_MESSAGES, Replica};
 use crate::{NodeId, StateMachine};
 
+/// The lease at the default election timeout. Nodes with longer timeouts can therefore differ.
+const MAX_LEASE_DURATION: Duration = Duration::from_millis(405);
 /// A follower that is catching up shares its connection with other groups' appends.
 const LAGGING_INFLIGHT_MESSAGES: usize = 8;
 /// Election timeouts for which the preferred leader must be in sync before it takes over.
@@ -23,7 +25,7 @@ impl<M: StateMachine> Replica<M> {
 
     /// Shorter than the promise, to allow for 10% between the rates of two clocks.
     pub(super) fn get_lease_duration(&self) -> Duration {
-        self.get_promise_duration() * 9 / 10
+        (self.get_promise_duration() * 9 / 10).min(MAX_LEASE_DURATION)
     }
 
     fn draw_delay(&self, context: &Context, min_percent: u32, spread_percent: u32) -> Duration {

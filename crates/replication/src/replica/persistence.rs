@@ -17,8 +17,8 @@ const MAX_CHECKPOINT_AGE: Duration = Duration::from_secs(600);
 
 pub(super) struct CheckpointProgress {
     durable: LogPosition,
-    /// Durable checkpoints whose entries are still in memory, oldest first.
-    evictable: VecDeque<(Instant, LogPosition)>,
+    /// Durable checkpoints whose entries are still in memory, with their bytes, oldest first.
+    evictable: VecDeque<(Instant, LogPosition, u64)>,
     /// The bytes of each checkpoint that is being written, oldest first.
     bytes_in_progress: VecDeque<u64>,
     applied_bytes_since: u64,
@@ -192,8 +192,9 @@ impl<M: StateMachine> Replica<M> {
 
     pub(crate) fn handle_durable_checkpoint(&mut self, position: LogPosition) {
         self.checkpoints.durable = position;
-        self.checkpoints.evictable.push_back((Instant::now(), position));
-        self.checkpoints.bytes_in_progress.pop_front();
+        let byte_count =
+            self.checkpoints.bytes_in_progress.pop_front().expect("checkpoints finish in order");
+        self.checkpoints.evictable.push_back((Instant::now(), position, byte_count));
         self.release_records();
         self.machine.handle_durable_checkpoint(position.index);
     }
@@ -202,9 +203,17 @@ impl<M: StateMachine> Replica<M> {
         self.get_log().get_memory_bytes()
     }
 
-    /// Applied bytes that no durable checkpoint covers yet.
+    /// The bytes of entries that no durable checkpoint covers yet.
     pub(crate) fn get_unflushed_bytes(&self) -> u64 {
-        self.checkpoints.applied_bytes_since + self.get_flushing_bytes()
+        self.get_memory_bytes()
+            - self.checkpoints.evictable.iter().map(|(.., byte_count)| byte_count).sum::<u64>()
+    }
+
+    /// They grow without limit on a leader whose followers answer heartbeats but sync nothing.
+    pub(crate) fn get_uncommitted_bytes(&self) -> u64 {
+        self.get_unflushed_bytes()
+            - self.checkpoints.applied_bytes_since
+            - self.get_flushing_bytes()
     }
 
     pub(crate) fn get_flushing_bytes(&self) -> u64 {
@@ -213,14 +222,14 @@ impl<M: StateMachine> Replica<M> {
 
     /// When the oldest entries that can leave memory were flushed.
     pub(crate) fn get_oldest_evictable_time(&self) -> Option<Instant> {
-        let (time, position) = self.checkpoints.evictable.front()?;
+        let (time, position, _) = self.checkpoints.evictable.front()?;
         (position.index <= self.raft.raft.raft_log.applied && !self.is_checkpoint_damaged)
             .then_some(*time)
     }
 
     /// Whether a responsive follower lacks entries that the next eviction would remove.
     pub(crate) fn is_follower_behind_checkpoint(&self) -> bool {
-        let (Some(leadership), Some((_, position))) =
+        let (Some(leadership), Some((_, position, _))) =
             (&self.leadership, self.checkpoints.evictable.front())
         else {
             return false;
@@ -240,7 +249,7 @@ impl<M: StateMachine> Replica<M> {
     }
 
     pub(crate) fn evict_oldest_entries(&mut self) {
-        if let Some((_, position)) = self.checkpoints.evictable.pop_front() {
+        if let Some((_, position, _)) = self.checkpoints.evictable.pop_front() {
             self.raft.mut_store().remove_through(position);
             self.machine.release_entries(position.index);
         }
@@ -326,6 +335,8 @@ impl<M: StateMachine> Replica<M> {
         self.known_commit_index = state.commit_index;
         self.checkpoints = CheckpointProgress::new(restored.position, context.now);
         self.is_checkpoint_damaged = false;
+        // A repair can go back to a checkpoint whose WAL records were released.
+        self.copy_records_forward(context);
         self.is_record_required = true;
         context.has_status_changed = true;
     }

@@ -32,6 +32,7 @@ const GROUP_ID: GroupId = 0;
 const LARGE_CLUSTER_SIZE: usize = 15;
 /// Bounds the entries that cluster control can find ahead of its own.
 const MAX_FORK_PROPOSALS_IN_FLIGHT: usize = 512;
+const MAX_FORK_COUNT: usize = 500_000;
 
 pub(crate) struct CatalogMachine(pub Catalog);
 
@@ -142,11 +143,21 @@ impl Controller {
     }
 
     async fn commit(&self, node: &Node, command: &CatalogCommand) -> Result<Committed> {
+        let is_new_fork = matches!(command, CatalogCommand::CreateFork(_));
         let (command, seen_index) = (encode(command), node.gossip.get_view().highest_catalog_index);
         let (reply, result) = tokio::sync::oneshot::channel();
         let propose = move |replicas: &mut forklog_replication::Replicas<CatalogMachine>| {
             let replica = replicas.get_mut(GROUP_ID)?;
             replica.get_leader_term().ok_or(forklog_replication::ReplicaError::NotLeader)?;
+            if is_new_fork && replica.get_machine().0.get_fork_count() >= MAX_FORK_COUNT {
+                let message = format!(
+                    "the cluster has {MAX_FORK_COUNT} live forks, which is the limit; drop some"
+                );
+                return Err(RequestError::new(
+                    forklog_kafka::protocol::ResponseError::PolicyViolation,
+                    message,
+                ));
+            }
             check_catalog_index(&replica.get_machine().0, seen_index)
                 .map(|()| replica.propose(command, reply))
         };

@@ -18,7 +18,7 @@ use forklog_kafka::protocol::messages::{
     incremental_alter_configs_response,
 };
 
-use super::produce::MAX_BATCH_SIZE;
+use super::produce::get_max_batch_size;
 use super::{Client, split_error};
 use crate::controller::ControllerRequest;
 use crate::error::{RequestError, Result};
@@ -26,6 +26,8 @@ use crate::forks::{Access, PointRequest, Principal, Target, query_points};
 use crate::node::{Node, TrafficClass};
 use crate::topics::{FIXED_CONFIGS, alter_topic};
 
+/// A wide fork's `fork.offsets` has tens of kilobytes.
+const MAX_DESCRIBED_RESOURCES: usize = 2000;
 const TOPIC_RESOURCE: i8 = 2;
 const BROKER_RESOURCE: i8 = 4;
 const DYNAMIC_TOPIC_SOURCE: i8 = 1;
@@ -94,7 +96,7 @@ async fn describe_topic(
             idempotence.is_none(),
             target.is_fork(),
         ),
-        create_entry("max.message.bytes", MAX_BATCH_SIZE, true, true),
+        create_entry("max.message.bytes", get_max_batch_size(&target), true, true),
     ];
     entries.extend(FIXED_CONFIGS.map(|(name, value)| create_entry(name, value, true, true)));
     match &target {
@@ -138,8 +140,13 @@ impl Client {
         request: DescribeConfigsRequest,
     ) -> DescribeConfigsResponse {
         let mut response = DescribeConfigsResponse::default();
-        for resource in request.resources {
+        for (index, resource) in request.resources.into_iter().enumerate() {
             let result = match check_topic_resource(resource.resource_type) {
+                _ if index >= MAX_DESCRIBED_RESOURCES => {
+                    let message =
+                        format!("a request describes at most {MAX_DESCRIBED_RESOURCES} resources");
+                    Err(RequestError::new(ResponseError::InvalidRequest, message))
+                }
                 Ok(()) => {
                     let name = resource.resource_name.to_string();
                     let class = if self.node.map.load().get_topic(&name).is_some() {

@@ -137,6 +137,8 @@ impl Connection {
                     self.appends.push_back(append);
                 }
                 Some((header, body)) => {
+                    // It can drop a fork that the next request names.
+                    self.produce_state.forget_targets();
                     self.handle_request(header, body).await?;
                     match self.response_permit.take() {
                         Some(_permit) => {

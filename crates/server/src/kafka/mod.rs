@@ -30,6 +30,8 @@ use crate::node::{Node, TrafficClass};
 
 /// Kafka answers in order, so production waits this long at most for fork work on its connection.
 const SHARED_CONNECTION_TIMEOUT: Duration = Duration::from_millis(25);
+/// A request for a topic's leaders waits this long at most for the forks that it also names.
+const SHARED_METADATA_TIMEOUT: Duration = Duration::from_millis(200);
 /// Below the request timeouts of clients.
 const FORK_WORK_TIMEOUT: Duration = Duration::from_secs(8);
 
@@ -97,18 +99,20 @@ impl Client {
         keys: impl IntoIterator<Item = Result<TopicKey>>,
         access: Access,
     ) -> Vec<Result<Target>> {
-        let node = self.node.clone();
+        let (node, mut names_topic) = (self.node.clone(), false);
         let start = |key: Result<TopicKey>| {
             let key = key?;
-            let is_production = access == Access::Use
-                && !self.principal.is_agent
-                && node.find_topic(&key).is_some();
-            self.has_production_traffic |= is_production;
+            names_topic |= node.find_topic(&key).is_some();
             Ok(node.resolve(key, access))
         };
         let resolutions: Vec<Result<_>> = keys.into_iter().map(start).collect();
-        let (deadline, mut targets) =
-            (self.get_fork_deadline(), Vec::with_capacity(resolutions.len()));
+        let is_production = names_topic && !self.principal.is_agent;
+        self.has_production_traffic |= is_production && access == Access::Use;
+        let mut deadline = self.get_fork_deadline();
+        if is_production {
+            deadline = deadline.min(Instant::now() + SHARED_METADATA_TIMEOUT);
+        }
+        let mut targets = Vec::with_capacity(resolutions.len());
         for resolution in resolutions {
             let target = async { finish_fork_work(deadline, resolution?).await }.await;
             if let (Ok(target), Access::Use) = (&target, access) {

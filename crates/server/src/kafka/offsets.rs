@@ -34,6 +34,7 @@ const LATEST: i64 = -1;
 const EARLIEST: i64 = -2;
 const MAX_TIMESTAMP: i64 = -3;
 const EARLIEST_LOCAL: i64 = -4;
+const MAX_LOGS_PER_READ: usize = 256;
 const CONCURRENT_LOOKUPS: usize = 32;
 
 /// A partition's records, as its leader has confirmed them.
@@ -88,11 +89,18 @@ impl Client {
         let keys: Vec<_> =
             topics.iter().map(|(name, _)| self.create_key(name, Uuid::nil())).collect();
         let targets = self.resolve_all(keys, Access::Use).await;
+        let mut seen = forklog_env::HashSet::default();
         let (mut logs, mut reads_by_shard) = (Vec::new(), BTreeMap::<ShardId, Vec<_>>::new());
         for (target, (_, partitions)) in targets.into_iter().zip(topics) {
             for partition in partitions {
                 let log = target.clone().and_then(|target| {
                     let partition = target.check_partition(partition)?;
+                    if !seen.insert((target.get_id(), partition)) {
+                        return Err(RequestError::new(
+                            ResponseError::InvalidRequest,
+                            "duplicate partition",
+                        ));
+                    }
                     let (shard_id, source) = (
                         target.get_placement().get_shard_id(partition),
                         Arc::new(target.get_source(partition)),
@@ -132,7 +140,10 @@ impl Client {
             );
             (indexes, read)
         };
-        for (indexes, read) in reads_by_shard.into_iter().map(start_read).collect::<Vec<_>>() {
+        let pages = reads_by_shard.iter().flat_map(|(&shard_id, reads)| {
+            reads.chunks(MAX_LOGS_PER_READ).map(move |page| (shard_id, page.to_vec()))
+        });
+        for (indexes, read) in pages.map(start_read).collect::<Vec<_>>() {
             let outcome = read.await;
             for (position, index) in indexes.into_iter().enumerate() {
                 let result = outcome.as_ref().map_err(|&error| RequestError::from(error));

@@ -33,7 +33,13 @@ use crate::forks::{Access, Target, create_pin_budget_error};
 use crate::node::{Node, TrafficClass};
 use crate::shards::{LogReader, ShardMachine, ShardRequest};
 
-pub(super) const MAX_BATCH_SIZE: usize = 16 << 20;
+/// A fork's entry shares a group commit with production, so it has Kafka's default limit.
+pub(super) fn get_max_batch_size(target: &Target) -> usize {
+    if target.is_fork() { 1_048_588 } else { 16 << 20 }
+}
+
+/// A request's fork batches start a new entry past this size.
+const MAX_FORK_ENTRY_SIZE: usize = 128 << 10;
 const MAX_REMEMBERED_FAILURES: usize = 10_000;
 /// The share of the write cache that unflushed entries may take before appends of a class wait.
 const MAX_UNFLUSHED_PERCENT: [u64; 2] = [120, 70];
@@ -77,6 +83,7 @@ struct ShardAppend {
     items: SmallVec<[AppendItem; 2]>,
     batches: SmallVec<[Bytes; 2]>,
     partition_indexes: SmallVec<[usize; 2]>,
+    byte_count: usize,
 }
 
 type ProposalResult = Result<oneshot::Receiver<Result<ShardOutput, ReplicaError>>>;
@@ -131,7 +138,7 @@ impl Connection {
         let (client, fork_deadline) = (&self.client, self.client.get_fork_deadline());
         let mut partitions = Vec::new();
         // Production sorts first, so it is queued before any wait for fork admission.
-        let mut appends = BTreeMap::<(TrafficClass, ShardId), ShardAppend>::new();
+        let mut appends = BTreeMap::<(TrafficClass, ShardId), SmallVec<[ShardAppend; 1]>>::new();
         for (topic_index, topic) in request.topic_data.into_iter().enumerate() {
             for data in topic.partition_data {
                 let result = Err(RequestError::timed_out(""));
@@ -148,7 +155,16 @@ impl Connection {
                             fork_deadline,
                         )
                         .await?;
-                    let shard_append = appends.entry(key).or_default();
+                    let entries = appends.entry(key).or_default();
+                    let is_full = |entry: &ShardAppend| {
+                        key.0 == TrafficClass::Fork
+                            && entry.byte_count + batch.len() > MAX_FORK_ENTRY_SIZE
+                    };
+                    if entries.last().is_none_or(is_full) {
+                        entries.push(ShardAppend::default());
+                    }
+                    let shard_append = entries.last_mut().expect("an entry was just added");
+                    shard_append.byte_count += batch.len();
                     shard_append.items.push(item);
                     shard_append.batches.push(batch);
                     shard_append.partition_indexes.push(partitions.len());
@@ -161,7 +177,10 @@ impl Connection {
             }
         }
         let mut proposals = SmallVec::<[_; 1]>::new();
-        for ((class, shard_id), mut append) in appends {
+        for ((class, shard_id), mut append) in appends
+            .into_iter()
+            .flat_map(|(key, entries)| entries.into_iter().map(move |entry| (key, entry)))
+        {
             let partition_indexes = std::mem::take(&mut append.partition_indexes);
             proposals.push((
                 partition_indexes,
@@ -362,9 +381,7 @@ async fn propose_append(
     check_disk_space(node, class, shard_id)?;
     let mut permit = None;
     if class == TrafficClass::Fork {
-        let admission = node
-            .admission
-            .admit_append(append.batches.len(), append.batches.iter().map(Bytes::len).sum());
+        let admission = node.admission.admit_append(append.batches.len(), append.byte_count);
         let refusal = |_| {
             RequestError::new(ResponseError::NotEnoughReplicas, "fork appends are throttled; retry")
         };
@@ -375,10 +392,10 @@ async fn propose_append(
     let proposal = node.shards.call(
         class.get_priority(),
         move |replicas: &mut Replicas<ShardMachine>| -> ProposalResult {
-            if replicas.get_unflushed_percent() > MAX_UNFLUSHED_PERCENT[class as usize] {
+            if replicas.is_backlogged(shard_id, MAX_UNFLUSHED_PERCENT[class as usize]) {
                 return Err(RequestError::new(
                     ResponseError::NotEnoughReplicas,
-                    "the disk cannot keep up with appends; retry",
+                    "the replicas cannot keep up with appends; retry",
                 ));
             }
             let (reply, output) = oneshot::channel();
@@ -410,11 +427,14 @@ impl Client {
         append: &mut PartitionAppend,
         fork_deadline: Instant,
     ) -> Result<((TrafficClass, ShardId), AppendItem, Bytes)> {
-        if records.len() > MAX_BATCH_SIZE {
-            let message = format!(
-                "the batch has {} bytes, above the limit of {MAX_BATCH_SIZE}",
-                records.len()
-            );
+        if let Some(max_size) = target
+            .as_ref()
+            .ok()
+            .map(get_max_batch_size)
+            .filter(|&max_size| records.len() > max_size)
+        {
+            let message =
+                format!("the batch has {} bytes, above the limit of {max_size}", records.len());
             return Err(RequestError::new(ResponseError::MessageTooLarge, message));
         }
         let (header, batch) = validate_batch(records)
@@ -484,7 +504,7 @@ impl Client {
             .call_shard_leader::<i64>(
                 self.get_class(),
                 shard_id,
-                ShardRequest::AllocateProducerId { shard_id },
+                ShardRequest::AllocateProducerId { shard_id, class: self.get_class() },
             )
             .await
         {

@@ -30,14 +30,16 @@ pub(super) async fn collect_garbage(node: Arc<Node>) {
         if shard_ids.is_empty() {
             continue;
         }
+        for &shard_id in &shard_ids {
+            let _ = node
+                .access_shard(Priority::Low, shard_id, ShardMachine::remove_closed_watchers)
+                .await;
+        }
         let table_index = node
             .call_controller::<u64>(TrafficClass::Production, ControllerRequest::GetPinTableIndex);
         let Ok(table_index) = table_index.await else { continue };
         for shard_id in shard_ids {
-            let get_version = |machine: &mut ShardMachine| {
-                machine.remove_closed_watchers();
-                machine.shard.get_collection_version()
-            };
+            let get_version = |machine: &mut ShardMachine| machine.shard.get_collection_version();
             let Ok(shard_version) = node.access_shard(Priority::Low, shard_id, get_version).await
             else {
                 continue;
@@ -83,9 +85,10 @@ fn is_trim_required(
     start: i64,
     pins: &[std::ops::Range<i64>],
 ) -> bool {
-    shard
-        .get_log(log_id)
-        .is_some_and(|log| log.get_start_offset() < start || log.has_deletable_chunks(start, pins))
+    shard.get_log(log_id).is_some_and(|log| {
+        start <= log.get_end_offset()
+            && (log.get_start_offset() < start || log.has_deletable_chunks(start, pins))
+    })
 }
 
 async fn collect_shard(node: &Arc<Node>, shard_id: ShardId) -> Result<()> {

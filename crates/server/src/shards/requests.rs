@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::error::{RequestError, Result};
 use crate::forks::{PointQuery, answer_point_query};
-use crate::node::Node;
+use crate::node::{Node, TrafficClass};
 
 /// About 100 microseconds on the production thread.
 const LOGS_PER_CALL: usize = 2000;
@@ -23,7 +23,7 @@ pub(crate) enum ShardRequest {
     /// Each partition's prefix.
     QueryPoints(PointQuery),
     /// The producer ID.
-    AllocateProducerId { shard_id: ShardId },
+    AllocateProducerId { shard_id: ShardId, class: TrafficClass },
     /// `()`
     CloseTopic { shard_id: ShardId, topic_id: TopicId },
     /// [`ShardHoldings`]
@@ -39,16 +39,16 @@ pub(crate) enum ShardRequest {
 pub(crate) async fn handle_request(node: &Arc<Node>, request: ShardRequest) -> Bytes {
     match request {
         ShardRequest::QueryPoints(query) => encode(&answer_point_query(node, query).await),
-        ShardRequest::AllocateProducerId { shard_id } => {
+        ShardRequest::AllocateProducerId { shard_id, class } => {
             let command = ShardCommand::AllocateProducerId {
                 time_ms: node.gossip.get_view().get_expiry_time_ms(),
             };
-            encode(&node.commit_to_shard(Priority::Low, shard_id, &command).await.map(|output| {
-                match output {
+            encode(&node.commit_to_shard(class.get_priority(), shard_id, &command).await.map(
+                |output| match output {
                     ShardOutput::ProducerId(producer_id) => producer_id,
                     output => unreachable!("an allocation returned {output:?}"),
-                }
-            }))
+                },
+            ))
         }
         ShardRequest::CloseTopic { shard_id, topic_id } => encode(
             &node

@@ -30,8 +30,13 @@ const MAX_RESPONSE_BYTES: [usize; 2] = [16 << 20, 1 << 20];
 const MAX_WAIT: Duration = Duration::from_secs(30);
 /// Bounds the time that one visit takes on the production thread.
 const MAX_SLOTS_PER_VISIT: usize = 256;
+const MAX_CONCURRENT_READS: usize = 16;
 /// Slots that have records are not watched, so a wait for `min_bytes` polls.
 const MIN_BYTES_POLL_INTERVAL: Duration = Duration::from_millis(5);
+
+fn count_bytes(batches: &[StoredBatch]) -> usize {
+    batches.iter().map(|batch| batch.bytes.len()).sum()
+}
 
 enum Content {
     /// Only the offsets.
@@ -135,7 +140,7 @@ impl Connection {
             }
             pass.contents.append(&mut unchanged);
         }
-        self.read_planned_batches(&mut pass).await;
+        self.read_planned_batches(&mut pass, max_bytes).await;
         self.requeue_slots(&pass.contents);
         self.encode_fetch(correlation_id, version, is_full, pass.contents);
         Ok(())
@@ -334,7 +339,9 @@ impl Connection {
         }
     }
 
-    async fn read_planned_batches(&mut self, pass: &mut Pass) {
+    /// A plan only estimates sealed bytes, and a batch is never split. So reads run in windows, and
+    /// those that would pass `max_bytes` are left for the next fetch.
+    async fn read_planned_batches(&mut self, pass: &mut Pass, max_bytes: usize) {
         let fork_deadline = self.client.get_fork_deadline();
         let mut admission = Ok(());
         if self.client.get_class() == TrafficClass::Fork && pass.byte_count > 0 {
@@ -344,33 +351,53 @@ impl Connection {
                 .await
                 .map(|permit| self.response_permit = Some(permit));
         }
-        let mut reads = Vec::new();
-        for (position, (slot_index, content)) in pass.contents.iter_mut().enumerate() {
-            match (std::mem::replace(content, Content::Empty), &admission) {
+        let (mut plans, mut byte_count) = (std::collections::VecDeque::new(), 0);
+        for (position, (_, content)) in pass.contents.iter_mut().enumerate() {
+            *content = match (std::mem::replace(content, Content::Empty), &admission) {
                 (Content::Planned(_) | Content::Batches(_), Err(error)) => {
-                    *content = Content::Failed(error.clone())
+                    Content::Failed(error.clone())
                 }
                 (Content::Planned(plan), Ok(())) => {
-                    let (_, source) = self.fetch_session.slots[*slot_index as usize]
-                        .source
-                        .clone()
-                        .expect("the slot was read");
-                    reads.push((
-                        position,
-                        self.spawn_reader(*slot_index, source, |reader| {
-                            Box::pin(async move { reader.read_batches(plan).await })
-                        }),
-                    ));
+                    plans.push_back((position, plan));
+                    Content::Batches(Vec::new())
                 }
-                (other, _) => *content = other,
-            }
+                (Content::Batches(batches), Ok(())) => {
+                    byte_count += count_bytes(&batches);
+                    Content::Batches(batches)
+                }
+                (other, _) => other,
+            };
         }
-        for (position, task) in reads {
-            pass.contents[position].1 = self
-                .client
-                .join_reader(task, fork_deadline)
-                .await
-                .map_or_else(Content::Failed, Content::Batches);
+        while !plans.is_empty() && (byte_count == 0 || byte_count < max_bytes) {
+            let start_read = |(position, plan): (usize, ReadPlan)| {
+                let slot_index = pass.contents[position].0;
+                let (_, source) = self.fetch_session.slots[slot_index as usize]
+                    .source
+                    .clone()
+                    .expect("the slot was read");
+                (
+                    position,
+                    self.spawn_reader(slot_index, source, |reader| {
+                        Box::pin(async move { reader.read_batches(plan).await })
+                    }),
+                )
+            };
+            let reads: Vec<_> =
+                plans.drain(..plans.len().min(MAX_CONCURRENT_READS)).map(start_read).collect();
+            for (position, task) in reads {
+                match self.client.join_reader(task, fork_deadline).await {
+                    Ok(batches)
+                        if byte_count > 0 && byte_count + count_bytes(&batches) > max_bytes =>
+                    {
+                        byte_count = max_bytes.max(byte_count)
+                    }
+                    Ok(batches) => {
+                        byte_count += count_bytes(&batches);
+                        pass.contents[position].1 = Content::Batches(batches);
+                    }
+                    Err(error) => pass.contents[position].1 = Content::Failed(error),
+                }
+            }
         }
     }
 
@@ -393,9 +420,7 @@ impl Connection {
         slot.reported_offsets = Some(slot.offsets.clone());
         match content {
             Content::Batches(batches) => {
-                metrics
-                    .fetched_bytes
-                    .inc_by(batches.iter().map(|batch| batch.bytes.len() as u64).sum());
+                metrics.fetched_bytes.inc_by(count_bytes(&batches) as u64);
                 partition.batches = batches;
             }
             Content::Failed(error) => {
