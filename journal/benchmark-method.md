@@ -49,3 +49,11 @@ Generating each body from a seed costs a pass of a random generator for every re
 a slice of one shared text, at a position and length that the hash of the record's identity gives, so
 the check is a `memcmp`. The order in which producers interleave is the only thing that an agent cannot
 compute; it reads those few offsets from the topic too, and compares digests.
+
+## A wrong assumption
+
+The first `freight` run, against Apache Kafka 3.8, failed 156 checks of the acknowledged offsets. The
+generator matched delivery callbacks to its queue of sent records in order, but after a retry the
+client could complete a later batch first. The client now completes a partition's batches in send
+order, and its fault test asserts that. Without the check, those records would silently have had each
+other's acknowledgement latencies.
