@@ -21,6 +21,12 @@ quorum. B's inodes are unchanged and A has seen nothing later than the copy, so 
 offsets are acknowledged again for other records. When C returns, it was not ready after 60 s in 2 of the 3 runs.
 The same schedule with an erased directory, or with a copy under new inodes, lost nothing.
 
+One run of the other 22 faults (190,488 appends, 140 forks, 647,965 records read) had one violation:
+2,279 operations were acknowledged after SIGSTOP was sent to two nodes. Nine partitions resumed within
+10 ms and three after elections, which suggests that one of the two was running; the harness did not
+verify the stop then. It now confirms the stop at both ends of a pause. 12 further pauses of two nodes
+showed no violation. The cause is not known. The checker reported 15 of 15 mutations of that history.
+
 ## What failed in the harness
 
 - With confluent-kafka 2.16.2, the admin client's `list_offsets` and `alter_consumer_group_offsets`

@@ -1,6 +1,7 @@
 """Faults, one at a time. All nodes are ready again before the next one starts."""
 
 import itertools
+import os
 import random
 import shutil
 import signal
@@ -74,11 +75,19 @@ class FaultInjector:
 
     def pause_nodes(self, count: int, node_ids: list[int]) -> None:
         for node_id in node_ids[:count]:
-            self.cluster.processes[node_id].send_signal(signal.SIGSTOP)
-        time.sleep(0.05)
+            process = self.cluster.processes[node_id]
+            start = time.monotonic()
+            process.send_signal(signal.SIGSTOP)
+            # Other threads run until the thread that receives the signal is scheduled.
+            os.waitid(os.P_PID, process.pid, os.WSTOPPED | os.WEXITED | os.WNOWAIT)
+            self.cluster.recorder.write_event("pause", start=start, node_id=node_id)
         self.hold_fault(has_quorum=count == 1)
         for node_id in node_ids[:count]:
-            self.cluster.processes[node_id].send_signal(signal.SIGCONT)
+            process = self.cluster.processes[node_id]
+            if not os.waitid(os.P_PID, process.pid, os.WSTOPPED | os.WNOHANG | os.WNOWAIT):
+                message = f"another process sent SIGCONT to node {node_id}; the run is invalid"
+                self.cluster.recorder.write_event("failure", message=message)
+            process.send_signal(signal.SIGCONT)
 
     def block_links(self, links: set[tuple[int, int]]) -> None:
         self.cluster.proxy.blocked_links = links
