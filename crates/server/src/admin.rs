@@ -227,6 +227,9 @@ pub(crate) fn check_readiness(node: &Node) -> Result<(), String> {
             return Err(format!("the replica of shard {shard_id} is catching up"));
         }
     }
+    if node.metrics.damaged_segments.get() > 0 {
+        return Err("segments wait for repair".into());
+    }
     if node
         .controller
         .iter()

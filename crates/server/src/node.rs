@@ -8,14 +8,13 @@ use forklog_core::ShardId;
 use forklog_core::catalog::ClusterMap;
 use forklog_env::{Environment, Pool};
 use forklog_replication::{Channel, Host, Priority};
-use forklog_storage::{SegmentId, SegmentStore};
-use tokio::sync::mpsc;
+use forklog_storage::SegmentStore;
 
 use crate::cluster::{Gossip, Peers};
 use crate::controller::Controller;
 use crate::forks::{ForkAdmission, Resolver};
 use crate::metrics::Metrics;
-use crate::shards::ShardMachine;
+use crate::shards::{ShardFiles, ShardMachine};
 
 /// Whose work a request is. It decides the threads, queues, caches and connections that it uses.
 #[derive(
@@ -58,8 +57,7 @@ pub(crate) struct Node {
     pub peers: Arc<Peers>,
     pub shards: Host<ShardMachine>,
     pub segments: Arc<SegmentStore>,
-    /// Segments that a read found missing or corrupt.
-    pub suspect_segments: mpsc::UnboundedSender<SegmentId>,
+    pub files: ShardFiles,
     /// Present on the controller's voters.
     pub controller: Option<Controller>,
     pub resolver: Resolver,

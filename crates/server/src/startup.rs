@@ -143,8 +143,16 @@ async fn open_node(environment: Environment, config: NodeConfig) -> io::Result<A
         sync_monitor: Some(sync_monitor.clone()),
         ..create_host_options("shards", Channel::ShardRaft, Pool::Production, budget.write_cache)
     };
-    let shard_files = ShardFiles { peers: peers.clone(), segments: segments.clone() };
-    let shards = Host::open(shard_options, Arc::new(shard_files)).await?;
+    let metrics = Metrics::new(sync_monitor);
+    let (suspect_segments, suspect_receiver) = mpsc::unbounded_channel();
+    let damaged_segments = metrics.damaged_segments.clone();
+    let files = ShardFiles {
+        peers: peers.clone(),
+        segments: segments.clone(),
+        suspect_segments,
+        damaged_segments,
+    };
+    let shards = Host::open(shard_options, Arc::new(files.clone())).await?;
     let controller_options = HostOptions {
         checkpoint_bytes: Some(
             (budget.controller_log / 4).min(config.segment_size_kb.map_or(MIB, |kb| kb << 10)),
@@ -158,19 +166,18 @@ async fn open_node(environment: Environment, config: NodeConfig) -> io::Result<A
     };
     let controller = Controller::open(controller_options, peers.clone()).await?;
 
-    let (suspect_segments, suspect_receiver) = mpsc::unbounded_channel();
     let (resolver, resolver_requests) = Resolver::new();
     let node = Arc::new(Node {
         map: ArcSwap::from_pointee(cluster::load_map(&environment, &config).await?),
         gossip: Gossip::new(&environment, status_listener),
         admission: ForkAdmission::new(budget.fork_responses),
-        metrics: Metrics::new(sync_monitor),
+        metrics,
         environment,
         config,
         peers,
         shards,
         segments,
-        suspect_segments,
+        files,
         controller,
         resolver,
     });

@@ -7,17 +7,24 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use forklog_core::NodeId;
 use forklog_core::shard::SealedChunks;
+use forklog_kafka::protocol::ResponseError;
 use forklog_replication::{Channel, GroupFiles, GroupId};
 use forklog_storage::{ChunkBatch, SegmentId, SegmentManifest, SegmentStore};
 use futures::{StreamExt, TryStreamExt};
+use prometheus_client::metrics::gauge::Gauge;
 use serde::de::DeserializeOwned;
+use tokio::sync::mpsc;
 
 use super::{ShardMachine, ShardRequest};
 use crate::cluster::{Peers, Request};
 
 const CONCURRENT_COPIES: usize = 2;
 
+#[derive(Clone)]
 pub(crate) struct ShardFiles {
+    /// Segments that may be missing or corrupt.
+    pub suspect_segments: mpsc::UnboundedSender<SegmentId>,
+    pub damaged_segments: Gauge,
     pub peers: Arc<Peers>,
     pub segments: Arc<SegmentStore>,
 }
@@ -29,7 +36,13 @@ impl ShardFiles {
         request: ShardRequest,
     ) -> io::Result<T> {
         let result = self.peers.call(source, Channel::RepairRpc, &Request::Shard(request)).await;
-        result.map_err(|error| io::Error::other(error.message))
+        result.map_err(|error| {
+            let is_damaged = error.is(ResponseError::KafkaStorageError);
+            io::Error::new(
+                if is_damaged { io::ErrorKind::InvalidData } else { io::ErrorKind::Other },
+                error.message,
+            )
+        })
     }
 
     /// Copies the chunks that are live on `source`. Any other chunk was deleted by a committed entry,
@@ -41,10 +54,22 @@ impl ShardFiles {
         let read_range = |position, length| {
             self.call(source, ShardRequest::ReadSegment { segment_id, position, length })
         };
-        self.segments
-            .import_segment(segment_id, manifest, read_range)
-            .await
-            .map_err(io::Error::other)
+        Ok(self.segments.import_segment(segment_id, manifest, read_range).await?)
+    }
+
+    /// Leaves a segment that `source` cannot read to repair, so that it does not keep the shard
+    /// without a quorum. After a crash, the source may even need that quorum to learn that it had
+    /// already deleted the unreadable chunks.
+    async fn copy_or_defer_segment(&self, source: NodeId, segment_id: SegmentId) -> io::Result<()> {
+        match self.copy_segment(source, segment_id).await {
+            Err(error) if error.kind() == io::ErrorKind::InvalidData => {
+                tracing::warn!(?segment_id, source, %error, "a snapshot's segment is left to repair");
+                self.damaged_segments.inc();
+                let _ = self.suspect_segments.send(segment_id);
+                Ok(())
+            }
+            result => result,
+        }
     }
 }
 
@@ -87,7 +112,9 @@ impl GroupFiles<ShardMachine> for ShardFiles {
             .filter(|index| present.binary_search(index).is_err())
             .collect();
         futures::stream::iter(missing)
-            .map(|seal_index| self.copy_segment(source, SegmentId { shard_id, seal_index }))
+            .map(|seal_index| {
+                self.copy_or_defer_segment(source, SegmentId { shard_id, seal_index })
+            })
             .buffer_unordered(CONCURRENT_COPIES)
             .try_collect()
             .await

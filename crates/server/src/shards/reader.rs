@@ -106,7 +106,7 @@ impl Node {
     /// Has the segment checked and repaired if the error suggests damage.
     pub fn report_segment_error(&self, segment_id: SegmentId, error: SegmentError) -> RequestError {
         if !matches!(error, SegmentError::Overloaded) {
-            let _ = self.suspect_segments.send(segment_id);
+            let _ = self.files.suspect_segments.send(segment_id);
         }
         error.into()
     }

@@ -10,7 +10,7 @@ use forklog_storage::{SegmentError, SegmentId};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, sleep_until};
 
-use super::{ShardFiles, ShardMachine};
+use super::ShardMachine;
 use crate::error::Result;
 use crate::node::Node;
 
@@ -135,7 +135,10 @@ pub(super) async fn scrub_files(node: Arc<Node>) {
 /// Returns whether the segment is now intact. A read that raced a deletion also reports a segment,
 /// so it is verified first.
 async fn repair_segment(node: &Node, segment_id: SegmentId) -> bool {
-    let files = ShardFiles { peers: node.peers.clone(), segments: node.segments.clone() };
+    if matches!(get_live_ordinals(node, segment_id).await, Ok(None)) {
+        // The snapshot that names it is still being installed.
+        return false;
+    }
     let replicas =
         node.map.load().shards.get(segment_id.shard_id as usize).cloned().unwrap_or_default();
     let Err(damage) = verify_segment(node, segment_id).await else {
@@ -143,7 +146,7 @@ async fn repair_segment(node: &Node, segment_id: SegmentId) -> bool {
         return true;
     };
     for source in replicas.into_iter().filter(|&replica| replica != node.config.node_id) {
-        let result = files.copy_segment(source, segment_id).await;
+        let result = node.files.copy_segment(source, segment_id).await;
         if result.is_ok() && verify_segment(node, segment_id).await.is_ok() {
             tracing::warn!(?segment_id, source, %damage, "repaired a segment");
             node.metrics.repaired_segments.inc();

@@ -172,10 +172,14 @@ impl Connection {
     /// Slots that are still dirty go behind those that were not served, which is fair to all.
     fn requeue_slots(&mut self, contents: &[(u32, Content)]) {
         let session = &mut self.fetch_session;
-        for (slot_index, _) in
-            contents.iter().filter(|(_, content)| !matches!(content, Content::Empty))
-        {
-            session.dirty_slots.push_back(*slot_index);
+        for (slot_index, content) in contents {
+            match content {
+                Content::Empty => {}
+                Content::Batches(batches) if batches.is_empty() => {
+                    session.dirty_slots.push_front(*slot_index)
+                }
+                _ => session.dirty_slots.push_back(*slot_index),
+            }
         }
     }
 
@@ -351,6 +355,7 @@ impl Connection {
                 .await
                 .map(|permit| self.response_permit = Some(permit));
         }
+        // Cached batches do not count here, or they could crowd out a large sealed one for ever.
         let (mut plans, mut byte_count) = (std::collections::VecDeque::new(), 0);
         for (position, (_, content)) in pass.contents.iter_mut().enumerate() {
             *content = match (std::mem::replace(content, Content::Empty), &admission) {
@@ -361,10 +366,7 @@ impl Connection {
                     plans.push_back((position, plan));
                     Content::Batches(Vec::new())
                 }
-                (Content::Batches(batches), Ok(())) => {
-                    byte_count += count_bytes(&batches);
-                    Content::Batches(batches)
-                }
+
                 (other, _) => other,
             };
         }
