@@ -47,5 +47,12 @@ did not advance the advertised position, to spare idle nodes a write a second. T
 in the simulator: an idle node's position stood still, so a follower that was cut off later could not tell
 a snapshot of it from the real disk. The position now rises every second.
 
+The independent check with stock clients then lost acknowledged records: one follower was cut off, the other
+was restored with `rsync --inplace`, and the leader stayed down. Inodes were unchanged, and no reachable peer
+had seen past the copy. The simulator had missed it because it models that case as a block snapshot and lets
+every peer hear from the node after the copy. The WAL now records the wall time each second, and a node
+distrusts WAL files whose `ctime` is over 2 s later, which no restoring tool can avoid. A `chown` of the files
+causes a needless but safe recovery.
+
 What remains undetectable: a block-level rollback by less than about a second, or one that no reachable
 peer has seen past. It looks exactly like a power loss.

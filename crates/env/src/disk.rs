@@ -39,6 +39,8 @@ pub trait Disk: Send + Sync {
     async fn remove_file(&self, path: &Path) -> io::Result<()>;
     /// Returns a value that a copy of the file or directory does not share with the original.
     async fn get_file_identity(&self, path: &Path) -> io::Result<u64>;
+    /// Returns the wall time of the file's last change, which a tool that restores it cannot set.
+    async fn get_change_time_ms(&self, path: &Path) -> io::Result<i64>;
     async fn get_space(&self, path: &Path) -> io::Result<DiskSpace>;
     /// Locks a directory until the guard is dropped. Fails with `WouldBlock` if it is locked.
     async fn lock_directory(&self, path: &Path) -> io::Result<Box<dyn Any + Send + Sync>>;

@@ -62,7 +62,8 @@ impl<M: StateMachine> Checkpointer<M> {
         while let Some(job) = jobs.recv().await {
             match job {
                 Job::Write { position, changes, files } => {
-                    self.write_until_durable(position, &changes, &files).await;
+                    let is_urgent = !jobs.is_empty() || self.host.is_memory_scarce();
+                    self.write_until_durable(position, &changes, &files, is_urgent).await;
                 }
                 Job::Install { source, min_index } => self.install(source, min_index).await,
                 Job::Read(reply) => {
@@ -99,9 +100,10 @@ impl<M: StateMachine> Checkpointer<M> {
         position: LogPosition,
         changes: &[Change],
         files: &M::Files,
+        is_urgent: bool,
     ) {
         while let Err(error) =
-            self.group_files.write_files(self.group_id, position.index, files).await
+            self.group_files.write_files(self.group_id, position.index, files, is_urgent).await
         {
             tracing::error!(group_id = self.group_id, %error, "cannot write a segment; retrying");
             tokio::time::sleep(RETRY_DELAY).await;

@@ -13,6 +13,22 @@ use serde::{Deserialize, Serialize};
 
 /// A peer that remembers an older boot causes a needless, but safe, recovery.
 const MAX_REMEMBERED_BOOTS: usize = 256;
+/// A running node writes the time to its WAL every second.
+const MAX_UNRECORDED_MS: i64 = 2000;
+
+/// Returns when a file in `directory` last changed. A restore in place keeps the files' identities,
+/// but changes them long after the last record that they then hold.
+pub(crate) async fn find_last_change_time(
+    environment: &Environment,
+    directory: &Path,
+) -> io::Result<i64> {
+    environment.disk.create_directory(directory).await?;
+    let mut time_ms = 0;
+    for name in environment.disk.list_directory(directory).await? {
+        time_ms = time_ms.max(environment.disk.get_change_time_ms(&directory.join(name)).await?);
+    }
+    Ok(time_ms)
+}
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct DiskPosition {
@@ -42,6 +58,7 @@ struct Boot {
 struct BootHistory {
     incarnation: u64,
     directory_identity: u64,
+    boot_time_ms: i64,
     boots: Vec<Boot>,
 }
 
@@ -64,13 +81,16 @@ pub(crate) struct DiskIdentity {
 }
 
 impl DiskIdentity {
-    /// Records this boot. `highest_incarnation` is the highest that the WAL names.
+    /// Records this boot. `change_time_ms` is when the WAL's files had last changed before it.
     pub async fn open(
         environment: &Environment,
         directory: &Path,
         wal: &forklog_storage::WalRecovery,
-        highest_incarnation: u64,
+        contents: &crate::wal_record::WalContents,
+        change_time_ms: i64,
     ) -> io::Result<Self> {
+        let incarnations = contents.groups.values().map(|group| group.state.trusted_incarnation);
+        let highest_incarnation = incarnations.max().unwrap_or(0);
         let path = directory.join("identity");
         let stored = match read_checked_file(environment, &path).await {
             Err(error) if error.kind() == io::ErrorKind::InvalidData => None,
@@ -86,13 +106,20 @@ impl DiskIdentity {
             Some(history) if history.boots.iter().any(|b| b.start_sequence > wal.last_sequence) => {
                 Some("the WAL is shorter than at an earlier start")
             }
+            Some(history)
+                if change_time_ms
+                    > history.boot_time_ms.max(contents.last_wall_time_ms) + MAX_UNRECORDED_MS =>
+            {
+                Some("the WAL's files were changed after its last record")
+            }
             _ => None,
         };
         let is_trusted = stored.is_some() && doubt.is_none();
         let mut identity =
             Self { environment: environment.clone(), path, history: stored.unwrap_or_default() };
         let history = &mut identity.history;
-        history.directory_identity = directory_identity;
+        (history.directory_identity, history.boot_time_ms) =
+            (directory_identity, environment.get_wall_time_ms());
         let id = environment.generate_random_u64();
         history.boots.push(Boot { id, start_sequence: wal.last_sequence });
         if history.boots.len() > MAX_REMEMBERED_BOOTS {
@@ -146,7 +173,7 @@ mod tests {
     #[test]
     fn detects_each_kind_of_rollback() {
         let boots = vec![Boot { id: 71, start_sequence: 0 }, Boot { id: 72, start_sequence: 100 }];
-        let history = BootHistory { incarnation: 5, directory_identity: 0, boots };
+        let history = BootHistory { incarnation: 5, boots, ..BootHistory::default() };
         let includes = |incarnation, boot_id, wal_sequence| {
             history.includes(DiskPosition { incarnation, boot_id, wal_sequence })
         };

@@ -46,7 +46,14 @@ pub trait StateMachine: Sized + Send + Sync + 'static {
 /// Stores and transfers the files that checkpoints refer to.
 #[async_trait]
 pub trait GroupFiles<M: StateMachine>: Send + Sync + 'static {
-    async fn write_files(&self, group_id: GroupId, index: u64, files: &M::Files) -> io::Result<()>;
+    /// Unless `is_urgent`, no later checkpoint waits and memory is ample.
+    async fn write_files(
+        &self,
+        group_id: GroupId,
+        index: u64,
+        files: &M::Files,
+        is_urgent: bool,
+    ) -> io::Result<()>;
 
     /// Returns the result of [`crate::Host::read_snapshot`] on the node `source`.
     async fn fetch_snapshot(&self, source: NodeId, group_id: GroupId) -> io::Result<Bytes>;

@@ -32,7 +32,8 @@ enum RecordHeader {
         previous: LogPosition,
         entries: Vec<EntryHeader>,
     },
-    Witnesses(BTreeMap<NodeId, DiskPosition>),
+    /// Written every second.
+    Witnesses { positions: BTreeMap<NodeId, DiskPosition>, wall_time_ms: i64 },
 }
 
 fn encode_header(header: &RecordHeader) -> Bytes {
@@ -51,8 +52,11 @@ pub(crate) fn encode_group_record<'a>(
     std::iter::once(header).chain(entries.map(|entry| entry.data.clone())).collect()
 }
 
-pub(crate) fn encode_witness_record(witnesses: &BTreeMap<NodeId, DiskPosition>) -> Vec<Bytes> {
-    vec![encode_header(&RecordHeader::Witnesses(witnesses.clone()))]
+pub(crate) fn encode_witness_record(
+    witnesses: &BTreeMap<NodeId, DiskPosition>,
+    wall_time_ms: i64,
+) -> Vec<Bytes> {
+    vec![encode_header(&RecordHeader::Witnesses { positions: witnesses.clone(), wall_time_ms })]
 }
 
 /// The WAL records that a replica still needs: (last entry index, WAL sequence), oldest first.
@@ -70,14 +74,15 @@ pub(crate) struct WalContents {
     pub groups: BTreeMap<GroupId, StoredGroup>,
     pub witnesses: BTreeMap<NodeId, DiskPosition>,
     pub witness_sequence: Option<u64>,
+    pub last_wall_time_ms: i64,
 }
 
 impl WalContents {
     pub fn replay_record(&mut self, sequence: u64, record: &[u8]) -> io::Result<()> {
         let (header, mut data) = postcard::take_from_bytes(record).map_err(io::Error::other)?;
         match header {
-            RecordHeader::Witnesses(witnesses) => {
-                self.witnesses = witnesses;
+            RecordHeader::Witnesses { positions, wall_time_ms } => {
+                (self.witnesses, self.last_wall_time_ms) = (positions, wall_time_ms);
                 self.witness_sequence = Some(sequence);
             }
             RecordHeader::Group { group_id, state, previous, entries } => {

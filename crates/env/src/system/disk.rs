@@ -93,6 +93,11 @@ impl Disk for SystemDisk {
         Ok(metadata.ino().rotate_left(32) ^ birth_time.unwrap_or_default().as_nanos() as u64)
     }
 
+    async fn get_change_time_ms(&self, path: &Path) -> io::Result<i64> {
+        let metadata = run_on_path(path, |path| fs::metadata(path)).await?;
+        Ok(metadata.ctime() * 1000 + metadata.ctime_nsec() / 1_000_000)
+    }
+
     async fn get_space(&self, path: &Path) -> io::Result<DiskSpace> {
         let status = run_on_path(path, |path| Ok(rustix::fs::statvfs(path)?)).await?;
         Ok(DiskSpace {

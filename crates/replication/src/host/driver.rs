@@ -41,7 +41,8 @@ pub(super) struct Witnesses {
 impl Witnesses {
     pub fn append_record(&mut self, context: &mut Context) {
         self.written_at = context.now;
-        context.last_appended_sequence = context.wal.append(encode_witness_record(&self.positions));
+        let record = encode_witness_record(&self.positions, context.environment.get_wall_time_ms());
+        context.last_appended_sequence = context.wal.append(record);
         self.sequence = Some(context.last_appended_sequence);
     }
 }

@@ -170,6 +170,13 @@ impl<M: StateMachine> Host<M> {
         &self.0.statistics
     }
 
+    /// Entries that are still filling their checkpoint interval take a quarter of the budget.
+    pub(crate) fn is_memory_scarce(&self) -> bool {
+        let unflushed_bytes =
+            self.0.statistics.unflushed_bytes.load(std::sync::atomic::Ordering::Relaxed);
+        unflushed_bytes > self.0.options.memory_bytes / 2
+    }
+
     /// Makes every replica hand its leadership over and never campaign again.
     pub fn start_shutdown(&self) {
         self.run(Priority::High, Replicas::start_shutdown);

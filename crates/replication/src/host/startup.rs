@@ -11,7 +11,7 @@ use tokio::sync::mpsc;
 use super::driver::{Queues, Replicas};
 use super::{Host, HostOptions, Priority, Shared};
 use crate::checkpointer::{Checkpointer, RestoredMachine};
-use crate::identity::DiskIdentity;
+use crate::identity::{DiskIdentity, find_last_change_time};
 use crate::wal_record::{StoredGroup, WalContents};
 use crate::{GroupFiles, GroupId, NodeId, StateMachine};
 
@@ -31,6 +31,7 @@ impl<M: StateMachine> Host<M> {
             file_size: options.wal_file_size,
             sync_monitor: options.sync_monitor.clone(),
         };
+        let change_time_ms = find_last_change_time(&environment, &wal_options.directory).await?;
         let (mut contents, mut replay_error) = (WalContents::default(), None);
         let (wal, recovery) = Wal::open(&environment, wal_options, |sequence, record| {
             replay_error =
@@ -47,11 +48,15 @@ impl<M: StateMachine> Host<M> {
                 format!("{damage}; acknowledged entries follow, and no peer has a copy of them");
             return Err(io::Error::new(io::ErrorKind::InvalidData, message));
         }
-        let incarnations = contents.groups.values().map(|group| group.state.trusted_incarnation);
-        let highest_incarnation = incarnations.max().unwrap_or(0);
-        let identity =
-            DiskIdentity::open(&environment, &options.directory, &recovery, highest_incarnation)
-                .await?;
+
+        let identity = DiskIdentity::open(
+            &environment,
+            &options.directory,
+            &recovery,
+            &contents,
+            change_time_ms,
+        )
+        .await?;
 
         let (high_priority_calls, high_priority) = mpsc::unbounded_channel();
         let (low_priority_calls, low_priority) = mpsc::unbounded_channel();

@@ -27,6 +27,7 @@ struct ReceivedReport {
     report: Arc<NodeReport>,
     wall_time_ms: i64,
     received_at: Instant,
+    is_connected: bool,
 }
 
 pub(crate) struct Gossip {
@@ -77,12 +78,30 @@ pub(super) fn handle_report(node: &Node, sender: NodeId, report: NodeReport, wal
     });
     reports.insert(
         sender,
-        ReceivedReport { report: Arc::new(report), wall_time_ms, received_at: now },
+        ReceivedReport {
+            report: Arc::new(report),
+            wall_time_ms,
+            received_at: now,
+            is_connected: true,
+        },
     );
-    if !is_own && !is_urgent {
-        return;
+    if is_own || is_urgent {
+        publish_view(node, &reports);
     }
-    let is_live = |received: &ReceivedReport| now < received.received_at + LIVENESS_TIMEOUT;
+}
+
+/// The connection that carries a peer's reports ends as soon as its process does.
+pub(super) fn handle_disconnection(node: &Node, peer: NodeId) {
+    let mut reports = node.gossip.reports.lock();
+    reports.entry(peer).and_modify(|received| received.is_connected = false);
+    publish_view(node, &reports);
+}
+
+fn publish_view(node: &Node, reports: &BTreeMap<NodeId, ReceivedReport>) {
+    let now = Instant::now();
+    let is_live = |received: &ReceivedReport| {
+        received.is_connected && now < received.received_at + LIVENESS_TIMEOUT
+    };
     let live_nodes = reports
         .iter()
         .filter(|(_, r)| is_live(r))

@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::NodeReport;
-use super::gossip::handle_report;
+use super::gossip::{handle_disconnection, handle_report};
 use crate::controller::ControllerRequest;
 use crate::error::{RequestError, Result};
 use crate::node::{Node, TrafficClass};
@@ -196,7 +196,11 @@ pub(crate) fn serve_peer(node: &Arc<Node>, stream: Box<dyn Stream>) {
                 tracing::warn!(connection.peer, "initial_nodes differs on a peer")
             }
             (channel, _) => node.environment.clone().spawn(get_pool(channel), async move {
-                let result = serve_rpc(connection, node).await;
+                let peer = connection.peer;
+                let result = serve_rpc(connection, node.clone()).await;
+                if channel == Channel::ControlRpc {
+                    handle_disconnection(&node, peer);
+                }
                 tracing::debug!(?channel, ?result, "an inbound RPC connection ended");
             }),
         }

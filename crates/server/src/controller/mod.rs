@@ -64,7 +64,13 @@ struct CatalogFiles(Arc<Peers>);
 
 #[async_trait]
 impl GroupFiles<CatalogMachine> for CatalogFiles {
-    async fn write_files(&self, _group_id: GroupId, _index: u64, _files: &()) -> io::Result<()> {
+    async fn write_files(
+        &self,
+        _group_id: GroupId,
+        _index: u64,
+        _files: &(),
+        _is_urgent: bool,
+    ) -> io::Result<()> {
         Ok(())
     }
 

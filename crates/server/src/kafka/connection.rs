@@ -1,14 +1,19 @@
-//! One client connection. Produce requests overlap their commits; any other request waits for the
-//! earlier responses, so a connection holds one large response at most.
+//! One client connection. Consecutive Produce or CreateTopics requests overlap their commits; any
+//! other request waits for the earlier responses, so a connection holds one large response at most.
 
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use forklog_env::{Pool, Stream};
-use forklog_kafka::protocol::messages::{ApiKey, RequestHeader};
-use forklog_kafka::wire::{FrameReader, OutputBuffer, decode_request_header};
+use forklog_env::{HashSet, Pool, Stream};
+use forklog_kafka::protocol::messages::{
+    ApiKey, CreateTopicsRequest, CreateTopicsResponse, RequestHeader,
+};
+use forklog_kafka::protocol::protocol::Decodable;
+use forklog_kafka::wire::{
+    FrameReader, OutputBuffer, decode_request, decode_request_header, encode_response,
+};
 use futures::StreamExt;
 use futures::future::BoxFuture;
 use futures::stream::FuturesOrdered;
@@ -17,6 +22,7 @@ use tokio::time::timeout;
 
 use super::fetch::FetchSession;
 use super::produce::{ProduceOutcome, ProduceState};
+use super::topics::find_parent;
 use super::{Broker, Client};
 use crate::forks::Principal;
 use crate::node::TrafficClass;
@@ -31,6 +37,11 @@ const FIRST_REQUEST_TIMEOUT: Duration = Duration::from_secs(600);
 /// back its share of the response memory.
 const FORK_WRITE_TIMEOUT: Duration = Duration::from_secs(10);
 
+pub(super) enum Outcome {
+    Produce(ProduceOutcome),
+    Creation { header: RequestHeader, names: Vec<String>, response: CreateTopicsResponse },
+}
+
 pub(super) struct Connection {
     pub broker: Arc<Broker>,
     pub client: Client,
@@ -40,7 +51,11 @@ pub(super) struct Connection {
     /// Fork memory that `output` holds.
     pub response_permit: Option<OwnedSemaphorePermit>,
     frames: FrameReader,
-    appends: FuturesOrdered<BoxFuture<'static, ProduceOutcome>>,
+    /// Requests of one API key, whose commits overlap.
+    pipeline: FuturesOrdered<BoxFuture<'static, Outcome>>,
+    pipelined_key: Option<i16>,
+    /// The topics and forks that `pipeline` is creating.
+    pipelined_names: HashSet<String>,
     pipelined_bytes: usize,
     /// A request that was read on another pool.
     next_request: Option<(RequestHeader, Bytes)>,
@@ -56,7 +71,9 @@ impl Connection {
             produce_state: ProduceState::default(),
             response_permit: None,
             frames: FrameReader::new(MAX_REQUEST_SIZE),
-            appends: FuturesOrdered::new(),
+            pipeline: FuturesOrdered::new(),
+            pipelined_key: None,
+            pipelined_names: HashSet::default(),
             pipelined_bytes: 0,
             next_request: None,
         }
@@ -116,25 +133,25 @@ impl Connection {
     ) -> io::Result<Box<dyn Stream>> {
         let (mut reader, mut writer) = tokio::io::split(stream);
         loop {
-            let is_produce = self
-                .next_request
-                .as_ref()
-                .map(|(header, _)| header.request_api_key == ApiKey::Produce as i16);
+            let next_key = self.next_request.as_ref().map(|(header, _)| header.request_api_key);
             let is_misplaced = self.client.get_class() != class;
-            if is_misplaced || is_produce == Some(false) {
-                while let Some(outcome) = self.appends.next().await {
-                    self.finish_append(outcome)?;
-                }
+            if is_misplaced || next_key.is_some_and(|key| Some(key) != self.pipelined_key) {
+                self.drain_pipeline().await?;
                 self.output.write_to(&mut writer).await?;
                 if is_misplaced {
                     return Ok(reader.unsplit(writer));
                 }
             }
             match self.next_request.take() {
-                Some((header, body)) if is_produce == Some(true) => {
-                    self.pipelined_bytes += body.len();
+                Some((header, body)) if header.request_api_key == ApiKey::Produce as i16 => {
+                    (self.pipelined_key, self.pipelined_bytes) =
+                        (next_key, self.pipelined_bytes + body.len());
                     let append = self.start_produce(header, body).await?;
-                    self.appends.push_back(append);
+                    self.pipeline.push_back(append);
+                }
+                Some((header, body)) if header.request_api_key == ApiKey::CreateTopics as i16 => {
+                    self.start_creation(header, body).await?;
+                    self.pipelined_key = next_key;
                 }
                 Some((header, body)) => {
                     // It can drop a fork that the next request names.
@@ -152,7 +169,8 @@ impl Connection {
             if !self.frames.has_buffered_frame() {
                 self.produce_state.forget_targets();
             }
-            let has_capacity = self.appends.len() < MAX_PIPELINED_REQUESTS
+            let has_capacity = self.pipeline.len().max(self.pipelined_names.len())
+                < MAX_PIPELINED_REQUESTS
                 && self.pipelined_bytes < MAX_PIPELINED_BYTES
                 && self.output.len() < MAX_BUFFERED_OUTPUT;
             if self.client.get_class() != class {
@@ -160,17 +178,76 @@ impl Connection {
             }
             tokio::select! {
                 biased;
-                Some(outcome) = self.appends.next() => self.finish_append(outcome)?,
+                Some(outcome) = self.pipeline.next() => self.finish_request(outcome)?,
                 result = self.output.write_to(&mut writer), if !self.output.is_empty() => result?,
                 frame = self.frames.read_frame(&mut reader), if has_capacity => self.accept_frame(frame?)?,
             }
         }
     }
 
-    fn finish_append(&mut self, outcome: ProduceOutcome) -> io::Result<()> {
-        self.pipelined_bytes -= outcome.request_size;
-        self.finish_produce(outcome)
+    /// A creation overlaps the earlier ones, unless it names one of them.
+    async fn start_creation(&mut self, header: RequestHeader, body: Bytes) -> io::Result<()> {
+        let request: CreateTopicsRequest = decode_supported(ApiKey::CreateTopics, &header, body)?;
+        let names: Vec<_> = request.topics.iter().map(|topic| topic.name.to_string()).collect();
+        let parents = || request.topics.iter().filter_map(find_parent);
+        if names
+            .iter()
+            .map(String::as_str)
+            .chain(parents())
+            .any(|name| self.pipelined_names.contains(name))
+        {
+            self.drain_pipeline().await?;
+        }
+        self.client.has_fork_traffic |= parents().next().is_some();
+        self.produce_state.forget_targets();
+        self.pipelined_names.extend(names.iter().cloned());
+        let client = self.client.clone();
+        self.pipeline.push_back(Box::pin(async move {
+            Outcome::Creation { response: client.create_topics(request).await, header, names }
+        }));
+        Ok(())
     }
+
+    async fn drain_pipeline(&mut self) -> io::Result<()> {
+        while let Some(outcome) = self.pipeline.next().await {
+            self.finish_request(outcome)?;
+        }
+        self.pipelined_key = None;
+        Ok(())
+    }
+
+    fn finish_request(&mut self, outcome: Outcome) -> io::Result<()> {
+        match outcome {
+            Outcome::Produce(outcome) => {
+                self.pipelined_bytes -= outcome.request_size;
+                self.finish_produce(outcome)
+            }
+            Outcome::Creation { header, names, response } => {
+                for name in &names {
+                    self.pipelined_names.remove(name);
+                }
+                encode_response(
+                    &mut self.output,
+                    header.correlation_id,
+                    header.request_api_version,
+                    &response,
+                )
+                .map_err(io::Error::other)
+            }
+        }
+    }
+}
+
+pub(super) fn decode_supported<T: Decodable>(
+    key: ApiKey,
+    header: &RequestHeader,
+    mut body: Bytes,
+) -> io::Result<T> {
+    let version = header.request_api_version;
+    if !super::versions::is_supported(key, version) {
+        return Err(create_protocol_error(format!("unsupported {key:?} version {version}")));
+    }
+    decode_request(&mut body, version).map_err(create_protocol_error)
 }
 
 pub(super) fn create_protocol_error(error: impl ToString) -> io::Error {

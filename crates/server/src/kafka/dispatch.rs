@@ -1,4 +1,4 @@
-//! Decodes each request other than Produce, and passes it to its handler.
+//! Decodes each request that is not pipelined, and passes it to its handler.
 
 use std::io;
 
@@ -88,7 +88,7 @@ impl Connection {
             ApiKey::InitProducerId => {
                 respond!(Box::pin(client.allocate_producer_id(decode!())).await)
             }
-            ApiKey::CreateTopics => respond!(Box::pin(client.create_topics(decode!())).await),
+
             ApiKey::DeleteTopics => respond!(Box::pin(client.delete_topics(decode!())).await),
             ApiKey::DescribeConfigs => respond!(Box::pin(client.describe_configs(decode!())).await),
             ApiKey::AlterConfigs => respond!(Box::pin(client.replace_configs(decode!())).await),

@@ -61,6 +61,7 @@ impl Broker {
 }
 
 /// Who is on a connection, and what it has been used for.
+#[derive(Clone)]
 struct Client {
     node: Arc<Node>,
     principal: Principal,

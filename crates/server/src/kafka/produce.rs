@@ -18,7 +18,7 @@ use forklog_kafka::protocol::messages::{
     RequestHeader, TopicName,
 };
 use forklog_kafka::records::{BatchHeader, validate_batch};
-use forklog_kafka::wire::{decode_request, encode_response};
+use forklog_kafka::wire::encode_response;
 use forklog_replication::{ReplicaError, Replicas};
 use futures::future::BoxFuture;
 use smallvec::SmallVec;
@@ -26,7 +26,7 @@ use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout_at};
 use uuid::Uuid;
 
-use super::connection::{Connection, create_protocol_error};
+use super::connection::{Connection, Outcome, decode_supported};
 use super::{Client, finish_fork_work, split_error};
 use crate::error::{RequestError, Result};
 use crate::forks::{Access, Target, create_pin_budget_error};
@@ -125,15 +125,10 @@ impl Connection {
     pub(super) async fn start_produce(
         &mut self,
         header: RequestHeader,
-        mut body: Bytes,
-    ) -> io::Result<BoxFuture<'static, ProduceOutcome>> {
-        let (request_size, version, start_time) =
-            (body.len(), header.request_api_version, Instant::now());
-        if !super::versions::is_supported(ApiKey::Produce, version) {
-            return Err(create_protocol_error(format!("unsupported Produce version {version}")));
-        }
-        let request: ProduceRequest =
-            decode_request(&mut body, version).map_err(create_protocol_error)?;
+        body: Bytes,
+    ) -> io::Result<BoxFuture<'static, Outcome>> {
+        let (request_size, start_time) = (body.len(), Instant::now());
+        let request: ProduceRequest = decode_supported(ApiKey::Produce, &header, body)?;
         let topics = self.resolve_produce_targets(&request).await;
         let (client, fork_deadline) = (&self.client, self.client.get_fork_deadline());
         let mut partitions = Vec::new();
@@ -200,14 +195,14 @@ impl Connection {
                         .and_then(|results| Ok(results[position]?));
                 }
             }
-            ProduceOutcome {
+            Outcome::Produce(ProduceOutcome {
                 request_size,
                 header,
                 is_response_expected,
                 start_time,
                 topics,
                 partitions,
-            }
+            })
         }))
     }
 

@@ -25,8 +25,9 @@ use crate::topics::{check_name, create_topic, drop_topic_or_fork};
 
 const CONCURRENT_OPERATIONS: usize = 256;
 
-fn is_fork(topic: &CreatableTopic) -> bool {
-    topic.configs.iter().any(|config| config.name.as_str() == FORK_PARENT && config.value.is_some())
+pub(super) fn find_parent(topic: &CreatableTopic) -> Option<&str> {
+    let configs = topic.configs.iter().filter(|config| config.name.as_str() == FORK_PARENT);
+    configs.filter_map(|config| config.value.as_deref()).next_back().map(str::trim)
 }
 
 fn get_replication_factor(node: &Node) -> i16 {
@@ -65,7 +66,7 @@ async fn create(
     if is_dry_run && node.resolve_name(&topic.name, Access::Inspect).await.is_ok() {
         return Err(CatalogError::AlreadyExists.into());
     }
-    if is_fork(&topic) {
+    if find_parent(&topic).is_some() {
         let created =
             create_fork(&node, &principal, &topic.name, partition_count, &configs, is_dry_run)
                 .await?;
@@ -95,15 +96,11 @@ fn split_admin_error<T>(
 }
 
 impl Client {
-    pub(super) async fn create_topics(
-        &mut self,
-        request: CreateTopicsRequest,
-    ) -> CreateTopicsResponse {
-        self.has_fork_traffic |= request.topics.iter().any(is_fork);
-        let client = &*self;
+    pub(super) async fn create_topics(&self, request: CreateTopicsRequest) -> CreateTopicsResponse {
+        let client = self;
         let create_entry = |topic: CreatableTopic| async move {
             let mut entry = CreatableTopicResult::default().with_name(topic.name.clone());
-            let pool = if is_fork(&topic) { Pool::Fork } else { Pool::Background };
+            let pool = if find_parent(&topic).is_some() { Pool::Fork } else { Pool::Background };
             let creation =
                 create(client.node.clone(), client.principal.clone(), topic, request.validate_only);
             let result = client.node.environment.spawn_with_handle(pool, creation).await;

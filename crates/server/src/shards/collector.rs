@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use forklog_core::shard::{Shard, ShardCommand};
+use forklog_core::shard::{Shard, ShardCommand, ShardOutput};
 use forklog_core::{LogId, ShardId, TopicId};
 use forklog_replication::Priority;
 use tokio::time::sleep;
@@ -91,6 +91,14 @@ fn is_trim_required(
     })
 }
 
+/// One entry deletes a bounded amount, so the command is repeated until nothing is left.
+async fn commit_deletion(node: &Arc<Node>, shard_id: ShardId, command: ShardCommand) -> Result<()> {
+    while let ShardOutput::DeletionIncomplete =
+        node.commit_to_shard(Priority::Low, shard_id, &command).await?
+    {}
+    Ok(())
+}
+
 async fn collect_shard(node: &Arc<Node>, shard_id: ShardId) -> Result<()> {
     let map = node.map.load_full();
     let list_topic_logs = move |machine: &mut ShardMachine| {
@@ -119,7 +127,7 @@ async fn collect_shard(node: &Arc<Node>, shard_id: ShardId) -> Result<()> {
         };
         let logs = node.access_shard(Priority::Low, shard_id, select_logs).await?;
         if !logs.is_empty() {
-            node.commit_to_shard(Priority::Low, shard_id, &ShardCommand::TrimLogs { logs }).await?;
+            commit_deletion(node, shard_id, ShardCommand::TrimLogs { logs }).await?;
         }
     }
 
@@ -141,12 +149,8 @@ async fn collect_shard(node: &Arc<Node>, shard_id: ShardId) -> Result<()> {
         let owners;
         (owners, dropped_owners) = node.access_shard(Priority::Low, shard_id, take_page).await?;
         if !owners.is_empty() {
-            node.commit_to_shard(
-                Priority::Low,
-                shard_id,
-                &ShardCommand::DropOwners { catalog_index, owners },
-            )
-            .await?;
+            commit_deletion(node, shard_id, ShardCommand::DropOwners { catalog_index, owners })
+                .await?;
         }
     }
     Ok(())

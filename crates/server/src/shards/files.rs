@@ -80,6 +80,7 @@ impl GroupFiles<ShardMachine> for ShardFiles {
         shard_id: GroupId,
         seal_index: u64,
         chunks: &SealedChunks,
+        is_urgent: bool,
     ) -> io::Result<()> {
         if chunks.is_empty() {
             return Ok(());
@@ -91,7 +92,9 @@ impl GroupFiles<ShardMachine> for ShardFiles {
                 .collect()
         };
         let chunks: Vec<_> = chunks.iter().map(convert_chunk).collect();
-        self.segments.write_segment(SegmentId { shard_id, seal_index }, &chunks).await
+        self.segments
+            .write_segment_at_pace(SegmentId { shard_id, seal_index }, &chunks, !is_urgent)
+            .await
     }
 
     async fn fetch_snapshot(&self, source: NodeId, shard_id: GroupId) -> io::Result<Bytes> {

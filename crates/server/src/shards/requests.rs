@@ -86,20 +86,19 @@ async fn describe_segment(node: &Node, segment_id: SegmentId) -> Result<Option<S
 }
 
 async fn get_holdings(node: &Node, shard_id: ShardId) -> Result<ShardHoldings> {
-    let (mut holdings, mut next_id) = (ShardHoldings::default(), Some(0));
+    let (mut tail_bytes, mut held_logs, mut next_id) = (Vec::new(), Vec::new(), Some(0));
     while let Some(first_id) = next_id {
         let map = node.map.load_full();
         let add_page = move |machine: &mut super::ShardMachine| {
             let mut log_count = 0;
             for (owner_id, is_dropped) in machine.shard.iter_owners(first_id) {
                 if log_count >= LOGS_PER_CALL {
-                    return (holdings, Some(owner_id));
+                    return (tail_bytes, held_logs, Some(owner_id));
                 }
                 let logs = machine.shard.get_logs(owner_id);
                 log_count += logs.len();
                 if !is_dropped && map.get_topic_by_id(owner_id).is_none() {
-                    holdings
-                        .tail_bytes
+                    tail_bytes
                         .push((owner_id, logs.iter().map(|(_, log)| log.count_bytes()).sum()));
                     continue;
                 }
@@ -109,13 +108,15 @@ async fn get_holdings(node: &Node, shard_id: ShardId) -> Result<ShardHoldings> {
                     } else {
                         log.get_start_offset()
                     });
-                    holdings.held_chunks.push((LogId { owner_id, partition: *partition }, chunks));
+                    held_logs.push((LogId { owner_id, partition: *partition }, chunks));
                 }
             }
-            (holdings, None)
+            (tail_bytes, held_logs, None)
         };
-        (holdings, next_id) = node.access_shard(Priority::Low, shard_id, add_page).await?;
+        (tail_bytes, held_logs, next_id) =
+            node.access_shard(Priority::Low, shard_id, add_page).await?;
     }
-    holdings.held_chunks.retain(|(_, chunks)| !chunks.is_empty());
-    Ok(holdings)
+    let held_logs = held_logs.into_iter().map(|(log_id, chunks)| (log_id, Vec::from_iter(chunks)));
+    let held_chunks = held_logs.filter(|(_, chunks)| !chunks.is_empty()).collect();
+    Ok(ShardHoldings { held_chunks, tail_bytes })
 }

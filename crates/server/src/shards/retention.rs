@@ -50,7 +50,7 @@ fn inspect_shard(shard: &Shard, map: &ClusterMap, now_ms: i64) -> (Vec<Candidate
             if let Some(cutoff_ms) =
                 config.get_retention_ms().map(|retention_ms| now_ms - retention_ms)
             {
-                let point = log.find_start_by_time(cutoff_ms);
+                let point = shard.find_start_by_time(log, cutoff_ms);
                 candidate.start = point.start_offset;
                 candidate.boundary = point.boundary_chunk.map(|chunk| (chunk, cutoff_ms));
             }

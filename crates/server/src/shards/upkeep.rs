@@ -15,10 +15,27 @@ use crate::error::Result;
 use crate::node::Node;
 
 const PASS_INTERVAL: Duration = Duration::from_secs(1);
+/// About 70 microseconds on the production thread.
+const SEGMENTS_PER_PAGE: usize = 4096;
 const REPAIR_RETRY_DELAY: Duration = Duration::from_secs(1);
 
 fn list_local_shards(node: &Node) -> Vec<ShardId> {
     node.shards.get_status().keys().copied().collect()
+}
+
+async fn list_live_segments(node: &Node, shard_id: ShardId) -> Result<Vec<u64>> {
+    let mut seal_indexes = Vec::new();
+    loop {
+        let first_index = seal_indexes.last().map_or(0, |last_index| last_index + 1);
+        let list_page = move |machine: &mut ShardMachine| {
+            Vec::from_iter(machine.shard.iter_segments(first_index).take(SEGMENTS_PER_PAGE))
+        };
+        let page = node.access_shard(Priority::Low, shard_id, list_page).await?;
+        seal_indexes.extend(&page);
+        if page.len() < SEGMENTS_PER_PAGE {
+            return Ok(seal_indexes);
+        }
+    }
 }
 
 /// Returns `None` for a segment that is not written yet. One that this replica's state does not
@@ -46,12 +63,8 @@ async fn shrink_segment(node: &Node, segment_id: SegmentId) {
 /// After a restart or a snapshot: repeats deletions that were interrupted or never seen, and finds
 /// missing files.
 async fn reconcile_shard(node: Arc<Node>, shard_id: ShardId) {
-    let list_segments =
-        |machine: &mut ShardMachine| machine.shard.iter_segments(0).collect::<BTreeSet<_>>();
-    let Ok(mut seal_indexes) = node.access_shard(Priority::Low, shard_id, list_segments).await
-    else {
-        return;
-    };
+    let Ok(seal_indexes) = list_live_segments(&node, shard_id).await else { return };
+    let mut seal_indexes = BTreeSet::from_iter(seal_indexes);
     seal_indexes.extend(node.segments.list_segments(shard_id).await.unwrap_or_default());
     for seal_index in seal_indexes {
         shrink_segment(&node, SegmentId { shard_id, seal_index }).await;
@@ -102,14 +115,9 @@ pub(super) async fn scrub_files(node: Arc<Node>) {
         // `None` is the shard's checkpoint.
         let mut files = Vec::new();
         for shard_id in list_local_shards(&node) {
-            let list_segments = |machine: &mut ShardMachine| {
-                machine.shard.iter_segments(0).map(Some).collect::<Vec<_>>()
-            };
-            let seal_indexes =
-                node.access_shard(Priority::Low, shard_id, list_segments).await.unwrap_or_default();
-            files.extend(
-                seal_indexes.into_iter().chain([None]).map(|seal_index| (shard_id, seal_index)),
-            );
+            let seal_indexes = list_live_segments(&node, shard_id).await.unwrap_or_default();
+            let seal_indexes = seal_indexes.into_iter().map(Some).chain([None]);
+            files.extend(seal_indexes.map(|seal_index| (shard_id, seal_index)));
         }
         let (start_time, file_count) = (Instant::now(), files.len() as u32);
         files.rotate_left(

@@ -111,6 +111,11 @@ impl Disk for ProcessDisk {
         .await
     }
 
+    /// Change times are not modelled, so a restore in place looks like a block snapshot.
+    async fn get_change_time_ms(&self, _path: &Path) -> io::Result<i64> {
+        Ok(0)
+    }
+
     async fn get_space(&self, _path: &Path) -> io::Result<DiskSpace> {
         self.run_operation(|state| {
             let available_bytes = state.get_available_bytes();

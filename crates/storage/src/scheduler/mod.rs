@@ -17,8 +17,8 @@ use tokio::sync::Notify;
 use tokio::time::Instant;
 
 use self::fairness::FairQueue;
-pub(crate) use self::policy::MAX_READ_LENGTH;
 use self::policy::{DepthController, MAX_PAUSE, TIMER_SLACK, get_class_limits};
+pub(crate) use self::policy::{MAX_READ_LENGTH, PACED_FLUSH_PAUSE};
 use crate::{ReadClass, SyncMonitor};
 
 /// In order of priority.

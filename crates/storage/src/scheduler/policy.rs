@@ -12,6 +12,9 @@ use crate::SyncMonitor;
 
 /// Longer reads are split. It holds a whole block and its alignment.
 pub(crate) const MAX_READ_LENGTH: usize = 160 << 10;
+/// A shard's replicas all write its segment at once. Unpaced, they take the whole device for about
+/// 10 ms, and every sync waits. See `journal/tail-latency.md`.
+pub(crate) const PACED_FLUSH_PAUSE: Duration = Duration::from_millis(6);
 /// Bounds the pause after one operation, whose measured duration includes any descheduling.
 pub(super) const MAX_PAUSE: Duration = Duration::from_millis(100);
 /// Timers fire up to this late, and the following operations make up for it.

@@ -59,8 +59,19 @@ impl SegmentStore {
     /// Writes or replaces a segment, atomically and durably. A chunk's ordinal is its index in
     /// `chunks`, and its batches are in offset order.
     pub async fn write_segment(&self, id: SegmentId, chunks: &[Vec<ChunkBatch>]) -> io::Result<()> {
+        self.write_segment_at_pace(id, chunks, false).await
+    }
+
+    /// With `is_paced`, it writes at about 35 MB/s, which WAL syncs do not notice.
+    pub async fn write_segment_at_pace(
+        &self,
+        id: SegmentId,
+        chunks: &[Vec<ChunkBatch>],
+        is_paced: bool,
+    ) -> io::Result<()> {
         let mut output =
             SegmentOutput::create(&self.directory, &self.outputs, Requester::Flush, id).await?;
+        output.is_paced = is_paced;
         let root = builder::write_chunks(&mut output, id, chunks).await;
         Ok(output.finish(root).await?)
     }

@@ -48,6 +48,8 @@ pub(super) struct SegmentOutput<'a> {
     buffer: BytesMut,
     /// The page-aligned file position of `buffer`.
     buffer_position: u64,
+    /// Leaves the device idle between writes.
+    pub is_paced: bool,
 }
 
 impl<'a> SegmentOutput<'a> {
@@ -84,6 +86,7 @@ impl<'a> SegmentOutput<'a> {
             guard,
             buffer: allocate_aligned(BULK_WRITE_SIZE),
             buffer_position: PAGE_SIZE as u64,
+            is_paced: false,
         })
     }
 
@@ -150,8 +153,12 @@ impl<'a> SegmentOutput<'a> {
 
     async fn write_pages(&self, position: u64, pages: Bytes) -> Result<(), SegmentError> {
         let length = pages.len() as u64;
-        let _permit = self.directory.scheduler.acquire_permit(self.requester).await?;
+        let permit = self.directory.scheduler.acquire_permit(self.requester).await?;
         self.temporary.file.write_at(position, pages).await?;
+        drop(permit);
+        if self.is_paced {
+            tokio::time::sleep(crate::scheduler::PACED_FLUSH_PAUSE).await;
+        }
         let counters = self.directory.get_counters(self.requester.get_class());
         counters.written_bytes.fetch_add(length, Ordering::Relaxed);
         Ok(())
