@@ -38,6 +38,14 @@ impl ChangeList {
         self.set_encoded(key, None);
     }
 
+    pub fn len(&self) -> usize {
+        self.changes.len()
+    }
+
+    pub fn reserve(&mut self, change_count: usize) {
+        self.changes.reserve(change_count);
+    }
+
     pub fn take(&mut self) -> Vec<Change> {
         std::mem::take(self).changes
     }

@@ -9,9 +9,10 @@ mod catalog;
 mod report;
 mod shards;
 
+use std::hint::black_box;
 use std::path::{Path, PathBuf};
 use std::process::Command;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
 use bytes::Bytes;
@@ -58,7 +59,12 @@ async fn restore_all<T>(
     }
     println!("restart on one thread: {:.2?}", start_time.elapsed());
     print_size("checkpoint files", file_bytes as usize);
-    print_memory("after restart")
+    // The allocator returns free memory to the system after a delay, and only while it is in use.
+    for _ in 0..30 {
+        std::thread::sleep(Duration::from_millis(100));
+        black_box(vec![1u8; 1 << 20]);
+    }
+    print_memory("3 s after restart")
 }
 
 #[tokio::main(flavor = "current_thread")]

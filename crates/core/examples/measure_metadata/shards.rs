@@ -73,13 +73,19 @@ impl Replica {
 
     fn commit(&mut self, command: &ShardCommand, timer: &mut Timer) {
         let entry = encode(command);
-        timer.measure(|| self.shard.apply(1, &entry, |_| ()));
+        while let ShardOutput::DeletionIncomplete =
+            timer.measure(|| self.shard.apply(1, &entry, |_| ()))
+        {}
     }
 
-    fn flush(&mut self, [seal_timer, eviction_timer]: &mut [Timer; 2]) -> Vec<Change> {
+    fn flush(
+        &mut self,
+        [seal_timer, eviction_timer, release_timer]: &mut [Timer; 3],
+    ) -> Vec<Change> {
         self.index += 30_000;
         let (changes, _) = seal_timer.measure(|| self.shard.take_checkpoint(self.index));
-        eviction_timer.measure(|| self.shard.evict_batches(self.index));
+        let batches = eviction_timer.measure(|| self.shard.evict_batches(self.index));
+        release_timer.measure(|| drop(batches));
         changes
     }
 
@@ -125,8 +131,8 @@ fn measure_reads(replicas: &[Replica], chunk_record_count: i64) {
     measure_inspection("disk budget scan", replicas, |_, _, log| {
         [i64::MAX, FIRST_TIME_MS + DAY_MS / 2].map(|time_ms| log.count_retained_bytes(time_ms))
     });
-    measure_inspection("retention inspection by time and size", replicas, |_, _, log| {
-        (log.find_start_by_time(FIRST_TIME_MS + 2000), log.find_start_by_size(u64::MAX))
+    measure_inspection("retention inspection by time and size", replicas, |shard, _, log| {
+        (shard.find_start_by_time(log, FIRST_TIME_MS + 2000), log.find_start_by_size(u64::MAX))
     });
     measure_inspection("fork points at the end", replicas, |shard, source, _| {
         shard.get_contents(source, 0)
@@ -144,8 +150,8 @@ fn measure_reads(replicas: &[Replica], chunk_record_count: i64) {
     measure_inspection("listing a pinned day for fork usage", replicas, |_, _, log| {
         log.list_held_chunks(i64::MAX)
     });
-    measure_inspection("listing segments for the scrubber", replicas, |shard, source, _| {
-        (source.log_id.partition == 0).then(|| Vec::from_iter(shard.iter_segments(0)))
+    measure_inspection("listing a page of segments", replicas, |shard, source, _| {
+        (source.log_id.partition == 0).then(|| Vec::from_iter(shard.iter_segments(0).take(4096)))
     });
 }
 
@@ -174,7 +180,7 @@ pub async fn measure_history(directory: &Path, segment_mib: i64) -> Result<()> {
         changes = replica.flush(&mut seal_timers);
     }
     Timer::print(trim_timer, "deleting the oldest segment");
-    let [seal_timer, _] = seal_timers;
+    let [seal_timer, ..] = seal_timers;
     seal_timer.print("incremental checkpoint, in memory");
     let mut file = open_checkpoint(directory, SHARD_COUNT - 1).await?;
     let start_time = Instant::now();
@@ -224,9 +230,10 @@ pub fn measure_seal() -> Result<()> {
     Ok(())
 }
 
-fn print_flush_timers([seal_timer, eviction_timer]: [Timer; 2]) {
+fn print_flush_timers([seal_timer, eviction_timer, release_timer]: [Timer; 3]) {
     seal_timer.print("take_checkpoint");
     eviction_timer.print("evict_batches");
+    release_timer.print("freeing the evicted batches");
 }
 
 /// Each tail has one producer and two batches.

@@ -7,7 +7,9 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::Catalog;
+use super::baselines::{BaselineKey, get_columns_mut};
 use crate::changes::ChangeList;
+use crate::fork::ForkDescriptor;
 use crate::{Change, TopicId, decode, encode};
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -18,7 +20,15 @@ pub(super) enum Key {
     EpochFloor(u32),
     /// Apart from the descriptor, so that a renewal does not write that again.
     Lease(TopicId),
+    Baseline(BaselineKey),
+    /// The descriptor without its baselines, and their IDs.
     Fork(TopicId),
+}
+
+fn encode_fork(descriptor: &ForkDescriptor) -> Bytes {
+    let mut fork = descriptor.clone();
+    let baseline_ids = get_columns_mut(&mut fork).map(|column| Some(column.detach_baseline()?.id));
+    encode(&(fork, baseline_ids))
 }
 
 impl Catalog {
@@ -32,7 +42,10 @@ impl Catalog {
                 Key::StartOffsets(topic_id) => self.start_offsets.get(topic_id).map(encode),
                 Key::EpochFloor(bucket) => self.epoch_floors.get(bucket).map(encode),
                 Key::Lease(fork_id) => self.forks.get(fork_id).map(|fork| encode(&fork.lease)),
-                Key::Fork(fork_id) => self.forks.get(fork_id).map(|fork| encode(&fork.descriptor)),
+                Key::Baseline(key) => self.baselines.get(key).map(|(baseline, _)| encode(baseline)),
+                Key::Fork(fork_id) => {
+                    self.forks.get(fork_id).map(|fork| encode_fork(&fork.descriptor))
+                }
             };
             changes.set_encoded(&key, value);
         }
@@ -40,13 +53,10 @@ impl Catalog {
     }
 
     pub fn restore(entries: BTreeMap<Bytes, Bytes>) -> io::Result<Self> {
-        let decode_key = |(key, value): (Bytes, Bytes)| Ok((decode(&key)?, value));
-        // In order of ID, neighbouring forks share their start offsets again.
-        let entries =
-            entries.into_iter().map(decode_key).collect::<io::Result<BTreeMap<Key, _>>>()?;
+        // A key starts with its variant's index, so leases and baselines come before forks.
         let (mut catalog, mut leases) = (Self::default(), BTreeMap::new());
         for (key, value) in entries {
-            match key {
+            match decode(&key)? {
                 Key::Counters => catalog.counters = decode(&value)?,
                 Key::Map => catalog.map = decode(&value)?,
                 Key::StartOffsets(topic_id) => {
@@ -54,16 +64,23 @@ impl Catalog {
                 }
                 Key::EpochFloor(bucket) => catalog.epoch_floors.extend([(bucket, decode(&value)?)]),
                 Key::Lease(fork_id) => leases.extend([(fork_id, decode(&value)?)]),
+                Key::Baseline(key) => catalog.baselines.extend([(key, (decode(&value)?, 0))]),
                 Key::Fork(fork_id) => {
-                    let missing_lease = || {
-                        io::Error::other(format!(
-                            "the checkpoint lacks the lease of fork {fork_id}"
-                        ))
+                    let create_error = |part| {
+                        io::Error::other(format!("the checkpoint lacks {part} of fork {fork_id}"))
                     };
-                    catalog.insert_fork(
-                        decode(&value)?,
-                        leases.remove(&fork_id).ok_or_else(missing_lease)?,
-                    );
+                    let (mut fork, baseline_ids): (ForkDescriptor, [Option<u64>; 2]) =
+                        decode(&value)?;
+                    let root_id = fork.placement.root_id;
+                    for (column, id) in get_columns_mut(&mut fork).into_iter().zip(baseline_ids) {
+                        let Some(id) = id else { continue };
+                        let entry = catalog.baselines.get(&(root_id, id));
+                        column.attach_baseline(
+                            entry.ok_or_else(|| create_error("a baseline"))?.0.clone(),
+                        );
+                    }
+                    let lease = leases.remove(&fork_id).ok_or_else(|| create_error("the lease"))?;
+                    catalog.insert_fork(fork, lease);
                 }
             }
         }

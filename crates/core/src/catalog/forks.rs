@@ -135,7 +135,7 @@ impl Catalog {
             }
             (None, None) => return Err(CatalogError::ParentNotFound),
         };
-        let descriptor = ForkDescriptor {
+        let mut descriptor = ForkDescriptor {
             id: self.counters.last_id + 1,
             parent_id: fork.parent_id,
             parent_name: parent_name.clone(),
@@ -154,6 +154,7 @@ impl Catalog {
             prefixes,
             name: fork.name,
         };
+        self.compress_offsets(&mut descriptor);
         let fork_id = descriptor.id;
         self.counters.last_id = fork_id;
         self.dirty_keys.extend([Key::Fork(fork_id), Key::Lease(fork_id)]);
@@ -161,12 +162,8 @@ impl Catalog {
         Ok(fork_id)
     }
 
-    pub(super) fn insert_fork(&mut self, mut descriptor: ForkDescriptor, lease: Lease) {
-        let starts = &mut descriptor.prefixes.starts;
-        if starts.get_heap_size() > 0 {
-            let shared = self.shared_starts.entry(descriptor.placement.root_id).or_default();
-            if shared == starts { starts.clone_from(shared) } else { shared.clone_from(starts) }
-        }
+    pub(super) fn insert_fork(&mut self, descriptor: ForkDescriptor, lease: Lease) {
+        self.retain_baselines(&descriptor);
         self.expirations.extend(lease.get_expiry_ms().map(|expiry_ms| (expiry_ms, descriptor.id)));
         self.owned_forks.insert((descriptor.owner.clone(), descriptor.id));
         self.fork_ids.insert(descriptor.name.clone(), descriptor.id);
@@ -201,6 +198,7 @@ impl Catalog {
         if let Some(expiry_ms) = lease.get_expiry_ms() {
             self.expirations.remove(&(expiry_ms, fork_id));
         }
+        self.release_baselines(&descriptor);
         self.owned_forks.remove(&(descriptor.owner.clone(), fork_id));
         self.raise_epoch_floor(
             &descriptor.name,

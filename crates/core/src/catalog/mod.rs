@@ -1,6 +1,7 @@
 //! The controller's state machine: the cluster's shards, and one namespace of topics and forks with
 //! their leases. Its order decides every race between creation, retention, expiry and drops.
 
+mod baselines;
 mod checkpoint;
 mod cluster_map;
 mod command;
@@ -13,13 +14,13 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
+use self::baselines::Baselines;
 use self::checkpoint::Key;
 pub use self::cluster_map::{ClusterMap, Topic, TopicConfig, assign_replicas};
 pub use self::command::{CatalogCommand, CatalogError, CatalogResult, NewFork};
 pub use self::forks::{ForkEntry, MAX_TICK_MS};
 pub use self::pins::{CatalogSnapshot, PinTable};
 pub use self::usage::{ForkBytes, ShardHoldings, measure_forks};
-use crate::fork::Column;
 use crate::{LogId, Placement, TopicId};
 
 /// Names that share a bucket share a floor for their leader epochs.
@@ -50,8 +51,7 @@ pub struct Catalog {
     /// By bucket of names: the root and the epoch base of the last topic or fork dropped there.
     epoch_floors: BTreeMap<u32, (TopicId, u32)>,
     dirty_keys: BTreeSet<Key>,
-    /// The last fork's start offsets for each root, which the next fork probably shares.
-    shared_starts: BTreeMap<TopicId, Column>,
+    baselines: Baselines,
     /// (index, fork) after `invalidation_floor_index`, for nodes that validate their caches.
     invalidations: VecDeque<(u64, TopicId)>,
     invalidation_floor_index: u64,
@@ -199,7 +199,6 @@ impl Catalog {
         let topic = self.get_map_mut().deleted_topics.remove(index);
         self.raise_epoch_floor(&topic.name, topic_id, topic.epoch_base);
         self.start_offsets.remove(&topic_id);
-        self.shared_starts.remove(&topic_id);
         self.dirty_keys.insert(Key::StartOffsets(topic_id));
         self.release_index = self.counters.index;
     }

@@ -7,8 +7,10 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
+use forklog_env::HashSet;
+
 use super::Catalog;
-use crate::fork::ForkDescriptor;
+use crate::fork::{Extent, ForkDescriptor};
 use crate::shard::PinnedRanges;
 use crate::{LogId, TopicId};
 
@@ -40,22 +42,26 @@ impl Catalog {
 pub struct PinTable {
     pub catalog_index: u64,
     last_id: TopicId,
-    /// Sorted.
-    fork_ids: Vec<TopicId>,
+    fork_ids: HashSet<TopicId>,
     start_offsets: BTreeMap<TopicId, Vec<i64>>,
     /// By root, then by partition.
     root_pins: BTreeMap<TopicId, Vec<PinnedRanges>>,
     tail_pins: BTreeMap<LogId, PinnedRanges>,
 }
 
+#[inline]
 fn add_range(ranges: &mut PinnedRanges, range: Range<i64>) {
     // Forks are added in order of creation, so most ranges extend the last.
     if let Some(last) =
         ranges.last_mut().filter(|last| (last.start..=last.end).contains(&range.start))
     {
         last.end = last.end.max(range.end);
-        return;
+    } else {
+        insert_range(ranges, range);
     }
+}
+
+fn insert_range(ranges: &mut PinnedRanges, range: Range<i64>) {
     let overlap = ranges.partition_point(|r| r.end < range.start)
         ..ranges.partition_point(|r| r.start <= range.end);
     let merged =
@@ -77,23 +83,19 @@ impl PinTable {
         let start_offsets = self.start_offsets.get(&root_id);
         let root_pins = self.root_pins.entry(root_id).or_default();
         root_pins.resize(root_pins.len().max(fork.placement.partition_count as usize), Vec::new());
-        fork.prefixes.visit_rows(|partition, prefix| {
-            for extent in prefix.iter_extents(root_id, prefix.start) {
-                let Range { start, end } = extent.offsets;
-                if extent.owner_id == root_id {
-                    let end =
-                        start_offsets.map_or(end, |offsets| end.min(offsets[partition as usize]));
-                    if start < end {
-                        add_range(&mut root_pins[partition as usize], start..end);
-                    }
-                } else if self.fork_ids.binary_search(&extent.owner_id).is_err() {
-                    add_range(
-                        self.tail_pins
-                            .entry(LogId { owner_id: extent.owner_id, partition })
-                            .or_default(),
-                        start..end,
-                    );
+        fork.prefixes.visit_extents(root_id, |partition, Extent { owner_id, offsets }| {
+            if owner_id == root_id {
+                let index = partition as usize;
+                let end =
+                    start_offsets.map_or(offsets.end, |starts| offsets.end.min(starts[index]));
+                if offsets.start < end {
+                    add_range(&mut root_pins[index], offsets.start..end);
                 }
+            } else if !self.fork_ids.contains(&owner_id) {
+                add_range(
+                    self.tail_pins.entry(LogId { owner_id, partition }).or_default(),
+                    offsets,
+                );
             }
         });
     }
@@ -102,7 +104,7 @@ impl PinTable {
     pub fn is_dropped(&self, owner_id: TopicId) -> bool {
         owner_id <= self.last_id
             && !self.start_offsets.contains_key(&owner_id)
-            && self.fork_ids.binary_search(&owner_id).is_err()
+            && !self.fork_ids.contains(&owner_id)
     }
 
     /// The committed start of a live topic's log, and the pins below it.

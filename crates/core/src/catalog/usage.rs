@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::fork::ForkDescriptor;
+use crate::fork::{Extent, ForkDescriptor};
 use crate::shard::HeldChunk;
 use crate::{LogId, TopicId};
 
@@ -71,12 +71,13 @@ pub fn measure_forks(forks: &[Arc<ForkDescriptor>], shards: Vec<ShardHoldings>) 
     let mut usages = vec![ForkBytes::default(); forks.len()];
     let mut inherited_ids = BTreeSet::new();
     for (fork_index, fork) in forks.iter().enumerate() {
-        fork.prefixes.visit_rows(|partition, prefix| {
-            inherited_ids.extend(prefix.tails.iter().map(|(_, owner_id)| *owner_id));
-            for extent in prefix.iter_extents(fork.placement.root_id, prefix.start) {
-                if let Some(log) = logs.get_mut(&LogId { owner_id: extent.owner_id, partition }) {
-                    usages[fork_index].pinned_bytes += log.add_pin(fork_index, extent.offsets);
-                }
+        let root_id = fork.placement.root_id;
+        fork.prefixes.visit_extents(root_id, |partition, Extent { owner_id, offsets }| {
+            if owner_id != root_id {
+                inherited_ids.insert(owner_id);
+            }
+            if let Some(log) = logs.get_mut(&LogId { owner_id, partition }) {
+                usages[fork_index].pinned_bytes += log.add_pin(fork_index, offsets);
             }
         });
     }

@@ -6,7 +6,7 @@ mod prefix;
 
 use serde::{Deserialize, Serialize};
 
-pub(crate) use self::column::Column;
+pub(crate) use self::column::{Baseline, Column};
 pub use self::prefix::{Extent, Prefix, PrefixTable};
 use crate::{Placement, TopicId};
 

@@ -80,25 +80,36 @@ impl Prefix {
     }
 }
 
-/// The prefixes of all partitions, by column. A fork of 2,000 partitions takes 2 to 4 bytes for
-/// each fork point, and shares its start offsets with the forks made at about the same time.
+/// The prefixes of all partitions, by column. A fork of 2,000 partitions takes about 5 bytes for
+/// each start and each end, until the catalog encodes them against those of similar forks.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct PrefixTable {
     row_count: u32,
     /// The partition minus the row index, which is constant for a contiguous range.
     partition_gaps: Column,
     pub(crate) starts: Column,
-    ends: Column,
+    pub(crate) ends: Column,
     start_timestamps: Column,
     end_timestamps: Column,
-    /// Where each row's tails end in the next two columns.
+    tail_count: u32,
+    /// Where each row's tails end in the next two columns, minus the result of `estimate_tail_end`.
     tail_ends: Column,
-    tail_offsets: Column,
+    /// From each tail's first offset to its row's end.
+    tail_distances: Column,
     tail_owners: Column,
 }
 
 /// A fork's timestamps are never negative.
 const NO_TIMESTAMP: i64 = -1;
+
+/// The number of tails up to and including `row`, if all rows had equally many.
+fn estimate_tail_end(row: usize, row_count: u32, tail_count: u32) -> i64 {
+    if tail_count == 0 {
+        0
+    } else {
+        (row as i64 + 1) * i64::from(tail_count) / i64::from(row_count)
+    }
+}
 
 impl PrefixTable {
     /// `rows` is sorted by partition. A partition without a row starts empty at offset 0.
@@ -106,12 +117,16 @@ impl PrefixTable {
         let rows = rows.iter().filter(|(_, prefix)| prefix.end > 0);
         let prefixes = rows.clone().map(|(_, prefix)| prefix);
         let tails = prefixes.clone().flat_map(|prefix| &prefix.tails);
-        let count_tails = |tail_count: &mut usize, prefix: &Prefix| {
-            *tail_count += prefix.tails.len();
-            Some(*tail_count as i64)
+        let tail_distances = prefixes
+            .clone()
+            .flat_map(|prefix| prefix.tails.iter().map(|(offset, _)| prefix.end - offset));
+        let (row_count, tail_count) = (rows.clone().count() as u32, tails.clone().count() as u32);
+        let count_tails = |tail_end: &mut i64, (row, prefix): (usize, &Prefix)| {
+            *tail_end += prefix.tails.len() as i64;
+            Some(*tail_end - estimate_tail_end(row, row_count, tail_count))
         };
         Self {
-            row_count: rows.clone().count() as u32,
+            row_count,
             partition_gaps: Column::new(
                 rows.zip(0..).map(|((partition, _), row)| i64::from(*partition) - row),
             ),
@@ -123,8 +138,9 @@ impl PrefixTable {
             end_timestamps: Column::new(
                 prefixes.clone().map(|p| p.end_timestamp.unwrap_or(NO_TIMESTAMP)),
             ),
-            tail_ends: Column::new(prefixes.scan(0, count_tails)),
-            tail_offsets: Column::new(tails.clone().map(|(offset, _)| *offset)),
+            tail_count,
+            tail_ends: Column::new(prefixes.enumerate().scan(0, count_tails)),
+            tail_distances: Column::new(tail_distances),
             tail_owners: Column::new(tails.map(|(_, owner_id)| *owner_id as i64)),
         }
     }
@@ -134,16 +150,23 @@ impl PrefixTable {
         self.row_count
     }
 
+    /// Whether any start is still to be looked up by its timestamp.
+    pub(crate) fn has_start_timestamps(&self) -> bool {
+        self.start_timestamps.get_width() > 0 || self.start_timestamps.get(0) != NO_TIMESTAMP
+    }
+
+    /// Without what the table shares with others.
     pub fn get_heap_size(&self) -> usize {
         let Self {
             row_count: _,
+            tail_count: _,
             partition_gaps,
             starts,
             ends,
             start_timestamps,
             end_timestamps,
             tail_ends,
-            tail_offsets,
+            tail_distances,
             tail_owners,
         } = self;
         [
@@ -153,7 +176,7 @@ impl PrefixTable {
             start_timestamps,
             end_timestamps,
             tail_ends,
-            tail_offsets,
+            tail_distances,
             tail_owners,
         ]
         .map(Column::get_heap_size)
@@ -171,12 +194,18 @@ impl PrefixTable {
         (prefix.start, prefix.end) = (self.starts.get(row), self.ends.get(row));
         prefix.start_timestamp = get_timestamp(&self.start_timestamps);
         prefix.end_timestamp = get_timestamp(&self.end_timestamps);
-        let first_tail = row.checked_sub(1).map_or(0, |previous| self.tail_ends.get(previous));
-        let tails = first_tail as usize..self.tail_ends.get(row) as usize;
+        let first_tail = row.checked_sub(1).map_or(0, |previous| self.get_tail_end(previous));
+        let (end, tails) = (prefix.end, first_tail..self.get_tail_end(row));
         prefix.tails.clear();
-        prefix
-            .tails
-            .extend(tails.map(|i| (self.tail_offsets.get(i), self.tail_owners.get(i) as TopicId)));
+        prefix.tails.extend(tails.map(|index| self.get_tail(index, end)));
+    }
+
+    fn get_tail_end(&self, row: usize) -> usize {
+        (self.tail_ends.get(row) + estimate_tail_end(row, self.row_count, self.tail_count)) as usize
+    }
+
+    fn get_tail(&self, index: usize, row_end: i64) -> (i64, TopicId) {
+        (row_end - self.tail_distances.get(index), self.tail_owners.get(index) as TopicId)
     }
 
     pub fn get(&self, partition: u32) -> Prefix {
@@ -190,6 +219,26 @@ impl PrefixTable {
             self.read_row(low, &mut prefix);
         }
         prefix
+    }
+
+    /// Visits what [`Prefix::iter_extents`] returns for each row, several times faster.
+    pub(crate) fn visit_extents(&self, root_id: TopicId, mut visit: impl FnMut(u32, Extent)) {
+        let mut first_tail = 0;
+        for row in 0..self.row_count as usize {
+            let (partition, end) = (self.get_partition(row), self.ends.get(row));
+            let (mut offset, mut owner_id) = (self.starts.get(row), root_id);
+            let tail_end = self.get_tail_end(row);
+            for index in std::mem::replace(&mut first_tail, tail_end)..tail_end {
+                let (tail_offset, tail_owner_id) = self.get_tail(index, end);
+                if offset < tail_offset {
+                    visit(partition, Extent { owner_id, offsets: offset..tail_offset });
+                }
+                (offset, owner_id) = (offset.max(tail_offset), tail_owner_id);
+            }
+            if offset < end {
+                visit(partition, Extent { owner_id, offsets: offset..end });
+            }
+        }
     }
 
     /// Visits each row in partition order, without allocating for each.

@@ -6,12 +6,15 @@ use std::io;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use super::log::reserve_one;
-use super::{CachedBatch, Chunk, Log, Shard, find_log_mut};
+use super::log::LogHeader;
+use super::producer::Producer;
+use super::{Chunk, Log, SealedChunks, Shard, find_log_mut};
 use crate::{Change, LogId, ShardId, TopicId, decode};
 
-/// The batches of each chunk of a new segment, by ordinal.
-pub type SealedChunks = Vec<Vec<CachedBatch>>;
+/// Sealing this many logs takes under half a millisecond.
+const MAX_DIRTY_LOG_COUNT: usize = 512;
+/// Copying a list of this many changes, to grow it, takes about as long.
+const MAX_CHANGE_COUNT: usize = 16_384;
 
 /// A key starts with its variant's index, so a log is restored before its chunks and producers.
 #[derive(Serialize, Deserialize)]
@@ -25,48 +28,42 @@ pub(super) enum Key<'a> {
     Group(&'a [u8]),
 }
 
-impl Log {
-    fn seal(&mut self, seal_index: u64, ordinal: u32) -> Option<(Chunk, Vec<CachedBatch>)> {
-        let batches: Vec<_> = self.iter_unsealed().cloned().collect();
-        let chunk = Chunk {
-            base_offset: batches.first()?.batch.base_offset,
-            end_offset: self.end_offset,
-            max_timestamp: batches.iter().map(|cached| cached.batch.get_max_timestamp()).max()?,
-            max_append_time_ms: batches.iter().map(|cached| cached.append_time_ms).max()?,
-            seal_index,
-            ordinal,
-            byte_count: batches.iter().map(|cached| cached.batch.bytes.len() as u32).sum(),
-        };
-        self.unsealed_count = 0;
-        reserve_one(&mut self.chunks);
-        self.chunks.push(chunk);
-        Some((chunk, batches))
-    }
-}
+type LogEntries = BTreeMap<LogId, (LogHeader, Vec<Chunk>, Vec<Producer>)>;
 
 impl Shard {
+    /// Whether so much has changed that a later checkpoint would stall its thread.
+    pub fn is_checkpoint_due(&self) -> bool {
+        self.dirty_logs.len() >= MAX_DIRTY_LOG_COUNT || self.changes.len() >= MAX_CHANGE_COUNT
+    }
+
     /// Seals the batches appended since the last call. The result is the same on every replica.
     pub fn take_checkpoint(&mut self, seal_index: u64) -> (Vec<Change>, SealedChunks) {
-        let mut dirty_logs = std::mem::take(&mut self.dirty_logs);
-        dirty_logs.sort_unstable();
-        let (mut chunks, mut sealed_logs) = (SealedChunks::new(), Vec::new());
-        for log_id in dirty_logs {
+        self.dirty_logs.sort_unstable();
+        self.changes.reserve(3 * self.dirty_logs.len() + 1);
+        let mut chunks = Vec::with_capacity(self.dirty_logs.len());
+        for &log_id in &self.dirty_logs {
             let Some(log) = find_log_mut(&mut self.owners, log_id) else { continue };
-            log.is_dirty = false;
-            self.changes.set(&Key::Log(log_id), log);
-            for producer in log.producers.iter_mut().filter(|producer| producer.is_dirty) {
-                producer.is_dirty = false;
-                self.changes.set(&Key::Producer(log_id, producer.id), producer);
-            }
-            if let Some((chunk, batches)) = log.seal(seal_index, chunks.len() as u32) {
+            self.changes.set(&Key::Log(log_id), &log.get_header());
+            let (end_offset, state) = (log.end_offset, log.get_state_mut());
+            state.is_dirty = false;
+            state.producers.drain_dirty(|producer| {
+                self.changes.set(&Key::Producer(log_id, producer.id), producer)
+            });
+            if let Some((chunk, batches)) =
+                state.open_chunk.seal(end_offset, seal_index, chunks.len() as u32)
+            {
                 self.changes.set(&Key::Chunk(log_id, chunk.base_offset), &chunk);
-                self.segments.entry(seal_index).or_default().push(chunk.ordinal);
                 self.segment_bytes += u64::from(chunk.byte_count);
-                sealed_logs.push((log_id, chunk.end_offset));
+                state.chunks.push(chunk);
                 chunks.push(batches);
             }
         }
-        self.cached_seals.push_back((seal_index, sealed_logs));
+        self.packable_logs.append(&mut self.dirty_logs);
+        let chunks = SealedChunks::new(chunks);
+        if !chunks.is_empty() {
+            self.segments.insert(seal_index, (0..chunks.len() as u32).collect());
+            self.cache.push(seal_index, chunks.clone());
+        }
         self.collection_version += 1;
         self.changes.set(&Key::Counters, &self.counters);
         for (key, value) in self.groups.take_changes() {
@@ -75,66 +72,47 @@ impl Shard {
         (self.changes.take(), chunks)
     }
 
-    /// Evicts the batches that were sealed up to `seal_index`, whose segments are durable.
-    pub fn evict_batches(&mut self, seal_index: u64) {
-        while let Some((_, sealed_logs)) =
-            self.cached_seals.pop_front_if(|(index, _)| *index <= seal_index)
-        {
-            for (log_id, end_offset) in sealed_logs {
-                if let Some(log) = find_log_mut(&mut self.owners, log_id) {
-                    let sealed_count =
-                        log.cached.partition_point(|cached| cached.batch.base_offset < end_offset);
-                    log.cached.drain(..sealed_count);
-                    log.cached.shrink_to(log.cached.len() * 4);
-                }
-            }
-        }
+    /// Evicts the batches that were sealed up to `seal_index`, whose segments are durable. Dropping
+    /// the result frees them one by one, which is work for another thread.
+    pub fn evict_batches(&mut self, seal_index: u64) -> Vec<SealedChunks> {
+        self.cache.evict(seal_index)
     }
 
     pub fn restore(shard_id: ShardId, entries: BTreeMap<Bytes, Bytes>) -> io::Result<Self> {
-        let mut shard = Self { shard_id, ..Self::default() };
+        let (mut shard, mut logs) = (Self { shard_id, ..Self::default() }, LogEntries::new());
+        let (mut chunk_ids, mut dropped_ids) = (Vec::new(), Vec::new());
         let missing_log = |log_id| io::Error::other(format!("the checkpoint lacks {log_id:?}"));
         for (key, value) in entries {
             match postcard::from_bytes(&key).map_err(io::Error::other)? {
                 Key::Counters => shard.counters = decode(&value)?,
-                Key::Log(LogId { owner_id, partition }) => {
-                    let logs = &mut shard.owners.entry(owner_id).or_default().logs;
-                    logs.reserve_exact(1);
-                    logs.insert(
-                        logs.partition_point(|(other, _)| *other < partition),
-                        (partition, decode(&value)?),
-                    );
-                }
+                Key::Log(log_id) => logs.extend([(log_id, (decode(&value)?, vec![], vec![]))]),
                 Key::Chunk(log_id, _) => {
-                    let log = find_log_mut(&mut shard.owners, log_id)
-                        .ok_or_else(|| missing_log(log_id))?;
                     let chunk: Chunk = decode(&value)?;
-                    reserve_one(&mut log.chunks);
-                    log.chunks.push(chunk);
-                    shard.segments.entry(chunk.seal_index).or_default().push(chunk.ordinal);
+                    logs.get_mut(&log_id).ok_or_else(|| missing_log(log_id))?.1.push(chunk);
+                    chunk_ids.push((chunk.seal_index, chunk.ordinal));
                     shard.segment_bytes += u64::from(chunk.byte_count);
                 }
                 Key::Producer(log_id, _) => {
-                    let log = find_log_mut(&mut shard.owners, log_id)
-                        .ok_or_else(|| missing_log(log_id))?;
-                    reserve_one(&mut log.producers);
-                    log.producers.push(decode(&value)?);
+                    let producer = decode(&value)?;
+                    logs.get_mut(&log_id).ok_or_else(|| missing_log(log_id))?.2.push(producer);
                 }
-                Key::DroppedOwner(owner_id) => {
-                    shard.owners.entry(owner_id).or_default().is_dropped = true
-                }
+                Key::DroppedOwner(owner_id) => dropped_ids.push(owner_id),
                 Key::ClosedTopic(topic_id) => drop(shard.closed_topics.insert(topic_id)),
                 Key::Group(key) => {
                     shard.groups.restore_entry(key, value).map_err(io::Error::other)?
                 }
             }
         }
-        // Keys hold varints, whose byte order is not their numeric order.
-        for (_, log) in shard.owners.values_mut().flat_map(|owner| &mut owner.logs) {
-            log.chunks.sort_unstable_by_key(|chunk| chunk.base_offset);
-            log.producers.sort_unstable_by_key(|producer| producer.id);
+        for (LogId { owner_id, partition }, (header, chunks, producers)) in logs {
+            let log = Log::restore(header, chunks, producers);
+            shard.owners.entry(owner_id).or_default().insert_log(partition, log);
         }
-        shard.segments.values_mut().for_each(|ordinals| ordinals.sort_unstable());
+        for owner_id in dropped_ids {
+            shard.owners.entry(owner_id).or_default().is_dropped = true;
+        }
+        chunk_ids.sort_unstable();
+        let list_ordinals = |ids: &[(u64, u32)]| (ids[0].0, ids.iter().map(|id| id.1).collect());
+        shard.segments = chunk_ids.chunk_by(|a, b| a.0 == b.0).map(list_ordinals).collect();
         Ok(shard)
     }
 }

@@ -110,4 +110,6 @@ pub enum ShardOutput {
     Appended(SmallVec<[AppendResult; 2]>),
     ProducerId(i64),
     TopicClosed,
+    /// The entry deleted as much as one entry may. The same command deletes more.
+    DeletionIncomplete,
 }

@@ -1,70 +1,97 @@
-//! One log's batches: recent ones in memory, and a summary of those in segments.
+//! One log: its offsets, a summary of its sealed batches, its unsealed batches and its producers.
 
-use std::collections::VecDeque;
+use std::borrow::Cow;
 use std::ops::Range;
 
 use forklog_kafka::records::{BatchHeader, StoredBatch};
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
-use super::producer::Producer;
-use super::{AppendError, AppendResult, Appended};
+use super::cache::OpenChunk;
+use super::chunks::{Chunk, ChunkList};
+use super::producer::{Producer, ProducerTable};
+use super::{AppendResult, Appended};
 
-#[derive(Clone)]
-pub struct CachedBatch {
-    pub batch: StoredBatch,
-    pub append_time_ms: i64,
+/// These bound the time that a read takes to unpack a log.
+const MAX_PACKED_CHUNK_COUNT: usize = 8;
+const MAX_PACKED_PRODUCER_COUNT: usize = 4;
+
+#[derive(Clone, Default)]
+pub(super) struct LogState {
+    pub chunks: ChunkList,
+    /// The batches after the last seal, up to the log's end.
+    pub open_chunk: OpenChunk,
+    pub producers: ProducerTable,
+    /// The log has changes that no checkpoint has.
+    pub is_dirty: bool,
 }
 
-/// A log's contiguous batches in one segment. It is the unit of deletion.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Chunk {
-    pub base_offset: i64,
-    pub end_offset: i64,
-    pub max_timestamp: i64,
-    pub max_append_time_ms: i64,
-    pub seal_index: u64,
-    pub ordinal: u32,
-    pub byte_count: u32,
+/// Most tails have one chunk and one producer and are never written again. Packed, they take
+/// about 70 bytes.
+enum StoredState {
+    Packed(Box<[u8]>),
+    Unpacked(Box<LogState>),
 }
 
-/// The fields that serde skips have their own checkpoint keys, or are rebuilt from the Raft log.
+/// The chunks, the producers, and the highest expired producer ID.
+type PackedFields = (SmallVec<[Chunk; MAX_PACKED_CHUNK_COUNT]>, Vec<Producer>, i64);
+
+/// The checkpoint value of a log. Its chunks and producers have their own keys.
 #[derive(Serialize, Deserialize)]
+pub(super) struct LogHeader {
+    start_offset: i64,
+    base_offset: i64,
+    end_offset: i64,
+    max_expired_producer_id: i64,
+}
+
 pub struct Log {
     /// The first readable offset. For a tail, that of the fork's prefix.
     pub(super) start_offset: i64,
     /// The first offset that this log itself was given.
     pub(super) base_offset: i64,
     pub(super) end_offset: i64,
-    /// The state of a producer with a higher ID cannot have expired.
-    pub(super) max_expired_producer_id: i64,
-    /// Sorted by offset. Below a topic's start, and in a dropped fork, there can be holes.
-    #[serde(skip)]
-    pub(super) chunks: Vec<Chunk>,
-    /// Contiguous up to `end_offset`: all batches that are not sealed, and some that are.
-    #[serde(skip)]
-    pub(super) cached: VecDeque<CachedBatch>,
-    #[serde(skip)]
-    pub(super) unsealed_count: u32,
-    /// Sorted by ID.
-    #[serde(skip)]
-    pub(super) producers: Vec<Producer>,
-    #[serde(skip)]
-    pub(super) is_dirty: bool,
+    state: StoredState,
+}
+
+impl LogState {
+    fn new(
+        chunks: impl IntoIterator<Item = Chunk>,
+        producers: Vec<Producer>,
+        max_expired_producer_id: i64,
+    ) -> Self {
+        let producers = ProducerTable::new(producers, max_expired_producer_id);
+        Self { chunks: chunks.into_iter().collect(), producers, ..Self::default() }
+    }
 }
 
 impl Log {
     pub(super) fn new(inherited: Range<i64>) -> Self {
-        Self {
-            start_offset: inherited.start,
-            base_offset: inherited.end,
-            end_offset: inherited.end,
-            max_expired_producer_id: -1,
-            chunks: Vec::new(),
-            cached: VecDeque::new(),
-            unsealed_count: 0,
-            producers: Vec::new(),
-            is_dirty: false,
-        }
+        let Range { start: start_offset, end: base_offset } = inherited;
+        let state = StoredState::Unpacked(Box::default());
+        Self { start_offset, base_offset, end_offset: base_offset, state }
+    }
+
+    pub(super) fn restore(
+        header: LogHeader,
+        mut chunks: Vec<Chunk>,
+        mut producers: Vec<Producer>,
+    ) -> Self {
+        // Checkpoint keys hold varints, whose byte order is not their numeric order.
+        chunks.sort_unstable_by_key(|chunk| chunk.base_offset);
+        producers.sort_unstable_by_key(|producer| producer.id);
+        let LogHeader { start_offset, base_offset, end_offset, max_expired_producer_id } = header;
+        let state = LogState::new(chunks, producers, max_expired_producer_id);
+        let state = StoredState::Unpacked(Box::new(state));
+        let mut log = Self { start_offset, base_offset, end_offset, state };
+        log.pack_if_small();
+        log
+    }
+
+    pub(super) fn get_header(&self) -> LogHeader {
+        let Self { start_offset, base_offset, end_offset, .. } = *self;
+        let max_expired_producer_id = self.get_state().producers.max_expired_id;
+        LogHeader { start_offset, base_offset, end_offset, max_expired_producer_id }
     }
 
     pub fn get_start_offset(&self) -> i64 {
@@ -80,65 +107,56 @@ impl Log {
         self.start_offset..self.base_offset
     }
 
-    pub(super) fn append(&mut self, header: &BatchHeader, mut batch: CachedBatch) -> AppendResult {
-        let (base_offset, start_offset) = (self.end_offset, self.start_offset);
-        if header.producer_id >= 0 {
-            let index = match self
-                .producers
-                .binary_search_by_key(&header.producer_id, |producer| producer.id)
-            {
-                Ok(index) => match self.producers[index].check_batch(header)? {
-                    Some(base_offset) => return Ok(Appended { base_offset, start_offset }),
-                    None => index,
-                },
-                Err(_)
-                    if header.base_sequence != 0
-                        && header.producer_id > self.max_expired_producer_id =>
-                {
-                    return Err(AppendError::UnknownProducer);
-                }
-                Err(index) => {
-                    reserve_one(&mut self.producers);
-                    self.producers.insert(index, Producer::new(header.producer_id));
-                    index
-                }
-            };
-            self.producers[index].record_batch(header, base_offset, batch.append_time_ms);
+    pub(super) fn get_state(&self) -> Cow<'_, LogState> {
+        match &self.state {
+            StoredState::Unpacked(state) => Cow::Borrowed(state),
+            StoredState::Packed(bytes) => {
+                let (chunks, producers, max_expired_id): PackedFields =
+                    postcard::from_bytes(bytes).expect("`pack_if_small` wrote these fields");
+                Cow::Owned(LogState::new(chunks, producers, max_expired_id))
+            }
         }
-        batch.batch.base_offset = base_offset;
+    }
+
+    pub(super) fn get_state_mut(&mut self) -> &mut LogState {
+        if let Cow::Owned(state) = self.get_state() {
+            self.state = StoredState::Unpacked(Box::new(state));
+        }
+        match &mut self.state {
+            StoredState::Unpacked(state) => state,
+            StoredState::Packed(_) => unreachable!("the state was just unpacked"),
+        }
+    }
+
+    pub(super) fn pack_if_small(&mut self) {
+        let StoredState::Unpacked(state) = &self.state else { return };
+        let producers = state.producers.as_slice();
+        if state.is_dirty
+            || producers.len() > MAX_PACKED_PRODUCER_COUNT
+            || state.chunks.iter().nth(MAX_PACKED_CHUNK_COUNT).is_some()
+        {
+            return;
+        }
+        let chunks: SmallVec<[_; MAX_PACKED_CHUNK_COUNT]> = state.chunks.iter().collect();
+        let fields = (chunks, producers, state.producers.max_expired_id);
+        let mut buffer = [0; 2048];
+        let bytes = postcard::to_slice(&fields, &mut buffer).expect("a small log fits the buffer");
+        drop(fields);
+        self.state = StoredState::Packed(Box::from(&*bytes));
+    }
+
+    pub(super) fn append(&mut self, mut batch: StoredBatch, append_time_ms: i64) -> AppendResult {
+        let header = BatchHeader::parse(&batch.bytes).expect("the leader validated the batch");
+        let (base_offset, start_offset) = (self.end_offset, self.start_offset);
+        let state = self.get_state_mut();
+        if let Some(base_offset) =
+            state.producers.accept_batch(&header, base_offset, append_time_ms)?
+        {
+            return Ok(Appended { base_offset, start_offset });
+        }
+        batch.base_offset = base_offset;
+        state.open_chunk.push(batch, append_time_ms);
         self.end_offset += i64::from(header.record_count);
-        self.cached.push_back(batch);
-        self.unsealed_count += 1;
         Ok(Appended { base_offset, start_offset })
-    }
-
-    pub(super) fn iter_unsealed(&self) -> impl DoubleEndedIterator<Item = &CachedBatch> + Clone {
-        self.cached.range(self.cached.len() - self.unsealed_count as usize..)
-    }
-
-    /// The chunks that end after `offset`.
-    pub(super) fn get_chunks_from(&self, offset: i64) -> &[Chunk] {
-        &self.chunks[self.chunks.partition_point(|chunk| chunk.end_offset <= offset)..]
-    }
-
-    /// The cached batches that end after `offset`.
-    pub(super) fn iter_cached_from(&self, offset: i64) -> impl Iterator<Item = &StoredBatch> {
-        let started_count =
-            self.cached.partition_point(|cached| cached.batch.base_offset <= offset);
-        let first_index =
-            if offset < self.end_offset { started_count.saturating_sub(1) } else { started_count };
-        self.cached.range(first_index..).map(|cached| &cached.batch)
-    }
-
-    /// The offset from which batches are in memory.
-    pub(super) fn get_cached_offset(&self) -> i64 {
-        self.cached.front().map_or(self.end_offset, |cached| cached.batch.base_offset)
-    }
-}
-
-/// Most tails have one chunk and one producer, and a `Vec` would otherwise start with room for four.
-pub(super) fn reserve_one<T>(items: &mut Vec<T>) {
-    if items.is_empty() {
-        items.reserve_exact(1);
     }
 }

@@ -1,29 +1,34 @@
 //! A shard's state machine: it deduplicates batches, assigns offsets, and records where each batch
 //! is. It holds partitions of many topics, the tails of their forks, and consumer groups.
 
+mod cache;
 mod checkpoint;
+mod chunks;
 mod command;
 mod deletion;
 mod log;
 mod producer;
 mod read;
+mod retention;
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use forklog_groups::GroupStore;
-use forklog_kafka::records::{BatchHeader, StoredBatch};
+use forklog_kafka::records::StoredBatch;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-pub use self::checkpoint::SealedChunks;
+use self::cache::SegmentCache;
+pub use self::cache::{CachedBatch, SealedChunks};
+pub use self::chunks::Chunk;
 pub use self::command::{
     AppendError, AppendItem, AppendResult, Appended, PinnedRanges, ShardCommand, ShardOutput,
     TailOrigin, encode_append,
 };
-pub use self::deletion::{HeldChunk, RetentionPoint};
-pub use self::log::{CachedBatch, Chunk, Log};
+pub use self::log::Log;
 pub use self::read::{Location, LogSource, ReadError};
+pub use self::retention::{HeldChunk, RetentionPoint};
 use crate::changes::ChangeList;
 use crate::{LogId, ShardId, TopicId};
 
@@ -38,6 +43,15 @@ struct Owner {
     logs: Vec<(u32, Log)>,
     /// It was dropped, and only pins keep its logs.
     is_dropped: bool,
+}
+
+impl Owner {
+    fn insert_log(&mut self, partition: u32, log: Log) {
+        // Most forks have few tails in a shard, and spare capacity would double their memory.
+        self.logs.reserve_exact(1);
+        let index = self.logs.partition_point(|(other, _)| *other < partition);
+        self.logs.insert(index, (partition, log));
+    }
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -61,8 +75,9 @@ pub struct Shard {
     /// Logs with changes that no checkpoint has.
     dirty_logs: Vec<LogId>,
     changes: ChangeList,
-    /// For each seal whose batches are still cached: its index, and each log's end offset.
-    cached_seals: VecDeque<(u64, Vec<(LogId, i64)>)>,
+    /// Logs that a checkpoint cleaned. Each later update packs one, which spreads that work.
+    packable_logs: Vec<LogId>,
+    cache: SegmentCache,
     /// Segments that have lost chunks since their files were last updated.
     shrunk_segments: BTreeSet<u64>,
     /// Changes whenever there may be something new to delete.
@@ -85,7 +100,7 @@ impl Shard {
                 let append_item = |item: AppendItem| {
                     let bytes = batches.split_to(item.batch_size as usize);
                     let batch = StoredBatch { base_offset: 0, leader_epoch: term as i32, bytes };
-                    let result = self.append_batch(&item, CachedBatch { batch, append_time_ms });
+                    let result = self.append_batch(&item, batch, append_time_ms);
                     if result.is_ok() {
                         on_append(item.log_id);
                     }
@@ -110,18 +125,23 @@ impl Shard {
                 self.close_topic(topic_id);
                 return ShardOutput::TopicClosed;
             }
-            ShardCommand::TrimLogs { logs } => self.trim_logs(logs),
+            ShardCommand::TrimLogs { logs } => return self.trim_logs(logs),
             ShardCommand::DropOwners { catalog_index, owners } => {
-                self.drop_owners(catalog_index, owners)
+                return self.drop_owners(catalog_index, owners);
             }
             ShardCommand::ExpireProducers { topic_ids, before_ms } => {
-                self.expire_producers(&topic_ids, before_ms)
+                return self.expire_producers(&topic_ids, before_ms);
             }
         }
         ShardOutput::None
     }
 
-    fn append_batch(&mut self, item: &AppendItem, batch: CachedBatch) -> AppendResult {
+    fn append_batch(
+        &mut self,
+        item: &AppendItem,
+        batch: StoredBatch,
+        append_time_ms: i64,
+    ) -> AppendResult {
         let LogId { owner_id, partition } = item.log_id;
         if self.is_dropped(owner_id) {
             return Err(AppendError::Dropped);
@@ -135,17 +155,10 @@ impl Shard {
                 return Err(AppendError::StaleCatalog);
             }
             let inherited = item.tail_origin.as_ref().map_or(0..0, |tail| tail.inherited.clone());
-            let logs = &mut self.owners.entry(owner_id).or_default().logs;
-            logs.reserve_exact(1);
-            logs.insert(
-                logs.partition_point(|(other, _)| *other < partition),
-                (partition, Log::new(inherited)),
-            );
+            self.owners.entry(owner_id).or_default().insert_log(partition, Log::new(inherited));
             self.collection_version += 1;
         }
-        let header =
-            BatchHeader::parse(&batch.batch.bytes).expect("the leader validated the batch");
-        self.get_log_for_update(item.log_id).expect("the log exists").append(&header, batch)
+        self.get_log_for_update(item.log_id).expect("the log exists").append(batch, append_time_ms)
     }
 
     fn is_dropped(&self, owner_id: TopicId) -> bool {
@@ -166,8 +179,13 @@ impl Shard {
     }
 
     fn get_log_for_update(&mut self, log_id: LogId) -> Option<&mut Log> {
+        if let Some(log) =
+            self.packable_logs.pop().and_then(|id| find_log_mut(&mut self.owners, id))
+        {
+            log.pack_if_small();
+        }
         let log = find_log_mut(&mut self.owners, log_id)?;
-        if !std::mem::replace(&mut log.is_dirty, true) {
+        if !std::mem::replace(&mut log.get_state_mut().is_dirty, true) {
             self.dirty_logs.push(log_id);
         }
         Some(log)

@@ -1,4 +1,4 @@
-//! Deduplication of one idempotent producer's batches in one log.
+//! Deduplication of idempotent producers' batches in one log.
 
 use forklog_kafka::records::BatchHeader;
 use serde::{Deserialize, Serialize};
@@ -18,17 +18,17 @@ struct RecentBatch {
     base_offset: i64,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub(super) struct Producer {
     pub id: i64,
     epoch: i16,
-    pub last_append_time_ms: i64,
+    last_append_time_ms: i64,
     recent_batches: SmallVec<[RecentBatch; 1]>,
     /// How many sequences before the expected one are known to be in the log. After an expiry the
     /// first of them need not be 0.
     appended_count: i32,
     #[serde(skip)]
-    pub is_dirty: bool,
+    is_dirty: bool,
 }
 
 /// Sequences wrap from 2^31 - 1 to 0.
@@ -37,7 +37,7 @@ fn add_sequences(sequence: i32, count: i32) -> i32 {
 }
 
 impl Producer {
-    pub fn new(id: i64) -> Self {
+    fn new(id: i64) -> Self {
         Self {
             id,
             epoch: -1,
@@ -49,7 +49,7 @@ impl Producer {
     }
 
     /// Returns the original offset of a retry, or `None` for the next batch in sequence.
-    pub fn check_batch(&self, header: &BatchHeader) -> Result<Option<i64>, AppendError> {
+    fn check_batch(&self, header: &BatchHeader) -> Result<Option<i64>, AppendError> {
         if header.producer_epoch < self.epoch {
             return Err(AppendError::StaleEpoch { current_epoch: self.epoch });
         }
@@ -77,7 +77,7 @@ impl Producer {
         Err(AppendError::OutOfOrderSequence { expected_sequence })
     }
 
-    pub fn record_batch(&mut self, header: &BatchHeader, base_offset: i64, append_time_ms: i64) {
+    fn record_batch(&mut self, header: &BatchHeader, base_offset: i64, append_time_ms: i64) {
         if std::mem::replace(&mut self.epoch, header.producer_epoch) != header.producer_epoch {
             self.recent_batches.clear();
             self.appended_count = 0;
@@ -88,6 +88,91 @@ impl Producer {
         self.recent_batches.push(RecentBatch { base_sequence, record_count, base_offset });
         self.appended_count = (self.appended_count + record_count).min(MAX_APPENDED_COUNT);
         self.last_append_time_ms = append_time_ms;
-        self.is_dirty = true;
+    }
+}
+
+#[derive(Clone)]
+pub(super) struct ProducerTable {
+    /// Sorted by ID.
+    producers: Vec<Producer>,
+    dirty_ids: SmallVec<[i64; 2]>,
+    /// The state of a producer with a higher ID cannot have expired.
+    pub max_expired_id: i64,
+    /// A lower bound on the producers' last append times, which each expiry makes exact.
+    pub min_append_time_ms: i64,
+}
+
+impl Default for ProducerTable {
+    fn default() -> Self {
+        Self::new(Vec::new(), -1)
+    }
+}
+
+fn find_min_append_time_ms(producers: &[Producer]) -> i64 {
+    producers.iter().map(|producer| producer.last_append_time_ms).min().unwrap_or(i64::MAX)
+}
+
+impl ProducerTable {
+    /// `producers` is sorted by ID.
+    pub fn new(producers: Vec<Producer>, max_expired_id: i64) -> Self {
+        let min_append_time_ms = find_min_append_time_ms(&producers);
+        Self { producers, dirty_ids: SmallVec::new(), max_expired_id, min_append_time_ms }
+    }
+
+    pub fn as_slice(&self) -> &[Producer] {
+        &self.producers
+    }
+
+    /// Returns the original offset of a retry, or else records the batch at `base_offset`.
+    pub fn accept_batch(
+        &mut self,
+        header: &BatchHeader,
+        base_offset: i64,
+        append_time_ms: i64,
+    ) -> Result<Option<i64>, AppendError> {
+        let id = header.producer_id;
+        if id < 0 {
+            return Ok(None);
+        }
+        let producer = match self.producers.binary_search_by_key(&id, |producer| producer.id) {
+            Ok(index) => match self.producers[index].check_batch(header)? {
+                None => &mut self.producers[index],
+                original_offset => return Ok(original_offset),
+            },
+            Err(_) if header.base_sequence != 0 && id > self.max_expired_id => {
+                return Err(AppendError::UnknownProducer);
+            }
+            Err(index) => self.producers.insert_mut(index, Producer::new(id)),
+        };
+        producer.record_batch(header, base_offset, append_time_ms);
+        if !std::mem::replace(&mut producer.is_dirty, true) {
+            self.dirty_ids.push(id);
+        }
+        self.min_append_time_ms = self.min_append_time_ms.min(append_time_ms);
+        Ok(None)
+    }
+
+    /// Visits the producers that changed since the last call.
+    pub fn drain_dirty(&mut self, mut visit: impl FnMut(&Producer)) {
+        for id in self.dirty_ids.drain(..) {
+            if let Ok(index) = self.producers.binary_search_by_key(&id, |producer| producer.id) {
+                self.producers[index].is_dirty = false;
+                visit(&self.producers[index]);
+            }
+        }
+    }
+
+    /// Removes up to `max_count` producers whose last append was before `before_ms`.
+    pub fn expire(&mut self, before_ms: i64, max_count: usize, mut on_expiry: impl FnMut(i64)) {
+        if self.min_append_time_ms >= before_ms || max_count == 0 {
+            return;
+        }
+        let is_expired = |producer: &mut Producer| producer.last_append_time_ms < before_ms;
+        for Producer { id, .. } in self.producers.extract_if(.., is_expired).take(max_count) {
+            self.max_expired_id = self.max_expired_id.max(id);
+            on_expiry(id);
+        }
+        self.producers.shrink_to(2 * self.producers.len());
+        self.min_append_time_ms = find_min_append_time_ms(&self.producers);
     }
 }

@@ -6,7 +6,9 @@ use std::ops::Range;
 use forklog_kafka::records::StoredBatch;
 use serde::{Deserialize, Serialize};
 
-use super::{Chunk, Log, Shard};
+use super::cache::{find_batch_by_timestamp, get_batches_from};
+use super::log::LogState;
+use super::{CachedBatch, Chunk, Log, Shard};
 use crate::fork::{Extent, Prefix};
 use crate::{LogId, TopicId};
 
@@ -43,56 +45,74 @@ impl LogSource {
     }
 }
 
-impl Log {
-    fn get_chunk(&self, offset: i64) -> Result<&Chunk, ReadError> {
-        self.get_chunks_from(offset)
-            .first()
-            .filter(|c| c.base_offset <= offset)
-            .ok_or(ReadError::Unavailable)
+/// The chunk, sealed or open, that holds an offset.
+enum ChunkPart<'a> {
+    /// Its batches from the one that holds the offset, and their end offset.
+    Cached(&'a [CachedBatch], i64),
+    Evicted(Chunk),
+}
+
+impl Shard {
+    /// Returns `None` for an offset that was deleted, or that is not in `log` yet.
+    fn find_chunk_part<'a>(
+        &'a self,
+        log: &Log,
+        state: &'a LogState,
+        offset: i64,
+    ) -> Option<ChunkPart<'a>> {
+        let unsealed = &state.open_chunk.batches[..];
+        let (batches, end_offset) =
+            if unsealed.first().is_some_and(|first| first.batch.base_offset <= offset) {
+                (unsealed, log.end_offset)
+            } else {
+                let chunk = state.chunks.find_chunk(offset)?;
+                let Some(batches) = self.cache.get_batches(chunk) else {
+                    return Some(ChunkPart::Evicted(*chunk));
+                };
+                (batches, chunk.end_offset)
+            };
+        (offset < end_offset)
+            .then(|| ChunkPart::Cached(get_batches_from(batches, offset), end_offset))
     }
 
     /// Returns the first chunk or cached batch in `offsets` that may have a record at or after
     /// `timestamp`, and the part of `offsets` that it holds.
-    fn find_timestamp_candidate(
+    fn find_candidate_in_log(
         &self,
+        log: &Log,
         offsets: Range<i64>,
         timestamp: i64,
     ) -> Result<Option<(Range<i64>, Location)>, ReadError> {
-        if offsets.end > self.end_offset {
-            return Err(ReadError::Unavailable);
-        }
-        let (mut offset, cached_offset) = (offsets.start, self.get_cached_offset());
-        let mut chunks = self.get_chunks_from(offset).iter().peekable();
-        while offset < offsets.end
-            && let Some(chunk) = chunks.next_if(|chunk| chunk.base_offset <= offset)
-        {
-            if chunk.max_timestamp >= timestamp {
-                if offset >= cached_offset {
-                    break;
-                }
-                return Ok(Some((
-                    offset..chunk.end_offset.min(offsets.end),
-                    Location::Sealed(*chunk),
-                )));
+        let (state, mut offset) = (log.get_state(), offsets.start);
+        loop {
+            state.chunks.skip_chunks(offset, |summary| {
+                let is_next = offset < offsets.end && summary.base_offset <= offset;
+                (is_next && summary.max_timestamp < timestamp)
+                    .then(|| offset = summary.end_offset)
+                    .is_some()
+            });
+            if offset >= offsets.end {
+                return Ok(None);
             }
-            offset = chunk.end_offset;
+            let (held_offsets, location) = match self
+                .find_chunk_part(log, &state, offset)
+                .ok_or(ReadError::Unavailable)?
+            {
+                ChunkPart::Evicted(chunk) => (offset..chunk.end_offset, Location::Sealed(chunk)),
+                ChunkPart::Cached(batches, end_offset) => {
+                    let Some(batch) = find_batch_by_timestamp(batches, timestamp) else {
+                        offset = end_offset;
+                        continue;
+                    };
+                    let batch_offsets = batch.base_offset.max(offset)..batch.get_end_offset();
+                    (batch_offsets, Location::Cached(vec![batch.clone()]))
+                }
+            };
+            let searched_offsets = held_offsets.start..held_offsets.end.min(offsets.end);
+            return Ok((!searched_offsets.is_empty()).then_some((searched_offsets, location)));
         }
-        if offset < cached_offset.min(offsets.end) {
-            return Err(ReadError::Unavailable);
-        }
-        let mut batches =
-            self.iter_cached_from(offset).take_while(|batch| batch.base_offset < offsets.end);
-        Ok(batches
-            .find(|batch| offset < offsets.end && batch.get_max_timestamp() >= timestamp)
-            .map(|batch| {
-                let batch_offsets =
-                    batch.base_offset.max(offset)..batch.get_end_offset().min(offsets.end);
-                (batch_offsets, Location::Cached(vec![batch.clone()]))
-            }))
     }
-}
 
-impl Shard {
     /// Returns the partition's own log, if it has been written. `catalog_index` is one at which a
     /// fork was known to exist: without it, a deleted tail would look like one never written.
     fn get_own_log(
@@ -150,19 +170,26 @@ impl Shard {
         let own_extent = Extent { owner_id: source.log_id.owner_id, offsets: offset..i64::MAX };
         let extent =
             source.prefix.iter_extents(source.root_id, offset).next().unwrap_or(own_extent);
-        let log =
-            self.get_log(source.get_extent_log_id(&extent)).filter(|log| offset < log.end_offset);
-        let (log, end_offset) = (log.ok_or(ReadError::Unavailable)?, extent.offsets.end);
-        if offset < log.get_cached_offset() {
-            return Ok((Location::Sealed(*log.get_chunk(offset)?), end_offset));
+        let log = self.get_log(source.get_extent_log_id(&extent)).ok_or(ReadError::Unavailable)?;
+        let (state, end_offset) = (log.get_state(), extent.offsets.end);
+        let first_part = self.find_chunk_part(log, &state, offset).ok_or(ReadError::Unavailable)?;
+        if let ChunkPart::Evicted(chunk) = first_part {
+            return Ok((Location::Sealed(chunk), end_offset));
         }
-        let mut byte_count = 0;
-        let batches = log.iter_cached_from(offset).take_while(|batch| {
-            let is_first = byte_count == 0;
-            byte_count += batch.bytes.len();
-            batch.base_offset < end_offset && (is_first || byte_count <= max_bytes)
-        });
-        Ok((Location::Cached(batches.cloned().collect()), end_offset))
+        let (mut next_part, mut batches, mut byte_count) = (Some(first_part), Vec::new(), 0);
+        'parts: while let Some(ChunkPart::Cached(part, next_offset)) = next_part {
+            for CachedBatch { batch, .. } in part {
+                byte_count += batch.bytes.len();
+                if batch.base_offset >= end_offset
+                    || (byte_count > max_bytes && !batches.is_empty())
+                {
+                    break 'parts;
+                }
+                batches.push(batch.clone());
+            }
+            next_part = self.find_chunk_part(log, &state, next_offset);
+        }
+        Ok((Location::Cached(batches), end_offset))
     }
 
     /// Returns the first chunk or cached batch of `prefix`, from `offset`, that may have a record
@@ -177,7 +204,7 @@ impl Shard {
         for extent in prefix.iter_extents(source.root_id, offset) {
             let log =
                 self.get_log(source.get_extent_log_id(&extent)).ok_or(ReadError::Unavailable)?;
-            if let Some(candidate) = log.find_timestamp_candidate(extent.offsets, timestamp)? {
+            if let Some(candidate) = self.find_candidate_in_log(log, extent.offsets, timestamp)? {
                 return Ok(Some(candidate));
             }
         }

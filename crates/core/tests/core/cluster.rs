@@ -267,7 +267,9 @@ impl Cluster {
         let table = self.build_pin_table();
         for shard_index in 0..SHARD_COUNT {
             for command in self.plan_collection(shard_index, &table) {
-                self.commit_to_shard(shard_index, &command);
+                while let ShardOutput::DeletionIncomplete =
+                    self.commit_to_shard(shard_index, &command)
+                {}
             }
             assert!(self.plan_collection(shard_index, &table).is_empty());
         }

@@ -9,4 +9,5 @@ mod producers;
 mod races;
 mod reads;
 mod replica;
+mod retention;
 mod usage;

@@ -3,7 +3,10 @@
 use forklog_core::fork::{Prefix, PrefixTable};
 use forklog_core::{decode, encode};
 use rand::rngs::StdRng;
+use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
+
+use crate::cluster::{Cluster, describe_fork};
 
 fn generate_prefix(random: &mut StdRng, max_offset: i64) -> Prefix {
     let mut offsets: Vec<_> =
@@ -17,7 +20,7 @@ fn generate_prefix(random: &mut StdRng, max_offset: i64) -> Prefix {
     Prefix { start, end, start_timestamp, end_timestamp, tails }
 }
 
-pub fn list_rows(table: &PrefixTable) -> Vec<(u32, Prefix)> {
+fn list_rows(table: &PrefixTable) -> Vec<(u32, Prefix)> {
     let mut rows = Vec::new();
     table.visit_rows(|partition, prefix| rows.push((partition, prefix.clone())));
     rows
@@ -61,4 +64,44 @@ fn restriction_forgets_the_tails_outside_it() {
     assert_eq!(prefix.tails, [(20, 3)]);
     assert_eq!(list_extents(&prefix, 0), [(3, 25..30)]);
     assert_eq!(list_extents(&prefix, 30), []);
+}
+
+#[test]
+fn catalog_shares_offsets_among_forks_through_drops_and_restarts() {
+    let (mut cluster, mut random) = (Cluster::new(), StdRng::seed_from_u64(1));
+    let topic_id = cluster.create_topic("events", 100);
+    let starts = Vec::from_iter((0..100).map(|_| random.random_range(0..1i64 << 40)));
+    let (mut forks, mut compressed_count) = (Vec::new(), 0);
+    for index in 0..200 {
+        let (max_length, row_count) =
+            *[(100, 100), (100, 100), (1 << 40, 100), (100, 40)].choose(&mut random).unwrap();
+        let create_row = |partition: u32| {
+            let start = starts[partition as usize] + index / 20 * i64::from(partition);
+            let end = start + random.random_range(1..max_length);
+            (partition, Prefix { start, end, ..Prefix::default() })
+        };
+        let (name, rows) =
+            (format!("fork-{index}"), Vec::from_iter((0..row_count).map(create_row)));
+        let fork = describe_fork(&name, topic_id, &rows);
+        let size = fork.prefixes.get_heap_size();
+        let fork_id = cluster.commit_fork(fork).unwrap();
+        compressed_count +=
+            usize::from(cluster.get_target(fork_id).prefixes.get_heap_size() < size / 4);
+        forks.push((name, fork_id, rows));
+        if random.random_bool(0.7) {
+            cluster.drop_name(&forks.swap_remove(random.random_range(0..forks.len())).0);
+        }
+        if random.random_bool(0.2) {
+            cluster.restart_catalog();
+            for (_, fork_id, rows) in &forks {
+                let table = decode(&encode(&cluster.get_target(*fork_id).prefixes)).unwrap();
+                assert_eq!(&list_rows(&table), rows);
+            }
+        }
+    }
+    assert!(compressed_count > 100, "{compressed_count} of 200 forks are compressed");
+    forks.iter().for_each(|(name, ..)| _ = cluster.drop_name(name));
+    cluster.restart_catalog();
+    // A baseline has at least 40 rows of 5 bytes.
+    assert!(cluster.catalog_entries.values().all(|value| value.len() < 200));
 }

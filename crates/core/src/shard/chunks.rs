@@ -1,0 +1,219 @@
+//! A log's chunks, in pages with summaries, so that a query or a deletion touches few of them.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+/// Near the square root of a day's chunk count. See `journal/metadata-scale.md`.
+const MAX_PAGE_LENGTH: usize = 128;
+
+/// A log's contiguous batches in one segment. It is the unit of deletion.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Chunk {
+    pub base_offset: i64,
+    pub end_offset: i64,
+    pub max_timestamp: i64,
+    pub max_append_time_ms: i64,
+    pub seal_index: u64,
+    pub ordinal: u32,
+    pub byte_count: u32,
+}
+
+/// Describes one or more contiguous chunks.
+#[derive(Clone, Copy)]
+pub(super) struct Summary {
+    pub base_offset: i64,
+    pub end_offset: i64,
+    pub max_timestamp: i64,
+    pub max_append_time_ms: i64,
+    pub byte_count: u64,
+}
+
+impl Summary {
+    fn new(chunk: &Chunk) -> Self {
+        let Chunk { base_offset, end_offset, max_timestamp, max_append_time_ms, .. } = *chunk;
+        let byte_count = chunk.byte_count.into();
+        Self { base_offset, end_offset, max_timestamp, max_append_time_ms, byte_count }
+    }
+
+    fn add_chunk(&mut self, chunk: &Chunk) {
+        self.end_offset = chunk.end_offset;
+        self.max_timestamp = self.max_timestamp.max(chunk.max_timestamp);
+        self.max_append_time_ms = self.max_append_time_ms.max(chunk.max_append_time_ms);
+        self.byte_count += u64::from(chunk.byte_count);
+    }
+}
+
+/// Not empty, and without holes.
+#[derive(Clone)]
+struct Page {
+    summary: Summary,
+    /// Shared with listings that other threads read.
+    chunks: Arc<Vec<Chunk>>,
+}
+
+impl Page {
+    fn new(chunks: Vec<Chunk>) -> Option<Self> {
+        let mut summary = Summary::new(chunks.first()?);
+        chunks[1..].iter().for_each(|chunk| summary.add_chunk(chunk));
+        Some(Self { summary, chunks: Arc::new(chunks) })
+    }
+
+    fn get_chunks_from(&self, offset: i64) -> &[Chunk] {
+        &self.chunks[self.chunks.partition_point(|chunk| chunk.end_offset <= offset)..]
+    }
+}
+
+/// Sorted by offset. Below a topic's start, and in a dropped fork, there can be holes.
+#[derive(Clone, Default)]
+pub(super) struct ChunkList {
+    pages: Vec<Page>,
+}
+
+impl FromIterator<Chunk> for ChunkList {
+    fn from_iter<I: IntoIterator<Item = Chunk>>(chunks: I) -> Self {
+        let mut list = Self::default();
+        chunks.into_iter().for_each(|chunk| list.push(chunk));
+        list
+    }
+}
+
+impl ChunkList {
+    pub fn push(&mut self, chunk: Chunk) {
+        match self.pages.last_mut() {
+            Some(Page { summary, chunks })
+                if summary.end_offset == chunk.base_offset && chunks.len() < MAX_PAGE_LENGTH =>
+            {
+                summary.add_chunk(&chunk);
+                Arc::make_mut(chunks).push(chunk);
+            }
+            _ => self.pages.extend(Page::new(vec![chunk])),
+        }
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = &Chunk> {
+        self.pages.iter().flat_map(|page| page.chunks.iter())
+    }
+
+    /// The chunks that end at or below `offset`. Only the iteration does work for each chunk.
+    pub fn share_chunks(&self, offset: i64) -> impl Iterator<Item = Chunk> + Send + use<> {
+        let pages = self.pages.iter().take_while(|page| page.summary.base_offset < offset);
+        let pages = Vec::from_iter(pages.map(|page| page.chunks.clone()));
+        let chunks = pages.into_iter().flat_map(Arc::unwrap_or_clone);
+        chunks.take_while(move |chunk| chunk.end_offset <= offset)
+    }
+
+    fn find_page_index(&self, offset: i64) -> usize {
+        self.pages.partition_point(|page| page.summary.end_offset <= offset)
+    }
+
+    /// The chunk that holds `offset`.
+    pub fn find_chunk(&self, offset: i64) -> Option<&Chunk> {
+        let page = self.pages.get(self.find_page_index(offset))?;
+        page.get_chunks_from(offset).first().filter(|chunk| chunk.base_offset <= offset)
+    }
+
+    /// Returns the first chunk that ends after `offset` and that `try_skip` refuses. Whole pages
+    /// are offered first, so `try_skip` may accept a page only if it would accept all its chunks.
+    pub fn skip_chunks(
+        &self,
+        offset: i64,
+        mut try_skip: impl FnMut(&Summary) -> bool,
+    ) -> Option<&Chunk> {
+        self.pages[self.find_page_index(offset)..].iter().find_map(|page| {
+            if page.summary.base_offset >= offset && try_skip(&page.summary) {
+                return None;
+            }
+            page.get_chunks_from(offset).iter().find(|chunk| !try_skip(&Summary::new(chunk)))
+        })
+    }
+
+    /// The bytes of the chunks that end after `offset`, up to the first that `is_counted` refuses.
+    pub fn count_bytes(&self, offset: i64, is_counted: impl Fn(&Summary) -> bool) -> u64 {
+        let mut byte_count = 0;
+        self.skip_chunks(offset, |summary| {
+            is_counted(summary).then(|| byte_count += summary.byte_count).is_some()
+        });
+        byte_count
+    }
+
+    /// The first chunk that lies wholly within `offsets`.
+    pub fn find_chunk_within(&self, offsets: &Range<i64>) -> Option<&Chunk> {
+        let first = self.skip_chunks(offsets.start, |summary| {
+            // Only the chunk that holds the start can begin below it, and never a whole page.
+            summary.base_offset < offsets.start
+        });
+        first.filter(|chunk| chunk.end_offset <= offsets.end)
+    }
+
+    /// Removes the first `max_count` chunks that lie wholly within `offsets`.
+    pub fn remove_chunks_within(&mut self, offsets: &Range<i64>, max_count: usize) -> Vec<Chunk> {
+        let mut removed = Vec::new();
+        while removed.len() < max_count
+            && let Some(&Chunk { base_offset, .. }) = self.find_chunk_within(offsets)
+        {
+            let page_index = self.find_page_index(base_offset);
+            let mut chunks = std::mem::take(Arc::make_mut(&mut self.pages[page_index].chunks));
+            let first_index = chunks.partition_point(|chunk| chunk.base_offset < base_offset);
+            let count = chunks[first_index..].partition_point(|c| c.end_offset <= offsets.end);
+            let later_chunks = chunks.split_off(first_index + count.min(max_count - removed.len()));
+            removed.extend(chunks.drain(first_index..));
+            chunks.shrink_to_fit();
+            let pages = [chunks, later_chunks].into_iter().filter_map(Page::new);
+            self.pages.splice(page_index..=page_index, pages);
+        }
+        removed
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::rngs::StdRng;
+    use rand::{Rng, SeedableRng};
+
+    use super::*;
+
+    #[test]
+    fn agrees_with_a_flat_list() {
+        let mut random = StdRng::seed_from_u64(1);
+        let (mut list, mut expected, mut end_offset) = (ChunkList::default(), Vec::new(), 0);
+        for _ in 0..300 {
+            for _ in 0..random.random_range(1..100) {
+                let base_offset = end_offset;
+                end_offset += random.random_range(1..5);
+                let chunk = Chunk {
+                    base_offset,
+                    end_offset,
+                    max_timestamp: base_offset + random.random_range(0..500),
+                    max_append_time_ms: base_offset + random.random_range(0..500),
+                    seal_index: 0,
+                    ordinal: 0,
+                    byte_count: random.random(),
+                };
+                list.push(chunk);
+                expected.push(chunk);
+            }
+            let start = random.random_range(0..end_offset);
+            let (offsets, max_count) =
+                (start..start + random.random_range(0..600), random.random_range(0..200));
+            let is_within = |c: &mut Chunk| c.base_offset >= start && c.end_offset <= offsets.end;
+            let removed = Vec::from_iter(expected.extract_if(.., is_within).take(max_count));
+            assert_eq!(list.remove_chunks_within(&offsets, max_count), removed);
+            assert!(list.iter().eq(&expected));
+
+            let [offset, time] = [(); 2].map(|()| random.random_range(0..end_offset));
+            let later = || expected.iter().filter(|chunk| chunk.end_offset > offset);
+            assert_eq!(list.find_chunk(offset), later().find(|chunk| chunk.base_offset <= offset));
+            assert_eq!(
+                list.skip_chunks(offset, |summary| summary.max_timestamp < time),
+                later().find(|chunk| chunk.max_timestamp >= time)
+            );
+            let older = later().take_while(|chunk| chunk.max_append_time_ms < time);
+            assert_eq!(
+                list.count_bytes(offset, |summary| summary.max_append_time_ms < time),
+                older.map(|chunk| u64::from(chunk.byte_count)).sum::<u64>()
+            );
+        }
+    }
+}

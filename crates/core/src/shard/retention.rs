@@ -1,0 +1,117 @@
+//! The queries from which the server decides what to delete.
+
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+
+use super::cache::get_batches_from;
+use super::deletion::{find_pins, iter_unpinned_ranges};
+use super::{Chunk, Log, PinnedRanges, Shard};
+use crate::TopicId;
+
+/// Where retention by time puts a log's start.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct RetentionPoint {
+    pub start_offset: i64,
+    /// The first chunk that has a record to keep. Its index can move the start further.
+    pub boundary_chunk: Option<Chunk>,
+}
+
+/// A chunk that only pins keep.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct HeldChunk {
+    pub offsets: Range<i64>,
+    pub byte_count: u32,
+}
+
+impl Log {
+    /// Returns the highest start, at a chunk or an unsealed batch, that keeps `byte_count` bytes.
+    pub fn find_start_by_size(&self, byte_count: u64) -> i64 {
+        let state = self.get_state();
+        let sealed_bytes = state.chunks.count_bytes(self.start_offset, |_| true);
+        let mut kept_bytes = sealed_bytes + u64::from(state.open_chunk.byte_count);
+        let mut try_skip =
+            |size: u64| (kept_bytes - size >= byte_count).then(|| kept_bytes -= size).is_some();
+        let chunk = state.chunks.skip_chunks(self.start_offset, |s| try_skip(s.byte_count));
+        let start_offset = chunk.map(|chunk| chunk.base_offset).or_else(|| {
+            let mut batches = state.open_chunk.batches.iter().map(|cached| &cached.batch);
+            Some(batches.find(|batch| !try_skip(batch.bytes.len() as u64))?.base_offset)
+        });
+        start_offset.unwrap_or(self.end_offset).max(self.start_offset)
+    }
+
+    /// The bytes of the readable chunks whose last batch was appended before `time_ms`.
+    pub fn count_retained_bytes(&self, time_ms: i64) -> u64 {
+        self.get_state().chunks.count_bytes(self.start_offset, |s| s.max_append_time_ms < time_ms)
+    }
+
+    /// The bytes of this log's own batches, sealed or not.
+    pub fn count_bytes(&self) -> u64 {
+        let state = self.get_state();
+        state.chunks.count_bytes(0, |_| true) + u64::from(state.open_chunk.byte_count)
+    }
+
+    pub fn has_deletable_chunks(&self, start_offset: i64, pins: &[Range<i64>]) -> bool {
+        let state = self.get_state();
+        iter_unpinned_ranges(start_offset, pins)
+            .any(|offsets| state.chunks.find_chunk_within(&offsets).is_some())
+    }
+
+    /// Can be true of a producer that has appended since the last expiry of this log's producers.
+    pub fn has_producers_idle_since(&self, time_ms: i64) -> bool {
+        self.get_state().producers.min_append_time_ms < time_ms
+    }
+
+    /// The chunks that end at or below `offset`. Iterate on another thread: there can be a million.
+    pub fn list_held_chunks(&self, offset: i64) -> impl Iterator<Item = HeldChunk> + Send + use<> {
+        let chunks = self.get_state().chunks.share_chunks(offset);
+        chunks.map(|c| HeldChunk { offsets: c.base_offset..c.end_offset, byte_count: c.byte_count })
+    }
+}
+
+impl Shard {
+    /// Skips the batches of `log`, one of this shard's, that were appended before `cutoff_ms`.
+    pub fn find_start_by_time(&self, log: &Log, cutoff_ms: i64) -> RetentionPoint {
+        let state = log.get_state();
+        let create_point = |offset: i64, boundary_chunk| RetentionPoint {
+            start_offset: offset.max(log.start_offset),
+            boundary_chunk,
+        };
+        let (batches, end_offset) = match state
+            .chunks
+            .skip_chunks(log.start_offset, |s| s.max_append_time_ms < cutoff_ms)
+        {
+            None => (&state.open_chunk.batches[..], log.end_offset),
+            Some(chunk) => match self.cache.get_batches(chunk) {
+                Some(batches) => (batches, chunk.end_offset),
+                None => return create_point(chunk.base_offset, Some(*chunk)),
+            },
+        };
+        let mut batches = get_batches_from(batches, log.start_offset).iter();
+        let kept = batches.find(|cached| cached.append_time_ms >= cutoff_ms);
+        create_point(kept.map_or(end_offset, |cached| cached.batch.base_offset), None)
+    }
+
+    /// While this value and the catalog's pins stay the same, a collection pass finds nothing new.
+    pub fn get_collection_version(&self) -> u64 {
+        self.collection_version
+    }
+
+    /// The topics and forks that have logs here, ascending from `first_id`, and whether each is
+    /// known to be dropped.
+    pub fn iter_owners(&self, first_id: TopicId) -> impl Iterator<Item = (TopicId, bool)> {
+        self.owners.range(first_id..).map(|(owner_id, owner)| (*owner_id, owner.is_dropped))
+    }
+
+    /// Whether dropping an owner down to `pins` would change anything.
+    pub fn is_drop_required(&self, owner_id: TopicId, pins: &[(u32, PinnedRanges)]) -> bool {
+        let has_garbage = |(partition, log): &(u32, Log)| {
+            find_pins(pins, *partition).is_none_or(|ranges| {
+                log.has_deletable_chunks(i64::MAX, ranges) || log.has_producers_idle_since(i64::MAX)
+            })
+        };
+        self.owners
+            .get(&owner_id)
+            .is_some_and(|owner| !owner.is_dropped || owner.logs.iter().any(has_garbage))
+    }
+}
