@@ -3,12 +3,13 @@
 
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
+use rand::seq::SliceRandom;
 use tokio::sync::RwLockWriteGuard;
 use tokio::time::sleep;
 
-use super::Nemesis;
-use crate::{Node, wait_until};
+use super::{FAILOVER_DURATION, Nemesis};
+use crate::{Node, RECOVERY_TIMEOUT, wait_until};
 
 /// A peer detects an old disk with unchanged file identities only if it has heard from the node
 /// after the snapshot was taken.
@@ -17,6 +18,8 @@ const SNAPSHOT_DETECTION_DELAY: Duration = Duration::from_secs(3);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum DataLossFault {
     EmptyDisk,
+    /// A follower loses its disk when the leader stops, and the third replica is behind.
+    EmptyDiskAtFailover,
     /// The files are restored from a copy that was made while the node ran.
     OldFileCopy,
     /// The disk is restored from a block snapshot, which keeps file identities.
@@ -30,8 +33,9 @@ pub enum DataLossFault {
 }
 
 impl DataLossFault {
-    pub const ALL: [Self; 8] = [
+    pub const ALL: [Self; 9] = [
         Self::EmptyDisk,
+        Self::EmptyDiskAtFailover,
         Self::OldFileCopy,
         Self::OldBlockSnapshot,
         Self::ClusterCopy,
@@ -52,6 +56,7 @@ impl Nemesis<'_> {
                 self.wait_for_fault_duration().await;
                 node.host.erase_disk();
             }
+            DataLossFault::EmptyDiskAtFailover => return self.erase_disk_at_failover(node).await,
             DataLossFault::OldFileCopy => {
                 drop(guard);
                 let image = disk.copy_files().await;
@@ -82,6 +87,32 @@ impl Nemesis<'_> {
         let guard = self.fault_lock.write().await;
         self.cluster.wait_until_healthy().await?;
         Ok(guard)
+    }
+
+    /// Runs without other faults, because they would heal the links and start the nodes.
+    async fn erase_disk_at_failover(&self, observer: &Node) -> Result<()> {
+        let [leader, erased, lagging] =
+            wait_until(RECOVERY_TIMEOUT, async || self.choose_replicas(observer).await).await?;
+        self.cluster.isolate_node(lagging);
+        sleep(FAILOVER_DURATION).await;
+        tracing::warn!(node_id = erased.get_id(), leader_id = leader.get_id(), "erasing the disk");
+        leader.host.kill_process();
+        erased.host.erase_disk();
+        self.cluster.get_network().heal_links(1.0);
+        erased.start_server()?;
+        sleep(FAILOVER_DURATION).await;
+        leader.start_server()
+    }
+
+    /// Returns the leader and the followers of a random shard.
+    async fn choose_replicas(&self, observer: &Node) -> Result<[&Node; 3]> {
+        let shards = observer.get_cluster_status().await?.shards;
+        let shard = self.choose_value(&Vec::from_iter(&shards));
+        let leader_id = shard.leader.context("the shard has no leader")?;
+        let mut node_ids = shard.replicas.clone();
+        node_ids.shuffle(&mut *self.random.borrow_mut());
+        node_ids.sort_by_key(|&node_id| node_id != leader_id);
+        Ok(std::array::from_fn(|index| self.cluster.get_node(node_ids[index])))
     }
 
     /// Runs without other faults, because a peer that restarts can forget what it heard.

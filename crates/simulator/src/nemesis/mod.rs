@@ -12,6 +12,7 @@ use anyhow::{Context, Result};
 use futures::future::try_join_all;
 use rand::Rng;
 use rand::rngs::SmallRng;
+use rand::seq::IteratorRandom;
 use tokio::sync::RwLock;
 use tokio::time::{Instant, sleep, sleep_until};
 
@@ -22,6 +23,8 @@ use crate::settings::choose_value;
 use crate::{Cluster, FaultSettings, Node};
 
 const DAY_MS: i64 = 24 * 3_600_000;
+/// Enough for an election, and for most clients to time out and append through the new leader.
+const FAILOVER_DURATION: Duration = Duration::from_secs(3);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Fault {
@@ -104,10 +107,15 @@ impl<'a> Nemesis<'a> {
             Fault::DataLoss(_) => None,
             _ => Some(self.fault_lock.read().await),
         };
-        let node = self.choose_node();
+        let node = match fault {
+            Fault::Network(NetworkFault::IsolatedPause | NetworkFault::UnconfirmedHandover) => {
+                self.choose_leader().await
+            }
+            _ => self.choose_node(),
+        };
         tracing::warn!(%fault, node_id = node.get_id(), "fault starts");
         match fault {
-            Fault::Network(fault) => self.inject_network_fault(fault, node).await,
+            Fault::Network(fault) => self.inject_network_fault(fault, node).await?,
             Fault::Node(fault) => self.inject_node_fault(fault, node).await?,
             Fault::DataLoss(fault) => self.inject_data_loss(fault, node).await?,
             Fault::ClockJump => self.inject_clock_jump(node).await,
@@ -131,6 +139,15 @@ impl<'a> Nemesis<'a> {
 
     fn choose_node(&self) -> &'a Node {
         self.choose_value(&Vec::from_iter(&self.cluster.nodes))
+    }
+
+    /// Returns a shard leader that a random node knows, or else that node.
+    async fn choose_leader(&self) -> &'a Node {
+        let observer = self.choose_node();
+        let shards = observer.get_cluster_status().await.unwrap_or_default().shards;
+        let leader_id =
+            shards.iter().filter_map(|shard| shard.leader).choose(&mut *self.random.borrow_mut());
+        leader_id.map_or(observer, |node_id| self.cluster.get_node(node_id))
     }
 
     async fn sleep_up_to(&self, max_duration_ms: u64) {

@@ -1,8 +1,10 @@
 //! Faults of the links between nodes, and of the connections to clients.
 
+use anyhow::Result;
 use forklog_simenv::FrameFaults;
+use tokio::time::sleep;
 
-use super::Nemesis;
+use super::{FAILOVER_DURATION, Nemesis};
 use crate::Node;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -17,21 +19,31 @@ pub enum NetworkFault {
     SplitCluster,
     /// Each direction of each link is blocked independently.
     RandomLinks,
+    /// A leader is paused until it has a successor, and resumes while it is still isolated.
+    IsolatedPause,
+    /// A leader hands over at shutdown, and does not hear that its successor was elected.
+    UnconfirmedHandover,
 }
 
 impl NetworkFault {
-    pub const ALL: [Self; 6] = [
+    pub const ALL: [Self; 8] = [
         Self::MessageFaults,
         Self::ConnectionReset,
         Self::IsolatedNode,
         Self::OneWayPartition,
         Self::SplitCluster,
         Self::RandomLinks,
+        Self::IsolatedPause,
+        Self::UnconfirmedHandover,
     ];
 }
 
 impl Nemesis<'_> {
-    pub(super) async fn inject_network_fault(&self, fault: NetworkFault, node: &Node) {
+    pub(super) async fn inject_network_fault(
+        &self,
+        fault: NetworkFault,
+        node: &Node,
+    ) -> Result<()> {
         let network = self.cluster.get_network();
         let choose_bool = || self.choose_value(&[false, true]);
         match fault {
@@ -59,10 +71,25 @@ impl Nemesis<'_> {
                 });
             }
             NetworkFault::RandomLinks => self.block_links(|_, _| choose_bool() && choose_bool()),
+            NetworkFault::IsolatedPause => {
+                node.host.set_paused(true);
+                self.cluster.isolate_node(node);
+                sleep(FAILOVER_DURATION).await;
+                self.wait_for_fault_duration().await;
+                // Otherwise a client's new request waits behind an old one that needs a quorum.
+                network.reset_connections(&node.host, self.choose_value(&[0.0, 1.0, 1.0]));
+                node.host.set_paused(false);
+            }
+            NetworkFault::UnconfirmedHandover => {
+                self.block_links(|_, receiver_id| receiver_id == node.get_id());
+                node.shut_down().await;
+                node.start_server()?;
+            }
         }
         self.wait_for_fault_duration().await;
         network.set_frame_faults(FrameFaults::default());
         network.heal_links(self.choose_value(&[0.0, 0.5, 1.0]));
+        Ok(())
     }
 
     /// `is_blocked` takes the node IDs of a link's sender and receiver.

@@ -10,6 +10,7 @@ use crate::{Node, RECOVERY_TIMEOUT, wait_until};
 
 const SYNC_POLL_INTERVAL: Duration = Duration::from_millis(10);
 const SYNC_POLL_COUNT: usize = 300;
+const MAX_UNSYNCED_DURATION_MS: u64 = 300;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum NodeFault {
@@ -20,19 +21,22 @@ pub enum NodeFault {
     /// Power fails again while the node recovers.
     RepeatedPowerLoss,
     ClusterPowerLoss,
+    /// All disks hang briefly and then lose power, so that many writes are not synced.
+    UnsyncedPowerLoss,
     FailedSync,
     HungDisk,
     FullDisk,
 }
 
 impl NodeFault {
-    pub const ALL: [Self; 9] = [
+    pub const ALL: [Self; 10] = [
         Self::Pause,
         Self::Kill,
         Self::Shutdown,
         Self::PowerLoss,
         Self::RepeatedPowerLoss,
         Self::ClusterPowerLoss,
+        Self::UnsyncedPowerLoss,
         Self::FailedSync,
         Self::HungDisk,
         Self::FullDisk,
@@ -58,6 +62,14 @@ impl Nemesis<'_> {
             NodeFault::ClusterPowerLoss => {
                 self.cluster.nodes.iter().for_each(|node| node.host.cut_power());
             }
+            NodeFault::UnsyncedPowerLoss => {
+                self.cluster.nodes.iter().for_each(|node| node.host.get_disk().set_hung(true));
+                self.sleep_up_to(MAX_UNSYNCED_DURATION_MS).await;
+                for node in &self.cluster.nodes {
+                    node.host.cut_power();
+                    node.host.get_disk().set_hung(false);
+                }
+            }
             NodeFault::FailedSync => fail_sync(node).await?,
             NodeFault::HungDisk => disk.set_hung(true),
             NodeFault::FullDisk => {
@@ -70,7 +82,7 @@ impl Nemesis<'_> {
             NodeFault::Pause => host.set_paused(false),
             NodeFault::HungDisk => disk.set_hung(false),
             NodeFault::FullDisk => disk.set_capacity_bytes(forklog_simenv::DEFAULT_CAPACITY_BYTES),
-            NodeFault::ClusterPowerLoss => {
+            NodeFault::ClusterPowerLoss | NodeFault::UnsyncedPowerLoss => {
                 for node in &self.cluster.nodes {
                     self.sleep_up_to(self.choose_value(&[1, 1000])).await;
                     node.start_server()?;

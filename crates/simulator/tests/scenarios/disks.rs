@@ -2,7 +2,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use forklog_client::OffsetQuery;
-use forklog_simenv::{DEFAULT_CAPACITY_BYTES, DiskImage, INJECTED_SYNC_ERROR};
+use forklog_simenv::{DEFAULT_CAPACITY_BYTES, DiskImage, INJECTED_SYNC_ERROR, Latency};
 use forklog_simulator::{Node, wait_until};
 use tokio::time::sleep;
 
@@ -46,6 +46,21 @@ async fn check_no_vote_after_data_loss(
 fn restore_image(node: &Node, image: &DiskImage) -> Result<()> {
     node.host.restore_disk(image);
     Ok(())
+}
+
+#[test]
+fn append_survives_a_power_loss_of_all_nodes_at_its_acknowledgement() {
+    run_scenario(async |scenario| {
+        // A sync takes much longer than a round trip.
+        let latency = Latency { delay_probability: 1.0, max_delay_ms: 20, ..Latency::default() };
+        scenario.cluster.nodes.iter().for_each(|node| node.host.get_disk().set_latency(latency));
+        for end_offset in [10, 20, 30] {
+            scenario.append_records(TOPIC, end_offset - 10..end_offset).await?;
+            scenario.restart_cluster().await?;
+            scenario.check_records(TOPIC, 0..end_offset).await?;
+        }
+        Ok(())
+    });
 }
 
 #[test]

@@ -1,10 +1,12 @@
+use std::pin::pin;
 use std::time::Duration;
 
-use anyhow::ensure;
-use forklog_client::{ForkOptions, ResponseError};
+use anyhow::{Context, ensure};
+use forklog_client::{ForkOptions, PartitionMetadata, ResponseError, TopicPartition};
 use forklog_simenv::FrameFaults;
+use forklog_simulator::ClusterSettings;
 use futures::future::{join, join3};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use crate::scenario::*;
 
@@ -111,6 +113,64 @@ fn append_or_child_that_races_a_drop_leaves_no_orphan_tail_and_no_hole() {
             scenario.client.delete_topic(&child).await?;
         }
         scenario.cluster.wait_until_segments_are_deleted().await
+    });
+}
+
+/// Returns two partitions with one leader. Hanging the disks of the second's followers must leave
+/// the first its quorum, and the controller its leader (node 1) and its quorum (2 of nodes 1 to 3).
+fn find_independent_partitions(partitions: &[PartitionMetadata]) -> Option<(usize, usize)> {
+    let indexes = || 0..partitions.len();
+    let mut pairs = indexes().flat_map(|first| indexes().map(move |second| (first, second)));
+    pairs.find(|&(first, second)| {
+        let (first, second) = (&partitions[first].replicas, &partitions[second].replicas);
+        let hung_ids = &second[1..];
+        first[0] == second[0]
+            && !hung_ids.iter().all(|node_id| first.contains(node_id))
+            && !hung_ids.contains(&1)
+            && hung_ids.iter().any(|&node_id| node_id > 3)
+    })
+}
+
+#[test]
+fn delayed_append_does_not_recreate_the_tail_of_a_dropped_fork() {
+    let mut settings = ClusterSettings { node_count: 5, ..ClusterSettings::default() };
+    settings.node_config.initial_shard_count = Some(20);
+    // A smaller write cache would refuse the second append because of the first one's size.
+    settings.node_config.segment_size_kb = Some(256);
+    run_scenario_with(&settings, async |scenario| {
+        scenario.client.create_topic("wide", 20, &[]).await?;
+        scenario.create_fork(FORK, "wide").await?;
+        scenario.create_fork("blocker", "wide").await?;
+        sleep(Duration::from_secs(10)).await;
+        let partitions = &scenario.client.get_topic_metadata("wide").await?.partitions;
+        let (index, stalled_index) = find_independent_partitions(partitions).context("no pair")?;
+        let [leader, followers @ ..] = [0, 1, 2]
+            .map(|rank| scenario.cluster.get_node(partitions[stalled_index].replicas[rank] as u32));
+        let partition = TopicPartition::new(FORK, index as i32);
+        scenario.append_batch(&partition, &scenario.prepare_batch(0..10).await?).await?;
+        let (large_batch, batch) =
+            (scenario.prepare_batch(0..2000).await?, scenario.prepare_batch(10..20).await?);
+
+        // A large append that cannot commit holds the leader's whole admission budget. The next
+        // append resolves its fork's name, and then waits until that fork's tail is collected.
+        followers.iter().for_each(|node| node.host.get_disk().set_hung(true));
+        let stalled_partition = TopicPartition::new("blocker", stalled_index as i32);
+        let large_append = scenario.connect(leader).await?.produce(&stalled_partition, large_batch);
+        sleep(Duration::from_millis(200)).await;
+        let mut delayed_append = pin!(scenario.connect(leader).await?.produce(&partition, batch));
+        sleep(Duration::from_millis(200)).await;
+        scenario.connect(leader).await?.delete_topic(FORK).await?;
+        let result = timeout(Duration::from_secs(6), &mut delayed_append).await;
+        assert!(result.is_err(), "the append did not wait: {result:?}");
+
+        followers.iter().for_each(|node| node.host.get_disk().set_hung(false));
+        large_append.await?;
+        let error = delayed_append.await.expect_err("the append was acknowledged at this offset");
+        assert!(
+            error.to_string().contains("validated again"),
+            "refused for another reason: {error}"
+        );
+        Ok(())
     });
 }
 

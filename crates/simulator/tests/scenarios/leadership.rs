@@ -7,7 +7,7 @@ use forklog_client::{
 use forklog_simenv::{FrameFaults, Latency};
 use forklog_simulator::ClusterSettings;
 use futures::future::{join, join_all};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use crate::scenario::*;
 
@@ -110,6 +110,39 @@ fn resumed_leader_gives_no_stale_end_offset_range_error_or_fork_point() {
         }
         match creation.await {
             Ok(_) => scenario.check_records(FORK, 0..30).await?,
+            Err(error) => assert!(error.is_retriable(), "{error}"),
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn leader_that_misses_the_result_of_its_handover_gives_no_stale_empty_fetch() {
+    run_scenario(async |scenario| {
+        let (leader, followers) = scenario.get_roles().await?;
+        let (partition, batch) = (get_partition(TOPIC), scenario.prepare_batch(0..10).await?);
+        let connection = scenario.connect(leader).await?;
+        let successors =
+            [scenario.connect(followers[0]).await?, scenario.connect(followers[1]).await?];
+        for follower in followers {
+            scenario.cluster.get_network().block_link(&follower.host, &leader.host);
+        }
+
+        let append_and_fetch = async {
+            let handover_time = Instant::now();
+            for successor in successors.iter().cycle() {
+                if successor.produce(&partition, batch.clone()).await.is_ok() {
+                    break;
+                }
+                sleep(Duration::from_millis(5)).await;
+                let elapsed = handover_time.elapsed();
+                assert!(elapsed < Duration::from_millis(300), "the lease can have ended by itself");
+            }
+            let options = FetchOptions { max_wait: Duration::ZERO, ..FetchOptions::default() };
+            connection.fetch(&partition, 0, options).await
+        };
+        match join(leader.shut_down(), append_and_fetch).await.1 {
+            Ok(records) => assert_eq!(records.next_offset, 10),
             Err(error) => assert!(error.is_retriable(), "{error}"),
         }
         Ok(())

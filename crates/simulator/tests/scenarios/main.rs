@@ -1,8 +1,12 @@
 //! Directed scenarios: each drives a simulated cluster into one known fault of replicated logs.
 
+mod capacity;
+mod collection;
+mod controller;
 mod disks;
 mod forks;
 mod groups;
 mod leadership;
 mod producers;
+mod retention;
 mod scenario;

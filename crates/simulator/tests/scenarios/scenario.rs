@@ -17,6 +17,8 @@ use forklog_simulator::{Cluster, ClusterSettings, Node, enable_tracing, wait_unt
 pub const TOPIC: &str = "events";
 pub const FORK: &str = "what-if";
 pub const TIMEOUT: Duration = Duration::from_secs(60);
+/// Data that nothing retains or pins leaves the disks within this time.
+pub const COLLECTION_TIMEOUT: Duration = Duration::from_secs(30);
 const SEED_COUNT: u64 = 5;
 
 pub struct Scenario {
@@ -183,6 +185,25 @@ impl Scenario {
     ) -> Result<()> {
         assert_eq!(self.read_records(topic).await?, Vec::from_iter(expected), "records of {topic}");
         Ok(())
+    }
+
+    pub async fn set_topic_config(&self, name: &str, value: i64) -> Result<()> {
+        Ok(self.client.alter_configs(TOPIC, &[(name.into(), Some(value.to_string()))]).await?)
+    }
+
+    /// Waits until the segments of each node are no larger than ranges of `record_counts` require.
+    pub async fn wait_until_disks_hold_only(&self, record_counts: &[i64]) -> Result<()> {
+        // An 8 KiB segment has at least 30 records and takes 12 KiB. Each end of a range can keep
+        // one more segment.
+        let get_range_bytes = |&record_count: &i64| (record_count as u64 / 30 + 2) * (12 << 10);
+        let max_bytes: u64 = record_counts.iter().map(get_range_bytes).sum();
+        wait_until(COLLECTION_TIMEOUT, async || {
+            let sizes = Vec::from_iter(self.cluster.nodes.iter().map(Node::get_segment_bytes));
+            let is_freed = sizes.iter().all(|&size| size <= max_bytes);
+            ensure!(is_freed, "expected at most {max_bytes} segment bytes, but got {sizes:?}");
+            Ok(())
+        })
+        .await
     }
 
     /// Cuts the power of all nodes, which also empties their caches, and waits for recovery.

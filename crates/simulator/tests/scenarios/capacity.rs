@@ -1,0 +1,112 @@
+//! The limits on a node's disk use.
+
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use forklog_client::{ForkOptions, ResponseError, TopicPartition};
+use forklog_simulator::{ClusterSettings, wait_until};
+use tokio::time::sleep;
+
+use crate::scenario::*;
+
+#[test]
+fn disk_limit_refuses_forks_before_production_and_recovers_when_space_returns() {
+    const LIMIT_MB: u64 = 4;
+    let mut settings = ClusterSettings::default();
+    settings.node_config.disk_limit_mb = Some(LIMIT_MB);
+    run_scenario_with(&settings, async |scenario| {
+        scenario.append_records(TOPIC, 0..10).await?;
+        scenario.create_fork(FORK, TOPIC).await?;
+        let connection = scenario.connect(scenario.get_roles().await?.0).await?;
+        let producer = scenario.client.init_producer_id().await?;
+        // Appends about 10 kB to `topic`, whose records from offset 10 are this producer's.
+        let append_batch = async |topic: &str, end_offset: &mut i64| {
+            sleep(Duration::from_millis(100)).await;
+            let (sequence, record_ids) = (*end_offset as i32 - 10, *end_offset..*end_offset + 50);
+            assert!(*end_offset * 200 < (LIMIT_MB << 20) as i64, "{topic} exceeds disk_limit_mb");
+            let batch = create_batch(producer, sequence, record_ids);
+            connection.produce(&get_partition(topic), batch).await.map(|_| *end_offset += 50)
+        };
+        let (mut topic_end, mut fork_end) = (10, 10);
+
+        let error = loop {
+            append_batch(TOPIC, &mut topic_end).await.context("production was refused first")?;
+            if let Err(error) = append_batch(FORK, &mut fork_end).await {
+                break error;
+            }
+        };
+        assert!(error.is_retriable() && error.to_string().contains("pin budget"), "{error}");
+        assert!((topic_end + fork_end) * 200 > (LIMIT_MB << 19) as i64, "half the disk is free");
+        for _ in 0..15 {
+            append_batch(TOPIC, &mut topic_end).await.context("production has no reserve")?;
+        }
+        let configs = ForkOptions::new(TOPIC).to_configs();
+        let error = connection.create_topic("second", -1, &configs).await.unwrap_err();
+        assert_eq!(error.get_code(), Some(ResponseError::PolicyViolation));
+        assert!(error.to_string().contains("pin budget"), "{error}");
+
+        let error = loop {
+            if let Err(error) = append_batch(TOPIC, &mut topic_end).await {
+                break error;
+            }
+        };
+        assert_eq!(error.get_code(), Some(ResponseError::KafkaStorageError));
+        scenario.check_records(TOPIC, 0..topic_end).await?;
+        scenario.check_records(FORK, 0..fork_end).await?;
+
+        let start_offset = scenario.client.delete_records(&get_partition(TOPIC), topic_end).await?;
+        let create_fork = async || Ok(connection.create_topic("second", -1, &configs).await?);
+        wait_until(COLLECTION_TIMEOUT, create_fork).await?;
+        append_batch(TOPIC, &mut topic_end).await?;
+        append_batch(FORK, &mut fork_end).await?;
+        scenario.check_records(TOPIC, start_offset..topic_end).await?;
+        scenario.check_records(FORK, 0..fork_end).await
+    });
+}
+
+#[test]
+fn wal_stays_bounded_while_one_shard_has_no_quorum() {
+    // Entries are copied forward at twice the sum of the write cache (6 MiB here) and two files.
+    // Up to 4 spare files, and the writes until the copy is durable, add to that.
+    const MAX_WAL_BYTES: u64 = 24 << 20;
+    let mut settings = ClusterSettings { node_count: 5, ..ClusterSettings::default() };
+    settings.node_config.initial_shard_count = Some(10);
+    settings.node_config.segment_size_kb = Some(256);
+    settings.node_config.wal_file_size_kb = Some(1024);
+    settings.node_config.scrub_interval_ms = 3_600_000;
+    run_scenario_with(&settings, async |scenario| {
+        scenario.client.create_topic("wide", 10, &[]).await?;
+        let partitions = scenario.client.get_topic_metadata("wide").await?.partitions.clone();
+        let find_partition = |is_match: &dyn Fn(&[i32]) -> bool| {
+            let index = partitions.iter().position(|partition| is_match(&partition.replicas));
+            index.map(|index| TopicPartition::new("wide", index as i32)).context("no such shard")
+        };
+        // One node has replicas of partition 0 and of `active`. Stopping the other replicas of
+        // partition 0 leaves `active` its quorum.
+        let replicas = &partitions[0].replicas;
+        let active = find_partition(&|other| {
+            other.contains(&replicas[0]) && !replicas[1..].iter().all(|id| other.contains(id))
+        })?;
+        let [node, stopped_nodes @ ..] =
+            [0, 1, 2].map(|index| scenario.cluster.get_node(replicas[index] as u32));
+
+        // These records are too few for a checkpoint, and too many to copy at each new WAL file.
+        scenario.append_records("wide", 0..500).await?;
+        stopped_nodes.iter().for_each(|node| node.host.kill_process());
+        let disk = node.host.get_disk();
+        let producer = scenario.client.init_producer_id().await?;
+        for first_id in (0..3 * MAX_WAL_BYTES as i64 / 200).step_by(1000) {
+            let batch = create_batch(producer, first_id as i32, first_id..first_id + 1000);
+            assert_eq!(scenario.append_batch(&active, &batch).await?, first_id);
+            let wal_bytes = disk.get_used_bytes(node.get_data_path("shards/wal"));
+            ensure!(wal_bytes <= MAX_WAL_BYTES, "the WAL has {wal_bytes} bytes");
+        }
+
+        // The stalled shard's entries must have survived the release of their WAL files.
+        node.host.cut_power();
+        stopped_nodes.iter().for_each(|node| node.host.erase_disk());
+        scenario.cluster.start_servers()?;
+        scenario.cluster.wait_until_healthy().await?;
+        scenario.check_records("wide", 0..500).await
+    });
+}
