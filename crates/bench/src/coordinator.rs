@@ -1,6 +1,9 @@
 //! One machine's part of a run: it prepares the topic, starts the workers and collects results.
 
+use std::time::Duration;
+
 use anyhow::ensure;
+use forklog_client::Client;
 use futures::future::try_join_all;
 
 use crate::measurements::Counter;
@@ -8,6 +11,7 @@ use crate::operations::create_client;
 use crate::plan::{Plan, Share};
 use crate::report::RunResult;
 use crate::resources::{ProcessSource, sample_resources};
+use crate::series::sample_servers;
 use crate::setup;
 use crate::target::{LocalRequirements, Target};
 use crate::timeline::{RunClock, Timeline, get_unix_time_ms};
@@ -75,7 +79,7 @@ pub async fn run_workload(target: &Target, options: &RunOptions) -> anyhow::Resu
             setup::preload_history(&plan, options.share).await?;
         }
         setup::wait_for_history(&client, &plan).await?;
-        run_workers(target, options, &plan, node_count).await
+        run_workers(&client, target, options, &plan, node_count).await
     }
     .await;
     // With several machines, none knows when the others have finished.
@@ -86,6 +90,7 @@ pub async fn run_workload(target: &Target, options: &RunOptions) -> anyhow::Resu
 }
 
 async fn run_workers(
+    client: &Client,
     target: &Target,
     options: &RunOptions,
     plan: &Plan,
@@ -117,10 +122,25 @@ async fn run_workers(
         Role::Agents => (Counter::AgentGeneratorCpuMs, ProcessSource::Pid(worker.pid)),
     });
     let sources: Vec<_> = servers.chain(generators).collect();
-    let (parts, mut measurements, ()) = tokio::try_join!(
+    let sample_interval = Duration::from_secs(plan.workload.sample_interval_s.into());
+    let (parts, mut measurements, server_samples, ()) = tokio::try_join!(
         try_join_all(workers.iter_mut().map(|worker| worker.run(start_unix_ms))),
         async { Ok(sample_resources(&sources, &timeline, clock).await) },
         async {
+            Ok(sample_servers(
+                &target.metrics_endpoints,
+                sample_interval,
+                timeline.get_end(),
+                clock,
+            )
+            .await)
+        },
+        async {
+            if plan.workload.has_retention() {
+                // Only at the start have all machines forked the history.
+                clock.sleep_until(Duration::ZERO).await;
+                setup::set_retention(client, &plan.topic, plan.workload.retention_ms).await?;
+            }
             for phase in &timeline.phases {
                 clock.sleep_until(phase.span.start).await;
                 let length = phase.span.end - phase.span.start;
@@ -129,6 +149,7 @@ async fn run_workers(
             Ok(())
         },
     )?;
+    measurements.server_samples = server_samples;
     parts.iter().for_each(|part| measurements.merge(part));
     let Share { index, count: worker_count } = options.share;
     let plan = plan.clone();

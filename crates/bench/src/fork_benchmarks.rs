@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
 use clap::{Args, ValueEnum, value_parser};
-use forklog_client::{Client, ForkOptions, Producer, ProducerConfig, TopicPartition};
+use forklog_client::{Client, ForkOptions, OffsetQuery, Producer, ProducerConfig, TopicPartition};
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 
@@ -18,6 +18,7 @@ use crate::plan::{Plan, Share};
 use crate::record::{RecordIdentity, Source};
 use crate::report::{format_columns, format_figure};
 use crate::resources::read_total_usage;
+use crate::series::read_server_sample;
 use crate::setup;
 use crate::target::{LocalRequirements, Target, TargetArguments, run_with_target};
 use crate::timeline::get_unix_time_ms;
@@ -29,6 +30,8 @@ const CLIENT_COUNT: usize = 8;
 const WIDE_HISTORY_MB: u64 = 200;
 const DEPTH_HISTORY_MB: u64 = 100;
 const IDLE_PERIOD: Duration = Duration::from_secs(5);
+const IDLE_RETENTION_MS: u64 = 1000;
+const WAIT_TIMEOUT: Duration = Duration::from_secs(180);
 const MAX_FLUSH_WAIT_S: u32 = 30;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
@@ -306,9 +309,39 @@ impl Runner<'_> {
         let plan = self.create_topic(self.arguments.partitions, WIDE_HISTORY_MB).await?;
         let fork_count = self.arguments.idle_forks;
         self.measure_idle_servers("idle_0_forks").await?;
+        let (label, start_time) = (format!("idle_{fork_count}_forks"), Instant::now());
         let names = self.create_forks(fork_count, &ForkOptions::new(&plan.topic)).await?;
-        self.measure_idle_servers(&format!("idle_{fork_count}_forks")).await?;
-        self.drop_fork_groups(&names).await
+        self.figures.push((format!("{label}_create_s"), start_time.elapsed().as_secs_f64()));
+        setup::set_retention(&self.administrator, &plan.topic, IDLE_RETENTION_MS).await?;
+        wait_for_retention(&self.administrator, &plan).await?;
+        self.measure_idle_servers(&label).await?;
+
+        let (options, end_offset) =
+            (ForkOptions::new(&plan.topic), plan.get_history_layout().deep_record_count);
+        let variant = Variant { label: label.clone(), plan, options, end_offset };
+        for (client, names) in self.agents.iter().zip(&names) {
+            variant.check_last_record(client, &names[0]).await?;
+        }
+        let held_bytes = self.read_fork_held_bytes().await;
+        let start_time = Instant::now();
+        self.drop_fork_groups(&names).await?;
+        self.figures.push((format!("{label}_drop_s"), start_time.elapsed().as_secs_f64()));
+        if let Some(held_bytes) = held_bytes {
+            self.figures.push((format!("{label}_held_mb"), held_bytes as f64 / BYTES_PER_MB));
+            let start_time = Instant::now();
+            let is_released = async || Ok(self.read_fork_held_bytes().await == Some(0));
+            wait_until("forklog_fork_held_bytes is 0", is_released).await?;
+            self.figures.push((format!("{label}_release_s"), start_time.elapsed().as_secs_f64()));
+        }
+        self.measure_idle_servers("idle_after_drop").await
+    }
+
+    /// Returns `None` without the metrics of every node.
+    async fn read_fork_held_bytes(&self) -> Option<u64> {
+        let endpoints = &self.target.metrics_endpoints;
+        let sample = read_server_sample(endpoints).await;
+        (!endpoints.is_empty() && sample.node_count == endpoints.len())
+            .then_some(sample.fork_held_bytes)
     }
 
     async fn measure_idle_servers(&mut self, label: &str) -> anyhow::Result<()> {
@@ -373,6 +406,31 @@ impl Runner<'_> {
         let concurrency = usize::from(self.arguments.concurrency) / CLIENT_COUNT;
         deletions.buffer_unordered(concurrency).try_collect().await.context("cannot drop a fork")
     }
+}
+
+/// Waits until retention has passed the history of partition 0.
+async fn wait_for_retention(client: &Client, plan: &Plan) -> anyhow::Result<()> {
+    let (partition, layout) = (TopicPartition::new(&plan.topic, 0), plan.get_history_layout());
+    let has_passed = async || {
+        let listed = client.list_offset(&partition, OffsetQuery::Earliest).await?;
+        Ok(listed.offset == layout.deep_record_count)
+    };
+    wait_until("retention has passed the history", has_passed).await
+}
+
+async fn wait_until(
+    condition: &str,
+    is_met: impl AsyncFn() -> anyhow::Result<bool>,
+) -> anyhow::Result<()> {
+    let start_time = Instant::now();
+    while !is_met().await? {
+        ensure!(
+            start_time.elapsed() < WAIT_TIMEOUT,
+            "timed out after {WAIT_TIMEOUT:?} waiting until {condition}"
+        );
+        tokio::time::sleep(Duration::from_millis(250)).await;
+    }
+    Ok(())
 }
 
 /// One kind of fork whose creation is timed.

@@ -19,6 +19,7 @@ mod production;
 mod record;
 mod report;
 mod resources;
+mod series;
 mod setup;
 mod target;
 mod timeline;

@@ -9,6 +9,7 @@ use parking_lot::{Mutex, MutexGuard};
 use serde::{Deserialize, Serialize};
 
 use crate::histogram::LatencyHistogram;
+use crate::series::ServerSample;
 use crate::timeline::Timeline;
 
 pub const INTERVAL_LENGTH: Duration = Duration::from_secs(5);
@@ -34,6 +35,10 @@ pub enum Latency {
     ForkFirstRecord,
     /// From the scheduled start of a task to its end.
     Task,
+    /// From the scheduled start of the burst to one fork's creation.
+    BurstCreation,
+    /// From the scheduled drop of the idle forks to one fork's drop.
+    IdleForkDrop,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -127,6 +132,7 @@ pub struct Measurements {
     pub violations: MessageLog,
     pub production_errors: MessageLog,
     pub agent_errors: MessageLog,
+    pub server_samples: Vec<ServerSample>,
 }
 
 impl Measurements {
@@ -137,6 +143,9 @@ impl Measurements {
     pub fn merge(&mut self, other: &Self) {
         for (index, phase) in other.phases.iter().enumerate() {
             self.get_phase_mut(index).merge(phase);
+        }
+        for (index, sample) in other.server_samples.iter().enumerate() {
+            get_or_extend(&mut self.server_samples, index).merge(sample);
         }
         self.violations.merge(&other.violations);
         self.production_errors.merge(&other.production_errors);

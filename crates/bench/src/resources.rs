@@ -12,14 +12,30 @@ use crate::timeline::{RunClock, Timeline};
 
 const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
 
+/// An HTTP endpoint with metrics in Prometheus's text format.
+#[derive(Clone, Debug)]
+pub struct MetricsEndpoint {
+    pub address: String,
+    pub path: String,
+}
+
+impl MetricsEndpoint {
+    pub fn parse_url(url: &str) -> Result<Self, String> {
+        let parts = url.strip_prefix("http://").and_then(|rest| rest.split_once('/'));
+        let (address, path) = parts.ok_or("expected http://HOST:PORT/PATH")?;
+        Ok(Self { address: address.into(), path: format!("/{path}") })
+    }
+
+    pub fn fetch_text(&self) -> anyhow::Result<String> {
+        forklog_launcher::fetch_http(&self.address, &self.path)
+    }
+}
+
 #[derive(Clone, Debug)]
 pub enum ProcessSource {
     Pid(u32),
-    /// An endpoint with Prometheus's `process_*` metrics.
-    Metrics {
-        address: String,
-        path: String,
-    },
+    /// It has the `process_*` metrics.
+    Metrics(MetricsEndpoint),
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
@@ -31,18 +47,10 @@ pub struct ResourceUsage {
 }
 
 impl ProcessSource {
-    pub fn parse_url(url: &str) -> Result<Self, String> {
-        let parts = url.strip_prefix("http://").and_then(|rest| rest.split_once('/'));
-        let (address, path) = parts.ok_or("expected http://HOST:PORT/PATH")?;
-        Ok(Self::Metrics { address: address.into(), path: format!("/{path}") })
-    }
-
     pub fn read_usage(&self) -> anyhow::Result<ResourceUsage> {
         let usage = match self {
             Self::Pid(pid) => read_process_usage(*pid),
-            Self::Metrics { address, path } => {
-                forklog_launcher::fetch_http(address, path).and_then(|text| parse_metrics(&text))
-            }
+            Self::Metrics(endpoint) => endpoint.fetch_text().and_then(|text| parse_metrics(&text)),
         };
         usage.with_context(|| format!("cannot read the CPU and memory of {self:?}"))
     }
@@ -58,15 +66,16 @@ fn read_process_usage(pid: u32) -> anyhow::Result<ResourceUsage> {
     })
 }
 
+/// Returns the value of a metric without labels.
+pub fn find_metric(text: &str, name: &str) -> anyhow::Result<f64> {
+    let parse_line = |line: &str| line.strip_prefix(name)?.strip_prefix(' ')?.parse().ok();
+    text.lines().find_map(parse_line).with_context(|| format!("the metric {name} is missing"))
+}
+
 fn parse_metrics(text: &str) -> anyhow::Result<ResourceUsage> {
-    let find_value = |name: &str| {
-        let parse_line = |line: &str| line.strip_prefix(name)?.strip_prefix(' ')?.parse().ok();
-        text.lines().find_map(parse_line).with_context(|| format!("the metric {name} is missing"))
-    };
-    let resident_bytes: f64 = find_value("process_resident_memory_bytes")?;
     Ok(ResourceUsage {
-        cpu_seconds: find_value("process_cpu_seconds_total")?,
-        resident_bytes: resident_bytes as u64,
+        cpu_seconds: find_metric(text, "process_cpu_seconds_total")?,
+        resident_bytes: find_metric(text, "process_resident_memory_bytes")? as u64,
         written_bytes: None,
     })
 }

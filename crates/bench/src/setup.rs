@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
-use forklog_api::FORK_PARENT;
+use forklog_api::{FORK_PARENT, RETENTION_MS};
 use forklog_client::{
     Client, Compression, ForkOptions, OffsetQuery, Producer, ProducerConfig, ResponseError,
     TopicPartition,
@@ -130,6 +130,12 @@ pub async fn wait_for_history(client: &Client, plan: &Plan) -> anyhow::Result<()
         );
         tokio::time::sleep(Duration::from_millis(500)).await;
     }
+}
+
+pub async fn set_retention(client: &Client, topic: &str, retention_ms: u64) -> anyhow::Result<()> {
+    let changes = [(RETENTION_MS.into(), Some(retention_ms.to_string()))];
+    let result = client.alter_configs(topic, &changes).await;
+    result.with_context(|| format!("cannot set {RETENTION_MS} of {topic}"))
 }
 
 pub async fn delete_topic_or_warn(client: &Client, topic: &str) {

@@ -10,7 +10,7 @@ use forklog_launcher::{ClusterOptions, LocalCluster, PortSelection};
 use tempfile::TempDir;
 use tokio::signal::unix::{SignalKind, signal};
 
-use crate::resources::{ProcessSource, read_total_usage};
+use crate::resources::{MetricsEndpoint, ProcessSource, read_total_usage};
 use crate::workload::BYTES_PER_MB;
 
 const REPLICA_COUNT: u16 = 3;
@@ -29,8 +29,8 @@ pub struct TargetArguments {
     pub server_pids: Vec<u32>,
     /// Endpoints with the servers' process_* metrics
     #[arg(long, value_name = "URL,...", value_delimiter = ',', requires = "bootstrap_server",
-        value_parser = ProcessSource::parse_url)]
-    pub metrics_urls: Vec<ProcessSource>,
+        value_parser = MetricsEndpoint::parse_url)]
+    pub metrics_urls: Vec<MetricsEndpoint>,
     /// Where the local cluster's temporary directory is created [default: $TMPDIR]
     #[arg(long, value_name = "DIR", conflicts_with_all = ["bootstrap_server", "cluster_file"])]
     pub data_dir: Option<PathBuf>,
@@ -55,6 +55,7 @@ pub struct LocalRequirements {
 pub struct Target {
     pub bootstrap_servers: String,
     pub server_processes: Vec<ProcessSource>,
+    pub metrics_endpoints: Vec<MetricsEndpoint>,
     /// The cluster is declared first, so that it ends before its directory is removed.
     local: Option<(LocalCluster, TempDir)>,
 }
@@ -63,8 +64,15 @@ impl Target {
     fn open(arguments: &TargetArguments, requirements: &LocalRequirements) -> anyhow::Result<Self> {
         let target = if let Some(address) = &arguments.bootstrap_server {
             let pids = arguments.server_pids.iter().copied().map(ProcessSource::Pid);
-            let server_processes = pids.chain(arguments.metrics_urls.clone()).collect();
-            Self { bootstrap_servers: address.clone(), server_processes, local: None }
+            let metrics_endpoints = arguments.metrics_urls.clone();
+            let server_processes =
+                pids.chain(metrics_endpoints.iter().cloned().map(ProcessSource::Metrics)).collect();
+            Self {
+                bootstrap_servers: address.clone(),
+                server_processes,
+                metrics_endpoints,
+                local: None,
+            }
         } else if let Some(path) = &arguments.cluster_file {
             Self::from_description(&crate::read_json_file(path)?)
         } else {
@@ -77,7 +85,16 @@ impl Target {
     fn from_description(description: &ClusterFile) -> Self {
         let pids = description.nodes.iter().map(|node| ProcessSource::Pid(node.pid));
         let bootstrap_servers = description.bootstrap_servers.clone();
-        Self { bootstrap_servers, server_processes: pids.collect(), local: None }
+        let endpoints = description.nodes.iter().map(|node| MetricsEndpoint {
+            address: node.http_address.to_string(),
+            path: "/metrics".into(),
+        });
+        Self {
+            bootstrap_servers,
+            server_processes: pids.collect(),
+            metrics_endpoints: endpoints.collect(),
+            local: None,
+        }
     }
 
     fn start_local(

@@ -52,11 +52,15 @@ pub struct AgentPeriod {
 #[derive(Clone, Debug)]
 pub struct Timeline {
     pub phases: Vec<Phase>,
+    /// When the burst of creations starts, if there is one.
+    pub burst_time: Option<Duration>,
+    /// When the idle forks are dropped, if they are.
+    pub drop_time: Option<Duration>,
 }
 
 impl Timeline {
     pub fn new(workload: &Workload) -> Self {
-        let control = [(PhaseKind::Control, workload.phase_s)];
+        let control = [(PhaseKind::Control, workload.get_control_s())];
         let agents = [
             (PhaseKind::Ramp, workload.ramp_s),
             (PhaseKind::Agents, workload.phase_s),
@@ -75,7 +79,14 @@ impl Timeline {
             end += Duration::from_secs_f64(seconds);
             Phase { kind, span: start..end }
         };
-        Self { phases: lengths.into_iter().map(append_phase).collect() }
+        let phases: Vec<_> = lengths.into_iter().map(append_phase).collect();
+        let span =
+            phases.iter().find(|phase| phase.kind == PhaseKind::Agents).map(|phase| &phase.span);
+        let get_event_time =
+            |thirds| span.map(|span| span.start + (span.end - span.start) * thirds / 3);
+        let burst_time = get_event_time(1).filter(|_| workload.burst_forks > 0);
+        let drop_time = get_event_time(2).filter(|_| workload.drop_idle_forks);
+        Self { phases, burst_time, drop_time }
     }
 
     pub fn get_end(&self) -> Duration {
@@ -142,6 +153,17 @@ mod tests {
     use super::PhaseKind::*;
     use super::*;
     use crate::workload::Profile;
+
+    #[test]
+    fn events_divide_the_agents_phase_into_thirds() {
+        let defaults = Workload { control_s: 3.0, phase_s: 30.0, ..Profile::Small.get_workload() };
+        let timeline = Timeline::new(&defaults);
+        assert_eq!((timeline.burst_time, timeline.drop_time), (None, None));
+        let timeline =
+            Timeline::new(&Workload { burst_forks: 1, drop_idle_forks: true, ..defaults });
+        let expected = [16, 26].map(|seconds| Some(Duration::from_secs(seconds)));
+        assert_eq!([timeline.burst_time, timeline.drop_time], expected);
+    }
 
     #[test]
     fn alternation_reverses_the_second_pair() {

@@ -1,6 +1,6 @@
 //! The parameters of a run, and the profiles that give their defaults.
 
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 
 use anyhow::ensure;
 use clap::{Args, ValueEnum};
@@ -9,6 +9,8 @@ use serde::{Deserialize, Serialize};
 use crate::record::RECORD_SIZE_RANGE;
 
 pub const BYTES_PER_MB: f64 = 1e6;
+/// As a lease, the minimum outlasts an agent's poll interval, and the maximum is an agent's limit.
+const RETENTION_MS_RANGE: RangeInclusive<u64> = 10_000..=86_400_000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
@@ -104,6 +106,9 @@ define_workload! {
     history_mb: u64,
     /// Size of the preloaded batches
     history_batch_kb: usize,
+    /// Retention of the topic, and lease of the agents' forks, which then start in recent history;
+    /// 0 keeps the cluster's default
+    retention_ms: u64,
     /// Agents; each has its own connections and one active fork
     agents: u32,
     /// Agent tasks started each minute
@@ -122,10 +127,16 @@ define_workload! {
     abandon_share: f64,
     /// What agents do
     behavior: Behavior,
+    /// Forks that are created at once, a third into the agents' phase
+    burst_forks: u32,
+    /// Drop the idle forks and those of the burst at once, two thirds into the agents' phase
+    drop_idle_forks: bool,
     /// Seconds of production before the first measured phase
     warmup_s: f64,
     /// Seconds of each measured phase
     phase_s: f64,
+    /// Seconds of a control phase; 0 means --phase-s
+    control_s: f64,
     /// Seconds for which agents run before their phase is measured
     ramp_s: f64,
     /// Seconds after the agents' phase in which started tasks can finish
@@ -134,6 +145,8 @@ define_workload! {
     repeats: u32,
     /// Reverse the order of every second pair
     alternate: bool,
+    /// Seconds between samples of the servers' disk, memory and file descriptors; 0 takes none
+    sample_interval_s: u32,
     /// Seed of the arrival times, the keys and the agents' choices
     seed: u64,
 }
@@ -153,6 +166,7 @@ const FREIGHT: Workload = Workload {
     commit_interval_ms: 5000,
     history_mb: 10_800,
     history_batch_kb: 64,
+    retention_ms: 0,
     agents: 3000,
     forks_per_minute: 500.0,
     idle_forks: 27_000,
@@ -162,12 +176,16 @@ const FREIGHT: Workload = Workload {
     wide_share: 0.2,
     abandon_share: 0.2,
     behavior: Behavior::Replay,
+    burst_forks: 0,
+    drop_idle_forks: false,
     warmup_s: 10.0,
     phase_s: 40.0,
+    control_s: 0.0,
     ramp_s: 5.0,
     drain_s: 10.0,
     repeats: 1,
     alternate: false,
+    sample_interval_s: 0,
     seed: 1,
 };
 
@@ -273,6 +291,8 @@ impl Workload {
             ("abandon-share", self.abandon_share, 0.0, 1.0),
             ("warmup-s", self.warmup_s, 0.0, 86_400.0),
             ("phase-s", self.phase_s, 1.0, 86_400.0),
+            ("control-s", self.control_s, 0.0, 86_400.0),
+            ("burst-forks", self.burst_forks.into(), 0.0, 1e6),
             ("ramp-s", self.ramp_s, 0.0, 86_400.0),
             ("drain-s", self.drain_s, 0.0, 86_400.0),
             ("repeats", self.repeats.into(), 1.0, 1e3),
@@ -288,7 +308,37 @@ impl Workload {
             "--record-bytes must be 0 or in {RECORD_SIZE_RANGE:?}, but is {}",
             self.record_bytes
         );
+        if self.has_retention() {
+            ensure!(
+                RETENTION_MS_RANGE.contains(&self.retention_ms),
+                "--retention-ms must be 0 or in {RETENTION_MS_RANGE:?}, but is {}",
+                self.retention_ms
+            );
+            // The agents' forks would expire in a control phase that follows an agents' phase.
+            ensure!(
+                self.agents == 0 || (self.repeats == 1 && self.behavior == Behavior::Replay),
+                "--retention-ms with agents needs --repeats 1 and --behavior replay"
+            );
+        }
         Ok(())
+    }
+
+    pub fn has_retention(&self) -> bool {
+        self.retention_ms > 0
+    }
+
+    /// Returns whether the agents need forks whatever their behavior.
+    pub fn has_fork_scenario(&self) -> bool {
+        self.has_retention() || self.burst_forks > 0 || self.drop_idle_forks
+    }
+
+    pub fn get_control_s(&self) -> f64 {
+        if self.control_s > 0.0 { self.control_s } else { self.phase_s }
+    }
+
+    /// Returns the relative frequency of a production key.
+    pub fn get_key_weight(&self, key_index: u32) -> f64 {
+        f64::from(key_index + 1).powf(-self.zipf_exponent)
     }
 
     /// A block is a range of partitions that `fan_out` groups read and one process writes.

@@ -57,7 +57,7 @@ impl Agent {
                     Ok(()) => self.count_operation(clock),
                     Err(error) => {
                         error_count += 1;
-                        self.record_error(error);
+                        self.shared.record_error(error);
                         tokio::time::sleep(ERROR_DELAY).await;
                     }
                 }

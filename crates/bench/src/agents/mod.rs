@@ -1,6 +1,8 @@
 //! The agents of one process: their preparation, their schedule and their idle polling.
 
 mod abuse;
+mod events;
+mod retention;
 mod task;
 
 use std::sync::Arc;
@@ -9,11 +11,15 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 use forklog_client::{Client, Connection, FetchOptions, TopicPartition};
 use futures::{StreamExt, TryStreamExt, stream};
+use rand::distr::weighted::WeightedIndex;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
+use tokio::sync::Mutex;
 use tokio::time::timeout_at;
 
-use crate::checker::{ExpectedLog, ReplayChecker, Violation};
+use events::AgentEvents;
+
+use crate::checker::{Digest, ExpectedLog, ReplayChecker, Violation};
 use crate::history::HistoryLayout;
 use crate::measurements::{Counter, Latency, Recorder};
 use crate::operations::{LogEnd, check_records, classify_read_error, create_client};
@@ -31,25 +37,51 @@ struct Shared {
     format: RecordFormat,
     layout: HistoryLayout,
     recorder: Arc<Recorder>,
+    partition_distribution: WeightedIndex<f64>,
+}
+
+impl Shared {
+    fn create_client(&self, agent_index: u32) -> Client {
+        let is_production = self.plan.workload.behavior == Behavior::Backfill;
+        let client_id =
+            format!("{}-{agent_index}", if is_production { "backfill" } else { "agent" });
+        create_client(&self.plan.bootstrap_servers, &client_id)
+    }
+
+    fn record_error(&self, error: anyhow::Error) {
+        let mut measurements = self.recorder.lock();
+        if error.is::<Violation>() {
+            measurements.violations.add(error);
+        } else {
+            measurements.agent_errors.add(error);
+        }
+    }
 }
 
 /// A fork and what its agent knows of it.
 #[derive(Clone)]
-struct ActiveFork {
+struct ForkModel {
     name: String,
     is_wide: bool,
     /// The partition that is replayed.
     log: ExpectedLog,
     fork_offset: i64,
+    is_nested: bool,
+    replay_start_offset: i64,
+    /// Of the production records from `replay_start_offset`, once they have been replayed.
+    production_digest: Digest,
 }
+
+type IdleForks = Arc<Mutex<Vec<ForkModel>>>;
 
 struct Agent {
     shared: Arc<Shared>,
     index: u32,
     random: SmallRng,
     fork_count: u32,
-    active_fork: Option<ActiveFork>,
-    /// Forks that can exist, the active one included.
+    active_fork: Option<ForkModel>,
+    idle_forks: IdleForks,
+    /// The other forks that can exist, the active one included.
     fork_names: Vec<String>,
     /// To the leader of the active fork. A whole client would hold its metadata too.
     poll_connection: Option<Connection>,
@@ -71,9 +103,14 @@ impl AgentLoad {
             plan.supports_forks || !abuse::requires_forks(behavior),
             "the behavior {behavior:?} needs forks, which the cluster does not support"
         );
+        ensure!(
+            plan.supports_forks || !plan.workload.has_fork_scenario(),
+            "--retention-ms, --burst-forks and --drop-idle-forks need forks, which the cluster does not support"
+        );
         let indexes = share.select_items(plan.workload.agents);
         let (format, layout) = (plan.get_record_format(), plan.get_history_layout());
-        let shared = Arc::new(Shared { plan, format, layout, recorder });
+        let partition_distribution = retention::create_partition_distribution(&plan.workload);
+        let shared = Arc::new(Shared { plan, format, layout, recorder, partition_distribution });
         let preparations = stream::iter(indexes).map(async |index| {
             let mut agent = Agent::new(shared.clone(), index);
             let preparation = async move { agent.prepare_forks().await.map(|()| agent) };
@@ -85,7 +122,14 @@ impl AgentLoad {
     }
 
     pub async fn run(self, clock: RunClock) -> anyhow::Result<()> {
-        let tasks = self.agents.into_iter().map(|agent| tokio::spawn(agent.run(clock)));
+        let tasks = self.agents.into_iter().map(|agent| {
+            let events = AgentEvents::new(&agent);
+            tokio::spawn(async move {
+                let (mut agent, burst_names) = tokio::join!(agent.run(clock), events.run(clock));
+                agent.fork_names.extend(burst_names);
+                agent
+            })
+        });
         let agents = futures::future::try_join_all(tasks).await?;
         stream::iter(agents).for_each_concurrent(SETUP_CONCURRENCY, Agent::clean_up).await;
         Ok(())
@@ -102,6 +146,7 @@ impl Agent {
             random,
             fork_count: 0,
             active_fork: None,
+            idle_forks: IdleForks::default(),
             fork_names: Vec::new(),
             poll_connection: None,
         }
@@ -116,10 +161,7 @@ impl Agent {
     }
 
     fn create_client(&self) -> Client {
-        let is_production = self.get_workload().behavior == Behavior::Backfill;
-        let client_id =
-            format!("{}-{}", if is_production { "backfill" } else { "agent" }, self.index);
-        create_client(&self.shared.plan.bootstrap_servers, &client_id)
+        self.shared.create_client(self.index)
     }
 
     /// Returns at the end of the timeline, so that no cleanup disturbs a control phase.
@@ -147,22 +189,13 @@ impl Agent {
                         recorder.add_count(time, Counter::TasksDone, 1);
                         recorder.record_latency(time, Latency::Task, clock.get_time() - time);
                     }
-                    Err(error) => self.record_error(error),
+                    Err(error) => self.shared.record_error(error),
                 }
             }
             self.poll_until(clock, period.arrivals.end).await;
         }
         clock.sleep_until(timeline.get_end()).await;
         self
-    }
-
-    fn record_error(&self, error: anyhow::Error) {
-        let mut measurements = self.shared.recorder.lock();
-        if error.is::<Violation>() {
-            measurements.violations.add(error);
-        } else {
-            measurements.agent_errors.add(error);
-        }
     }
 
     /// Keeps the fork in use, and checks that no record appears on it.
@@ -173,7 +206,7 @@ impl Agent {
             if let Ok(Err(error)) =
                 timeout_at(clock.to_instant(end_time).into(), self.poll_fork()).await
             {
-                self.record_error(error.context("cannot poll a fork"));
+                self.shared.record_error(error.context("cannot poll a fork"));
             }
             time += POLL_INTERVAL;
         }
@@ -196,8 +229,9 @@ impl Agent {
         Ok(())
     }
 
-    async fn clean_up(self) {
+    async fn clean_up(mut self) {
         if self.shared.plan.needs_cleanup {
+            self.fork_names.extend(self.idle_forks.lock().await.drain(..).map(|fork| fork.name));
             // A fork that is not dropped here ends with its lease.
             self.create_client().delete_topics(&self.fork_names).await;
         }

@@ -7,8 +7,8 @@ use anyhow::Context;
 use forklog_client::{Client, ForkOptions, Producer, ProducerConfig, TopicPartition};
 use rand::Rng;
 
-use super::{ActiveFork, Agent};
-use crate::checker::{ExpectedLog, ReplayChecker, Violation};
+use super::{Agent, ForkModel};
+use crate::checker::{Digest, ExpectedLog, ReplayChecker, Violation};
 use crate::measurements::{Counter, Latency};
 use crate::operations::{
     LogEnd, ReadProgress, check_records, create_fork, fetch_first_batch, get_end_offset,
@@ -27,7 +27,7 @@ pub(super) struct ForkRequest {
     /// Writes to the fork under this ID.
     pub source: Source,
     /// With `is_at_end`, its fork offset is only a lower bound.
-    pub fork: ActiveFork,
+    pub fork: ForkModel,
     is_at_end: bool,
 }
 
@@ -36,17 +36,32 @@ impl Agent {
         if !self.uses_forks() {
             return Ok(());
         }
-        let client = self.create_client();
-        let mut request = self.choose_fork();
+        let (client, shared) = (self.create_client(), self.shared.clone());
+        let workload = &shared.plan.workload;
+        let mut request = self.choose_task_fork(&client).await?;
+        // No poll renews it before the agents start.
+        request.options.lease_ms = None;
         self.create_requested_fork(&client, &mut request).await?;
+        if workload.has_retention() {
+            self.resolve_replay_start(&client, &mut request.fork).await?;
+        }
         self.write_records(&client, &mut request, INITIAL_RECORD_COUNT).await?;
         self.activate_fork(&client, request.fork).await;
 
-        let workload = self.get_workload();
+        let mut idle_forks = Vec::new();
         for _ in (self.index..workload.idle_forks).step_by(workload.agents as usize) {
-            let request = self.choose_fork();
+            // With retention, only the idle forks inherit the preloaded history.
+            let parent = if workload.has_retention() {
+                idle_forks.last()
+            } else {
+                self.active_fork.as_ref()
+            };
+            let request = self.choose_fork_with_parent(parent.cloned());
             create_fork(&client, &request.fork.name, &request.options).await?;
+            self.fork_names.retain(|name| *name != request.fork.name);
+            idle_forks.push(request.fork);
         }
+        *self.idle_forks.lock().await = idle_forks;
         Ok(())
     }
 
@@ -55,15 +70,15 @@ impl Agent {
         let shared = self.shared.clone();
         let (workload, recorder) = (&shared.plan.workload, &shared.recorder);
         let client = self.create_client();
-        let mut request = self.choose_fork();
+        let mut request = self.choose_task_fork(&client).await?;
         // This also connects the client, before anything is timed.
         let parent_end_offset =
             get_end_offset(&client, &request.options.parent, request.fork.log.partition).await?;
         if request.is_at_end {
             self.set_fork_offset(&mut request.fork, parent_end_offset);
         }
-        let start_offset = (request.fork.fork_offset - shared.layout.replay_record_count).max(0);
         if !self.uses_forks() {
+            let start_offset = self.get_replay_start(request.fork.fork_offset);
             let checker = ReplayChecker::new(shared.format, request.fork.log, start_offset);
             return self
                 .replay(&client, clock, &shared.plan.topic, &mut [checker], LogEnd::Open)
@@ -78,16 +93,28 @@ impl Agent {
             (true, Some(_)) => Latency::TimestampForkCreation,
         };
         recorder.record_latency(time, name, clock.get_time() - creation_time);
-        let partition = TopicPartition::new(&request.fork.name, request.fork.log.partition as i32);
-        let first_records = fetch_first_batch(&client, &partition, start_offset).await?;
-        recorder.record_latency(time, Latency::ForkFirstRecord, clock.get_time() - creation_time);
+        if workload.has_retention() {
+            self.replay_recent_prefix(&client, clock, &mut request).await?;
+            self.replay_pinned_prefixes(&client, clock).await?;
+        } else {
+            let start_offset = self.get_replay_start(request.fork.fork_offset);
+            let partition =
+                TopicPartition::new(&request.fork.name, request.fork.log.partition as i32);
+            let first_records = fetch_first_batch(&client, &partition, start_offset).await?;
+            recorder.record_latency(
+                time,
+                Latency::ForkFirstRecord,
+                clock.get_time() - creation_time,
+            );
 
-        self.resolve_fork_offset(&client, &mut request).await?;
-        let mut checker = ReplayChecker::new(shared.format, request.fork.log.clone(), start_offset);
-        self.record_replay(clock, check_records(first_records, &mut checker, LogEnd::Exact)?);
-        let mut checkers = [checker];
-        self.replay(&client, clock, &request.fork.name, &mut checkers, LogEnd::Exact).await?;
-        self.compare_with_topic(&client, &request.fork.log, start_offset, &checkers[0]).await?;
+            self.resolve_fork_offset(&client, &mut request).await?;
+            let mut checker =
+                ReplayChecker::new(shared.format, request.fork.log.clone(), start_offset);
+            self.record_replay(clock, check_records(first_records, &mut checker, LogEnd::Exact)?);
+            let mut checkers = [checker];
+            self.replay(&client, clock, &request.fork.name, &mut checkers, LogEnd::Exact).await?;
+            self.compare_with_topic(&client, &request.fork.log, start_offset, &checkers[0]).await?;
+        }
 
         let (mut checkers, byte_count) =
             self.write_records(&client, &mut request, workload.fork_records).await?;
@@ -120,43 +147,89 @@ impl Agent {
         Ok(())
     }
 
-    pub(super) fn choose_fork(&mut self) -> ForkRequest {
-        let (name, source) = self.allocate_fork_name();
-        let (plan, layout, random) = (&self.shared.plan, self.shared.layout, &mut self.random);
-        let parent = self.active_fork.as_ref();
-        let (mut options, mut is_at_end) = (ForkOptions::new(&plan.topic), false);
-        let (log, is_wide);
-        if let Some(parent) = parent.filter(|_| random.random_bool(plan.workload.nested_share)) {
-            let offset = random.random_range(parent.fork_offset..=parent.log.get_end_offset());
-            options.parent = parent.name.clone();
-            options.offsets.insert(parent.log.partition as i32, offset);
-            (log, is_wide) = (parent.log.fork_at(offset), parent.is_wide);
+    async fn choose_task_fork(&mut self, client: &Client) -> anyhow::Result<ForkRequest> {
+        if self.get_workload().has_retention() {
+            self.choose_recent_fork(client).await
         } else {
-            let partition = match plan.workload.behavior {
-                Behavior::HotPartition => 0,
-                _ => random.random_range(0..layout.deep_partition_count),
-            };
-            let record_count = layout.deep_record_count;
-            let mut offset = random.random_range(layout.replay_record_count..=record_count);
-            match random.random_range(0..3) {
-                0 => (offset, is_at_end) = (record_count, true),
-                1 if offset < record_count => {
-                    options.timestamp = Some(layout.get_timestamp(partition, offset));
-                }
-                _ => options.offsets = [(partition as i32, offset)].into(),
-            }
-            log = ExpectedLog::new(partition, record_count, offset);
-            is_wide = random.random_bool(plan.workload.wide_share);
+            Ok(self.choose_fork())
         }
+    }
+
+    pub(super) fn choose_fork(&mut self) -> ForkRequest {
+        self.choose_fork_with_parent(self.active_fork.clone())
+    }
+
+    /// Returns a fork of `parent` or of the preloaded history.
+    fn choose_fork_with_parent(&mut self, parent: Option<ForkModel>) -> ForkRequest {
+        let (plan, layout, random) = (&self.shared.plan, self.shared.layout, &mut self.random);
+        if let Some(parent) = parent.filter(|_| random.random_bool(plan.workload.nested_share)) {
+            return self.choose_nested_fork(&parent);
+        }
+        let (mut options, mut is_at_end) = (ForkOptions::new(&plan.topic), false);
+        let partition = match plan.workload.behavior {
+            Behavior::HotPartition => 0,
+            _ => random.random_range(0..layout.deep_partition_count),
+        };
+        let record_count = layout.deep_record_count;
+        let mut offset = random.random_range(layout.replay_record_count..=record_count);
+        match random.random_range(0..3) {
+            0 => (offset, is_at_end) = (record_count, true),
+            1 if offset < record_count => {
+                options.timestamp = Some(layout.get_timestamp(partition, offset));
+            }
+            _ => options.offsets = [(partition as i32, offset)].into(),
+        }
+        let log = ExpectedLog::new(partition, record_count, offset);
+        let is_wide = random.random_bool(plan.workload.wide_share);
+        self.create_fork_request(options, log, is_wide, is_at_end)
+    }
+
+    /// The fork point is inside the tail of `parent`.
+    pub(super) fn choose_nested_fork(&mut self, parent: &ForkModel) -> ForkRequest {
+        let offset = self.random.random_range(parent.fork_offset..=parent.log.get_end_offset());
+        let offsets = [(parent.log.partition as i32, offset)].into();
+        let options = ForkOptions { offsets, ..ForkOptions::new(&parent.name) };
+        let mut request =
+            self.create_fork_request(options, parent.log.fork_at(offset), parent.is_wide, false);
+        request.fork.is_nested = true;
+        request.fork.replay_start_offset = parent.replay_start_offset;
+        request.fork.production_digest = parent.production_digest;
+        request
+    }
+
+    pub(super) fn create_fork_request(
+        &mut self,
+        mut options: ForkOptions,
+        log: ExpectedLog,
+        is_wide: bool,
+        is_at_end: bool,
+    ) -> ForkRequest {
+        let (name, source) = self.allocate_fork_name();
         options.partitions = (!is_wide).then(|| vec![log.partition as i32]);
-        let fork = ActiveFork { name, is_wide, fork_offset: log.get_end_offset(), log };
+        let fork_offset = log.get_end_offset();
+        let fork = ForkModel {
+            name,
+            is_wide,
+            log,
+            fork_offset,
+            is_nested: false,
+            replay_start_offset: self.get_replay_start(fork_offset),
+            production_digest: Digest::default(),
+        };
         ForkRequest { options, source, fork, is_at_end }
     }
 
+    pub(super) fn get_replay_start(&self, fork_offset: i64) -> i64 {
+        (fork_offset - self.shared.layout.replay_record_count).max(0)
+    }
+
     /// For a fork of the topic itself.
-    fn set_fork_offset(&self, fork: &mut ActiveFork, offset: i64) {
-        fork.log =
-            ExpectedLog::new(fork.log.partition, self.shared.layout.deep_record_count, offset);
+    fn set_fork_offset(&self, fork: &mut ForkModel, offset: i64) {
+        fork.log = ExpectedLog::new(
+            fork.log.partition,
+            self.shared.layout.get_record_count(fork.log.partition),
+            offset,
+        );
         fork.fork_offset = offset;
     }
 
@@ -171,7 +244,7 @@ impl Agent {
 
     /// Checks the new fork's end offset. "The end" lies between the parent's end offsets before
     /// and after the creation.
-    async fn resolve_fork_offset(
+    pub(super) async fn resolve_fork_offset(
         &self,
         client: &Client,
         request: &mut ForkRequest,
@@ -207,7 +280,7 @@ impl Agent {
     }
 
     /// Checks that the production records that `replayed` saw are those of the topic.
-    async fn compare_with_topic(
+    pub(super) async fn compare_with_topic(
         &self,
         client: &Client,
         log: &ExpectedLog,
@@ -288,7 +361,7 @@ impl Agent {
     }
 
     /// Returns the previous fork.
-    async fn activate_fork(&mut self, client: &Client, fork: ActiveFork) -> Option<ActiveFork> {
+    async fn activate_fork(&mut self, client: &Client, fork: ForkModel) -> Option<ForkModel> {
         let partition = TopicPartition::new(&fork.name, fork.log.partition as i32);
         self.poll_connection = client.get_leader_connection(&partition).await.ok();
         self.active_fork.replace(fork)

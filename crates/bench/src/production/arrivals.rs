@@ -27,7 +27,7 @@ pub fn generate_arrivals(
     producer_count: usize,
 ) -> anyhow::Result<impl Iterator<Item = Arrival> + Send + 'static> {
     let partition_count = workload.partitions;
-    let get_weight = |key_index: &u32| f64::from(key_index + 1).powf(-workload.zipf_exponent);
+    let get_weight = |key_index: &u32| workload.get_key_weight(*key_index);
     let keys: Vec<_> = (0..workload.keys)
         .filter(|key| is_selected(get_key_partition(*key, partition_count)))
         .collect();

@@ -12,6 +12,7 @@ pub use table::{format_columns, format_figure};
 use crate::histogram::{LatencyHistogram, LatencySummary};
 use crate::measurements::{Counter, Latency, Measurements, PhaseMeasurements};
 use crate::plan::Plan;
+use crate::series::DiskRelease;
 use crate::timeline::{PhaseKind, Timeline};
 use crate::workload::BYTES_PER_MB;
 
@@ -128,6 +129,8 @@ pub struct Report {
     /// Delivery p99 with agents over that of the control.
     pub p99_ratio: Option<f64>,
     pub records_checked: u64,
+    /// After the drop of the idle forks.
+    pub disk_release: Option<DiskRelease>,
     pub phases: Vec<PhaseSummary>,
     pub raw: RunResult,
 }
@@ -137,12 +140,13 @@ impl Report {
         let timeline = Timeline::new(&raw.plan.workload);
         raw.measurements.phases.resize_with(timeline.phases.len(), Default::default);
         let phases = || timeline.phases.iter().zip(&raw.measurements.phases);
-        let summarize_kind = |kind| {
+        let summarize_kind = |kind, duration_s| {
             let selected = phases().filter(|(phase, _)| phase.kind == kind).map(|(_, all)| all);
-            PhaseSummary::new(kind, raw.plan.workload.phase_s, &selected.collect::<Vec<_>>())
+            PhaseSummary::new(kind, duration_s, &selected.collect::<Vec<_>>())
         };
-        let control = summarize_kind(PhaseKind::Control);
-        let agents = (raw.plan.workload.agents > 0).then(|| summarize_kind(PhaseKind::Agents));
+        let control = summarize_kind(PhaseKind::Control, raw.plan.workload.get_control_s());
+        let agents = (raw.plan.workload.agents > 0)
+            .then(|| summarize_kind(PhaseKind::Agents, raw.plan.workload.phase_s));
         let agents_p99_ms = agents.as_ref().and_then(PhaseSummary::get_delivery_p99_ms);
         let summaries = phases().map(|(phase, measurements)| {
             let duration_s = (phase.span.end - phase.span.start).as_secs_f64();
@@ -157,6 +161,9 @@ impl Report {
             control,
             agents,
             records_checked: raw.measurements.phases.iter().map(count_records).sum(),
+            disk_release: timeline.drop_time.and_then(|time| {
+                DiskRelease::find(&raw.measurements.server_samples, time.as_secs_f64())
+            }),
             phases: summaries.collect(),
             raw,
         }

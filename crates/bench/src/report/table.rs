@@ -4,6 +4,7 @@ use super::{PhaseSummary, Report};
 use crate::histogram::LatencySummary;
 use crate::measurements::Latency;
 use crate::timeline::PhaseKind;
+use crate::workload::BYTES_PER_MB;
 
 type Statistic = (&'static str, fn(&LatencySummary) -> f64);
 type Figure = (&'static str, fn(&PhaseSummary) -> Option<f64>);
@@ -13,7 +14,7 @@ const P99: Statistic = ("p99", |summary| summary.p99_ms);
 const P999: Statistic = ("p99.9", |summary| summary.p999_ms);
 const MAX: Statistic = ("max", |summary| summary.max_ms);
 
-const LATENCY_ROWS: [(&str, Latency, &[Statistic]); 9] = [
+const LATENCY_ROWS: [(&str, Latency, &[Statistic]); 11] = [
     ("delivery", Latency::Delivery, &[P50, P99, P999, MAX]),
     ("acknowledgement", Latency::Acknowledgement, &[P50, P99]),
     ("append gap", Latency::AppendGap, &[MAX]),
@@ -23,6 +24,8 @@ const LATENCY_ROWS: [(&str, Latency, &[Statistic]); 9] = [
     ("fork creation, all by timestamp", Latency::TimestampForkCreation, &[P50, P99]),
     ("fork creation to first record", Latency::ForkFirstRecord, &[P50, P99]),
     ("agent task", Latency::Task, &[P50, P99]),
+    ("burst start to fork creation", Latency::BurstCreation, &[P50, MAX]),
+    ("drop start to idle fork's drop", Latency::IdleForkDrop, &[P50, MAX]),
 ];
 
 const FIGURE_ROWS: [Figure; 14] = [
@@ -121,6 +124,11 @@ pub(super) fn format_headline(report: &Report) -> String {
         ("replay_mb_s", report.agents.as_ref().map(|agents| agents.replay_mb_s)),
         ("tasks_done_percent", (phase.tasks_started > 0).then_some(done_percent)),
         ("server_cores", phase.server_cpu_cores),
+        (
+            "released_mb",
+            report.disk_release.map(|release| release.released_bytes as f64 / BYTES_PER_MB),
+        ),
+        ("release_s", report.disk_release.map(|release| release.duration_s)),
         ("production_errors", Some(measurements.production_errors.count as f64)),
         ("records_checked", Some(report.records_checked as f64)),
         ("failed_checks", Some(measurements.violations.count as f64)),
