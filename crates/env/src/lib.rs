@@ -33,8 +33,11 @@ pub type HashSet<T> = std::collections::HashSet<T, foldhash::fast::FixedState>;
 /// The threads on which a task runs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Pool {
-    /// Production connections and shard replication.
+    /// Production connections.
     Production,
+    /// One thread for the shards' Raft host and its peer connections. An append passes it several
+    /// times, and must not wait behind a round of fetches each time.
+    Replication,
     /// The controller, segment flushes, checkpoints, catch-up reads, repair and HTTP.
     Background,
     /// Fork and agent work, at the lowest scheduling priority.

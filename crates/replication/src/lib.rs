@@ -14,7 +14,7 @@ mod wal_record;
 
 pub use host::{GroupStatus, Host, HostOptions, HostStatistics, Priority, Replicas, StatusTable};
 pub use machine::{GroupFiles, GroupId, NodeId, ReplicaError, StateMachine};
-pub use replica::Replica;
+pub use replica::{Lease, Replica};
 pub use transport::{
     Channel, Dialer, PeerConnection, RpcClient, RpcError, RpcHandler, accept_peer, serve_rpc,
 };

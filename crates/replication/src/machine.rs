@@ -38,7 +38,15 @@ pub trait StateMachine: Sized + Send + Sync + 'static {
     fn handle_durable_checkpoint(&mut self, _index: u64) {}
 
     /// The entries up to `index`, a durable checkpoint, left memory. Drop references to them.
-    fn release_entries(&mut self, _index: u64) {}
+    /// The result is dropped on a background thread.
+    fn release_entries(&mut self, _index: u64) -> Box<dyn Send> {
+        Box::new(())
+    }
+
+    /// Whether so much has changed that a later checkpoint would take too long.
+    fn is_checkpoint_due(&self) -> bool {
+        false
+    }
 
     fn handle_leadership_loss(&mut self) {}
 }

@@ -141,7 +141,7 @@ async fn open_node(environment: Environment, config: NodeConfig) -> io::Result<A
     let shard_options = HostOptions {
         checkpoint_bytes: config.segment_size_kb.map(|size_kb| size_kb << 10),
         sync_monitor: Some(sync_monitor.clone()),
-        ..create_host_options("shards", Channel::ShardRaft, Pool::Production, budget.write_cache)
+        ..create_host_options("shards", Channel::ShardRaft, Pool::Replication, budget.write_cache)
     };
     let metrics = Metrics::new(sync_monitor);
     let (suspect_segments, suspect_receiver) = mpsc::unbounded_channel();

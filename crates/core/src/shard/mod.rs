@@ -85,12 +85,13 @@ pub struct Shard {
 }
 
 impl Shard {
-    /// Applies a committed entry, and calls `on_append` for each log that grew.
+    /// Applies a committed entry, and calls `on_change` with each acknowledged batch, a retry's
+    /// included, and without one for each log whose start may move.
     pub fn apply(
         &mut self,
         term: u64,
         entry: &Bytes,
-        mut on_append: impl FnMut(LogId),
+        mut on_change: impl FnMut((LogId, Option<&StoredBatch>)),
     ) -> ShardOutput {
         let (command, rest) =
             postcard::take_from_bytes(entry).expect("a committed entry is a command");
@@ -100,9 +101,9 @@ impl Shard {
                 let append_item = |item: AppendItem| {
                     let bytes = batches.split_to(item.batch_size as usize);
                     let batch = StoredBatch { base_offset: 0, leader_epoch: term as i32, bytes };
-                    let result = self.append_batch(&item, batch, append_time_ms);
-                    if result.is_ok() {
-                        on_append(item.log_id);
+                    let result = self.append_batch(&item, batch.clone(), append_time_ms);
+                    if let Ok(Appended { base_offset, .. }) = result {
+                        on_change((item.log_id, Some(&StoredBatch { base_offset, ..batch })));
                     }
                     result
                 };
@@ -125,7 +126,10 @@ impl Shard {
                 self.close_topic(topic_id);
                 return ShardOutput::TopicClosed;
             }
-            ShardCommand::TrimLogs { logs } => return self.trim_logs(logs),
+            ShardCommand::TrimLogs { logs } => {
+                logs.iter().for_each(|(log_id, ..)| on_change((*log_id, None)));
+                return self.trim_logs(logs);
+            }
             ShardCommand::DropOwners { catalog_index, owners } => {
                 return self.drop_owners(catalog_index, owners);
             }

@@ -22,6 +22,7 @@ thread_local! {
 
 pub(super) struct SystemRuntime {
     production: Handle,
+    replication: Handle,
     background: Handle,
     fork: Handle,
 }
@@ -30,6 +31,7 @@ impl SystemRuntime {
     pub(super) fn start_pools(thread_counts: ThreadCounts) -> io::Result<Self> {
         Ok(Self {
             production: start_pool("production", thread_counts.production, || ())?,
+            replication: start_pool("replication", 1, || ())?,
             background: start_pool("background", thread_counts.background, || ())?,
             fork: start_pool("fork", thread_counts.fork, set_idle_priority)?,
         })
@@ -37,7 +39,12 @@ impl SystemRuntime {
 
     pub(super) fn from_current_runtime() -> Self {
         let handle = Handle::current();
-        Self { production: handle.clone(), background: handle.clone(), fork: handle }
+        Self {
+            production: handle.clone(),
+            replication: handle.clone(),
+            background: handle.clone(),
+            fork: handle,
+        }
     }
 }
 
@@ -75,6 +82,7 @@ impl Runtime for SystemRuntime {
     fn spawn(&self, pool: Pool, task: BoxFuture<'static, ()>) {
         match pool {
             Pool::Production => drop(self.production.spawn(task)),
+            Pool::Replication => drop(self.replication.spawn(task)),
             Pool::Background => drop(self.background.spawn(task)),
             Pool::Fork => drop(self.fork.spawn(task)),
             Pool::Dedicated => spawn_dedicated_thread(task),

@@ -31,7 +31,7 @@ impl<M: StateMachine> Replicas<M> {
                 .min_by_key(|r| (r.is_follower_behind_checkpoint(), r.get_oldest_evictable_time()))
             {
                 Some(replica) if memory_bytes > get_limit(replica) => {
-                    replica.evict_oldest_entries()
+                    replica.evict_oldest_entries(&self.context.environment)
                 }
                 _ => break memory_bytes,
             }

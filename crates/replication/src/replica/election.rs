@@ -81,7 +81,8 @@ impl<M: StateMachine> Replica<M> {
         }
         if let Some(term) = leader_term {
             tracing::debug!(group_id = self.group_id, term, "became leader");
-            self.leadership = Some(Leadership::new(term, self.iter_peers()));
+            self.leadership =
+                Some(Leadership::new(term, self.iter_peers(), self.get_lease_duration()));
             self.raft.ping();
         }
     }
@@ -146,7 +147,7 @@ impl<M: StateMachine> Replica<M> {
         };
         if let Some(&target) = candidates.iter().find(is_eligible) {
             tracing::debug!(group_id = self.group_id, target, "transferring leadership");
-            leadership.is_lease_revoked = true;
+            leadership.revoke_lease();
             self.raft.transfer_leader(target.into());
         }
     }

@@ -4,6 +4,8 @@
 //! both confirms the reads that arrived before it and starts the lease.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use tokio::sync::oneshot;
@@ -26,9 +28,31 @@ pub(super) struct Follower {
     pub recovery_nonce: Option<u64>,
 }
 
-pub(super) struct Leadership<M: StateMachine> {
-    pub term: u64,
+/// One term's lease, which other threads can check without a call to the host.
+pub struct Lease {
     start_time: Instant,
+    /// Nanoseconds after `start_time`. It is 0 before the leader is established and after its term.
+    expiry_stamp: AtomicU64,
+}
+
+impl Lease {
+    /// Whether no other replica can be leader at `now`, so that this one's state is current.
+    pub fn is_valid(&self, now: Instant) -> bool {
+        (now.saturating_duration_since(self.start_time).as_nanos() as u64)
+            < self.expiry_stamp.load(Ordering::SeqCst)
+    }
+}
+
+impl<M: StateMachine> Drop for Leadership<M> {
+    fn drop(&mut self) {
+        self.revoke_lease();
+    }
+}
+
+pub(super) struct Leadership<M: StateMachine> {
+    pub lease: Arc<Lease>,
+    lease_duration: Duration,
+    pub term: u64,
     last_stamp: u64,
     quorum_stamp: u64,
     pub followers: BTreeMap<NodeId, Follower>,
@@ -46,10 +70,15 @@ pub(super) struct Leadership<M: StateMachine> {
 }
 
 impl<M: StateMachine> Leadership<M> {
-    pub fn new(term: u64, follower_ids: impl Iterator<Item = NodeId>) -> Self {
+    pub fn new(
+        term: u64,
+        follower_ids: impl Iterator<Item = NodeId>,
+        lease_duration: Duration,
+    ) -> Self {
         Self {
             term,
-            start_time: Instant::now(),
+            lease: Arc::new(Lease { start_time: Instant::now(), expiry_stamp: AtomicU64::new(0) }),
+            lease_duration,
             last_stamp: 0,
             quorum_stamp: 0,
             followers: follower_ids.map(|node_id| (node_id, Follower::default())).collect(),
@@ -64,15 +93,17 @@ impl<M: StateMachine> Leadership<M> {
 
     /// Returns the nanoseconds since the election, strictly increasing.
     pub fn create_stamp(&mut self, now: Instant) -> u64 {
-        self.last_stamp = ((now - self.start_time).as_nanos() as u64).max(self.last_stamp + 1);
+        self.last_stamp =
+            ((now - self.lease.start_time).as_nanos() as u64).max(self.last_stamp + 1);
         if self.followers.is_empty() {
             self.quorum_stamp = self.last_stamp;
+            self.extend_lease();
         }
         self.last_stamp
     }
 
     pub fn is_stamp_younger_than(&self, stamp: u64, now: Instant, age: Duration) -> bool {
-        stamp > 0 && now < self.start_time + Duration::from_nanos(stamp) + age
+        stamp > 0 && now < self.lease.start_time + Duration::from_nanos(stamp) + age
     }
 
     pub fn record_echo(&mut self, node_id: NodeId, stamp: u64, is_healthy: bool) {
@@ -87,12 +118,19 @@ impl<M: StateMachine> Leadership<M> {
         let has_quorum =
             |stamp: &u64| stamps().filter(|other| other >= stamp).count() >= required_count;
         self.quorum_stamp = stamps().filter(has_quorum).max().unwrap_or(0);
+        self.extend_lease();
     }
 
-    pub fn has_lease(&self, now: Instant, lease_duration: Duration) -> bool {
-        self.is_established
-            && !self.is_lease_revoked
-            && self.is_stamp_younger_than(self.quorum_stamp, now, lease_duration)
+    pub fn extend_lease(&self) {
+        if self.is_established && !self.is_lease_revoked && self.quorum_stamp > 0 {
+            let expiry_stamp = self.quorum_stamp + self.lease_duration.as_nanos() as u64;
+            self.lease.expiry_stamp.store(expiry_stamp, Ordering::SeqCst);
+        }
+    }
+
+    pub fn revoke_lease(&mut self) {
+        self.is_lease_revoked = true;
+        self.lease.expiry_stamp.store(0, Ordering::SeqCst);
     }
 
     pub fn enqueue_read(&mut self, read: ConfirmedRead<M>) {

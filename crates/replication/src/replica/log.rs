@@ -120,10 +120,12 @@ impl ReplicaLog {
         self.entries.extend(entries);
     }
 
-    pub fn remove_through(&mut self, position: LogPosition) {
-        let removed = self.entries.drain(..(position.index - self.start.index) as usize);
-        self.memory_bytes -= removed.map(|entry| get_memory_size(&entry)).sum::<u64>();
+    pub fn remove_through(&mut self, position: LogPosition) -> Vec<Entry> {
+        let removed: Vec<_> =
+            self.entries.drain(..(position.index - self.start.index) as usize).collect();
+        self.memory_bytes -= removed.iter().map(get_memory_size).sum::<u64>();
         self.start = position;
+        removed
     }
 }
 

@@ -18,6 +18,7 @@ use raft::{RaftState, RawNode};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::Instant;
 
+pub use self::leadership::Lease;
 use self::leadership::{Leadership, ProposalReply};
 use self::log::{LogPosition, ReplicaLog};
 use self::recovery::Recovery;
@@ -212,9 +213,9 @@ impl<M: StateMachine> Replica<M> {
         self.leadership.as_ref().filter(|l| l.is_established).map(|leadership| leadership.term)
     }
 
-    /// Whether no other replica can be leader at `now`, so that the state is current.
-    pub fn has_lease(&self, now: Instant) -> bool {
-        self.leadership.as_ref().is_some_and(|l| l.has_lease(now, self.get_lease_duration()))
+    /// The lease of the term that [`Self::get_leader_term`] returns.
+    pub fn get_lease(&self) -> Option<&std::sync::Arc<Lease>> {
+        self.leadership.as_ref().filter(|l| l.is_established).map(|leadership| &leadership.lease)
     }
 
     /// Appends a command. `reply` gets the result of applying it, or is dropped if this replica

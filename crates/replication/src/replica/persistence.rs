@@ -159,12 +159,15 @@ impl<M: StateMachine> Replica<M> {
                 self.leadership.as_mut().filter(|l| !l.is_established && l.term == position.term)
             {
                 leadership.is_established = true;
+                leadership.extend_lease();
                 context.has_status_changed = true;
             }
         }
         // Groups of equal load would otherwise all flush at the same moment.
         let spread_percent = 75 + u64::from(self.group_id.wrapping_mul(37) % 50);
-        if self.checkpoints.applied_bytes_since >= context.checkpoint_bytes * spread_percent / 100 {
+        if self.checkpoints.applied_bytes_since >= context.checkpoint_bytes * spread_percent / 100
+            || self.machine.is_checkpoint_due()
+        {
             self.propose_checkpoint();
         }
     }
@@ -248,10 +251,13 @@ impl<M: StateMachine> Replica<M> {
         })
     }
 
-    pub(crate) fn evict_oldest_entries(&mut self) {
+    pub(crate) fn evict_oldest_entries(&mut self, environment: &forklog_env::Environment) {
         if let Some((_, position, _)) = self.checkpoints.evictable.pop_front() {
-            self.raft.mut_store().remove_through(position);
-            self.machine.release_entries(position.index);
+            let garbage = (
+                self.raft.mut_store().remove_through(position),
+                self.machine.release_entries(position.index),
+            );
+            environment.spawn(forklog_env::Pool::Background, async move { drop(garbage) });
         }
     }
 

@@ -32,7 +32,7 @@ pub(super) async fn collect_garbage(node: Arc<Node>) {
         }
         for &shard_id in &shard_ids {
             let _ = node
-                .access_shard(Priority::Low, shard_id, ShardMachine::remove_closed_watchers)
+                .access_shard(Priority::Low, shard_id, |machine| machine.watchers.remove_closed())
                 .await;
         }
         let table_index = node

@@ -8,6 +8,7 @@ mod reader;
 mod requests;
 mod retention;
 mod upkeep;
+mod watchers;
 
 use std::sync::Arc;
 
@@ -19,10 +20,11 @@ use forklog_storage::SegmentId;
 use tokio::sync::mpsc;
 
 pub(crate) use self::files::ShardFiles;
-pub(crate) use self::machine::{ShardMachine, Watcher};
+pub(crate) use self::machine::ShardMachine;
 pub(crate) use self::reader::{LogReader, ReadPlan};
 pub(crate) use self::requests::{ShardRequest, handle_request};
 pub(crate) use self::retention::advance_starts;
+pub(crate) use self::watchers::{LogChange, Subscriber, Watcher};
 use crate::error::Result;
 use crate::node::Node;
 

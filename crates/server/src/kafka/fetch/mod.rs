@@ -55,6 +55,13 @@ struct Pass {
 }
 
 impl Pass {
+    fn add_clean_slot(&mut self, slot_index: u32, slot: &mut session::Slot) {
+        slot.is_dirty = false;
+        if slot.reported_offsets.as_ref().is_none_or(|reported| *reported != slot.offsets) {
+            self.contents.push((slot_index, Content::Empty));
+        }
+    }
+
     fn add_failure(&mut self, slot_index: u32, error: RequestError) {
         self.contents.push((slot_index, Content::Failed(error)));
         self.has_failure_or_surplus = true;
@@ -113,7 +120,8 @@ impl Connection {
         self.resolve_session_topics().await;
         let max_bytes = max_bytes.min(MAX_RESPONSE_BYTES[self.client.get_class() as usize]);
 
-        let mut pass = self.read_dirty_slots(max_bytes, true).await;
+        self.fetch_session.check_leases();
+        let mut pass = self.read_dirty_slots(max_bytes).await;
         while pass.byte_count < min_bytes.min(max_bytes.max(1)) && !pass.has_failure_or_surplus {
             if pass.byte_count > 0 {
                 if Instant::now() >= deadline {
@@ -121,16 +129,16 @@ impl Connection {
                 }
                 sleep_until(deadline.min(Instant::now() + MIN_BYTES_POLL_INTERVAL)).await;
             } else if self.fetch_session.dirty_slots.is_empty() {
-                let Ok(Some(slot_index)) =
+                let Ok(Some(change)) =
                     timeout_at(deadline, self.fetch_session.changes.recv()).await
                 else {
                     break;
                 };
-                self.fetch_session.accept_change(slot_index);
+                self.fetch_session.accept_change(change);
             }
             let mut unchanged = std::mem::take(&mut pass.contents);
             self.requeue_slots(&unchanged);
-            pass = self.read_dirty_slots(max_bytes, false).await;
+            pass = self.read_dirty_slots(max_bytes).await;
             // Offsets that an earlier pass learned are still news to the client.
             unchanged.retain(|(_, content)| matches!(content, Content::Empty));
             if !unchanged.is_empty() {
@@ -208,12 +216,9 @@ impl Connection {
     }
 
     /// Builds the sources that the next visit's slots lack, and returns those that have one.
-    async fn prepare_reads(&mut self, pass: &mut Pass) -> Vec<SlotRead> {
-        let slot_count = self.fetch_session.dirty_slots.len().min(MAX_SLOTS_PER_VISIT);
-        let slot_indexes: SmallVec<[u32; 16]> =
-            self.fetch_session.dirty_slots.drain(..slot_count).collect();
+    async fn prepare_reads(&mut self, slot_indexes: &[u32], pass: &mut Pass) -> Vec<SlotRead> {
         let mut resolutions = Vec::new();
-        for &slot_index in &slot_indexes {
+        for &slot_index in slot_indexes {
             let session = &mut self.fetch_session;
             let slot = &mut session.slots[slot_index as usize];
             if slot.source.is_some() {
@@ -248,12 +253,12 @@ impl Connection {
                 Err(error) => pass.add_failure(slot_index, error),
             }
         }
-        let session = &self.fetch_session;
+        let (session, principal) = (&self.fetch_session, &self.client.principal);
         let create_read = |slot_index: u32| {
             let slot = &session.slots[slot_index as usize];
             let (shard_id, source) = slot.source.clone()?;
-            let catalog_index =
-                session.topics[slot.topic_index].target.as_ref().ok()?.get_catalog_index();
+            let target = session.topics[slot.topic_index].target.as_ref().ok()?;
+            let (catalog_index, class) = (target.get_catalog_index(), principal.get_class(target));
             let (fetch_offset, max_bytes, is_watched) =
                 (slot.fetch_offset, slot.max_bytes, slot.is_watched);
             Some(SlotRead {
@@ -264,44 +269,41 @@ impl Connection {
                 fetch_offset,
                 max_bytes,
                 is_watched,
+                class,
             })
         };
-        slot_indexes.into_iter().filter_map(create_read).collect()
+        slot_indexes.iter().copied().filter_map(create_read).collect()
     }
 
-    /// With `is_first_pass`, it also confirms that the clean slots are still at their end: an append
-    /// would have notified the session, and no other node can have acknowledged one under the lease.
-    async fn read_dirty_slots(&mut self, max_bytes: usize, is_first_pass: bool) -> Pass {
+    /// Serves each dirty slot from the batches that its shard has sent, or else asks the shard.
+    async fn read_dirty_slots(&mut self, max_bytes: usize) -> Pass {
         let session = &mut self.fetch_session;
-        while let Ok(slot_index) = session.changes.try_recv() {
-            session.accept_change(slot_index);
+        while let Ok(change) = session.changes.try_recv() {
+            session.accept_change(change);
         }
-        let mut shard_terms: SmallVec<_> = session
-            .shard_terms
-            .iter()
-            .filter(|_| is_first_pass)
-            .map(|(id, term)| (*id, *term))
-            .collect();
         let mut visit = Visit {
-            changes: session.change_sender.clone(),
+            subscriber: session.subscriber.clone(),
             remaining_bytes: max_bytes,
             is_response_empty: true,
         };
-        let (mut pass, mut deferred) = (Pass::default(), Vec::new());
-        while !self.fetch_session.dirty_slots.is_empty() || !shard_terms.is_empty() {
-            let reads = self.prepare_reads(&mut pass).await;
-            let (results, expired_terms) = visit
-                .read_slots(
-                    &self.client.node,
-                    self.client.get_class(),
-                    reads,
-                    std::mem::take(&mut shard_terms),
-                )
-                .await;
-            for (shard_id, _) in expired_terms {
-                self.fetch_session.invalidate_shard(shard_id);
+        let (mut pass, mut deferred, mut unknown) = (Pass::default(), Vec::new(), Vec::new());
+        while let Some(slot_index) = session.dirty_slots.pop_front() {
+            let slot = &mut session.slots[slot_index as usize];
+            match slot.read_tail(slot.max_bytes.min(visit.remaining_bytes)) {
+                None => unknown.push(slot_index),
+                Some(batches) if batches.is_empty() => pass.add_clean_slot(slot_index, slot),
+                Some(batches) if visit.reserve_bytes(count_bytes(&batches)) => {
+                    pass.byte_count += count_bytes(&batches);
+                    pass.contents.push((slot_index, Content::Batches(batches)));
+                }
+                Some(_) => deferred.push(slot_index),
             }
-            for result in results {
+        }
+        for slot_indexes in unknown.chunks(MAX_SLOTS_PER_VISIT) {
+            // Boxed, so that the common path has a small future.
+            let reads = Box::pin(self.prepare_reads(slot_indexes, &mut pass)).await;
+            for result in visit.read_slots(&self.client.node, self.client.get_class(), reads).await
+            {
                 self.accept_result(result, &mut pass, &mut deferred);
             }
         }
@@ -324,13 +326,11 @@ impl Connection {
         let slot = &mut session.slots[read.slot_index as usize];
         slot.offsets = offsets;
         match state {
-            SlotState::AtEnd { term } => {
-                (slot.is_dirty, slot.is_watched) = (false, true);
-                if slot.reported_offsets.as_ref().is_none_or(|reported| *reported != slot.offsets) {
-                    pass.contents.push((read.slot_index, Content::Empty));
-                }
-                // Clean slots of an earlier term keep that term listed until they are read again.
-                session.shard_terms.entry(read.shard_id).or_insert(term);
+            SlotState::AtEnd(lease) => {
+                (slot.is_watched, slot.tail) = (true, Some(Default::default()));
+                pass.add_clean_slot(read.slot_index, slot);
+                // An earlier term's lease stays listed until its slots are read again.
+                session.leases.entry(read.shard_id).or_insert(lease);
             }
             SlotState::Readable(mut plan) => {
                 pass.byte_count += plan.byte_count;

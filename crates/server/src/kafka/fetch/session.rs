@@ -10,13 +10,18 @@ use forklog_core::shard::LogSource;
 use forklog_env::HashMap;
 use forklog_kafka::protocol::ResponseError;
 use forklog_kafka::protocol::messages::{FetchRequest, TopicName};
+use forklog_kafka::records::StoredBatch;
 use forklog_kafka::wire::MAX_REQUEST_ELEMENTS;
+use forklog_replication::Lease;
 use tokio::sync::mpsc;
+use tokio::time::Instant;
 use uuid::Uuid;
 
 use crate::error::{RequestError, Result};
 use crate::forks::Target;
+use crate::shards::{LogChange, Subscriber};
 
+const MAX_TAIL_BATCHES: usize = 256;
 const INITIAL_EPOCH: i32 = 0;
 /// The client wants no session.
 const FINAL_EPOCH: i32 = -1;
@@ -47,8 +52,37 @@ pub(super) struct Slot {
     pub reported_offsets: Option<Range<i64>>,
     /// The shard will notify the session of the next append.
     pub is_watched: bool,
-    /// The shard must be asked. A dirty member is in the session's queue, or is being read.
+    /// While present, `offsets` follows the batches that the shard sends, and these are the ones
+    /// that the client has not passed yet.
+    pub tail: Option<VecDeque<StoredBatch>>,
+    /// It may have news. A dirty member is in the session's queue, or is being read.
     pub is_dirty: bool,
+}
+
+impl Slot {
+    /// Returns the batches from `fetch_offset` if the shard has sent them all: none at the end of the
+    /// log, and otherwise at least one.
+    pub fn read_tail(&mut self, max_bytes: usize) -> Option<Vec<StoredBatch>> {
+        let tail = self.tail.as_mut()?;
+        while tail.pop_front_if(|batch| batch.get_end_offset() <= self.fetch_offset).is_some() {}
+        let first_offset = tail.front().map_or(self.offsets.end, |batch| batch.base_offset);
+        if !(first_offset..=self.offsets.end).contains(&self.fetch_offset) {
+            self.tail = None;
+            return None;
+        }
+        let mut byte_count = 0;
+        let is_within_limit = |batch: &&StoredBatch| {
+            let is_first = byte_count == 0;
+            byte_count += batch.bytes.len();
+            is_first || byte_count <= max_bytes
+        };
+        let batches: Vec<_> = tail.iter().take_while(is_within_limit).cloned().collect();
+        if batches.len() < tail.len() {
+            // A reader that lags must not keep batches in memory.
+            self.tail = None;
+        }
+        Some(batches)
+    }
 }
 
 pub(crate) struct FetchSession {
@@ -60,17 +94,16 @@ pub(crate) struct FetchSession {
     /// The members, in the order of the last full request.
     pub(super) full_request: Vec<u32>,
     pub(super) dirty_slots: VecDeque<u32>,
-    /// The term in which each shard's clean slots were read. They are current while it lasts.
-    pub(super) shard_terms: BTreeMap<ShardId, u64>,
-    pub(super) change_sender: mpsc::UnboundedSender<u32>,
-    pub(super) changes: mpsc::UnboundedReceiver<u32>,
+    /// The lease under which each shard's slots are watched. They are current while it holds.
+    pub(super) leases: BTreeMap<ShardId, Arc<Lease>>,
+    pub(super) subscriber: Arc<Subscriber>,
+    pub(super) changes: mpsc::UnboundedReceiver<LogChange>,
 }
 
 impl Default for FetchSession {
     fn default() -> Self {
-        let (change_sender, changes) = mpsc::unbounded_channel();
-        let (topics, topic_indexes, slots, full_request, dirty_slots, shard_terms) =
-            Default::default();
+        let (subscriber, changes) = Subscriber::new();
+        let (topics, topic_indexes, slots, full_request, dirty_slots, leases) = Default::default();
         Self {
             id: 0,
             next_epoch: 1,
@@ -79,8 +112,8 @@ impl Default for FetchSession {
             slots,
             full_request,
             dirty_slots,
-            shard_terms,
-            change_sender,
+            leases,
+            subscriber,
             changes,
         }
     }
@@ -167,6 +200,7 @@ impl FetchSession {
                 offsets: -1..-1,
                 reported_offsets: None,
                 is_watched: false,
+                tail: None,
                 is_dirty: true,
             });
             self.slots.len() as u32 - 1
@@ -211,16 +245,41 @@ impl FetchSession {
         }
     }
 
-    pub(super) fn accept_change(&mut self, slot_index: u32) {
-        self.slots[slot_index as usize].is_watched = false;
+    pub(super) fn accept_change(&mut self, LogChange { slot_index, log_id, batch }: LogChange) {
+        batch.iter().for_each(|batch| self.subscriber.release_batch(batch));
+        let slot = &mut self.slots[slot_index as usize];
+        if slot.source.as_ref().is_none_or(|(_, source)| source.log_id != log_id) {
+            return;
+        }
+        match (batch, &mut slot.tail) {
+            // A retry, or a batch that a read of the shard has already covered.
+            (Some(batch), Some(_)) if batch.base_offset < slot.offsets.end => return,
+            (Some(batch), Some(tail))
+                if batch.base_offset == slot.offsets.end
+                    && slot.is_member
+                    && tail.len() < MAX_TAIL_BATCHES =>
+            {
+                slot.offsets.end = batch.get_end_offset();
+                tail.push_back(batch);
+            }
+            (batch, _) => (slot.is_watched, slot.tail) = (slot.is_watched && batch.is_some(), None),
+        }
         self.mark_dirty(slot_index);
     }
 
-    /// Forgets what the slots of a shard knew, since its term is over.
-    pub(super) fn invalidate_shard(&mut self, shard_id: ShardId) {
-        self.shard_terms.remove(&shard_id);
-        for slot_index in 0..self.slots.len() {
-            if self.slots[slot_index].source.as_ref().is_some_and(|(id, _)| *id == shard_id) {
+    /// Afterwards, every append that was acknowledged before this call shows in a dirty slot: it was
+    /// sent before its acknowledgement, and no other node can acknowledge one under the lease.
+    pub(super) fn check_leases(&mut self) {
+        let now = Instant::now();
+        let lapsed: Vec<_> = self
+            .leases
+            .extract_if(.., |_, lease| !lease.is_valid(now))
+            .map(|(shard_id, _)| shard_id)
+            .collect();
+        for slot_index in 0..if lapsed.is_empty() { 0 } else { self.slots.len() } {
+            let slot = &mut self.slots[slot_index];
+            if slot.source.as_ref().is_some_and(|(shard_id, _)| lapsed.contains(shard_id)) {
+                slot.tail = None;
                 self.mark_dirty(slot_index as u32);
             }
         }
@@ -234,8 +293,9 @@ impl FetchSession {
         topic.target = target;
         if !is_same {
             for slot_index in topic.slot_indexes.values().copied().collect::<Vec<_>>() {
-                self.slots[slot_index as usize].source = None;
-                self.accept_change(slot_index);
+                let slot = &mut self.slots[slot_index as usize];
+                (slot.source, slot.tail, slot.is_watched) = (None, None, false);
+                self.mark_dirty(slot_index);
             }
         }
     }

@@ -6,14 +6,13 @@ use std::sync::Arc;
 use forklog_core::ShardId;
 use forklog_core::shard::LogSource;
 use forklog_kafka::protocol::ResponseError;
-use forklog_replication::{ReplicaError, Replicas};
-use smallvec::SmallVec;
-use tokio::sync::mpsc;
+use forklog_replication::{Lease, Replica, ReplicaError, Replicas};
+
 use tokio::time::Instant;
 
 use crate::error::{RequestError, Result};
 use crate::node::{Node, TrafficClass};
-use crate::shards::{ReadPlan, ShardMachine, Watcher};
+use crate::shards::{ReadPlan, ShardMachine, Subscriber, Watcher};
 
 pub(super) struct SlotRead {
     pub slot_index: u32,
@@ -23,13 +22,12 @@ pub(super) struct SlotRead {
     pub fetch_offset: i64,
     pub max_bytes: usize,
     pub is_watched: bool,
+    pub class: TrafficClass,
 }
 
 pub(super) enum SlotState {
-    /// The fetch offset is the end, in this term. The log is watched.
-    AtEnd {
-        term: u64,
-    },
+    /// The fetch offset is the end. The log is watched for as long as the lease's term lasts.
+    AtEnd(Arc<Lease>),
     Readable(ReadPlan),
     /// It has records, but the response has no room for them.
     Deferred,
@@ -40,28 +38,41 @@ pub(super) type SlotResult = (SlotRead, Result<(Range<i64>, SlotState)>);
 /// One visit to the shards.
 #[derive(Clone)]
 pub(super) struct Visit {
-    pub changes: mpsc::UnboundedSender<u32>,
+    pub subscriber: Arc<Subscriber>,
     pub remaining_bytes: usize,
     /// Nothing is in the response yet, so one batch is sent whatever its size.
     pub is_response_empty: bool,
 }
 
 impl Visit {
+    /// Takes room for `byte_count` bytes in the response, if there is any.
+    pub fn reserve_bytes(&mut self, byte_count: usize) -> bool {
+        let has_room =
+            std::mem::take(&mut self.is_response_empty) || byte_count <= self.remaining_bytes;
+        if has_room {
+            self.remaining_bytes = self.remaining_bytes.saturating_sub(byte_count);
+        }
+        has_room
+    }
+
     fn read_slot(
         &mut self,
-        machine: &mut ShardMachine,
-        term: u64,
+        replica: &mut Replica<ShardMachine>,
         read: &SlotRead,
     ) -> Result<(Range<i64>, SlotState)> {
+        let lease = replica.get_lease().ok_or(ReplicaError::NotLeader)?.clone();
+        let machine = replica.get_machine_mut();
         let offsets = machine.shard.get_offsets(&read.source, read.catalog_index)?;
         if read.fetch_offset == offsets.end {
             if !read.is_watched {
-                machine.add_watcher(
+                let (subscriber, is_sent_batches) =
+                    (self.subscriber.clone(), read.class == TrafficClass::Production);
+                machine.watchers.add(
                     read.source.log_id,
-                    Watcher { sender: self.changes.clone(), slot_index: read.slot_index },
+                    Watcher { subscriber, slot_index: read.slot_index, is_sent_batches },
                 );
             }
-            return Ok((offsets, SlotState::AtEnd { term }));
+            return Ok((offsets, SlotState::AtEnd(lease)));
         }
         if !offsets.contains(&read.fetch_offset) {
             return Err(RequestError::new(ResponseError::OffsetOutOfRange, ""));
@@ -72,12 +83,14 @@ impl Visit {
         let max_bytes = read.max_bytes.min(self.remaining_bytes);
         let plan =
             ReadPlan::new(&machine.shard, &read.source, read.fetch_offset..offsets.end, max_bytes)?;
-        if plan.byte_count > self.remaining_bytes && !self.is_response_empty {
-            return Ok((offsets, SlotState::Deferred));
-        }
-        self.remaining_bytes = self.remaining_bytes.saturating_sub(plan.byte_count);
-        self.is_response_empty = false;
-        Ok((offsets, SlotState::Readable(plan)))
+        Ok((
+            offsets,
+            if self.reserve_bytes(plan.byte_count) {
+                SlotState::Readable(plan)
+            } else {
+                SlotState::Deferred
+            },
+        ))
     }
 
     /// Returns `None` if the answer needs a quorum round.
@@ -87,37 +100,28 @@ impl Visit {
         read: &SlotRead,
         now: Instant,
     ) -> Option<Result<(Range<i64>, SlotState)>> {
-        let leader = replicas
-            .get_mut(read.shard_id)
-            .ok()
-            .and_then(|replica| Some((replica.get_leader_term()?, replica)));
-        let Some((term, replica)) = leader else {
+        let Ok(replica) = replicas.get_mut(read.shard_id) else {
             return Some(Err(ReplicaError::NotLeader.into()));
         };
-        let result =
-            replica.has_lease(now).then(|| self.read_slot(replica.get_machine_mut(), term, read));
+        let result = replica
+            .get_lease()
+            .is_none_or(|lease| lease.is_valid(now))
+            .then(|| self.read_slot(replica, read));
         result.filter(|result| {
             !result.as_ref().is_err_and(|error| error.is(ResponseError::OffsetOutOfRange))
         })
     }
 
-    /// Reads the slots, and returns those of `shard_terms` whose lease does not hold. Leadership is
-    /// established at a time after the call, so no answer is stale.
+    /// Leadership is confirmed at a time after the call, so no answer is stale.
     pub async fn read_slots(
         &mut self,
         node: &Node,
         class: TrafficClass,
         reads: Vec<SlotRead>,
-        mut shard_terms: SmallVec<[(ShardId, u64); 8]>,
-    ) -> (Vec<SlotResult>, SmallVec<[(ShardId, u64); 8]>) {
+    ) -> Vec<SlotResult> {
         let mut visit = self.clone();
         let read_all = move |replicas: &mut Replicas<ShardMachine>| {
             let now = Instant::now();
-            shard_terms.retain(|(shard_id, term)| {
-                !replicas.get_mut(*shard_id).is_ok_and(|replica| {
-                    replica.get_leader_term() == Some(*term) && replica.has_lease(now)
-                })
-            });
             let (mut results, mut unconfirmed) = (Vec::with_capacity(reads.len()), Vec::new());
             for read in reads {
                 match visit.read_under_lease(replicas, &read, now) {
@@ -125,15 +129,15 @@ impl Visit {
                     None => unconfirmed.push(read),
                 }
             }
-            (visit, results, unconfirmed, shard_terms)
+            (visit, results, unconfirmed)
         };
-        let (visit, mut results, unconfirmed, expired_terms) =
+        let (visit, mut results, unconfirmed) =
             node.shards.call(class.get_priority(), read_all).await;
         *self = visit;
         if !unconfirmed.is_empty() {
             Box::pin(self.read_confirmed(node, class, unconfirmed, &mut results)).await;
         }
-        (results, expired_terms)
+        results
     }
 
     /// All shards confirm in parallel; the reads then run in order, as they share the byte budget.
@@ -160,11 +164,8 @@ impl Visit {
                         let term = replica
                             .get_leader_term()
                             .filter(|&term| confirmed_terms.contains(&(read.shard_id, term)));
-                        visit.read_slot(
-                            replica.get_machine_mut(),
-                            term.ok_or(ReplicaError::NotLeader)?,
-                            &read,
-                        )
+                        term.ok_or(ReplicaError::NotLeader)?;
+                        visit.read_slot(replica, &read)
                     },
                 );
                 (read, result)
