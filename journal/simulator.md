@@ -44,3 +44,27 @@ None of the alternatives was built or measured.
 Delays are whole milliseconds, Tokio's timer granularity; a faster operation only yields. Server
 code must avoid unbiased `select!`, `watch` and randomly keyed hash tables. The replay test
 compares a hash of all events to detect a breach.
+
+## Bugs that the simulator found in the server
+
+Before these runs, the replication and server crates had only unit tests of single functions, and
+the end-to-end tests had no clock jumps, full disks or power loss. The rows are reconstructed from
+the fixes; the failing seeds were not recorded.
+
+| Symptom | Cause | Fix | Why earlier tests missed it |
+| --- | --- | --- | --- |
+| A node that was restored from a block snapshot voted, and acknowledged records were lost. | Peers recognize an old disk by the WAL position that they last heard. An idle node's position stood still, so a peer that was cut off before the next append knew nothing newer than the snapshot. | Witness records are written every second and count toward the position (`7f95c03`). | A file copy has new identities, which expose it without a peer. The position check was tested as a comparison of given numbers, not on an idle node. |
+| After a clock jump on one node, records could be deleted before `retention.ms`. | Append times come from several nodes' clocks, but a node that had just started or resumed had no live peer and used its own alone. | Appends and group commits are refused until a peer's clock is known. After a pause the peers' last clocks still count. Retention waits 1 s more for delayed reports (`7f95c03`). | It takes a wrong clock and an append in the first moments after a start or a pause. Real processes on one machine share a clock. |
+| A producer got the error of a dropped fork after the name was created again. | A connection repeats a batch's error for its pipelined successors. It kept the error by name and producer ID, for any later sequence gap. | The error is kept with its epoch and sequence, and applies only to successors. A carried "unknown topic" becomes a plain retry (`7f95c03`). | One producer on one connection must span a refusal, a drop and a new creation. Each had been tested alone. |
+| A follower that needed a snapshot did not catch up under load. | During the installation the leader evicted the entries after the snapshot, so the follower needed another one. | The leader keeps entries that a responsive follower lacks, up to half the cache budget or 4 MiB more (`7f95c03`). | It takes continued appends and a cache that is small against the installation time. The simulator's caches are a few segments. |
+| A node that started on a full disk stopped. | Writing the identity file or the cluster map at startup treated `StorageFull` as fatal. | Both wait for space (`7f95c03`, `897fa94`). | Full disks were tested in the storage crate, on the WAL, checkpoints and segments. Nothing restarted a whole node on one. |
+| A fork that was in use expired while a disk was full. | Any node over its pin budget blocked all renewals, although the fork's creation had reserved headroom for the longest lease. | Renewal by use continues over budget for the first half of `max_fork_lease_ms` (`7f95c03`). | Leases were tested in the catalog, which knows no disk budget. The disk must stay full for longer than a lease, and only the workload has leases of 2 s. |
+| A flipped bit in a segment's last page was never repaired. It was never served either. | The scrub verified the index and the blocks, but not the padding after them. | The scrub requires zero padding (`7f95c03`). | The storage test asserted that a flip in the padding is *not* reported. The scenario instead compares the whole file with the original. |
+| After a power loss, a shard never regained its quorum. | The leader's recovered state named chunks that it had already freed. Both followers failed to copy them with its snapshot, and without a quorum it could not learn again that their deletion was committed. | A segment that the source cannot read is left to repair, and the installation continues (`562fa52`). | It takes a deletion after the last checkpoint, a power loss that forgets its commit index, and two followers that both need a snapshot. |
+
+## A bug that the simulator missed
+
+A node that was restored with `rsync --inplace` voted while the only peer that could expose it was
+down (`replica-recovery.md`). The simulator treated that restore as a block snapshot, and its
+scenario let every peer hear from the node after the copy. The simulated disk now has a restore in
+place, and a scenario isolates the third node before the copy.

@@ -113,6 +113,17 @@ impl Host {
         self.kill_process();
         self.disk.restore_image(image);
     }
+
+    /// Like `rsync --inplace`: as [`Self::restore_disk`], but all files get a new change time.
+    pub fn restore_disk_in_place(&self, image: &DiskImage) {
+        self.restore_disk(image);
+        self.disk.set_change_time_ms(self.get_wall_time_ms());
+    }
+
+    fn get_wall_time_ms(&self) -> i64 {
+        let elapsed_ms = self.context.get_elapsed_time().as_millis() as i64;
+        START_WALL_TIME_MS + elapsed_ms + self.state.lock().clock_offset_ms
+    }
 }
 
 struct ProcessRuntime {
@@ -126,8 +137,7 @@ impl Runtime for ProcessRuntime {
     }
 
     fn get_wall_time_ms(&self) -> i64 {
-        let elapsed_ms = self.host.context.get_elapsed_time().as_millis() as i64;
-        START_WALL_TIME_MS + elapsed_ms + self.host.state.lock().clock_offset_ms
+        self.host.get_wall_time_ms()
     }
 
     fn generate_random_u64(&self) -> u64 {

@@ -1,4 +1,4 @@
-use forklog_simulator::{Fault, RunOptions, RunSummary, run_seed};
+use forklog_simulator::{Fault, NetworkFault, RunOptions, RunSummary, run_seed};
 
 fn check_seed(seed: u64, options: &RunOptions) -> RunSummary {
     run_seed(seed, options).unwrap_or_else(|error| panic!("seed {seed}, {options:?}: {error:#}"))
@@ -17,6 +17,19 @@ fn each_fault_alone_causes_no_violation() {
     for (seed, fault) in (1000..).zip(Fault::list_all()) {
         let options = RunOptions { faults: Some(vec![fault]), ..RunOptions::default() };
         assert!(check_seed(seed, &options).injected_faults.contains(&fault));
+    }
+}
+
+/// A stale answer needs a request in a window of a few hundred milliseconds, which runs with many
+/// kinds of fault rarely hit.
+#[test]
+fn deposed_leaders_cause_no_violation() {
+    for fault in [NetworkFault::IsolatedPause, NetworkFault::UnconfirmedHandover] {
+        let options =
+            RunOptions { faults: Some(vec![Fault::Network(fault)]), ..RunOptions::default() };
+        for seed in 0..16 {
+            check_seed(seed, &options);
+        }
     }
 }
 

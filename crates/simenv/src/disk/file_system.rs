@@ -47,6 +47,8 @@ pub struct FileSystem {
     durable_names: BTreeMap<PathBuf, InodeId>,
     unsynced_changes: Vec<NameChange>,
     inodes: BTreeMap<InodeId, Inode>,
+    /// The wall time of the last restore in place, or 0.
+    pub change_time_ms: i64,
 }
 
 impl FileSystem {

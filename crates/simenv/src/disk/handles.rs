@@ -111,9 +111,9 @@ impl Disk for ProcessDisk {
         .await
     }
 
-    /// Change times are not modelled, so a restore in place looks like a block snapshot.
+    /// Only a restore in place sets the change time. A process's own writes do not.
     async fn get_change_time_ms(&self, _path: &Path) -> io::Result<i64> {
-        Ok(0)
+        self.access_state(|state| state.file_system.change_time_ms)
     }
 
     async fn get_space(&self, _path: &Path) -> io::Result<DiskSpace> {

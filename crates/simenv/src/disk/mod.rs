@@ -82,6 +82,10 @@ impl SimulatedDisk {
         self.state.lock().file_system = image.0.clone();
     }
 
+    pub(crate) fn set_change_time_ms(&self, time_ms: i64) {
+        self.state.lock().file_system.change_time_ms = time_ms;
+    }
+
     /// Each operation waits for one sample before it takes effect, and for another after.
     pub fn set_latency(&self, latency: Latency) {
         self.state.lock().latency = latency;

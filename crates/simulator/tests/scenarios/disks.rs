@@ -87,6 +87,24 @@ fn node_restored_from_a_block_snapshot_does_not_vote_until_it_has_caught_up() {
 }
 
 #[test]
+fn node_restored_in_place_does_not_vote_although_no_reachable_peer_can_detect_it() {
+    run_scenario(async |scenario| {
+        let (_, [_, lagging]) = scenario.get_roles().await?;
+        // The third node hears nothing after the copy, and the files keep their identities.
+        let copy_disk = async |node: &Node| {
+            scenario.cluster.isolate_node(lagging);
+            sleep(Duration::from_secs(1)).await;
+            node.host.get_disk().take_snapshot()
+        };
+        let restore_in_place = |node: &Node, image: &DiskImage| {
+            node.host.restore_disk_in_place(image);
+            Ok(())
+        };
+        check_no_vote_after_data_loss(scenario, copy_disk, restore_in_place).await
+    });
+}
+
+#[test]
 fn flipped_bit_in_the_last_acknowledged_wal_entry_is_not_taken_for_a_torn_tail() {
     let flip_bit = |node: &Node, _: &DiskImage| {
         let (disk, value) = (node.host.get_disk(), create_value(15));
