@@ -42,6 +42,14 @@ pub fn raise_file_descriptor_limit() {
     }
 }
 
+/// With transparent huge pages, a small node holds several times its memory limit, and each page
+/// fault zeroes 2 MiB.
+pub fn disable_huge_pages() {
+    if let Err(error) = rustix::thread::disable_transparent_huge_pages(true) {
+        tracing::warn!("cannot disable transparent huge pages: {error}");
+    }
+}
+
 /// Installs handlers for SIGINT and SIGTERM, and returns a future that the first signal completes.
 pub fn listen_for_termination() -> io::Result<impl Future<Output = ()>> {
     let mut interrupt = signal(SignalKind::interrupt())?;

@@ -25,7 +25,11 @@ pub(crate) async fn find_last_change_time(
     environment.disk.create_directory(directory).await?;
     let mut time_ms = 0;
     for name in environment.disk.list_directory(directory).await? {
-        time_ms = time_ms.max(environment.disk.get_change_time_ms(&directory.join(name)).await?);
+        let change_time_ms = environment.disk.get_change_time_ms(&directory.join(name)).await?;
+        // A time in the future is of a clock that was wrong, and proves nothing.
+        if change_time_ms <= environment.get_wall_time_ms() {
+            time_ms = time_ms.max(change_time_ms);
+        }
     }
     Ok(time_ms)
 }

@@ -124,15 +124,8 @@ impl Client {
             }
             topic.error_code == 0
         });
-        let to_broker = |(id, host, port, rack): (i32, _, _, _)| {
-            MetadataResponseBroker::default()
-                .with_node_id(id.into())
-                .with_host(host)
-                .with_port(port)
-                .with_rack(rack)
-        };
         let mut response = MetadataResponse::default()
-            .with_brokers(self.list_brokers().into_iter().map(to_broker).collect())
+            .with_brokers(super::describe_brokers!(self, MetadataResponseBroker, with_node_id))
             .with_cluster_id(Some(self.node.config.cluster_id.clone().into()))
             // Every node accepts the requests that clients send to the controller.
             .with_controller_id(BrokerId(self.node.config.node_id as i32))
@@ -157,16 +150,9 @@ impl Client {
     }
 
     pub(super) fn describe_cluster(&self) -> DescribeClusterResponse {
-        let to_broker = |(id, host, port, rack): (i32, _, _, _)| {
-            DescribeClusterBroker::default()
-                .with_broker_id(id.into())
-                .with_host(host)
-                .with_port(port)
-                .with_rack(rack)
-        };
         DescribeClusterResponse::default()
             .with_cluster_id(self.node.config.cluster_id.clone().into())
             .with_controller_id(BrokerId(self.node.config.node_id as i32))
-            .with_brokers(self.list_brokers().into_iter().map(to_broker).collect())
+            .with_brokers(super::describe_brokers!(self, DescribeClusterBroker, with_broker_id))
     }
 }

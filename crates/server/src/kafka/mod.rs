@@ -8,6 +8,7 @@ mod groups;
 mod metadata;
 mod offsets;
 mod produce;
+mod producer_ids;
 mod topics;
 mod versions;
 
@@ -167,6 +168,17 @@ impl Client {
         view.live_nodes.iter().filter_map(describe).collect()
     }
 }
+
+/// Kafka has a type with these four fields for each response that lists brokers.
+macro_rules! describe_brokers {
+    ($client:expr, $type:ty, $with_id:ident) => {{
+        let describe = |(id, host, port, rack): (i32, _, _, _)| {
+            <$type>::default().$with_id(id.into()).with_host(host).with_port(port).with_rack(rack)
+        };
+        $client.list_brokers().into_iter().map(describe).collect()
+    }};
+}
+use describe_brokers;
 
 /// Gives up on work that has no effect yet, with an error that every client retries.
 async fn finish_fork_work<T>(

@@ -16,7 +16,7 @@ use crate::error::Result;
 use crate::node::{Node, TrafficClass};
 
 const PASS_INTERVAL: Duration = Duration::from_secs(2);
-/// These two bound the time that one call or one entry takes on the production thread.
+/// These two bound the time that one call or one entry takes on the replication thread.
 const OWNERS_PER_PAGE: usize = 2000;
 const LOGS_PER_ENTRY: usize = 256;
 

@@ -14,7 +14,7 @@ use crate::error::{RequestError, Result};
 use crate::forks::{PointQuery, answer_point_query};
 use crate::node::{Node, TrafficClass};
 
-/// About 100 microseconds on the production thread.
+/// About 100 microseconds on the replication thread.
 const LOGS_PER_CALL: usize = 2000;
 
 /// Each variant's comment names the response.

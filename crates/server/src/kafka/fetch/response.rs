@@ -1,0 +1,85 @@
+//! Encodes what a fetch has read.
+
+use super::{Content, count_bytes};
+use crate::kafka::connection::Connection;
+use forklog_kafka::protocol::ResponseError;
+use forklog_kafka::protocol::messages::fetch_response::NodeEndpoint;
+use forklog_kafka::wire::{FetchedPartition, encode_fetch_response};
+
+impl Connection {
+    fn describe_slot(&mut self, slot_index: u32, content: Content) -> FetchedPartition {
+        let slot = &mut self.fetch_session.slots[slot_index as usize];
+        let topic = &self.fetch_session.topics[slot.topic_index];
+        let class = topic
+            .target
+            .as_ref()
+            .map_or(self.client.get_class(), |target| self.client.principal.get_class(target));
+        let metrics = self.client.node.metrics.get_class(class);
+        let mut partition = FetchedPartition {
+            topic_name: topic.name.clone(),
+            topic_id: topic.uuid,
+            partition: slot.partition,
+            high_watermark: slot.offsets.end,
+            log_start_offset: slot.offsets.start,
+            ..FetchedPartition::default()
+        };
+        slot.reported_offsets = Some(slot.offsets.clone());
+        match content {
+            Content::Batches(batches) => {
+                metrics.fetched_bytes.inc_by(count_bytes(&batches) as u64);
+                partition.batches = batches;
+            }
+            Content::Failed(error) => {
+                metrics.fetch_errors.inc();
+                (partition.error_code, partition.high_watermark, partition.log_start_offset) =
+                    (error.code, -1, -1);
+                slot.reported_offsets = None;
+                if let (Ok(target), Some((shard_id, _)), true) =
+                    (&topic.target, &slot.source, error.is(ResponseError::NotLeaderOrFollower))
+                {
+                    partition.current_leader = self.client.find_other_leader(target, *shard_id);
+                }
+            }
+            Content::Empty | Content::Planned(_) => {}
+        }
+        partition
+    }
+
+    /// A full response lists every partition; an incremental one, those with news.
+    pub(super) fn encode_fetch(
+        &mut self,
+        correlation_id: i32,
+        version: i16,
+        is_full: bool,
+        mut contents: Vec<(u32, Content)>,
+    ) {
+        if is_full {
+            let mut by_slot: forklog_env::HashMap<_, _> = contents.drain(..).collect();
+            let members = self.fetch_session.full_request.iter();
+            contents.extend(members.map(|slot_index| {
+                (*slot_index, by_slot.remove(slot_index).unwrap_or(Content::Empty))
+            }));
+        } else {
+            contents.sort_by_key(|(slot_index, _)| {
+                self.fetch_session.slots[*slot_index as usize].topic_index
+            });
+        }
+        let partitions: Vec<_> = contents
+            .into_iter()
+            .map(|(slot_index, content)| self.describe_slot(slot_index, content))
+            .collect();
+        let mut endpoints = Vec::new();
+        if partitions.iter().any(|partition| partition.current_leader.is_some()) {
+            endpoints = crate::kafka::describe_brokers!(self.client, NodeEndpoint, with_node_id);
+        }
+        encode_fetch_response(
+            &mut self.output,
+            correlation_id,
+            version,
+            0,
+            self.fetch_session.id,
+            &partitions,
+            &endpoints,
+        );
+    }
+}

@@ -1,0 +1,276 @@
+//! Produce. A request becomes one Raft entry in each shard that it touches.
+
+mod proposal;
+mod response;
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use forklog_core::ShardId;
+use forklog_core::shard::{AppendItem, Appended, TailOrigin};
+use forklog_env::{HashMap, Pool};
+use forklog_kafka::protocol::ResponseError;
+use forklog_kafka::protocol::messages::{ApiKey, ProduceRequest, RequestHeader, TopicName};
+use forklog_kafka::records::{BatchHeader, validate_batch};
+use futures::future::BoxFuture;
+use smallvec::SmallVec;
+use tokio::time::{Instant, timeout_at};
+use uuid::Uuid;
+
+use self::proposal::propose_append;
+use super::connection::{Connection, Outcome, decode_supported};
+use super::{Client, finish_fork_work};
+use crate::error::{RequestError, Result};
+use crate::forks::{Access, Target};
+use crate::node::TrafficClass;
+use crate::shards::LogReader;
+
+/// A fork's entry shares a group commit with production, so it has Kafka's default limit.
+pub(super) fn get_max_batch_size(target: &Target) -> usize {
+    if target.is_fork() { 1_048_588 } else { 16 << 20 }
+}
+
+/// A request's fork batches start a new entry past this size.
+const MAX_FORK_ENTRY_SIZE: usize = 128 << 10;
+
+struct PartitionAppend {
+    topic_index: usize,
+    partition: i32,
+    /// Present if the batch is well-formed.
+    header: Option<BatchHeader>,
+    result: Result<Appended>,
+}
+
+pub(super) struct ProduceOutcome {
+    pub request_size: usize,
+    header: RequestHeader,
+    is_response_expected: bool,
+    start_time: Instant,
+    topics: Vec<(TopicName, Result<Target>)>,
+    partitions: Vec<PartitionAppend>,
+}
+
+#[derive(Default)]
+pub(super) struct ProduceState {
+    /// Forks that were validated after all buffered requests had arrived.
+    targets: HashMap<String, Target>,
+    /// By topic, partition, producer ID and epoch: the base sequence and the retriable error of the
+    /// first batch that awaits a retry.
+    failures: HashMap<(String, i32, i64, i16), (i32, RequestError)>,
+}
+
+impl ProduceState {
+    /// Call it before reading from the socket.
+    pub fn forget_targets(&mut self) {
+        self.targets.clear();
+    }
+}
+
+/// The batches of one request that one shard appends in one entry.
+#[derive(Default)]
+struct ShardAppend {
+    items: SmallVec<[AppendItem; 2]>,
+    batches: SmallVec<[Bytes; 2]>,
+    partition_indexes: SmallVec<[usize; 2]>,
+    byte_count: usize,
+}
+
+impl Connection {
+    async fn resolve_produce_targets(
+        &mut self,
+        request: &ProduceRequest,
+    ) -> Vec<(TopicName, Result<Target>)> {
+        let client = &mut self.client;
+        let (map, known_forks) = (client.node.map.load_full(), &mut self.produce_state.targets);
+        let find_known = |name: &str| {
+            map.get_topic(name)
+                .cloned()
+                .map(Target::Topic)
+                .or_else(|| known_forks.get(name).cloned())
+        };
+        let known: Vec<_> =
+            request.topic_data.iter().map(|topic| find_known(&topic.name)).collect();
+        for target in known.iter().flatten() {
+            client.record_use(target);
+        }
+        let unknown = request.topic_data.iter().zip(&known).filter(|(_, target)| target.is_none());
+        let keys: Vec<_> =
+            unknown.map(|(topic, _)| client.create_key(&topic.name, Uuid::nil())).collect();
+        let mut resolved = client.resolve_all(keys, Access::Use).await.into_iter();
+        let targets = request.topic_data.iter().zip(known).map(|(topic, known)| {
+            let target = known.map(Ok).unwrap_or_else(|| {
+                let target = resolved.next().expect("each unknown name was resolved")?;
+                known_forks.insert(topic.name.to_string(), target.clone());
+                Ok(target)
+            });
+            (topic.name.clone(), target)
+        });
+        targets.collect()
+    }
+
+    /// Returns once the batches are queued in their shards, which fixes their order.
+    pub(super) async fn start_produce(
+        &mut self,
+        header: RequestHeader,
+        body: Bytes,
+    ) -> io::Result<BoxFuture<'static, Outcome>> {
+        let (request_size, start_time) = (body.len(), Instant::now());
+        let request: ProduceRequest = decode_supported(ApiKey::Produce, &header, body)?;
+        let topics = self.resolve_produce_targets(&request).await;
+        let (client, fork_deadline) = (&self.client, self.client.get_fork_deadline());
+        let mut partitions = Vec::new();
+        // Production sorts first, so it is queued before any wait for fork admission.
+        let mut appends = BTreeMap::<(TrafficClass, ShardId), SmallVec<[ShardAppend; 1]>>::new();
+        for (topic_index, topic) in request.topic_data.into_iter().enumerate() {
+            for data in topic.partition_data {
+                let result = Err(RequestError::timed_out(""));
+                let mut append =
+                    PartitionAppend { topic_index, partition: data.index, header: None, result };
+                let prepare = async {
+                    check_request(request.acks, request.transactional_id.is_some())?;
+                    let target = &topics[topic_index].1;
+                    let (key, item, batch) = client
+                        .prepare_batch(
+                            target,
+                            data.records.unwrap_or_default(),
+                            &mut append,
+                            fork_deadline,
+                        )
+                        .await?;
+                    let entries = appends.entry(key).or_default();
+                    let is_full = |entry: &ShardAppend| {
+                        key.0 == TrafficClass::Fork
+                            && entry.byte_count + batch.len() > MAX_FORK_ENTRY_SIZE
+                    };
+                    if entries.last().is_none_or(is_full) {
+                        entries.push(ShardAppend::default());
+                    }
+                    let shard_append = entries.last_mut().expect("an entry was just added");
+                    shard_append.byte_count += batch.len();
+                    shard_append.items.push(item);
+                    shard_append.batches.push(batch);
+                    shard_append.partition_indexes.push(partitions.len());
+                    Ok(())
+                };
+                if let Err(error) = prepare.await {
+                    append.result = Err(error);
+                }
+                partitions.push(append);
+            }
+        }
+        let mut proposals = SmallVec::<[_; 1]>::new();
+        for ((class, shard_id), mut append) in appends
+            .into_iter()
+            .flat_map(|(key, entries)| entries.into_iter().map(move |entry| (key, entry)))
+        {
+            let partition_indexes = std::mem::take(&mut append.partition_indexes);
+            proposals.push((
+                partition_indexes,
+                propose_append(&client.node, class, shard_id, append, fork_deadline).await,
+            ));
+        }
+        let deadline =
+            start_time + Duration::from_millis(request.timeout_ms.clamp(1000, 60_000) as u64);
+        let is_response_expected = request.acks != 0;
+        Ok(Box::pin(async move {
+            for (partition_indexes, proposal) in proposals {
+                let results = async { timeout_at(deadline, proposal?).await? }.await;
+                for (position, index) in partition_indexes.into_iter().enumerate() {
+                    partitions[index].result = results
+                        .as_ref()
+                        .map_err(Clone::clone)
+                        .and_then(|results| Ok(results[position]?));
+                }
+            }
+            Outcome::Produce(ProduceOutcome {
+                request_size,
+                header,
+                is_response_expected,
+                start_time,
+                topics,
+                partitions,
+            })
+        }))
+    }
+}
+
+fn check_request(acks: i16, is_transactional: bool) -> Result<()> {
+    if is_transactional {
+        return Err(RequestError::new(
+            ResponseError::TransactionalIdAuthorizationFailed,
+            "transactions are not supported",
+        ));
+    }
+    if !(-1..=1).contains(&acks) {
+        return Err(RequestError::new(
+            ResponseError::InvalidRequiredAcks,
+            format!("acks must be -1, 0 or 1, but is {acks}"),
+        ));
+    }
+    Ok(())
+}
+
+impl Client {
+    async fn prepare_batch(
+        &self,
+        target: &Result<Target>,
+        records: Bytes,
+        append: &mut PartitionAppend,
+        fork_deadline: Instant,
+    ) -> Result<((TrafficClass, ShardId), AppendItem, Bytes)> {
+        if let Some(max_size) = target
+            .as_ref()
+            .ok()
+            .map(get_max_batch_size)
+            .filter(|&max_size| records.len() > max_size)
+        {
+            let message =
+                format!("the batch has {} bytes, above the limit of {max_size}", records.len());
+            return Err(RequestError::new(ResponseError::MessageTooLarge, message));
+        }
+        let (header, batch) = validate_batch(records)
+            .map_err(|error| RequestError::new(error.get_error_code(), error))?;
+        append.header = Some(header);
+        let target = target.as_ref().map_err(Clone::clone)?;
+        let partition = target.check_partition(append.partition)?;
+        if header.producer_id < 0
+            && target
+                .get_idempotence_override()
+                .unwrap_or(self.node.config.producer_idempotence_required)
+        {
+            self.node.metrics.record_non_idempotent_batch(&self.principal.name);
+            let message = "a batch without a producer ID could be duplicated by a retry: set enable.idempotence=true on the \
+                           producer, or producer.idempotence.required=false on the topic";
+            return Err(RequestError::new(ResponseError::PolicyViolation, message));
+        }
+        let (shard_id, mut source) =
+            (target.get_placement().get_shard_id(partition), target.get_source(partition));
+        if !target.is_fork() {
+            self.principal.check_production_access(target.get_name())?;
+        } else if !source.prefix.is_resolved() {
+            let (node, principal_key) = (self.node.clone(), self.principal.key);
+            let resolution = self.node.environment.spawn_with_handle(Pool::Fork, async move {
+                LogReader {
+                    node: &node,
+                    class: TrafficClass::Fork,
+                    principal_key,
+                    shard_id,
+                    source: Arc::new(source),
+                }
+                .resolve_source()
+                .await
+            });
+            source = finish_fork_work(fork_deadline, resolution).await?;
+        }
+        let tail_origin = target.is_fork().then(|| TailOrigin {
+            inherited: source.prefix.start..source.prefix.end,
+            catalog_index: target.get_catalog_index(),
+        });
+        let item =
+            AppendItem { log_id: source.log_id, tail_origin, batch_size: batch.len() as u32 };
+        Ok(((self.principal.get_class(target), shard_id), item, batch))
+    }
+}

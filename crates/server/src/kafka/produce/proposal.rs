@@ -1,0 +1,97 @@
+//! Admits an entry of batches, and proposes it to its shard.
+
+use super::ShardAppend;
+use crate::error::{RequestError, Result};
+use crate::forks::create_pin_budget_error;
+use crate::node::{Node, TrafficClass};
+use crate::shards::ShardMachine;
+use forklog_core::ShardId;
+use forklog_core::shard::{ShardOutput, encode_append};
+use forklog_env::Pool;
+use forklog_kafka::protocol::ResponseError;
+use forklog_replication::{ReplicaError, Replicas};
+use smallvec::SmallVec;
+use std::sync::Arc;
+use tokio::sync::oneshot;
+use tokio::time::{Instant, timeout_at};
+
+/// The share of the write cache that unflushed entries may take before appends of a class wait.
+const MAX_UNFLUSHED_PERCENT: [u64; 2] = [120, 70];
+
+type ProposalResult = Result<oneshot::Receiver<Result<ShardOutput, ReplicaError>>>;
+
+fn check_disk_space(node: &Node, class: TrafficClass, shard_id: ShardId) -> Result<()> {
+    let (map, view) = (node.map.load(), node.gossip.get_view());
+    let replicas = map.shards.get(shard_id as usize).map_or(&[][..], Vec::as_slice);
+    if class == TrafficClass::Fork
+        && let Some(node_id) = view.find_node_over_fork_budget(replicas.iter().copied())
+    {
+        return Err(create_pin_budget_error(ResponseError::KafkaStorageError, node_id));
+    }
+    let full_replicas = || {
+        replicas
+            .iter()
+            .filter(|id| view.live_nodes.get(id).is_some_and(|report| report.disk.is_full))
+    };
+    match full_replicas()
+        .find(|&&node_id| node_id == node.config.node_id)
+        .or(full_replicas().nth(1))
+    {
+        Some(node_id) => Err(RequestError::new(
+            ResponseError::KafkaStorageError,
+            format!("the disk of node {node_id} is full"),
+        )),
+        None => Ok(()),
+    }
+}
+
+/// Queues the entry, after admission if it is fork work, and returns a future of its results.
+pub(super) async fn propose_append(
+    node: &Arc<Node>,
+    class: TrafficClass,
+    shard_id: ShardId,
+    append: ShardAppend,
+    fork_deadline: Instant,
+) -> Result<impl Future<Output = Result<SmallVec<[forklog_core::shard::AppendResult; 2]>>> + use<>>
+{
+    node.check_cluster_time()?;
+    check_disk_space(node, class, shard_id)?;
+    let mut permit = None;
+    if class == TrafficClass::Fork {
+        let admission = node.admission.admit_append(append.batches.len(), append.byte_count);
+        let refusal = |_| {
+            RequestError::new(ResponseError::NotEnoughReplicas, "fork appends are throttled; retry")
+        };
+        permit = Some(timeout_at(fork_deadline, admission).await.map_err(refusal)?);
+    }
+    let entry =
+        encode_append(node.gossip.get_view().get_append_time_ms(), append.items, &append.batches);
+    let proposal = node.shards.call(
+        class.get_priority(),
+        move |replicas: &mut Replicas<ShardMachine>| -> ProposalResult {
+            if replicas.is_backlogged(shard_id, MAX_UNFLUSHED_PERCENT[class as usize]) {
+                return Err(RequestError::new(
+                    ResponseError::NotEnoughReplicas,
+                    "the replicas cannot keep up with appends; retry",
+                ));
+            }
+            let (reply, output) = oneshot::channel();
+            replicas.get_mut(shard_id)?.propose(entry, reply);
+            Ok(output)
+        },
+    );
+    let results = async move {
+        let _permit = permit;
+        match proposal.await?.await.unwrap_or(Err(ReplicaError::OutcomeUnknown))? {
+            ShardOutput::Appended(results) => Ok(results),
+            output => unreachable!("an append returned {output:?}"),
+        }
+    };
+    // The permit must return even while this connection waits for its next one.
+    Ok(match class {
+        TrafficClass::Production => futures::future::Either::Left(results),
+        TrafficClass::Fork => {
+            futures::future::Either::Right(node.environment.spawn_with_handle(Pool::Fork, results))
+        }
+    })
+}

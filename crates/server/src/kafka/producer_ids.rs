@@ -1,0 +1,42 @@
+//! InitProducerId.
+
+use super::Client;
+use crate::shards::ShardRequest;
+use forklog_core::ShardId;
+use forklog_kafka::protocol::ResponseError;
+use forklog_kafka::protocol::messages::{InitProducerIdRequest, InitProducerIdResponse};
+
+impl Client {
+    /// Any shard can issue an ID, so this needs no controller.
+    pub(super) async fn allocate_producer_id(
+        &self,
+        request: InitProducerIdRequest,
+    ) -> InitProducerIdResponse {
+        let response = InitProducerIdResponse::default().with_producer_epoch(-1);
+        if request.transactional_id.is_some() {
+            return response
+                .with_error_code(ResponseError::TransactionalIdAuthorizationFailed.code());
+        }
+        let (node, view) = (&self.node, self.node.gossip.get_view().clone());
+        let mut shard_ids = node.list_led_shards();
+        if shard_ids.is_empty() {
+            shard_ids.extend(
+                (0..node.map.load().shards.len() as ShardId)
+                    .filter(|&id| view.get_shard(id).leader.is_some()),
+            );
+        }
+        let choice = node.environment.generate_random_u64() as usize % shard_ids.len().max(1);
+        let shard_id = shard_ids.get(choice).copied().unwrap_or(0);
+        match node
+            .call_shard_leader::<i64>(
+                self.get_class(),
+                shard_id,
+                ShardRequest::AllocateProducerId { shard_id, class: self.get_class() },
+            )
+            .await
+        {
+            Ok(producer_id) => response.with_producer_id(producer_id.into()).with_producer_epoch(0),
+            Err(_) => response.with_error_code(ResponseError::CoordinatorLoadInProgress.code()),
+        }
+    }
+}
