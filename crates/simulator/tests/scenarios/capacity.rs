@@ -1,11 +1,11 @@
-//! The limits on a node's disk use.
+//! The limits on a node's disk and memory use.
 
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use forklog_client::{ForkOptions, ResponseError, TopicPartition};
 use forklog_simulator::{ClusterSettings, wait_until};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use crate::scenario::*;
 
@@ -108,5 +108,46 @@ fn wal_stays_bounded_while_one_shard_has_no_quorum() {
         scenario.cluster.start_servers()?;
         scenario.cluster.wait_until_healthy().await?;
         scenario.check_records("wide", 0..500).await
+    });
+}
+
+#[test]
+fn leader_refuses_appends_while_its_followers_answer_heartbeats_but_sync_nothing() {
+    let mut settings = ClusterSettings::default();
+    // The write cache is 1 MiB, of which a shard's uncommitted entries may take a quarter.
+    settings.node_config.segment_size_kb = Some(256);
+    run_scenario_with(&settings, async |scenario| {
+        let (leader, followers) = scenario.get_roles().await?;
+        let (partition, producer) =
+            (get_partition(TOPIC), scenario.client.init_producer_id().await?);
+        let batches = Vec::from_iter(
+            (0..5000)
+                .step_by(250)
+                .map(|first_id| create_batch(producer, first_id as i32, first_id..first_id + 250)),
+        );
+        followers.iter().for_each(|node| node.host.get_disk().set_hung(true));
+
+        let mut accepted_bytes = 0;
+        for batch in &batches {
+            // A new connection, because a refusal would wait for the earlier responses.
+            let append = scenario.connect(leader).await?.produce(&partition, batch.clone());
+            match timeout(Duration::from_millis(200), append).await {
+                Ok(result) => {
+                    assert_eq!(
+                        result.unwrap_err().get_code(),
+                        Some(ResponseError::NotEnoughReplicas)
+                    )
+                }
+                Err(_) => accepted_bytes += batch.len(),
+            }
+        }
+        let max_bytes = (256 << 10) + batches[0].len();
+        assert!((1..=max_bytes).contains(&accepted_bytes), "accepted {accepted_bytes} bytes");
+
+        followers.iter().for_each(|node| node.host.get_disk().set_hung(false));
+        for batch in &batches {
+            scenario.append_batch(&partition, batch).await?;
+        }
+        scenario.check_records(TOPIC, 0..5000).await
     });
 }

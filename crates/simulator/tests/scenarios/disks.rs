@@ -3,7 +3,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use forklog_client::OffsetQuery;
 use forklog_simenv::{DEFAULT_CAPACITY_BYTES, DiskImage, INJECTED_SYNC_ERROR, Latency};
-use forklog_simulator::{Node, wait_until};
+use forklog_simulator::{ClusterSettings, Node, wait_until};
 use tokio::time::sleep;
 
 use crate::scenario::*;
@@ -46,6 +46,17 @@ async fn check_no_vote_after_data_loss(
 fn restore_image(node: &Node, image: &DiskImage) -> Result<()> {
     node.host.restore_disk(image);
     Ok(())
+}
+
+fn flip_bit_in_wal_record(node: &Node, record_id: i64) -> Result<()> {
+    let (disk, value) = (node.host.get_disk(), create_value(record_id));
+    let location = disk.list_files(node.get_data_path("shards/wal")).into_iter().find_map(|path| {
+        let content = disk.read_file(&path).ok()?;
+        let suffix = &value.as_bytes()[value.len() - 8..];
+        Some((path, content.windows(suffix.len()).position(|window| window == suffix)?))
+    });
+    let (path, position) = location.with_context(|| format!("no record {record_id} in the WAL"))?;
+    Ok(disk.flip_bit(path, position as u64, 0)?)
 }
 
 #[test]
@@ -106,19 +117,36 @@ fn node_restored_in_place_does_not_vote_although_no_reachable_peer_can_detect_it
 
 #[test]
 fn flipped_bit_in_the_last_acknowledged_wal_entry_is_not_taken_for_a_torn_tail() {
-    let flip_bit = |node: &Node, _: &DiskImage| {
-        let (disk, value) = (node.host.get_disk(), create_value(15));
-        let location =
-            disk.list_files(node.get_data_path("shards/wal")).into_iter().find_map(|path| {
-                let content = disk.read_file(&path).ok()?;
-                let suffix = &value.as_bytes()[value.len() - 8..];
-                Some((path, content.windows(suffix.len()).position(|window| window == suffix)?))
-            });
-        let (path, position) = location.context("record 15 is not in the WAL")?;
-        Ok(disk.flip_bit(path, position as u64, 0)?)
-    };
+    let flip_bit = |node: &Node, _: &DiskImage| flip_bit_in_wal_record(node, 15);
     run_scenario(async |scenario| {
         check_no_vote_after_data_loss(scenario, async |_| DiskImage::default(), flip_bit).await
+    });
+}
+
+#[test]
+fn single_node_with_a_corrupt_wal_refuses_to_start_and_changes_no_file() {
+    let settings = ClusterSettings { node_count: 1, ..ClusterSettings::default() };
+    run_scenario_with(&settings, async |scenario| {
+        scenario.append_records(TOPIC, 0..30).await?;
+        let node = &scenario.cluster.nodes[0];
+        node.host.kill_process();
+        flip_bit_in_wal_record(node, 15)?;
+        let disk = node.host.get_disk();
+        let read_wal = || {
+            let paths = disk.list_files(node.get_data_path("shards/wal")).into_iter();
+            paths.map(|path| disk.read_file(path)).collect::<Result<Vec<_>, _>>()
+        };
+        let wal_files = read_wal()?;
+
+        // `Node::start_server` would report the refusal as a failure of the scenario.
+        for _ in 0..2 {
+            let start = forklog_server::start_node(node.host.start_process(), node.config.clone());
+            let error = start.await.err().context("the node started")?;
+            assert!(format!("{error:#}").contains("no peer has a copy"), "{error:#}");
+            sleep(Duration::from_secs(1)).await;
+        }
+        assert!(read_wal()? == wal_files, "a WAL file was changed");
+        Ok(())
     });
 }
 
