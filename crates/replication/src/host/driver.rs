@@ -18,8 +18,9 @@ use crate::wal_record::{StoredGroup, WalContents, encode_witness_record};
 use crate::{GroupId, NodeId, Replica, ReplicaError, StateMachine};
 
 const MAX_EVENTS_PER_ITERATION: usize = 512;
-/// Low-priority calls take some microseconds each, so this bounds their delay of production.
+/// A slice of low-priority calls ends at either limit. Production waits for one slice at most.
 const MAX_LOW_PRIORITY_CALLS_PER_ITERATION: usize = 16;
+const MAX_LOW_PRIORITY_SLICE: Duration = Duration::from_micros(100);
 const WITNESS_INTERVAL: Duration = Duration::from_secs(1);
 /// Election timeouts without a completed sync after which the disk counts as hung.
 const DISK_STALL_TIMEOUTS: u32 = 2;
@@ -120,10 +121,6 @@ impl<M: StateMachine> Replicas<M> {
         self.replicas.get_mut(&group_id).ok_or(ReplicaError::NotLeader)
     }
 
-    pub fn iter_mut(&mut self) -> impl Iterator<Item = (GroupId, &mut Replica<M>)> {
-        self.replicas.iter_mut().map(|(&group_id, replica)| (group_id, replica))
-    }
-
     /// The share of the memory budget that entries take which no durable checkpoint covers.
     fn get_unflushed_percent(&self) -> u64 {
         self.unflushed_bytes * 100 / self.host.0.options.memory_bytes
@@ -204,10 +201,19 @@ impl<M: StateMachine> Replicas<M> {
             self.context.now = Instant::now();
             let high = std::iter::from_fn(|| queues.high_priority.try_recv().ok())
                 .take(MAX_EVENTS_PER_ITERATION);
-            let low = std::iter::from_fn(|| queues.low_priority.try_recv().ok())
-                .take(MAX_LOW_PRIORITY_CALLS_PER_ITERATION);
-            for call in call.into_iter().chain(high).chain(low) {
+            for call in call.into_iter().chain(high) {
                 call(&mut self);
+            }
+            let mut slice_end = None;
+            for call in std::iter::from_fn(|| queues.low_priority.try_recv().ok())
+                .take(MAX_LOW_PRIORITY_CALLS_PER_ITERATION)
+            {
+                let slice_end =
+                    *slice_end.get_or_insert_with(|| Instant::now() + MAX_LOW_PRIORITY_SLICE);
+                call(&mut self);
+                if Instant::now() >= slice_end {
+                    break;
+                }
             }
             if is_tick_due {
                 self.tick();

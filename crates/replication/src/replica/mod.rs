@@ -199,12 +199,8 @@ impl<M: StateMachine> Replica<M> {
         &mut self.machine
     }
 
-    pub fn get_applied_index(&self) -> u64 {
-        self.applied_index
-    }
-
     /// Whether the checkpointer is replacing the state, and with it the files on disk.
-    pub fn is_installing_snapshot(&self) -> bool {
+    fn is_installing_snapshot(&self) -> bool {
         !matches!(self.installation, Installation::None)
     }
 

@@ -152,3 +152,100 @@ fn decode_message(header: MessageHeader, input: &mut &[u8]) -> io::Result<GroupM
         })),
     })
 }
+
+#[cfg(test)]
+mod tests {
+    use proptest::collection::vec;
+    use proptest::prelude::*;
+    use proptest::sample::{Index, select};
+    use proptest::test_runner::RngSeed;
+    use raft::eraftpb::Entry;
+
+    use super::*;
+    use crate::replica::log::create_checkpoint_entry;
+
+    fn generate_message() -> impl Strategy<Value = Message> {
+        let bytes = || vec(any::<u8>(), 0..40).prop_map(Bytes::from);
+        let entries = vec((any::<u64>(), any::<bool>(), bytes()), 0..4);
+        let numbers = (any::<[u64; 4]>(), 0..u64::MAX - 4, any::<Option<u64>>());
+        (select(&MESSAGE_TYPES[..]), numbers, bytes(), entries).prop_map(
+            |(msg_type, ([term, log_term, commit, commit_term], index, hint), context, entries)| {
+                let create_entry = |((term, is_checkpoint, data), index)| Entry {
+                    term,
+                    index,
+                    data,
+                    ..if is_checkpoint { create_checkpoint_entry() } else { Entry::default() }
+                };
+                Message {
+                    msg_type,
+                    term,
+                    log_term,
+                    index,
+                    commit,
+                    commit_term,
+                    reject: hint.is_some(),
+                    reject_hint: hint.unwrap_or(0),
+                    context,
+                    entries: entries.into_iter().zip(index + 1..).map(create_entry).collect(),
+                    ..Message::default()
+                }
+            },
+        )
+    }
+
+    /// Returns the frame without its length prefix.
+    fn encode_frame(position: DiskPosition, messages: &[(GroupId, Message)]) -> Vec<u8> {
+        let (mut body, mut output) = (OutputBuffer::default(), OutputBuffer::default());
+        for (group_id, message) in messages {
+            encode_raft_message(&mut body, *group_id, message);
+        }
+        encode_raft_frame(&mut output, position, body);
+        let mut frame = Vec::new();
+        futures::executor::block_on(output.write_to(&mut frame)).unwrap();
+        let (length, frame) = frame.split_first_chunk().unwrap();
+        assert_eq!(u32::from_be_bytes(*length) as usize, frame.len());
+        frame.to_vec()
+    }
+
+    proptest! {
+        #![proptest_config(ProptestConfig {
+            cases: 2000,
+            rng_seed: RngSeed::Fixed(1),
+            failure_persistence: None,
+            ..ProptestConfig::default()
+        })]
+
+        #[test]
+        fn decodes_what_was_encoded(
+            [incarnation, boot_id, wal_sequence] in any::<[u64; 3]>(),
+            messages in vec((any::<GroupId>(), generate_message()), 0..4),
+        ) {
+            let position = DiskPosition { incarnation, boot_id, wal_sequence };
+            let frame = RaftFrame::decode(&encode_frame(position, &messages))?;
+            let decoded = frame.messages.into_iter().map(|(group_id, message)| match message {
+                GroupMessage::Raft(message) => (group_id, *message),
+                _ => panic!("expected a Raft message for group {group_id}"),
+            });
+            prop_assert_eq!((frame.sender_position, Vec::from_iter(decoded)), (position, messages));
+        }
+
+        /// Random bytes alone rarely pass the first header, so they replace a range of a valid frame.
+        #[test]
+        fn arbitrary_bytes_cause_no_panic_and_no_entry_longer_than_the_frame(
+            messages in vec((any::<GroupId>(), generate_message()), 0..4),
+            start in any::<Index>(),
+            removed_length in prop_oneof![0..4_usize, Just(usize::MAX)],
+            inserted in vec(prop_oneof![any::<u8>(), Just(0xff), 0..3_u8], 0..24),
+        ) {
+            let mut frame = encode_frame(DiskPosition::default(), &messages);
+            let start = start.index(frame.len());
+            frame.splice(start..start.saturating_add(removed_length).min(frame.len()), inserted);
+            for (_, message) in RaftFrame::decode(&frame).into_iter().flat_map(|f| f.messages) {
+                if let GroupMessage::Raft(message) = message {
+                    let length: usize = message.entries.iter().map(|e| 1 + e.data.len()).sum();
+                    prop_assert!(length < frame.len());
+                }
+            }
+        }
+    }
+}

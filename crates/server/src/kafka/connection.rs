@@ -1,6 +1,7 @@
 //! One client connection. Consecutive Produce or CreateTopics requests overlap their commits; any
 //! other request waits for the earlier responses, so a connection holds one large response at most.
 
+use std::collections::VecDeque;
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
@@ -53,6 +54,8 @@ pub(super) struct Connection {
     frames: FrameReader,
     /// Requests of one API key, whose commits overlap.
     pipeline: FuturesOrdered<BoxFuture<'static, Outcome>>,
+    /// The size of each request in `pipeline`.
+    request_sizes: VecDeque<usize>,
     pipelined_key: Option<i16>,
     /// The topics and forks that `pipeline` is creating.
     pipelined_names: HashSet<String>,
@@ -72,6 +75,7 @@ impl Connection {
             response_permit: None,
             frames: FrameReader::new(MAX_REQUEST_SIZE),
             pipeline: FuturesOrdered::new(),
+            request_sizes: VecDeque::new(),
             pipelined_key: None,
             pipelined_names: HashSet::default(),
             pipelined_bytes: 0,
@@ -144,14 +148,12 @@ impl Connection {
             }
             match self.next_request.take() {
                 Some((header, body)) if header.request_api_key == ApiKey::Produce as i16 => {
-                    (self.pipelined_key, self.pipelined_bytes) =
-                        (next_key, self.pipelined_bytes + body.len());
+                    let size = body.len();
                     let append = self.start_produce(header, body).await?;
-                    self.pipeline.push_back(append);
+                    self.push_request(ApiKey::Produce, size, append);
                 }
                 Some((header, body)) if header.request_api_key == ApiKey::CreateTopics as i16 => {
                     self.start_creation(header, body).await?;
-                    self.pipelined_key = next_key;
                 }
                 Some((header, body)) => {
                     // It can drop a fork that the next request names.
@@ -180,13 +182,21 @@ impl Connection {
                 biased;
                 Some(outcome) = self.pipeline.next() => self.finish_request(outcome)?,
                 result = self.output.write_to(&mut writer), if !self.output.is_empty() => result?,
-                frame = self.frames.read_frame(&mut reader), if has_capacity => self.accept_frame(frame?)?,
+                frame = self.frames.read_frame(&mut reader), if has_capacity => {
+                    if let Err(error) = frame.and_then(|frame| self.accept_frame(frame)) {
+                        // A client that has closed only its own direction still gets its responses.
+                        self.drain_pipeline().await?;
+                        timeout(FORK_WRITE_TIMEOUT, self.output.write_to(&mut writer)).await??;
+                        return Err(error);
+                    }
+                }
             }
         }
     }
 
     /// A creation overlaps the earlier ones, unless it names one of them.
     async fn start_creation(&mut self, header: RequestHeader, body: Bytes) -> io::Result<()> {
+        let size = body.len();
         let request: CreateTopicsRequest = decode_supported(ApiKey::CreateTopics, &header, body)?;
         let names: Vec<_> = request.topics.iter().map(|topic| topic.name.to_string()).collect();
         let parents = || request.topics.iter().filter_map(find_parent);
@@ -202,10 +212,21 @@ impl Connection {
         self.produce_state.forget_targets();
         self.pipelined_names.extend(names.iter().cloned());
         let client = self.client.clone();
-        self.pipeline.push_back(Box::pin(async move {
-            Outcome::Creation { response: client.create_topics(request).await, header, names }
-        }));
+        self.push_request(
+            ApiKey::CreateTopics,
+            size,
+            Box::pin(async move {
+                Outcome::Creation { response: client.create_topics(request).await, header, names }
+            }),
+        );
         Ok(())
+    }
+
+    fn push_request(&mut self, key: ApiKey, size: usize, outcome: BoxFuture<'static, Outcome>) {
+        (self.pipelined_key, self.pipelined_bytes) =
+            (Some(key as i16), self.pipelined_bytes + size);
+        self.request_sizes.push_back(size);
+        self.pipeline.push_back(outcome);
     }
 
     async fn drain_pipeline(&mut self) -> io::Result<()> {
@@ -217,11 +238,9 @@ impl Connection {
     }
 
     fn finish_request(&mut self, outcome: Outcome) -> io::Result<()> {
+        self.pipelined_bytes -= self.request_sizes.pop_front().expect("each request has a size");
         match outcome {
-            Outcome::Produce(outcome) => {
-                self.pipelined_bytes -= outcome.request_size;
-                self.finish_produce(outcome)
-            }
+            Outcome::Produce(outcome) => self.finish_produce(outcome),
             Outcome::Creation { header, names, response } => {
                 for name in &names {
                     self.pipelined_names.remove(name);

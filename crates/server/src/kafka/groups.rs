@@ -127,10 +127,12 @@ impl GroupBackend for Backend {
         term: u64,
         command: GroupCommand,
     ) -> BoxFuture<'static, Result<(), BackendError>> {
-        let command = ShardCommand::Group {
-            time_ms: self.node.gossip.get_view().get_expiry_time_ms(),
-            command,
+        let view = self.node.gossip.get_view();
+        let time_ms = match command {
+            GroupCommand::ExpireGroups => view.get_expiry_time_ms(),
+            _ => view.get_append_time_ms(),
         };
+        let command = ShardCommand::Group { time_ms, command };
         let result = self.node.shards.propose(
             self.class.get_priority(),
             shard_id,

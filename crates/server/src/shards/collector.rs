@@ -32,7 +32,9 @@ pub(super) async fn collect_garbage(node: Arc<Node>) {
         }
         for &shard_id in &shard_ids {
             let _ = node
-                .access_shard(Priority::Low, shard_id, |machine| machine.watchers.remove_closed())
+                .access_shard(Priority::Low, shard_id, |machine| {
+                    machine.watchers.remove_cancelled()
+                })
                 .await;
         }
         let table_index = node

@@ -35,8 +35,9 @@ impl StateMachine for ShardMachine {
     }
 
     fn apply(&mut self, _index: u64, term: u64, command: &Bytes) -> ShardOutput {
-        let output =
-            self.shard.apply(term, command, |(log_id, batch)| self.watchers.notify(log_id, batch));
+        let output = self.shard.apply(term, command, |(log_id, batch)| {
+            self.watchers.notify(log_id, batch, command.len())
+        });
         if matches!(output, ShardOutput::TopicClosed) {
             self.watchers.remove_all();
         }

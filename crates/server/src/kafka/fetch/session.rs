@@ -52,6 +52,7 @@ pub(super) struct Slot {
     pub reported_offsets: Option<Range<i64>>,
     /// The shard will notify the session of the next append.
     pub is_watched: bool,
+    pub watch_token: Arc<()>,
     /// While present, `offsets` follows the batches that the shard sends, and these are the ones
     /// that the client has not passed yet.
     pub tail: Option<VecDeque<StoredBatch>>,
@@ -60,6 +61,10 @@ pub(super) struct Slot {
 }
 
 impl Slot {
+    fn cancel_watch(&mut self) {
+        (self.is_watched, self.tail, self.watch_token) = (false, None, Arc::new(()));
+    }
+
     /// Returns the batches from `fetch_offset` if the shard has sent them all: none at the end of the
     /// log, and otherwise at least one.
     pub fn read_tail(&mut self, max_bytes: usize) -> Option<Vec<StoredBatch>> {
@@ -200,6 +205,7 @@ impl FetchSession {
                 offsets: -1..-1,
                 reported_offsets: None,
                 is_watched: false,
+                watch_token: Arc::new(()),
                 tail: None,
                 is_dirty: true,
             });
@@ -245,8 +251,9 @@ impl FetchSession {
         }
     }
 
-    pub(super) fn accept_change(&mut self, LogChange { slot_index, log_id, batch }: LogChange) {
-        batch.iter().for_each(|batch| self.subscriber.release_batch(batch));
+    pub(super) fn accept_change(&mut self, change: LogChange) {
+        self.subscriber.release_change(&change);
+        let LogChange { slot_index, log_id, batch, .. } = change;
         let slot = &mut self.slots[slot_index as usize];
         if slot.source.as_ref().is_none_or(|(_, source)| source.log_id != log_id) {
             return;
@@ -262,7 +269,7 @@ impl FetchSession {
                 slot.offsets.end = batch.get_end_offset();
                 tail.push_back(batch);
             }
-            (batch, _) => (slot.is_watched, slot.tail) = (slot.is_watched && batch.is_some(), None),
+            _ => slot.cancel_watch(),
         }
         self.mark_dirty(slot_index);
     }
@@ -294,7 +301,8 @@ impl FetchSession {
         if !is_same {
             for slot_index in topic.slot_indexes.values().copied().collect::<Vec<_>>() {
                 let slot = &mut self.slots[slot_index as usize];
-                (slot.source, slot.tail, slot.is_watched) = (None, None, false);
+                slot.source = None;
+                slot.cancel_watch();
                 self.mark_dirty(slot_index);
             }
         }

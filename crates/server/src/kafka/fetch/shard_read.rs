@@ -21,7 +21,8 @@ pub(super) struct SlotRead {
     pub catalog_index: u64,
     pub fetch_offset: i64,
     pub max_bytes: usize,
-    pub is_watched: bool,
+    /// Present unless the log is watched already.
+    pub watch_token: Option<std::sync::Weak<()>>,
     pub class: TrafficClass,
 }
 
@@ -64,12 +65,12 @@ impl Visit {
         let machine = replica.get_machine_mut();
         let offsets = machine.shard.get_offsets(&read.source, read.catalog_index)?;
         if read.fetch_offset == offsets.end {
-            if !read.is_watched {
+            if let Some(token) = read.watch_token.clone() {
                 let (subscriber, is_sent_batches) =
                     (self.subscriber.clone(), read.class == TrafficClass::Production);
                 machine.watchers.add(
                     read.source.log_id,
-                    Watcher { subscriber, slot_index: read.slot_index, is_sent_batches },
+                    Watcher { subscriber, slot_index: read.slot_index, token, is_sent_batches },
                 );
             }
             return Ok((offsets, SlotState::AtEnd(lease)));

@@ -105,8 +105,8 @@ impl Connection {
             let (shard_id, source) = slot.source.clone()?;
             let target = session.topics[slot.topic_index].target.as_ref().ok()?;
             let (catalog_index, class) = (target.get_catalog_index(), principal.get_class(target));
-            let (fetch_offset, max_bytes, is_watched) =
-                (slot.fetch_offset, slot.max_bytes, slot.is_watched);
+            let (fetch_offset, max_bytes) = (slot.fetch_offset, slot.max_bytes);
+            let watch_token = (!slot.is_watched).then(|| Arc::downgrade(&slot.watch_token));
             Some(SlotRead {
                 slot_index,
                 shard_id,
@@ -114,7 +114,7 @@ impl Connection {
                 catalog_index,
                 fetch_offset,
                 max_bytes,
-                is_watched,
+                watch_token,
                 class,
             })
         };

@@ -45,7 +45,6 @@ struct PartitionAppend {
 }
 
 pub(super) struct ProduceOutcome {
-    pub request_size: usize,
     header: RequestHeader,
     is_response_expected: bool,
     start_time: Instant,
@@ -117,7 +116,7 @@ impl Connection {
         header: RequestHeader,
         body: Bytes,
     ) -> io::Result<BoxFuture<'static, Outcome>> {
-        let (request_size, start_time) = (body.len(), Instant::now());
+        let start_time = Instant::now();
         let request: ProduceRequest = decode_supported(ApiKey::Produce, &header, body)?;
         let topics = self.resolve_produce_targets(&request).await;
         let (client, fork_deadline) = (&self.client, self.client.get_fork_deadline());
@@ -186,7 +185,6 @@ impl Connection {
                 }
             }
             Outcome::Produce(ProduceOutcome {
-                request_size,
                 header,
                 is_response_expected,
                 start_time,

@@ -10,10 +10,12 @@ use forklog_core::shard::{ShardOutput, encode_append};
 use forklog_env::Pool;
 use forklog_kafka::protocol::ResponseError;
 use forklog_replication::{ReplicaError, Replicas};
+use futures::FutureExt;
+use futures::future::Either;
 use smallvec::SmallVec;
 use std::sync::Arc;
 use tokio::sync::oneshot;
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, sleep_until, timeout_at};
 
 /// The share of the write cache that unflushed entries may take before appends of a class wait.
 const MAX_UNFLUSHED_PERCENT: [u64; 2] = [120, 70];
@@ -81,17 +83,24 @@ pub(super) async fn propose_append(
         },
     );
     let results = async move {
-        let _permit = permit;
         match proposal.await?.await.unwrap_or(Err(ReplicaError::OutcomeUnknown))? {
             ShardOutput::Appended(results) => Ok(results),
             output => unreachable!("an append returned {output:?}"),
         }
     };
-    // The permit must return even while this connection waits for its next one.
-    Ok(match class {
-        TrafficClass::Production => futures::future::Either::Left(results),
-        TrafficClass::Fork => {
-            futures::future::Either::Right(node.environment.spawn_with_handle(Pool::Fork, results))
+    let Some(permit) = permit else {
+        node.admission.record_production_append();
+        return Ok(Either::Left(results));
+    };
+    // A task of its own returns the permit, even while this connection waits for its next one.
+    let (release_time, (task, results)) =
+        (node.admission.get_release_time(append.byte_count), results.remote_handle());
+    node.environment.spawn(Pool::Fork, async move {
+        task.await;
+        if release_time > Instant::now() {
+            sleep_until(release_time).await;
         }
-    })
+        drop(permit);
+    });
+    Ok(Either::Right(results))
 }
