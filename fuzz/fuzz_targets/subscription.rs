@@ -1,0 +1,24 @@
+//! The parsers of the consumer protocol do not panic, and return no more than their input holds.
+//! Run it with `-malloc_limit_mb=20` to check the memory bound too.
+
+#![no_main]
+
+// The module is private. It needs only `Protocol` from the root of its crate.
+#[path = "../../crates/groups/src/consumer_protocol.rs"]
+mod consumer_protocol;
+
+use bytes::Bytes;
+use consumer_protocol::{PROTOCOL_TYPE, has_assigned_partition, parse_subscription};
+use forklog_groups::Protocol;
+
+/// The version and the topic count.
+const HEADER_LENGTH: usize = 6;
+
+libfuzzer_sys::fuzz_target!(|input: &[u8]| {
+    let protocol = Protocol { name: "range".into(), metadata: Bytes::copy_from_slice(input) };
+    if let Some(topic_names) = parse_subscription(PROTOCOL_TYPE, &[protocol]) {
+        let names_length: usize = topic_names.iter().map(|name| 2 + name.len()).sum();
+        assert!(HEADER_LENGTH + names_length <= input.len());
+    }
+    assert!(!has_assigned_partition(input) || input.len() >= HEADER_LENGTH + 6);
+});
