@@ -9,6 +9,17 @@ neither a wall clock, downtime nor a pause counts.
 upper median, and expiry is judged by the lower median; with only two nodes alive, both choices err towards
 keeping data. A node that hears no peer enforces no retention.
 
+The simulator found three holes in this, each with the wrong clock on one node at a time:
+
+- A node that had just started, or resumed from a pause, had heard no peer and dated appends by its own clock. It now
+  refuses them until it has a second clock.
+- Group commits were dated by the lower median. With two live nodes and one slow clock, a group expired at once.
+- Once in 10,000 seeds, one node's clock jumped forward just after another's had come back. The other's last report
+  was still live, so two of three samples were ahead. A step forward now counts only after it has lasted 5 s.
+
+Known and left: with only two live nodes, a clock that is far ahead dates appends in the future, and that partition's
+retention by time waits for that date. It keeps data too long and loses none.
+
 | Retention by | Assessment |
 | --- | --- |
 | Record timestamp, as in Kafka | A producer with a wrong clock, or a backfill with old timestamps, loses its records within seconds. A timestamp in the future keeps them for ever. |

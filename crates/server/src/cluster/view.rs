@@ -9,6 +9,10 @@ use tokio::time::Instant;
 
 /// Reports that waited in a queue make the other clocks look slow by up to this much.
 const MAX_REPORT_DELAY_MS: i64 = 60_000;
+/// A larger step forward of the expiry time must last, since a report outlives its clock's error and
+/// can then agree with the next node's.
+const MAX_CLOCK_STEP_MS: i64 = 200;
+const CLOCK_STEP_CONFIRMATION: std::time::Duration = std::time::Duration::from_secs(5);
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct DiskReport {
@@ -58,6 +62,9 @@ pub(crate) struct ClusterView {
     /// The live nodes' wall clocks at `created_at`, sorted.
     wall_times_ms: Vec<i64>,
     own_wall_time_ms: i64,
+    expiry_time_ms: i64,
+    /// Since when the clocks have been a step ahead of `expiry_time_ms`.
+    step_start: Option<Instant>,
 }
 
 impl ClusterView {
@@ -84,6 +91,11 @@ impl ClusterView {
         let mut wall_times_ms = peer_wall_times_ms;
         wall_times_ms.push(own_wall_time_ms);
         wall_times_ms.sort_unstable();
+        let median_ms = wall_times_ms[(wall_times_ms.len() - 1) / 2];
+        let before_step = previous.filter(|view| {
+            median_ms > view.get_expiry_time_ms() + MAX_CLOCK_STEP_MS
+                && view.step_start.is_none_or(|start| start.elapsed() < CLOCK_STEP_CONFIRMATION)
+        });
         let catalog_indexes = live_nodes.values().map(|report| report.catalog_index);
         Self {
             controller_leader: controller_terms.max().map(|(_, node_id)| node_id),
@@ -96,6 +108,8 @@ impl ClusterView {
             created_at: Instant::now(),
             wall_times_ms,
             own_wall_time_ms,
+            expiry_time_ms: before_step.map_or(median_ms, Self::get_expiry_time_ms),
+            step_start: before_step.map(|view| view.step_start.unwrap_or_else(Instant::now)),
         }
     }
 
@@ -117,7 +131,7 @@ impl ClusterView {
 
     /// A time that one wrong clock cannot make too late, for deciding what has expired.
     pub fn get_expiry_time_ms(&self) -> i64 {
-        self.wall_times_ms[(self.wall_times_ms.len() - 1) / 2] + self.get_age_ms()
+        self.expiry_time_ms + self.get_age_ms()
     }
 
     /// The number of nodes whose clocks the two times above rest on.
