@@ -1,8 +1,12 @@
 """Fork points, fork trees and fork lifetime."""
 
+import contextlib
 import itertools
+import logging
+import re
 import time
 
+import confluent_kafka
 import pytest
 from confluent_kafka import ConsumerGroupTopicPartitions, KafkaException
 
@@ -13,6 +17,7 @@ from support.raw import (
     ErrorCode,
     RawClient,
     build_batch,
+    build_fetch,
     retry_request,
 )
 from support.waiting import TIMEOUT_S, wait_until
@@ -128,6 +133,48 @@ def test_reused_name_is_new_fork(
     assert new_metadata.partitions[0].leader_epoch >= old_metadata.partitions[0].leader_epoch
     with confluent.open_consumer(fork, group_id=topic) as consumer:
         assert consumer.read_records(12) == history[:2] + make_records(new_values, start=2)
+
+
+def test_fetch_by_topic_id_across_reused_name(
+    confluent: ConfluentClient,
+    raw: RawClient,
+    topic: str,
+    fork: str,
+    caplog: pytest.LogCaptureFixture,
+) -> None:
+    history = raw.append_values(topic, make_values("a", 4))
+    confluent.create_fork(fork, topic)
+    old_records = raw.append_values(fork, make_values("old", 3))
+    old_id_request = build_fetch(fork, 0, version=13)
+    old_id_request.topics[0].topic_id = raw.describe_topic(fork).topic_id
+    config = {"bootstrap.servers": confluent.bootstrap_servers, "group.id": topic}
+    caplog.set_level(logging.DEBUG, "librdkafka")
+    consumer = confluent_kafka.Consumer(
+        {**config, "debug": "protocol", "enable.auto.commit": False},
+        logger=logging.getLogger("librdkafka"),
+    )
+    records: list[Record] = []
+
+    def has_records(count: int) -> bool:
+        # While the name is missing, librdkafka can report that as an error and then go on.
+        messages = [message for message in consumer.consume(100, 0.1) if not message.error()]
+        records.extend(Record(0, message.offset(), message.value()) for message in messages)
+        return len(records) >= count
+
+    with contextlib.closing(consumer):
+        consumer.assign([confluent_kafka.TopicPartition(fork, 0, 0)])
+        wait_until(lambda: has_records(7), "the records of the first fork")
+        confluent.delete_topic(fork)
+        confluent.create_fork(fork, topic)
+        # One batch takes the new fork past the consumer's position, which librdkafka keeps.
+        new_records = raw.append_values(fork, make_values("new", 6))
+        wait_until(lambda: has_records(10), "the records of the second fork")
+
+    assert records == history + old_records + new_records[3:]
+    versions = {int(version) for version in re.findall(r"Sent FetchRequest \(v(\d+)", caplog.text)}
+    assert versions and min(versions) >= 13, "librdkafka fetched by name"
+    result = raw.connect_leader(fork).call(old_id_request).responses[0].partitions[0]
+    assert (result.error_code, result.records) == (ErrorCode.UNKNOWN_TOPIC_ID, b"")
 
 
 def test_describe_configs_resolves_fork_points(

@@ -111,8 +111,6 @@ def test_leader_kill_under_load(
         cluster.restart_nodes([first_leader_id])
         # From here on, every quorum includes the restarted node.
         cluster.kill_nodes([second_leader_id])
-    # kafka-python's admin client picks a listed broker at random, and does not retry.
-    wait_until(raw.are_only_running_nodes_listed, "Metadata to omit the killed node")
     for load in loads:
         load.check_records(client.read_topic(load.topic))
         check_leader_epochs(raw.connect_leader(load.topic), load.topic)

@@ -43,6 +43,7 @@ class ErrorCode(enum.IntEnum):
     UNKNOWN_PRODUCER_ID = 59
     FETCH_SESSION_ID_NOT_FOUND = 70
     INVALID_FETCH_SESSION_EPOCH = 71
+    UNKNOWN_TOPIC_ID = 100
 
 
 def is_retriable(error_code: int) -> bool:
@@ -202,15 +203,6 @@ class RawClient:
     def describe_topic(self, topic: str) -> Any:
         with contextlib.closing(self.connect_node()) as connection:
             return connection.call(build_metadata(topic)).topics[0]
-
-    def are_only_running_nodes_listed(self) -> bool:
-        node_ids = {key for key, node in self.cluster.nodes.items() if node.is_running()}
-        for node_id in node_ids:
-            with contextlib.closing(self.connect_node(node_id)) as connection:
-                brokers = connection.call(MetadataRequest(version=12, topics=[])).brokers
-            if {broker.node_id for broker in brokers} != node_ids:
-                return False
-        return True
 
     def find_leader(self, topic: str, partition: int = 0) -> int:
         """Returns the ID of the node that leads `partition` and can confirm its end offset."""
