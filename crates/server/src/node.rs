@@ -68,7 +68,7 @@ pub(crate) struct Node {
 impl Node {
     /// One node's clock alone must not date an entry, since it could make the entry expire early.
     pub fn check_cluster_time(&self) -> crate::error::Result<()> {
-        if self.gossip.get_view().get_clock_count() < self.config.initial_nodes.len().min(2) {
+        if !self.gossip.get_view().clock.is_known() {
             return Err(crate::error::RequestError::not_leader(
                 "this node has not heard from a peer yet",
             ));

@@ -14,6 +14,7 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout};
 
+use super::clock::ClusterClock;
 use super::view::LedShard;
 use super::{ClusterView, DiskReport, NodeReport, Request};
 use crate::node::Node;
@@ -50,8 +51,7 @@ impl Gossip {
             view: ArcSwap::from_pointee(ClusterView::new(
                 None,
                 BTreeMap::new(),
-                environment.get_wall_time_ms(),
-                Vec::new(),
+                ClusterClock::new(environment.get_wall_time_ms()),
             )),
             reports: Mutex::default(),
             report_changed,
@@ -108,18 +108,13 @@ fn publish_view(node: &Node, reports: &BTreeMap<NodeId, ReceivedReport>) {
         .map(|(node_id, r)| (*node_id, r.report.clone()))
         .collect();
     let peer_reports = reports.iter().filter(|(node_id, _)| **node_id != node.config.node_id);
-    // After a pause no peer is live yet. Their last clocks still keep this node's from deciding alone.
-    let has_live_peer = peer_reports.clone().any(|(_, received)| is_live(received));
-    let peer_reports = peer_reports.filter(|(_, received)| is_live(received) || !has_live_peer);
     let peer_times = peer_reports
-        .map(|(_, r)| r.wall_time_ms + (now - r.received_at).as_millis() as i64)
-        .collect();
-    let view = ClusterView::new(
-        Some(&node.gossip.get_view()),
-        live_nodes,
-        node.environment.get_wall_time_ms(),
-        peer_times,
-    );
+        .filter(|(_, received)| is_live(received))
+        .map(|(_, r)| r.wall_time_ms + (now - r.received_at).as_millis() as i64);
+    let (previous, has_peers) = (node.gossip.get_view(), node.config.initial_nodes.len() > 1);
+    let clock =
+        previous.clock.update(node.environment.get_wall_time_ms(), peer_times.collect(), has_peers);
+    let view = ClusterView::new(Some(&previous), live_nodes, clock);
     node.gossip.view.store(Arc::new(view));
     node.gossip.view_changed.notify_waiters();
 }

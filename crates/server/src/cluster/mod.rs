@@ -1,5 +1,6 @@
 //! How nodes learn about each other, without the controller.
 
+mod clock;
 mod gossip;
 mod map;
 mod rpc;

@@ -5,14 +5,8 @@ use std::sync::Arc;
 
 use forklog_core::{NodeId, ShardId};
 use serde::{Deserialize, Serialize};
-use tokio::time::Instant;
 
-/// Reports that waited in a queue make the other clocks look slow by up to this much.
-const MAX_REPORT_DELAY_MS: i64 = 60_000;
-/// A larger step forward of the expiry time must last, since a report outlives its clock's error and
-/// can then agree with the next node's.
-const MAX_CLOCK_STEP_MS: i64 = 200;
-const CLOCK_STEP_CONFIRMATION: std::time::Duration = std::time::Duration::from_secs(5);
+use super::clock::ClusterClock;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct DiskReport {
@@ -58,21 +52,14 @@ pub(crate) struct ClusterView {
     pub controller_leader: Option<NodeId>,
     pub highest_catalog_index: u64,
     shards: Vec<ShardView>,
-    created_at: Instant,
-    /// The live nodes' wall clocks at `created_at`, sorted.
-    wall_times_ms: Vec<i64>,
-    own_wall_time_ms: i64,
-    expiry_time_ms: i64,
-    /// Since when the clocks have been a step ahead of `expiry_time_ms`.
-    step_start: Option<Instant>,
+    pub clock: ClusterClock,
 }
 
 impl ClusterView {
     pub fn new(
         previous: Option<&Self>,
         live_nodes: BTreeMap<NodeId, Arc<NodeReport>>,
-        own_wall_time_ms: i64,
-        peer_wall_times_ms: Vec<i64>,
+        clock: ClusterClock,
     ) -> Self {
         let terms = previous.into_iter().flat_map(|view| &view.shards).map(|shard| shard.term);
         let mut shards: Vec<_> =
@@ -88,14 +75,6 @@ impl ClusterView {
         }
         let controller_terms =
             live_nodes.iter().filter_map(|(id, report)| Some((report.controller_term?, *id)));
-        let mut wall_times_ms = peer_wall_times_ms;
-        wall_times_ms.push(own_wall_time_ms);
-        wall_times_ms.sort_unstable();
-        let median_ms = wall_times_ms[(wall_times_ms.len() - 1) / 2];
-        let before_step = previous.filter(|view| {
-            median_ms > view.get_expiry_time_ms() + MAX_CLOCK_STEP_MS
-                && view.step_start.is_none_or(|start| start.elapsed() < CLOCK_STEP_CONFIRMATION)
-        });
         let catalog_indexes = live_nodes.values().map(|report| report.catalog_index);
         Self {
             controller_leader: controller_terms.max().map(|(_, node_id)| node_id),
@@ -105,11 +84,7 @@ impl ClusterView {
                 .unwrap_or(0),
             live_nodes,
             shards,
-            created_at: Instant::now(),
-            wall_times_ms,
-            own_wall_time_ms,
-            expiry_time_ms: before_step.map_or(median_ms, Self::get_expiry_time_ms),
-            step_start: before_step.map(|view| view.step_start.unwrap_or_else(Instant::now)),
+            clock,
         }
     }
 
@@ -121,26 +96,6 @@ impl ClusterView {
 
     pub fn get_highest_term(&self) -> u32 {
         self.shards.iter().map(|shard| shard.term as u32).max().unwrap_or(0)
-    }
-
-    /// A time that one wrong clock cannot make much too early, for stamping appends.
-    pub fn get_append_time_ms(&self) -> i64 {
-        let median = self.wall_times_ms[self.wall_times_ms.len() / 2];
-        self.own_wall_time_ms.clamp(median, median + MAX_REPORT_DELAY_MS) + self.get_age_ms()
-    }
-
-    /// A time that one wrong clock cannot make too late, for deciding what has expired.
-    pub fn get_expiry_time_ms(&self) -> i64 {
-        self.expiry_time_ms + self.get_age_ms()
-    }
-
-    /// The number of nodes whose clocks the two times above rest on.
-    pub fn get_clock_count(&self) -> usize {
-        self.wall_times_ms.len()
-    }
-
-    fn get_age_ms(&self) -> i64 {
-        self.created_at.elapsed().as_millis() as i64
     }
 
     pub fn find_node_over_fork_budget(

@@ -96,7 +96,7 @@ pub(crate) async fn handle_request(node: &Arc<Node>, request: ControllerRequest)
             .load_full()
             .ok_or_else(|| RequestError::timed_out("the pin table is not built yet"))
     };
-    let now_ms = node.gossip.get_view().get_expiry_time_ms();
+    let now_ms = node.gossip.get_view().clock.get_time_ms();
     match request {
         ControllerRequest::Commit { command, is_fork_work } => {
             encode(&commit(node, controller, command, is_fork_work).await)
@@ -227,7 +227,7 @@ async fn resolve(
     };
     let mut resolution = read().await?;
     let (is_within_budget, now_ms) =
-        (check_pin_budget(node).is_ok(), node.gossip.get_view().get_expiry_time_ms());
+        (check_pin_budget(node).is_ok(), node.gossip.get_view().clock.get_time_ms());
     let mut fork_ids = Vec::new();
     for (lookup, (_, is_use)) in resolution.lookups.iter_mut().zip(keys.iter()) {
         if let Lookup::Fork { descriptor, covered_ms: Some(covered_ms @ 0) } = lookup

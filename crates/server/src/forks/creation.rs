@@ -66,7 +66,7 @@ pub(crate) async fn create_fork(
             name: name.to_owned(),
             parent_id: parent.get_id(),
             owner: principal.name.to_string(),
-            created_at_ms: view.get_append_time_ms(),
+            created_at_ms: view.clock.get_append_time_ms(),
             lease_ms: options.lease_ms,
             requires_idempotence: options.requires_idempotence,
             configs: options.stored_configs.clone(),

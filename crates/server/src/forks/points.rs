@@ -170,7 +170,7 @@ pub(crate) async fn answer_point_query(
     query: PointQuery,
 ) -> Result<Vec<(u32, Prefix)>> {
     let PointQuery { catalog_index, principal_key, history_ms, shards } = query;
-    let now_ms = node.gossip.get_view().get_expiry_time_ms();
+    let now_ms = node.gossip.get_view().clock.get_time_ms();
     let answer_shard = |(shard_id, partitions): (ShardId, Vec<PartitionQuery>)| async move {
         let read = node.shards.read_confirmed(
             TrafficClass::Fork.get_priority(),

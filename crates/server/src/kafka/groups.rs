@@ -129,8 +129,8 @@ impl GroupBackend for Backend {
     ) -> BoxFuture<'static, Result<(), BackendError>> {
         let view = self.node.gossip.get_view();
         let time_ms = match command {
-            GroupCommand::ExpireGroups => view.get_expiry_time_ms(),
-            _ => view.get_append_time_ms(),
+            GroupCommand::ExpireGroups => view.clock.get_expiry_time_ms().unwrap_or(0),
+            _ => view.clock.get_append_time_ms(),
         };
         let command = ShardCommand::Group { time_ms, command };
         let result = self.node.shards.propose(

@@ -50,7 +50,7 @@ impl Usage {
 }
 
 async fn create_report(node: &Node) -> Option<DiskReport> {
-    let horizon_ms = node.gossip.get_view().get_expiry_time_ms() + node.config.max_fork_lease_ms;
+    let horizon_ms = node.gossip.get_view().clock.get_time_ms() + node.config.max_fork_lease_ms;
     let mut usage = Usage::default();
     for &shard_id in node.shards.get_status().keys() {
         let map = node.map.load_full();

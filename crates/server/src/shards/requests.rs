@@ -41,7 +41,7 @@ pub(crate) async fn handle_request(node: &Arc<Node>, request: ShardRequest) -> B
         ShardRequest::QueryPoints(query) => encode(&answer_point_query(node, query).await),
         ShardRequest::AllocateProducerId { shard_id, class } => {
             let command = ShardCommand::AllocateProducerId {
-                time_ms: node.gossip.get_view().get_expiry_time_ms(),
+                time_ms: node.gossip.get_view().clock.get_time_ms(),
             };
             encode(&node.commit_to_shard(class.get_priority(), shard_id, &command).await.map(
                 |output| match output {

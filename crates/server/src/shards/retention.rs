@@ -96,13 +96,8 @@ pub(super) async fn enforce_retention(node: Arc<Node>) {
     let mut boundary_times = BoundaryTimes::new();
     loop {
         sleep(PASS_INTERVAL).await;
-        let view = node.gossip.get_view().clone();
-        // One clock alone decides nothing.
-        if view.live_nodes.len() < node.config.get_initial_nodes().len().min(2) {
-            continue;
-        }
-        let (now_ms, known_times) =
-            (view.get_expiry_time_ms() - CLOCK_SLACK_MS, std::mem::take(&mut boundary_times));
+        let Some(now_ms) = node.gossip.get_view().clock.get_expiry_time_ms() else { continue };
+        let (now_ms, known_times) = (now_ms - CLOCK_SLACK_MS, std::mem::take(&mut boundary_times));
         let map = node.map.load_full();
         let mut starts = BTreeMap::<ShardId, Vec<_>>::new();
         for shard_id in node.list_led_shards() {

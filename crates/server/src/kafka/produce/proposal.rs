@@ -66,8 +66,11 @@ pub(super) async fn propose_append(
         };
         permit = Some(timeout_at(fork_deadline, admission).await.map_err(refusal)?);
     }
-    let entry =
-        encode_append(node.gossip.get_view().get_append_time_ms(), append.items, &append.batches);
+    let entry = encode_append(
+        node.gossip.get_view().clock.get_append_time_ms(),
+        append.items,
+        &append.batches,
+    );
     let proposal = node.shards.call(
         class.get_priority(),
         move |replicas: &mut Replicas<ShardMachine>| -> ProposalResult {
