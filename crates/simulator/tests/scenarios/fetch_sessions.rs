@@ -208,7 +208,8 @@ fn pushed_batches_of_a_deleted_topic_are_not_served_under_its_reused_name() {
 
 #[test]
 fn session_on_a_deposed_leader_gives_no_empty_fetch_and_resumes_when_leadership_returns() {
-    for is_fetched_while_deposed in [true, false] {
+    // With 1,000 records, the deposed node catches up from a snapshot, which replaces its shard.
+    for (is_fetched_while_deposed, end_offset) in [(true, 20), (false, 20), (false, 1000)] {
         run_scenario(async |scenario| {
             let (mut session, leader) = Session::open(scenario).await?;
             session.check_wakeup(scenario, 0, 0..10).await?;
@@ -222,6 +223,12 @@ fn session_on_a_deposed_leader_gives_no_empty_fetch_and_resumes_when_leadership_
             let append =
                 async || Ok(successor.produce(&get_partition(TOPIC), batch.clone()).await?);
             assert_eq!(wait_until(TIMEOUT, append).await?, 10);
+            let producer = scenario.client.init_producer_id().await?;
+            for first_id in (20..end_offset).step_by(10) {
+                let batch = create_batch(producer, first_id as i32 - 20, first_id..first_id + 10);
+                successor.produce(&get_partition(TOPIC), batch).await?;
+                sleep(Duration::from_millis(20)).await;
+            }
             leader.host.set_paused(false);
             if is_fetched_while_deposed {
                 let code = session.get_error_code(10).await;
@@ -230,8 +237,8 @@ fn session_on_a_deposed_leader_gives_no_empty_fetch_and_resumes_when_leadership_
 
             scenario.cluster.get_network().heal_links(0.0);
             wait_until_leader(scenario, leader).await?;
-            session.check_catch_up(10..20).await?;
-            session.check_wakeup(scenario, 20, 20..30).await
+            session.check_catch_up(10..end_offset).await?;
+            session.check_wakeup(scenario, end_offset, end_offset..end_offset + 10).await
         });
     }
 }
@@ -240,14 +247,16 @@ fn session_on_a_deposed_leader_gives_no_empty_fetch_and_resumes_when_leadership_
 fn session_that_stops_fetching_misses_no_record() {
     run_scenario(async |scenario| {
         let (mut session, _) = Session::open(scenario).await?;
-        // These are more batches and more bytes than a session may hold.
-        scenario.append_records(TOPIC, 0..4000).await?;
-        session.check_catch_up(0..4000).await?;
+        // More batches than a partition may hold, and then more bytes than the queue may.
+        for offsets in [0..3000, 3000..15_000] {
+            scenario.append_records(TOPIC, offsets.clone()).await?;
+            session.check_catch_up(offsets).await?;
+        }
 
         assert!(session.forget_partition().await?.is_empty());
-        scenario.append_records(TOPIC, 4000..4020).await?;
+        scenario.append_records(TOPIC, 15_000..15_020).await?;
         assert!(session.send_request(FetchRequest::default()).await?.is_empty());
-        session.check_catch_up(4000..4020).await?;
-        session.check_wakeup(scenario, 4020, 4020..4030).await
+        session.check_catch_up(15_000..15_020).await?;
+        session.check_wakeup(scenario, 15_020, 15_020..15_030).await
     });
 }
