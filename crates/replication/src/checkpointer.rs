@@ -14,12 +14,18 @@ use crate::{GroupFiles, GroupId, Host, NodeId, Priority, Replica, StateMachine};
 
 const RETRY_DELAY: Duration = Duration::from_millis(500);
 
+/// A backlog is written this many checkpoints at a time, so that a replica that lags can gain on
+/// its leader even where syncs limit the rate of checkpoints.
+const MAX_COMBINED_WRITES: usize = 8;
+
+pub(crate) struct CheckpointWrite<M: StateMachine> {
+    pub position: LogPosition,
+    pub changes: Vec<Change>,
+    pub files: M::Files,
+}
+
 pub(crate) enum Job<M: StateMachine> {
-    Write {
-        position: LogPosition,
-        changes: Vec<Change>,
-        files: M::Files,
-    },
+    Write(CheckpointWrite<M>),
     /// Replaces the checkpoint with that of `source`, unless its index is below `min_index`.
     Install {
         source: NodeId,
@@ -59,11 +65,19 @@ pub(crate) struct Checkpointer<M: StateMachine> {
 
 impl<M: StateMachine> Checkpointer<M> {
     pub async fn run(mut self, mut jobs: mpsc::UnboundedReceiver<Job<M>>) {
-        while let Some(job) = jobs.recv().await {
+        let mut next_job = None;
+        while let Some(job) = if next_job.is_some() { next_job.take() } else { jobs.recv().await } {
             match job {
-                Job::Write { position, changes, files } => {
-                    let is_urgent = !jobs.is_empty() || self.host.is_memory_scarce();
-                    self.write_until_durable(position, &changes, &files, is_urgent).await;
+                Job::Write(write) => {
+                    let mut writes = vec![write];
+                    while writes.len() < MAX_COMBINED_WRITES && next_job.is_none() {
+                        match jobs.try_recv() {
+                            Ok(Job::Write(write)) => writes.push(write),
+                            Ok(other) => next_job = Some(other),
+                            Err(_) => break,
+                        }
+                    }
+                    self.write_until_durable(writes).await;
                 }
                 Job::Install { source, min_index } => self.install(source, min_index).await,
                 Job::Read(reply) => {
@@ -95,25 +109,35 @@ impl<M: StateMachine> Checkpointer<M> {
         }
     }
 
-    async fn write_until_durable(
-        &mut self,
-        position: LogPosition,
-        changes: &[Change],
-        files: &M::Files,
-        is_urgent: bool,
-    ) {
-        while let Err(error) =
-            self.group_files.write_files(self.group_id, position.index, files, is_urgent).await
-        {
-            tracing::error!(group_id = self.group_id, %error, "cannot write a segment; retrying");
-            tokio::time::sleep(RETRY_DELAY).await;
+    async fn write_until_durable(&mut self, writes: Vec<CheckpointWrite<M>>) {
+        let is_urgent = writes.len() > 1 || self.host.is_memory_scarce();
+        let (group_files, group_id) = (&self.group_files, self.group_id);
+        let write_files = async |CheckpointWrite { position, files, .. }: &CheckpointWrite<M>| {
+            while let Err(error) =
+                group_files.write_files(group_id, position.index, files, is_urgent).await
+            {
+                tracing::error!(group_id, %error, "cannot write a segment; retrying");
+                tokio::time::sleep(RETRY_DELAY).await;
+            }
+        };
+        let mut file_writes = Vec::new();
+        for write in &writes {
+            file_writes.push(write_files(write));
         }
-        let metadata = Bytes::from(postcard::to_stdvec(&position).expect("two integers serialize"));
+        futures::future::join_all(file_writes).await;
+        let positions: Vec<_> = writes.iter().map(|write| write.position).collect();
+        let changes: Vec<_> = writes.into_iter().flat_map(|write| write.changes).collect();
+        let metadata = Bytes::from(
+            postcard::to_stdvec(&positions[positions.len() - 1]).expect("two integers serialize"),
+        );
         while !self.is_damaged {
-            match self.file.append(metadata.clone(), changes).await {
+            match self.file.append(metadata.clone(), &changes).await {
                 Ok(()) => {
-                    self.update_replica(move |replica| replica.handle_durable_checkpoint(position));
-                    return;
+                    return self.update_replica(move |replica| {
+                        positions
+                            .into_iter()
+                            .for_each(|position| replica.handle_durable_checkpoint(position));
+                    });
                 }
                 Err(error) => self.handle_error(&error),
             }

@@ -8,7 +8,7 @@ use tokio::time::Instant;
 
 use super::log::{LogPosition, create_checkpoint_entry, get_memory_size, is_checkpoint_entry};
 use super::{Context, Installation, PendingWrite, Replica, create_raft, trim_log};
-use crate::checkpointer::{Job, RestoredMachine};
+use crate::checkpointer::{CheckpointWrite, Job, RestoredMachine};
 use crate::wal_record::{DurableState, encode_group_record};
 use crate::{NodeId, StateMachine};
 
@@ -136,7 +136,7 @@ impl<M: StateMachine> Replica<M> {
             self.checkpoints.applied_bytes_since += get_memory_size(entry);
             if is_checkpoint_entry(entry) {
                 let (changes, files) = self.machine.take_checkpoint(entry.index);
-                let _ = self.jobs.send(Job::Write { position, changes, files });
+                let _ = self.jobs.send(Job::Write(CheckpointWrite { position, changes, files }));
                 let byte_count = std::mem::take(&mut self.checkpoints.applied_bytes_since);
                 self.checkpoints.bytes_in_progress.push_back(byte_count);
                 self.checkpoints.last_time = context.now;
