@@ -1,7 +1,9 @@
 //! What a task does differently when the topic has short retention: it forks recent history, and
 //! reads prefixes that only pins still keep.
 
-use anyhow::Context;
+use std::time::Duration;
+
+use anyhow::{Context, bail};
 use forklog_client::{Client, ForkOptions, OffsetQuery, TopicPartition};
 use rand::Rng;
 use rand::distr::weighted::WeightedIndex;
@@ -19,6 +21,13 @@ use crate::workload::Workload;
 const HISTORY_DIVISOR: i64 = 2;
 /// A fork point is at most `retention_ms` over this much in the past.
 const FORK_POINT_AGE_DIVISOR: i64 = 8;
+
+/// Returns how long after the choice of a fork the topic must still have its whole prefix.
+fn get_comparison_timeout(workload: &Workload) -> Duration {
+    let retention_ms = workload.retention_ms as i64;
+    let max_age_ms = retention_ms / HISTORY_DIVISOR + retention_ms / FORK_POINT_AGE_DIVISOR;
+    Duration::from_millis((retention_ms - max_age_ms) as u64)
+}
 
 /// Weights each partition by its share of the production records.
 pub(super) fn create_partition_distribution(workload: &Workload) -> WeightedIndex<f64> {
@@ -87,12 +96,13 @@ impl Agent {
     }
 
     /// Replays a new fork. A nested one is compared with its parent, because the topic may no
-    /// longer have the prefix.
+    /// longer have the prefix. `start_time` is before the choice of the fork.
     pub(super) async fn replay_recent_prefix(
         &self,
         client: &Client,
         clock: RunClock,
         request: &mut ForkRequest,
+        start_time: Duration,
     ) -> anyhow::Result<()> {
         self.resolve_fork_offset(client, request).await?;
         let fork = &mut request.fork;
@@ -102,7 +112,17 @@ impl Agent {
         self.resolve_replay_start(client, fork).await?;
         let checker = self.replay_fork(client, clock, fork).await?;
         fork.production_digest = checker.production_digest;
-        self.compare_with_topic(client, &fork.log, fork.replay_start_offset, &checker).await
+        let result =
+            self.compare_with_topic(client, &fork.log, fork.replay_start_offset, &checker).await;
+        let elapsed = clock.get_time() - start_time;
+        let is_unreadable =
+            |error: &anyhow::Error| matches!(error.downcast_ref(), Some(Violation::Unreadable(_)));
+        if result.as_ref().is_err_and(is_unreadable)
+            && elapsed > get_comparison_timeout(self.get_workload())
+        {
+            bail!("a replay was so slow that retention passed its prefix in the topic");
+        }
+        result
     }
 
     /// Replays the active fork again, and one of the idle forks.

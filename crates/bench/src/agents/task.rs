@@ -69,7 +69,7 @@ impl Agent {
     pub(super) async fn run_task(&mut self, clock: RunClock, time: Duration) -> anyhow::Result<()> {
         let shared = self.shared.clone();
         let (workload, recorder) = (&shared.plan.workload, &shared.recorder);
-        let client = self.create_client();
+        let (client, start_time) = (self.create_client(), clock.get_time());
         let mut request = self.choose_task_fork(&client).await?;
         // This also connects the client, before anything is timed.
         let parent_end_offset =
@@ -94,7 +94,7 @@ impl Agent {
         };
         recorder.record_latency(time, name, clock.get_time() - creation_time);
         if workload.has_retention() {
-            self.replay_recent_prefix(&client, clock, &mut request).await?;
+            self.replay_recent_prefix(&client, clock, &mut request, start_time).await?;
             self.replay_pinned_prefixes(&client, clock).await?;
         } else {
             let start_offset = self.get_replay_start(request.fork.fork_offset);
