@@ -51,7 +51,19 @@ as for reads, was not tried.
 
 The allocator's transparent huge pages put 2.7% of a node's samples in zeroing them, and raised the resident memory
 of six nodes from 738 to 1,019 MB. Where huge pages are always on, a node with a 64 MiB limit held 340 to 470 MB
-against 76 MB. They are disabled for the process, at a cost of about 9% more CPU in one pair of runs.
+against 76 MB. So they were disabled, at a cost of about 9% more CPU in one pair of runs.
+
+That was half wrong. On a quiet machine the highest ingest fell from about 235 to 280 MB/s to about 190. The paced
+flushes were the first suspect, and were innocent:
+
+| 220 MB/s offered, shared host, two runs each | Delivery p50, ms |
+| --- | --- |
+| No huge pages, paced; unpaced | 2,587 and 1,734; 2,029 and 2,057 |
+| Huge pages, paced; unpaced | 14 and 17; 18 and 11 |
+
+The likely cause is that a direct write from 4 KiB pages is split into many device segments; that was not traced.
+Huge pages are now disabled only below `memory_limit_mb=1024`. Advising them for the I/O buffers alone would give
+both gains, and was not tried.
 
 ## Not done
 

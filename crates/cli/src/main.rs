@@ -84,7 +84,7 @@ fn run_command(command: Command) -> anyhow::Result<()> {
         "warn"
     })?;
     process::raise_file_descriptor_limit();
-    process::disable_huge_pages();
+
     match command {
         Command::Demo(arguments) => forklog_bench::run_demo(arguments),
         Command::Dev(arguments) => dev::run_dev(arguments),

@@ -42,11 +42,11 @@ pub fn raise_file_descriptor_limit() {
     }
 }
 
-/// With transparent huge pages, a small node holds several times its memory limit, and each page
-/// fault zeroes 2 MiB.
-pub fn disable_huge_pages() {
-    if let Err(error) = rustix::thread::disable_transparent_huge_pages(true) {
-        tracing::warn!("cannot disable transparent huge pages: {error}");
+/// Transparent huge pages cost a node 300 to 500 MB, several times the limit of a small one. A large
+/// node keeps them, because direct I/O from 4 KiB pages has about 25% less throughput.
+pub fn configure_huge_pages(memory_limit_mb: u64) {
+    if let Err(error) = rustix::thread::disable_transparent_huge_pages(memory_limit_mb < 1024) {
+        tracing::warn!("cannot configure transparent huge pages: {error}");
     }
 }
 

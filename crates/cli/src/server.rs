@@ -80,6 +80,7 @@ pub fn run_server(arguments: ServerArguments) -> anyhow::Result<()> {
         background: BACKGROUND_THREAD_COUNT,
         fork: config.fork_threads,
     };
+    crate::process::configure_huge_pages(config.memory_limit_mb);
     let environment = create_node_environment(thread_counts).context("cannot start threads")?;
     // The main thread only waits for signals, so a node with stuck pools still ends on SIGTERM.
     block_on(async {

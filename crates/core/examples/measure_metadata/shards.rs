@@ -1,4 +1,4 @@
-//! One node's shards. Each timed call is one that the production thread makes for one shard.
+//! One node's shards. Each timed call is one that the replication thread makes for one shard.
 
 use std::hint::black_box;
 use std::ops::Range;

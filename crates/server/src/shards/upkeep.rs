@@ -15,7 +15,7 @@ use crate::error::Result;
 use crate::node::Node;
 
 const PASS_INTERVAL: Duration = Duration::from_secs(1);
-/// About 70 microseconds on the production thread.
+/// About 70 microseconds on the replication thread.
 const SEGMENTS_PER_PAGE: usize = 4096;
 const REPAIR_RETRY_DELAY: Duration = Duration::from_secs(1);
 
