@@ -44,7 +44,10 @@ Bounding fork appends to 256 KiB in flight on each node let them reach 153 to 16
 the disk. Production p50 rose from 3 to 5 ms to 15 to 16 ms (shared host, two runs). While production is active, an
 append now holds its permit for 20 ms: p50 was 4.0 to 4.1 ms against a control of 2.3 to 2.5 ms. Those runs still
 passed 100 MB/s, because a batch above the budget held it no longer than a small one; the time now scales with the
-size, which was not measured again. A fixed rate ignores how many nodes share a device. Feedback from sync latency,
+size, which was not measured again. On separate machines with commits of 20 to 40 ms, that budget carried only 3 to 6 MB/s of
+wide forks' small batches, and one slow node failed 10% of the tasks. A batch's fixed charge is now 256 bytes
+instead of 1 KiB, which was not measured again there; a rate limit apart from the bound in flight is the next step.
+A fixed rate ignores how many nodes share a device. Feedback from sync latency,
 as for reads, was not tried.
 
 ## Huge pages
@@ -69,5 +72,6 @@ both gains, and was not tried.
 
 - Large batches are still written twice. Three nodes on one disk therefore cannot hold 300 MB/s.
 - The fork read controller has not been tuned on a quiet machine, nor with 60 nodes on one device. Beside another
-  process's heavy I/O it falls to its minimum depth, and replay nearly stops.
+  process's heavy I/O it fell to its minimum depth, and a 20 MB replay took up to 38 s. Its baseline now follows
+  the sync latency from a depth of 1/8 down, and not only at the minimum; the effect is not measured.
 - Forks are served by leaders only, and there is no io_uring.

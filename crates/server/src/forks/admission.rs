@@ -20,7 +20,7 @@ const MAX_APPEND_BYTES_IN_FLIGHT: usize = 256 << 10;
 const MIN_APPEND_HOLD_TIME: Duration = Duration::from_millis(20);
 const PRODUCTION_IDLE_MS: u64 = 1000;
 /// What a batch costs beside its bytes: an entry, a tail, a producer's state.
-const APPEND_OVERHEAD_BYTES: usize = 1 << 10;
+const APPEND_OVERHEAD_BYTES: usize = 256;
 
 /// A byte budget that serves its waiters in order. A request above the budget takes all of it.
 struct ByteBudget {

@@ -31,13 +31,15 @@ const TARGET_RATIO: f64 = 1.25;
 const TARGET_MARGIN: Duration = Duration::from_micros(300);
 /// A sync in progress for this many times the target holds a class to its minimum depth.
 const STALLED_SYNC_RATIO: u32 = 4;
+/// One node's I/O at this depth or below is unlikely to be what makes syncs slow.
+const LOW_DEPTH: f64 = 1.0 / 8.0;
 const DEPTH_INCREMENT: f64 = 0.05;
 const DEPTH_DECREASE_FACTOR: f64 = 0.7;
-/// The weights of a new mean in the baseline. It rises quickly only at the minimum depth, where
+/// The weights of a new mean in the baseline. It rises quickly only at a low depth, where
 /// the class cannot be the cause of a high latency.
 const BASELINE_FALL_WEIGHT: f64 = 0.05;
 const BASELINE_RISE_WEIGHT: f64 = 0.001;
-const BASELINE_RISE_WEIGHT_AT_MIN_DEPTH: f64 = 0.1;
+const BASELINE_RISE_WEIGHT_AT_LOW_DEPTH: f64 = 0.1;
 
 #[derive(Clone, Copy)]
 pub(super) struct ClassLimits {
@@ -124,9 +126,8 @@ impl DepthController {
 
         let baseline = self.baseline.filter(|_| !was_class_idle).unwrap_or(mean_latency);
         let weight = if mean_latency < baseline {
-            BASELINE_FALL_WEIGHT
-        } else if self.depth <= self.limits.min_depth {
-            BASELINE_RISE_WEIGHT_AT_MIN_DEPTH
+            BASELINE_FALL_WEIGHT} else if self.depth <= self.limits.min_depth.max(LOW_DEPTH) {
+            BASELINE_RISE_WEIGHT_AT_LOW_DEPTH
         } else {
             BASELINE_RISE_WEIGHT
         };
