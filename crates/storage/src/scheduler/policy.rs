@@ -126,7 +126,8 @@ impl DepthController {
 
         let baseline = self.baseline.filter(|_| !was_class_idle).unwrap_or(mean_latency);
         let weight = if mean_latency < baseline {
-            BASELINE_FALL_WEIGHT} else if self.depth <= self.limits.min_depth.max(LOW_DEPTH) {
+            BASELINE_FALL_WEIGHT
+        } else if self.depth <= self.limits.min_depth.max(LOW_DEPTH) {
             BASELINE_RISE_WEIGHT_AT_LOW_DEPTH
         } else {
             BASELINE_RISE_WEIGHT

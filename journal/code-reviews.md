@@ -1,0 +1,29 @@
+# Bugs found by reading
+
+Two reviews, each by a model that had not written the code, read the replication and server crates against the
+invariants. The simulator had passed about 1,200 seeds by then. Its workload is a well-behaved client, so it misses
+faults that need an odd request, and it measures no memory.
+
+| Symptom | Cause | Why tests missed it |
+| --- | --- | --- |
+| A batch that was never appended got DUPLICATE_SEQUENCE_NUMBER, which clients report as success. | "Sequences have no gaps" is false for state that was created at a non-zero sequence, after an expiry. | Producer state expires after a day. |
+| A one-node cluster dropped acknowledged records after a WAL bit flip, and could then abort at every start. | With no peer, recovery was vacuously complete. A committed start offset past the shortened log then failed an assertion. | Every fault test had three nodes or more. |
+| An append was acknowledged into a dropped fork. | A connection reused a validated name for requests that were already buffered, across its own DeleteTopics. | No client pipelines a drop between two appends. |
+| A fetch with `max_bytes` of 1,000 returned 85 MB. | Sealed data was charged at the partition's limit, and a whole batch was returned. | Test batches were smaller than the limits. |
+| One ListOffsets took 700 MB and stalled production for 1.4 s. | Duplicate partitions were not refused, and one call on the Raft host read them all. | No test repeated a partition 99,000 times. |
+| A leader's memory grew without bound while its followers answered heartbeats but synced nothing. | Backpressure counted applied entries only. | The simulator checks no memory bound. |
+| Metadata for a topic took 3 s without a controller. | The request also named a missing topic, which might have been a fork. | Tests asked for one name at a time. |
+| A stalled consumer could keep gigabytes of entries alive. | See `tail-latency.md`. | As above. |
+
+All are fixed. Each has a test, except the last.
+
+## Known and left
+
+- Connections, their request buffers and the bytes of fork descriptors have no budget. Only the number of forks is
+  limited, to 500,000.
+- On a connection that also carries production traffic, each of a request's up to three stages of fork work can take
+  25 ms. A limit of 10 ms was tried: in 27 of 300 simulator seeds such a client then never made progress on a fork,
+  since each retry needs a new controller round.
+- A recovering replica withholds its vote even where the recovery exchange has shown that the vote would be safe.
+- The `ctime` check distrusted 3 of 139 intact disks in the fault campaign. That costs availability only if a second
+  node is down. Two of the causes are since ignored; a power loss on a slow disk, and `chown`, remain.
