@@ -1,8 +1,9 @@
 //! Admits an entry of batches, and proposes it to its shard.
 
 use super::ShardAppend;
+use crate::controller::TopicKey;
 use crate::error::{RequestError, Result};
-use crate::forks::create_pin_budget_error;
+use crate::forks::{Access, create_pin_budget_error};
 use crate::node::{Node, TrafficClass};
 use crate::shards::ShardMachine;
 use forklog_core::ShardId;
@@ -14,11 +15,14 @@ use futures::FutureExt;
 use futures::future::Either;
 use smallvec::SmallVec;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep_until, timeout_at};
 
 /// The share of the write cache that unflushed entries may take before appends of a class wait.
 const MAX_UNFLUSHED_PERCENT: [u64; 2] = [120, 70];
+
+const MAX_VALIDATION_AGE: std::time::Duration = std::time::Duration::from_millis(200);
 
 type ProposalResult = Result<oneshot::Receiver<Result<ShardOutput, ReplicaError>>>;
 
@@ -47,12 +51,30 @@ fn check_disk_space(node: &Node, class: TrafficClass, shard_id: ShardId) -> Resu
     }
 }
 
+/// A shard refuses to create a tail for a fork that was validated before its last collection. Without
+/// this, a queue longer than the collection interval would admit only appends that are then refused.
+async fn revalidate_forks(node: &Node, append: &mut ShardAppend, min_catalog_index: u64) {
+    let tails = append
+        .items
+        .iter_mut()
+        .filter_map(|item| Some((item.log_id.owner_id, item.tail_origin.as_mut()?)));
+    let stale_tails = tails.filter(|(_, origin)| origin.catalog_index < min_catalog_index);
+    let resolutions: Vec<_> = stale_tails
+        .map(|(fork_id, origin)| (origin, node.resolve(TopicKey::Id(fork_id), Access::Inspect)))
+        .collect();
+    for (origin, resolution) in resolutions {
+        if let Ok(target) = resolution.await {
+            origin.catalog_index = target.get_catalog_index();
+        }
+    }
+}
+
 /// Queues the entry, after admission if it is fork work, and returns a future of its results.
 pub(super) async fn propose_append(
     node: &Arc<Node>,
     class: TrafficClass,
     shard_id: ShardId,
-    append: ShardAppend,
+    mut append: ShardAppend,
     fork_deadline: Instant,
 ) -> Result<impl Future<Output = Result<SmallVec<[forklog_core::shard::AppendResult; 2]>>> + use<>>
 {
@@ -64,7 +86,16 @@ pub(super) async fn propose_append(
         let refusal = |_| {
             RequestError::new(ResponseError::NotEnoughReplicas, "fork appends are throttled; retry")
         };
+        let start_time = Instant::now();
         permit = Some(timeout_at(fork_deadline, admission).await.map_err(refusal)?);
+        let min_catalog_index = if start_time.elapsed() > MAX_VALIDATION_AGE {
+            u64::MAX
+        } else {
+            node.gossip.shard_catalog_index.load(Ordering::Relaxed)
+        };
+        timeout_at(fork_deadline, revalidate_forks(node, &mut append, min_catalog_index))
+            .await
+            .map_err(refusal)?;
     }
     let entry = encode_append(
         node.gossip.get_view().clock.get_append_time_ms(),
