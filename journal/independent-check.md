@@ -12,7 +12,7 @@ recording and checker, written without reading `crates/verify`.
 | Partitions | A TCP proxy that finds each connection's source node in `/proc`, so that one direction can be blocked without root. | Network namespaces. Not measured. |
 | A disk that forgets | Alone, and also with one peer lagging while the other is down. | Alone only: the two current peers hide a wrong vote. It passed where the combined fault lost data. |
 
-## What it found
+## Finding 1: a restore in place lost acknowledged records (fixed)
 
 `restore_in_place_with_lagging_peer` lost acknowledged records in 3 of 3 runs, the last on a build
 with the first fixes from the simulator. Node A is cut off, B's directory is copied, and B and C go on
@@ -21,11 +21,55 @@ quorum. B's inodes are unchanged and A has seen nothing later than the copy, so 
 offsets are acknowledged again for other records. When C returns, it was not ready after 60 s in 2 of the 3 runs.
 The same schedule with an erased directory, or with a copy under new inodes, lost nothing.
 
+Since `eaf7503`, a node recovers from its peers if a WAL file's `ctime` is over 2 s later than the WAL's
+last record and the node's last start. In the [repeated check](#repeated-check), the unchanged fault
+lost nothing in 5 of 5 injections, and B logged that reason each time. No other fault triggered the
+rule except `restore_in_place`. The fault restores at least 2 s after the copy, so it does not reach the
+undetected rollbacks that [the guarantees](../docs/guarantees.md#old-disks) list.
+
+## Finding 2: acknowledgements after SIGSTOP to two nodes (not reproduced)
+
 One run of the other 22 faults (190,488 appends, 140 forks, 647,965 records read) had one violation:
 2,279 operations were acknowledged after SIGSTOP was sent to two nodes. Nine partitions resumed within
-10 ms and three after elections, which suggests that one of the two was running; the harness did not
-verify the stop then. It now confirms the stop at both ends of a pause. 12 further pauses of two nodes
-showed no violation. The cause is not known. The checker reported 15 of 15 mutations of that history.
+10 ms and three after elections. The harness then slept 50 ms and did not verify the stop. Since
+`120e1f4` it confirms the stop with `waitid` at both ends of a pause. 12 pauses of two nodes then showed
+no violation.
+
+The repeated check has 27 more, one of them in the rerun of the same seed. Clients sent 97,558
+records during them, and none was acknowledged before the pause ended. The same holds when counted
+from the signal instead of the confirmation.
+
+The probable cause is that one of the two nodes was running:
+
+- The result resembles a pause of one node. In 11 such pauses, 4 to 12 of 12 partitions resumed within
+  250 ms, and 603 to 1,588 appends were acknowledged in the first second.
+- The 50 ms were not a valid bound. Of 66 stops on a loaded machine, two took 264 and 319 ms to confirm.
+
+This is not proof. No stop was late by a second or more, and no paused node was resumed by another
+process. Starvation under `SCHED_IDLE` was a wrong guess for a late signal: the main thread, which
+receives it, has the normal policy. The original history no longer exists.
+
+## Repeated check
+
+A second checker, who wrote neither the server nor the harness, ran the unchanged harness on a release
+build of `40d5941`, after the changes to the fetch path, the threads and the clock. Up to three runs
+shared 10 cores of a loaded machine. Each run was made once.
+
+| Faults | Seed | Duration | Injections | Acknowledged appends | Forks | Records read | Violations |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| All 23, with `--tmpfs` (\*) | 1 | 240 s | 34 | 429,222 | 180 | 919,315 | 0 |
+| `restore_in_place_with_lagging_peer` | 2 | 10 s | 1 | 30,269 | 9 | 96,291 | 0 |
+| The same | 3 | 10 s | 1 | 31,195 | 9 | 83,427 | 0 |
+| The same | 4 | 10 s | 1 | 27,709 | 8 | 64,448 | 0 |
+| `pause_one`, `pause_two` (\*) | 1 | 120 s | 11 + 11 | 217,501 | 89 | 587,650 | 0 |
+| `pause_two` | 2 | 80 s | 15 | 151,201 | 84 | 428,760 | 0 |
+
+(\*) With `segment_size_kb=64`, `memory_limit_mb=64` and `scrub_interval_ms=20000`.
+
+Every sent record was acknowledged, and no node panicked or exited by itself. The checker reported 15 of
+15 mutations of the last history. An earlier attempt of the first run printed nothing after
+`fill_all_disks`, for an unknown reason. Here both injections of that fault ended within 12 s.
+The [README](../tests/independent/README.md) lists the promises that are not checked.
 
 ## What failed in the harness
 
