@@ -50,6 +50,24 @@ instead of 1 KiB, which was not measured again there; a rate limit apart from th
 A fixed rate ignores how many nodes share a device. Feedback from sync latency,
 as for reads, was not tried.
 
+## Congestion collapse of fork appends
+
+In the soak, one machine lost 16% of its CPU to its host, and its fork appends never recovered: 4,300 batches a second
+failed and 0.5 MB/s succeeded, with half of the CPU idle and production unaffected. The first guess, above, was that the
+budget was too small. The cause was that an append carried the catalog index of its validation into the admission
+queue. Collection raises a shard's `min_catalog_index` every 2 s, so once the queue was longer than that, every first
+append to a tail took its permit, was replicated, and was refused. An append that has waited is now validated again.
+The simulator missed it because its workload never overloads admission for seconds.
+
+## Memory that stays resident
+
+After all forks are dropped, a node with a 512 MiB limit held 854 to 885 MB, against 322 MB in a run without forks and
+267 to 317 MB after a restart with the forks. The caches stay full and explain about 130 MB of the difference. To test
+whether the allocator keeps the rest, each pool called `mi_collect` every 2 s (128 MiB limit, one run each, 20 s after
+the drop): 224 to 240 MB without it, 190 to 201 MB with it, and 178 to 194 MB when forced. That is too little to explain
+the gap, and it would run on the replication thread, so it was not kept. Fragmentation by 1 KB entries among short-lived
+buffers is the next suspect; no heap profile was taken.
+
 ## Huge pages
 
 The allocator's transparent huge pages put 2.7% of a node's samples in zeroing them, and raised the resident memory
