@@ -69,6 +69,12 @@ shared 10 cores of a loaded machine. Each run was made once.
 Every sent record was acknowledged, and no node panicked or exited by itself. The checker reported 15 of
 15 mutations of the last history. An earlier attempt of the first run printed nothing after
 `fill_all_disks`, for an unknown reason. Here both injections of that fault ended within 12 s.
+
+The first run was then repeated for 80 s on `fc47b71`, which changes fork admission in Produce: 12 faults,
+155,839 appends, 79 forks, 430,999 records read and no violation. It is not in the counts above. It paused
+other nodes with the same seed, because a bit flip's draws depend on the node's files. So the rerun of
+finding 2's seed need not have paused the same nodes.
+
 The [README](../tests/independent/README.md) lists the promises that are not checked.
 
 ## What failed in the harness
