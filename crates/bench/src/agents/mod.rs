@@ -189,7 +189,14 @@ impl Agent {
                         recorder.add_count(time, Counter::TasksDone, 1);
                         recorder.record_latency(time, Latency::Task, clock.get_time() - time);
                     }
-                    Err(error) => self.shared.record_error(error),
+                    Err(error) => {
+                        self.shared.record_error(error);
+                        if workload.has_retention() {
+                            // Its lease can end during a slow task, and then every later task
+                            // of this agent would fail on it.
+                            self.active_fork = None;
+                        }
+                    }
                 }
             }
             self.poll_until(clock, period.arrivals.end).await;
