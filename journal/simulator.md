@@ -45,6 +45,14 @@ Delays are whole milliseconds, Tokio's timer granularity; a faster operation onl
 code must avoid unbiased `select!`, `watch` and randomly keyed hash tables. The replay test
 compares a hash of all events to detect a breach.
 
+## Runs of 10,000 seeds
+
+| Commit | Seeds 0 to 9,999 |
+| --- | --- |
+| `98e826d` | 4 failed; see the last two rows below |
+| `95f0193`, `43b567e` | All passed |
+| `756087d` | All passed: 94 hours of virtual time, 184,059 faults, 12.2 million appends and 366,000 forks, in 377 s on 24 threads of a busy host |
+
 ## Bugs that the simulator found in the server
 
 Before these runs, the replication and server crates had only unit tests of single functions, and

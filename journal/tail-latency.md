@@ -52,7 +52,7 @@ as for reads, was not tried.
 
 ## Congestion collapse of fork appends
 
-In the soak, one machine lost 16% of its CPU to its host, and its fork appends never recovered: 4,300 batches a second
+In the soak, one machine lost 16% of its CPU to its host, and its fork appends did not recover for 8 minutes: 4,300 batches a second
 failed and 0.5 MB/s succeeded, with half of the CPU idle and production unaffected. The first guess, above, was that the
 budget was too small. The cause was that an append carried the catalog index of its validation into the admission
 queue. Collection raises a shard's `min_catalog_index` every 2 s, so once the queue was longer than that, every first
