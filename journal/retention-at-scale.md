@@ -4,8 +4,9 @@
 disk or memory, and without stalling production when thousands of forks come or go at once.
 
 **Result.** Creation does not depend on history, depth costs nothing, 300,000 forks work, and disk is freed within
-seconds. Three goals are missed: memory is not returned after forks are dropped, agents back up after 10 to 12
-minutes of churn, and so the soak has no steady state.
+seconds. But memory is not returned after forks are dropped, agents back up after 10 to 12
+minutes of churn, and so the soak has no steady state. The soak also had failed checks that are only partly
+explained, and production latency missed its goals on these machines.
 
 ## The workload
 
@@ -108,20 +109,20 @@ only they held. A fifth of the active forks had written up to 3,000 keyed record
 `--retention-ms 60000 --history-mb 3000 --replay-mb 20 --burst-forks 3000 --drop-idle-forks true
 --sample-interval-s 1`, with `--phase-s 180` in runs 1 and 2, and 1,200 in run 3.
 
-| Figure | Run 1, `5b093bb` | Run 2 |
-| --- | --- | --- |
-| Delivery p99 without and with agents, ms | 25, 30 | 41, 74 |
-| Worst 5 s without and with agents, ms | 39, 42 | 44, 138 |
-| 5 s p99 at the burst: median of the 30 s before; the next three, ms | 26; 42, 29, 26 | 98; 124, 88, 76 |
-| The same at the drop, ms | 31; 34, 29, 31 | 72; 83, 45, 54 |
-| Burst complete after, s | 0.9 | 1.2 |
-| Forks dropped | 30,000 | 30,000 |
-| Half and all dropped after, s | 0.7, 1.4 | 0.7, 38.1 |
-| Start of the drop to freed disk, s | 5 | 41 |
-| Creation of one partition in tasks, p50 and p99 ms | 23, 67 | 31, 636 |
-| Tasks done, % | 100.0 | 89.6 |
-| Production errors | 0 | 0 |
-| Failed checks | 0 | 17 |
+| Figure | Run 1, `5b093bb` | Run 2 | Run 3, `43b567e` |
+| --- | --- | --- | --- |
+| Delivery p99 without and with agents, ms | 25, 30 | 41, 74 | 50, 66 |
+| Worst 5 s without and with agents, ms | 39, 42 | 44, 138 | 85, 238 |
+| 5 s p99 at the burst: median of the 30 s before; the next three, ms | 26; 42, 29, 26 | 98; 124, 88, 76 | 96; 79, 108, 58 |
+| The same at the drop, ms | 31; 34, 29, 31 | 72; 83, 45, 54 | 57; 66, 33, 40 |
+| Burst complete after, s | 0.9 | 1.2 | 0.9 |
+| Forks dropped | 30,000 | 30,000 | 30,000 |
+| Half and all dropped after, s | 0.7, 1.4 | 0.7, 38.1 | 0.9, 142.1 |
+| Start of the drop to freed disk, s | 5 | 41 | Hidden by other pins |
+| Creation of one partition in tasks, p50 and p99 ms | 23, 67 | 31, 636 | 32, 220 |
+| Tasks done, % | 100.0 | 89.6 | 88.6 |
+| Production errors | 0 | 0 | 0 |
+| Failed checks | 0 | 17 | 0 |
 
 The goal is 10 ms, and 1.1x the control, in every interval. These machines miss the first without agents, and the
 agents' ordinary load misses the second. An agent's drop waits for its replay of an idle fork, so a stalled replay
@@ -145,12 +146,15 @@ of `freight`'s replay demand, on half of its history. Sums of six nodes; rates a
 | 24 | 72.2 | 71.1 | 66.9 | 6,303 | 1,253 | 7,913 | 8.7 | 250 |
 | 27 | 56.7 | 55.6 | 51.7 | 5,956 | 1,244 | 9,658 | 9.1 | 226 |
 | 30 | 51.6 | 50.6 | 46.8 | 5,733 | 1,133 | 4,906 | 8.2 | 291 |
+| 31 | 2.1 | 1.6 | 0.1 | 4,741 | 891 | 411 | 2.4 | 12 |
+| 32 | 1.5 | 1.1 | 0.0 | 4,701 | 886 | 409 | 0.3 | 0 |
+| 34 | 1.5 | 1.1 | 0.0 | 4,697 | 886 | 409 | 0.3 | 0 |
 
 The agents drop their forks at minute 30.2, and production stops.
 
 | Figure | Measured | Goal | Met |
 | --- | --- | --- | --- |
-| Disk | Rises as designed until minute 14, stays at 81 to 84 GB until minute 21, then falls with the load | Flat | No growth, but flat for only 9 minutes |
+| Disk | Rises as designed, stays at 80 to 84 GB from minute 12 to 21, then falls with the load | Flat | No growth, but flat for only 9 minutes |
 | Memory | 6.0 to 6.5 GB from minute 12 to 27 | Flat | Yes, at twice the limit |
 | Descriptors | 6,500, and up to 12,500 while tasks backed up | Flat | No; they follow the connections and do not leak |
 | Tasks done | 9,420 of 15,000 | 99% | No |
@@ -160,12 +164,15 @@ The agents drop their forks at minute 30.2, and production stops.
 | Worst 5 s | 6.7 s | | No |
 | Creation of one partition, p50 and p99 | 26 and 596 ms | 1 and 5 | No |
 | Creation of 2,000 partitions, p50 and p99 | 39 and 1,023 ms | p99 10 | No |
+| `du` 4 minutes after the end | 1.5 GB | The control's 1.3 GB | Yes; used disk is 1.1 GB in both |
+| Memory then | 4,697 MB | The control's 1,925 MB | No |
 | Production errors | 0 | 0 | Yes |
 | Failed checks, of 824 million records | 407 | 0 | No |
 
 Tasks backed up from minute 10, their forks expired, and the load was lower from minute 20. The report keeps 30 of
 the failed checks' messages. All are reads of the topic after retention had passed a stalled task's prefix, which
 was a defect of the benchmark. The other 377 cannot be examined, so the run must be repeated.
+Event run 3, with the corrected check, stalled in the same way and had no failed check in 281 million records.
 
 The control on cluster C, with `--agents 0`:
 
@@ -177,6 +184,9 @@ The control on cluster C, with `--agents 0`:
 | 18 | 4.0 | 3.7 | 0.1 | 1,955 | 333 | 3,243 | 5.7 | 0 |
 | 24 | 4.1 | 3.9 | 0.1 | 1,959 | 334 | 3,248 | 5.7 | 0 |
 | 30 | 4.1 | 3.8 | 0.1 | 1,977 | 339 | 3,245 | 5.6 | 0 |
+| 31 | 1.9 | 1.7 | 0.1 | 1,930 | 332 | 365 | 1.3 | 0 |
+| 32 | 1.3 | 1.1 | 0.0 | 1,930 | 332 | 371 | 0.3 | 0 |
+| 34 | 1.3 | 1.1 | 0.0 | 1,925 | 332 | 371 | 0.3 | 0 |
 
 ## What failed
 
@@ -212,7 +222,7 @@ generators' machines with production, and the two causes were not separated.
 
 **Memory is not returned.** After load a node stays near twice `memory_limit_mb`, also without any fork or
 data. A restart with the same forks needs 270 to 320 MB, so the metadata is not the cause. The caches' budgets
-explain at most 360 MB. Huge pages were the first guess; disabling them saved about 200 MB of 1,050 in
+explain at most 360 MB. Huge pages were the first guess; disabling them saved about 250 MB of 1,050 in
 otherwise similar runs. The remaining suspect is memory that the allocator keeps; there is no heap profile.
 
 **The controller's leader grew from 1.55 to 2.2 cores** in the first 12 minutes of the soak. `perf` shows it
