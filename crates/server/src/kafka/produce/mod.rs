@@ -174,6 +174,10 @@ impl Connection {
         let deadline =
             start_time + Duration::from_millis(request.timeout_ms.clamp(1000, 60_000) as u64);
         let is_response_expected = request.acks != 0;
+        if start_time.elapsed() > proposal::MAX_VALIDATION_AGE {
+            // Resolving is what renews a lease, and the buffered requests can each wait as long.
+            self.produce_state.forget_targets();
+        }
         Ok(Box::pin(async move {
             for (partition_indexes, proposal) in proposals {
                 let results = async { timeout_at(deadline, proposal?).await? }.await;

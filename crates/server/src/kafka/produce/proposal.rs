@@ -22,7 +22,7 @@ use tokio::time::{Instant, sleep_until, timeout_at};
 /// The share of the write cache that unflushed entries may take before appends of a class wait.
 const MAX_UNFLUSHED_PERCENT: [u64; 2] = [120, 70];
 
-const MAX_VALIDATION_AGE: std::time::Duration = std::time::Duration::from_millis(200);
+pub(super) const MAX_VALIDATION_AGE: std::time::Duration = std::time::Duration::from_millis(200);
 
 type ProposalResult = Result<oneshot::Receiver<Result<ShardOutput, ReplicaError>>>;
 
