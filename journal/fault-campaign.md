@@ -22,27 +22,29 @@ simulator does. Each run began with empty disks and ended with a full read of ev
 | A | `cca0b3a` | 5 min | 38 | 1,193,013 | 6.4 million | 3, from one bug |
 | B | `09d5ec1` | 13 min | 82 | 2,883,625 | 14,135,578 | 0 |
 | C | `67fbfc4` | 10 min | 104 | 2,129,704 | 10,364,259 | 0 |
+| D | `e421a0f` | 8 min | 100 | 1,536,462 | 7,681,011 | 0 |
 
 No node panicked, logged an error or exited by itself, and the cluster recovered after every run.
-1,887 operations of run C were ambiguous and not checked.
+1,887 operations of run C and 1,362 of run D were ambiguous and not checked. Run D repeats most of C's
+schedule after changes to the fetch path, the threads, the cluster's time and the checkpoint writer.
 
 A gap is the time from the first attempt of a batch on a topic to its acknowledgement. The table has
-the longest one of each kind, over the faults that were injected one at a time: about 5 s apart in B
-and 2 s apart in C, where a gap can extend into the next fault.
+the longest one of each kind, over the faults that were injected one at a time: about 5 s apart in B,
+2 s in C, and 2 s (46 faults) or 1.2 s (43 faults) in D. In C and D a gap can extend into the next fault.
 
-| Fault | Count in B | Count in C | Gap in B, ms | Gap in C, ms |
-| --- | --- | --- | --- | --- |
-| Power loss of one node | 17 | 16 | 942 | 1,012 |
-| Power loss of all nodes, restart after 1 s | 14 | 21 | 2,418 | 3,813 |
-| SIGKILL (and one SIGTERM in B) | 4 | 11 | 806 | 822 |
-| Pause of 3 to 4 s | 9 | 9 | 3,097 | 3,175 |
-| A node cut off from peers and clients | 3 | 9 | 4,113 | 3,128 |
-| Partition between peers only | 11 | 8 | 1,016 | 1,021 |
-| One-way partition | 7 | 5 | 1,119 | 988 |
-| Packet loss and delay | 4 | 8 | 1,282 | 1,180 |
-| Slow disk | 4 | 6 | 148 | 110 |
-| Clock step of 2 h (once 30 days) on one node | 7 | 9 | 144 | 145 |
-| Machine replaced by one with an empty disk | 2 | 2 | 4,071 | 3,181 |
+| Fault | Count in B | Count in C | Count in D | Gap in B, ms | Gap in C, ms | Gap in D, ms |
+| --- | --- | --- | --- | --- | --- | --- |
+| Power loss of one node | 17 | 16 | 16 | 942 | 1,012 | 3,503 |
+| Power loss of all nodes, restart after 1 s | 14 | 21 | 19 | 2,418 | 3,813 | 4,653 |
+| SIGKILL (and one SIGTERM in B) | 4 | 11 | 11 | 806 | 822 | 894 |
+| Pause of 3 to 4 s | 9 | 9 | 9 | 3,097 | 3,175 | 3,056 |
+| A node cut off from peers and clients | 3 | 9 | 9 | 4,113 | 3,128 | 3,108 |
+| Partition between peers only | 11 | 8 | 7 | 1,016 | 1,021 | 1,083 |
+| One-way partition | 7 | 5 | 5 | 1,119 | 988 | 918 |
+| Packet loss and delay | 4 | 8 | 8 | 1,282 | 1,180 | 1,782 |
+| Slow disk | 4 | 6 | 6 | 148 | 110 | 266 |
+| Clock step of 2 h (once 30 days) on one node | 7 | 9 | 9 | 144 | 145 | 194 |
+| Machine replaced by one with an empty disk | 2 | 2 | 1 | 4,071 | 3,181 | 2,111 |
 
 A node that is silent towards clients costs the recorders' 2 s request timeout, and 1 s for each
 connection attempt; the election takes about 1 s. Of the counts, 40 faults in B and 10 in C overlapped
@@ -50,6 +52,13 @@ others or a rebuild: for example, a power loss of all nodes during a partition, 
 installed snapshots. Their longest gaps were 7,901 ms (two nodes paused or down) and 8,151 ms (one disk at
 10 operations a second while another node was rebuilt). An undisturbed rebuild of 60 MiB took 16.5 s in B
 and 9.0 s in C.
+
+In D, 10 faults overlapped the only rebuild, so an undisturbed one was not timed. Their longest gap was
+7,945 ms, again with one disk at 10 operations a second. The median gap after a power loss was 831 ms for
+one node and 2,290 ms for all nodes. The 3,503 ms gap is the only one above 1 s for one node. That power loss
+came 2.7 s after another node's one-way partition had healed, and that node was still installing snapshots,
+some from the node that lost power. A shard with replicas on both probably had only one current replica.
+The clock steps in D lasted 3 s, less than the 5 s after which the cluster accepts a step.
 
 | Operation in C | ok | refused | unknown |
 | --- | --- | --- | --- |
@@ -89,8 +98,9 @@ The workload sends many requests to nodes that do not lead, on purpose.
   leaves a `ctime` in the future. One followed a power loss on a disk limited to 10 operations a second,
   where a write can happen more than 2 s after its record was dated.
 - Why tests missed it: a needless recovery violates nothing that the checker tests. Only the logs show it.
+- Run D: none of 128 starts logged it, with the same clock steps forward and the same slow disk.
 
-**Resident memory is six times `memory_limit_mb`** (all runs).
+**Resident memory is six times `memory_limit_mb`** (runs A to C).
 
 - Symptom: 340 to 470 MB with a limit of 64 MiB.
 - Cause: mimalloc asks for transparent huge pages. In run C, three nodes that had run for about 70 s held
@@ -98,6 +108,8 @@ The workload sends many requests to nodes that do not lead, on purpose.
   `7fa7e96` enables the crate's `no_thp` feature, which was not measured here. By mimalloc's source it only
   removes the `madvise` call, so unlike the variable it has no effect where the kernel's setting is `always`.
 - Why tests missed it: the simulator has no resident set, and `forklog verify` does not measure one.
+- Run D: a node with a limit below 1 GiB now disables huge pages for its process. The five nodes held 50 to
+  56 MB, in one sample about 5 s after a restart, which is too early to compare with C's 70 s.
 
 ## A mistake in the method
 
