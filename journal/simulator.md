@@ -50,7 +50,7 @@ compares a hash of all events to detect a breach.
 | Commit | Seeds 0 to 9,999 |
 | --- | --- |
 | `98e826d` | 4 failed; see the last two rows below |
-| `95f0193`, `43b567e` | All passed |
+| `95f0193`, `43b567e`, `597dc8d` | All passed |
 | `756087d` | All passed: 94 hours of virtual time, 184,059 faults, 12.2 million appends and 366,000 forks, in 377 s on 24 threads of a busy host |
 
 ## Bugs that the simulator found in the server
