@@ -10,7 +10,7 @@ of them holds would stall production, yet both classes read the same shards.
 | One task owns all replicas; others send it closures over lock-free queues | Chosen. |
 
 A closure does only bookkeeping: it returns reference-counted batches, or the chunk to read. Disk reads,
-codecs and sockets stay with the caller. Low-priority closures run 16 at a time, with a yield between
+codecs and sockets stay with the caller. Low-priority closures run 16 or 100 µs at a time, with a yield between
 slices.
 
 **The controller is a second instance of the same host,** with its own WAL, identity file and peer

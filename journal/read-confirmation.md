@@ -27,7 +27,7 @@ The lease is safe because:
 before its own sync. Its state therefore includes everything that anyone can have been told. It also
 means that the two fastest of three disks decide an append's latency, not the leader's and one other.
 
-**Fetch sessions.** A partition that is at its end has a one-shot watcher in its shard, which fires before
+**Fetch sessions.** A partition that is at its end has a watcher in its shard (see `tail-latency.md`), which fires before
 the next append is acknowledged. A later fetch does not read that partition again: it checks that the
 shard still has a lease in the same term. So a fetch costs its changed partitions plus at most one check
 for each shard. A client without sessions gets the same saving, since the connection keeps the state.
