@@ -37,7 +37,8 @@ impl From<BackendError> for ResponseError {
 
 /// The sender and the API version of a request.
 #[derive(Clone, Debug, Default)]
-pub struct RequestContext {
+pub struct RequestContext<P = ()> {
+    pub principal: P,
     /// See [`GroupKey::namespace`].
     pub namespace: String,
     pub client_id: String,
@@ -50,6 +51,9 @@ pub struct RequestContext {
 /// The coordinator calls the synchronous methods while it holds a lock, so they must not block.
 #[async_trait]
 pub trait GroupBackend: Send + Sync + 'static {
+    /// The sender of a request, which decides what a name denotes.
+    type Principal: Clone + Send + Sync;
+
     /// `None` until the cluster is formed.
     fn get_shard_id(&self, key: &GroupKey) -> Option<u32>;
 
@@ -88,9 +92,14 @@ pub trait GroupBackend: Send + Sync + 'static {
     /// names.
     async fn resolve_topics(
         &self,
+        principal: &Self::Principal,
         names: &[&str],
     ) -> Result<Vec<Option<TopicReference>>, BackendError>;
 
     /// One result for each ID: `None` for a topic or fork that was dropped.
-    async fn resolve_topic_names(&self, ids: &[u64]) -> Result<Vec<Option<String>>, BackendError>;
+    async fn resolve_topic_names(
+        &self,
+        principal: &Self::Principal,
+        ids: &[u64],
+    ) -> Result<Vec<Option<String>>, BackendError>;
 }

@@ -9,8 +9,10 @@ mod forks;
 mod kafka;
 mod metrics;
 mod node;
+mod security;
 mod shards;
 mod startup;
 mod topics;
 
+pub use security::Principal;
 pub use startup::{NodeHandle, start_node};

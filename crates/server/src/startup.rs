@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use anyhow::{Context, anyhow};
 use arc_swap::ArcSwap;
-use forklog_api::{AdminError, AdminRequest, AdminResponse, NodeConfig};
+use forklog_api::{AdminError, AdminErrorKind, AdminRequest, AdminResponse, NodeConfig};
 use forklog_env::{Environment, Listener, Pool, Stream};
 use forklog_replication::{Channel, Dialer, Host, HostOptions};
 use forklog_storage::{SegmentStore, SegmentStoreOptions, SyncMonitor};
@@ -217,8 +217,27 @@ impl NodeHandle {
         self.0.metrics.encode(&self.0)
     }
 
-    pub async fn execute_admin(&self, request: AdminRequest) -> Result<AdminResponse, AdminError> {
-        admin::execute(&self.0, &Principal::default(), request).await
+    /// Returns the sender of an HTTP request. `client_name` counts only without a `bearer_token`,
+    /// like a Kafka `client.id`.
+    pub async fn authenticate_http(
+        &self,
+        bearer_token: Option<&str>,
+        client_name: &str,
+    ) -> Result<Principal, AdminError> {
+        match bearer_token {
+            Some(_) => {
+                Err(AdminError::new(AdminErrorKind::Unauthenticated, "the token is unknown"))
+            }
+            None => Ok(Principal::from_client_id(client_name)),
+        }
+    }
+
+    pub async fn execute_admin(
+        &self,
+        principal: &Principal,
+        request: AdminRequest,
+    ) -> Result<AdminResponse, AdminError> {
+        admin::execute(&self.0, principal, request).await
     }
 
     /// Hands over the leaderships that have a successor. All acknowledged data is already durable,

@@ -114,7 +114,7 @@ pub(crate) async fn create_topic(
     configs: &BTreeMap<String, String>,
     is_dry_run: bool,
 ) -> Result<TopicId> {
-    principal.check_production_access(name)?;
+    principal.authorize_topic(Access::Manage, name)?;
     if !(1..=MAX_PARTITION_COUNT).contains(&partition_count) {
         let message =
             format!("a topic has 1 to {MAX_PARTITION_COUNT} partitions, but not {partition_count}");
@@ -147,12 +147,11 @@ pub(crate) async fn alter_topic(
     is_incremental: bool,
     is_dry_run: bool,
 ) -> Result<()> {
-    let Target::Topic(topic) = node.resolve_name(name, Access::Inspect).await? else {
+    let Target::Topic(topic) = node.resolve_name(principal, name, Access::Manage).await? else {
         return Err(RequestError::invalid_config(format!(
             "{name} is a fork, whose configs cannot change; `forklog fork renew` sets its lease"
         )));
     };
-    principal.check_production_access(name)?;
     let mut config = if is_incremental { topic.config.clone() } else { TopicConfig::default() };
     changes.iter().try_for_each(|(name, value)| set_config(&mut config, name, *value))?;
     if !is_dry_run {
@@ -168,7 +167,7 @@ pub(crate) async fn drop_topic_or_fork(
     principal: &Principal,
     key: TopicKey,
 ) -> Result<Target> {
-    let target = node.resolve(key, Access::Inspect).await?;
+    let target = node.resolve(principal, key, Access::Manage).await?;
     let command = CatalogCommand::Drop {
         name: target.get_name().to_owned(),
         expected_id: Some(target.get_id()),
@@ -177,7 +176,6 @@ pub(crate) async fn drop_topic_or_fork(
         commit_command(node, TrafficClass::Fork, command).await?.result?;
         return Ok(target);
     }
-    principal.check_production_access(target.get_name())?;
     let topic_id = change_map(node, command).await?;
     let is_present = || {
         let map = node.map.load();

@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail};
 use forklog_api::{AdminRequest, AdminResponse, ClusterStatus, NodeConfig};
 use forklog_env::{Environment, Pool};
-use forklog_server::NodeHandle;
+use forklog_server::{NodeHandle, Principal};
 use forklog_simenv::{Host, INJECTED_SYNC_ERROR};
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
@@ -105,7 +105,11 @@ impl Node {
     }
 
     pub async fn execute_admin(&self, request: AdminRequest) -> Result<AdminResponse> {
-        Ok(self.call_server(|handle| async move { handle.execute_admin(request).await }).await??)
+        Ok(self
+            .call_server(|handle| async move {
+                handle.execute_admin(&Principal::create_local_admin(), request).await
+            })
+            .await??)
     }
 
     pub async fn get_cluster_status(&self) -> Result<ClusterStatus> {

@@ -26,7 +26,7 @@ impl<B: GroupBackend> Coordinator<B> {
     /// Lists the groups of the sender's namespace in the shards that this node leads.
     pub async fn list_groups(
         &self,
-        context: &RequestContext,
+        context: &RequestContext<B::Principal>,
         request: ListGroupsRequest,
     ) -> ListGroupsResponse {
         let shard_ids = self.dependencies.backend.list_led_shards().into_iter();
@@ -45,7 +45,7 @@ impl<B: GroupBackend> Coordinator<B> {
 
     pub async fn describe_groups(
         &self,
-        context: &RequestContext,
+        context: &RequestContext<B::Principal>,
         request: DescribeGroupsRequest,
     ) -> DescribeGroupsResponse {
         let groups = remove_duplicates(request.groups).map(|group_id| async move {
@@ -58,7 +58,7 @@ impl<B: GroupBackend> Coordinator<B> {
 
     pub async fn delete_groups(
         &self,
-        context: &RequestContext,
+        context: &RequestContext<B::Principal>,
         request: DeleteGroupsRequest,
     ) -> DeleteGroupsResponse {
         let results = remove_duplicates(request.groups_names).map(|group_id| async move {
@@ -103,7 +103,7 @@ impl<B: GroupBackend> Coordinator<B> {
 
     async fn describe_group(
         &self,
-        context: &RequestContext,
+        context: &RequestContext<B::Principal>,
         group_id: &str,
     ) -> KafkaResult<DescribedGroup> {
         let (key, shard) = self.locate_group(context, group_id).await?;
@@ -125,7 +125,11 @@ impl<B: GroupBackend> Coordinator<B> {
         })
     }
 
-    async fn delete_group(&self, context: &RequestContext, group_id: &str) -> KafkaResult<()> {
+    async fn delete_group(
+        &self,
+        context: &RequestContext<B::Principal>,
+        group_id: &str,
+    ) -> KafkaResult<()> {
         let (key, shard) = self.locate_group(context, group_id).await?;
         let is_stored = shard.read_protocol_type(&key).await?.is_some();
         let commit = shard.lock_table(|table, _| {

@@ -26,7 +26,7 @@ use crate::{GroupBackend, GroupKey, KafkaResult, MemberRecord, Protocol, Request
 impl<B: GroupBackend> Coordinator<B> {
     pub async fn join_group(
         &self,
-        context: &RequestContext,
+        context: &RequestContext<B::Principal>,
         request: JoinGroupRequest,
     ) -> JoinGroupResponse {
         let mut generated_id = None;
@@ -44,7 +44,7 @@ impl<B: GroupBackend> Coordinator<B> {
 
     pub async fn sync_group(
         &self,
-        context: &RequestContext,
+        context: &RequestContext<B::Principal>,
         request: SyncGroupRequest,
     ) -> SyncGroupResponse {
         let result = async {
@@ -69,7 +69,7 @@ impl<B: GroupBackend> Coordinator<B> {
 
     pub async fn heartbeat(
         &self,
-        context: &RequestContext,
+        context: &RequestContext<B::Principal>,
         request: HeartbeatRequest,
     ) -> HeartbeatResponse {
         let member_id = request.member_id.as_str();
@@ -88,7 +88,7 @@ impl<B: GroupBackend> Coordinator<B> {
 
     pub async fn leave_group(
         &self,
-        context: &RequestContext,
+        context: &RequestContext<B::Principal>,
         request: LeaveGroupRequest,
     ) -> LeaveGroupResponse {
         let location = self.locate_joinable_group(context, &request.group_id).await;
@@ -121,7 +121,7 @@ impl<B: GroupBackend> Coordinator<B> {
     /// As in Kafka, the empty group ID can hold offsets but no members.
     async fn locate_joinable_group(
         &self,
-        context: &RequestContext,
+        context: &RequestContext<B::Principal>,
         group_id: &str,
     ) -> KafkaResult<(GroupKey, Arc<Shard<B>>)> {
         if group_id.is_empty() {
@@ -133,7 +133,7 @@ impl<B: GroupBackend> Coordinator<B> {
     /// Sets `generated_id` if the request has no member ID.
     async fn try_join_group(
         &self,
-        context: &RequestContext,
+        context: &RequestContext<B::Principal>,
         request: &JoinGroupRequest,
         generated_id: &mut Option<String>,
     ) -> KafkaResult<JoinGroupResponse> {
@@ -151,7 +151,7 @@ impl<B: GroupBackend> Coordinator<B> {
         let mut topics = None;
         if let Some(subscription) = &subscription {
             let names: Vec<_> = subscription.iter().map(String::as_str).collect();
-            let resolutions = self.resolve_topics(&names).await;
+            let resolutions = self.resolve_topics(context, &names).await;
             topics = Some(Vec::from_iter(names.into_iter().zip(resolutions)));
         }
 
@@ -185,7 +185,7 @@ impl<B: GroupBackend> Coordinator<B> {
 
 /// Validates the request and copies it out of the connection's receive buffer.
 fn parse_join_request(
-    context: &RequestContext,
+    context: &RequestContext<impl Sized>,
     request: &JoinGroupRequest,
 ) -> KafkaResult<JoinParameters> {
     let session_timeout_ms = u32::try_from(request.session_timeout_ms)

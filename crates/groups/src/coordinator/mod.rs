@@ -99,7 +99,7 @@ impl<B: GroupBackend> Coordinator<B> {
     /// Returns the group's key and its shard.
     async fn locate_group(
         &self,
-        context: &RequestContext,
+        context: &RequestContext<B::Principal>,
         group_id: &str,
     ) -> KafkaResult<(GroupKey, Arc<Shard<B>>)> {
         if group_id.len() > MAX_IDENTIFIER_BYTES {
@@ -113,13 +113,21 @@ impl<B: GroupBackend> Coordinator<B> {
     }
 
     /// One result for each name. Production topics resolve even if other names fail.
-    async fn resolve_topics(&self, names: &[&str]) -> Vec<Resolution> {
+    async fn resolve_topics(
+        &self,
+        context: &RequestContext<B::Principal>,
+        names: &[&str],
+    ) -> Vec<Resolution> {
         let backend = &self.dependencies.backend;
-        if let Ok(Ok(topics)) = timeout(CATALOG_TIMEOUT, backend.resolve_topics(names)).await {
+        if let Ok(Ok(topics)) =
+            timeout(CATALOG_TIMEOUT, backend.resolve_topics(&context.principal, names)).await
+        {
             return topics.into_iter().map(Ok).collect();
         }
         let resolutions = names.chunks(1).map(|name| async move {
-            let result = timeout(LOCAL_CATALOG_TIMEOUT, backend.resolve_topics(name)).await;
+            let result =
+                timeout(LOCAL_CATALOG_TIMEOUT, backend.resolve_topics(&context.principal, name))
+                    .await;
             Ok(result.map_err(|_| BackendError::Unavailable)??.pop().flatten())
         });
         join_all(resolutions).await

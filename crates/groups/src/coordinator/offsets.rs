@@ -44,7 +44,7 @@ type FetchedOffsets = Vec<(TopicName, Vec<(i32, CommittedOffset)>)>;
 impl<B: GroupBackend> Coordinator<B> {
     pub async fn commit_offsets(
         &self,
-        context: &RequestContext,
+        context: &RequestContext<B::Principal>,
         request: OffsetCommitRequest,
     ) -> OffsetCommitResponse {
         let results = self.try_commit_offsets(context, &request).await;
@@ -64,7 +64,7 @@ impl<B: GroupBackend> Coordinator<B> {
 
     pub async fn fetch_offsets(
         &self,
-        context: &RequestContext,
+        context: &RequestContext<B::Principal>,
         request: OffsetFetchRequest,
     ) -> OffsetFetchResponse {
         if context.version < 8 {
@@ -94,7 +94,7 @@ impl<B: GroupBackend> Coordinator<B> {
 
     pub async fn delete_offsets(
         &self,
-        context: &RequestContext,
+        context: &RequestContext<B::Principal>,
         request: OffsetDeleteRequest,
     ) -> OffsetDeleteResponse {
         let result = self.try_delete_offsets(context, &request).await;
@@ -106,12 +106,12 @@ impl<B: GroupBackend> Coordinator<B> {
     /// Returns one result for each partition, in the order of the request.
     async fn try_commit_offsets(
         &self,
-        context: &RequestContext,
+        context: &RequestContext<B::Principal>,
         request: &OffsetCommitRequest,
     ) -> KafkaResult<Vec<KafkaResult<()>>> {
         let (key, shard) = self.locate_group(context, &request.group_id).await?;
         let names: Vec<_> = request.topics.iter().map(|topic| topic.name.as_str()).collect();
-        let resolutions = self.resolve_topics(&names).await;
+        let resolutions = self.resolve_topics(context, &names).await;
         let member_id = request.member_id.as_str();
         let identity =
             MemberIdentity { member_id, instance_id: request.group_instance_id.as_deref() };
@@ -151,15 +151,18 @@ impl<B: GroupBackend> Coordinator<B> {
     /// `requested` is `None` for all offsets of the group.
     async fn read_offsets(
         &self,
-        context: &RequestContext,
+        context: &RequestContext<B::Principal>,
         group_id: &str,
         requested: Option<&RequestedPartitions>,
     ) -> KafkaResult<FetchedOffsets> {
         let (key, shard) = self.locate_group(context, group_id).await?;
-        let Some(requested) = requested else { return self.read_all_offsets(key, &shard).await };
+        let Some(requested) = requested else {
+            return self.read_all_offsets(context, key, &shard).await;
+        };
         let names: Vec<_> = requested.keys().map(|name| name.as_str()).collect();
         // An unconfirmed name must fail: the offset -1 would make the consumer reset its position.
-        let topics: Result<Vec<_>, _> = self.resolve_topics(&names).await.into_iter().collect();
+        let topics: Result<Vec<_>, _> =
+            self.resolve_topics(context, &names).await.into_iter().collect();
         let topics = requested.clone().into_iter().zip(topics.map_err(|_| CATALOG_ERROR)?);
         let read = shard.read_store(move |store| {
             let group = store.get_group(&key);
@@ -177,6 +180,7 @@ impl<B: GroupBackend> Coordinator<B> {
 
     async fn read_all_offsets(
         &self,
+        context: &RequestContext<B::Principal>,
         key: GroupKey,
         shard: &Shard<B>,
     ) -> KafkaResult<FetchedOffsets> {
@@ -189,7 +193,7 @@ impl<B: GroupBackend> Coordinator<B> {
             topic_offsets.push((partition.index.cast_signed(), offset));
         }
         let topic_ids: Vec<_> = offsets_by_topic.keys().copied().collect();
-        let resolve = self.dependencies.backend.resolve_topic_names(&topic_ids);
+        let resolve = self.dependencies.backend.resolve_topic_names(&context.principal, &topic_ids);
         let Ok(Ok(names)) = timeout(CATALOG_TIMEOUT, resolve).await else {
             return Err(CATALOG_ERROR);
         };
@@ -199,12 +203,12 @@ impl<B: GroupBackend> Coordinator<B> {
 
     async fn try_delete_offsets(
         &self,
-        context: &RequestContext,
+        context: &RequestContext<B::Principal>,
         request: &OffsetDeleteRequest,
     ) -> KafkaResult<Vec<OffsetDeleteResponseTopic>> {
         let (key, shard) = self.locate_group(context, &request.group_id).await?;
         let names: Vec<_> = request.topics.iter().map(|topic| topic.name.as_str()).collect();
-        let resolutions = self.resolve_topics(&names).await;
+        let resolutions = self.resolve_topics(context, &names).await;
         if resolutions.iter().any(Result::is_err) {
             return Err(CATALOG_ERROR);
         }

@@ -106,6 +106,8 @@ impl Runtime for FakeBackend {
 
 #[async_trait]
 impl GroupBackend for FakeBackend {
+    type Principal = ();
+
     fn get_shard_id(&self, _key: &GroupKey) -> Option<u32> {
         Some(0)
     }
@@ -153,6 +155,7 @@ impl GroupBackend for FakeBackend {
 
     async fn resolve_topics(
         &self,
+        (): &(),
         names: &[&str],
     ) -> Result<Vec<Option<TopicReference>>, BackendError> {
         let (topics, is_controller_down) = {
@@ -168,7 +171,11 @@ impl GroupBackend for FakeBackend {
         Ok(topics)
     }
 
-    async fn resolve_topic_names(&self, ids: &[u64]) -> Result<Vec<Option<String>>, BackendError> {
+    async fn resolve_topic_names(
+        &self,
+        (): &(),
+        ids: &[u64],
+    ) -> Result<Vec<Option<String>>, BackendError> {
         let state = self.state.lock();
         let find_name = |id: &u64| state.topics.iter().find(|(_, topic)| topic.id == *id);
         Ok(ids.iter().map(|id| find_name(id).map(|(name, _)| name.clone())).collect())

@@ -100,6 +100,7 @@ impl Client {
 
     pub fn create_context(&self, version: i16) -> RequestContext {
         RequestContext {
+            principal: (),
             namespace: self.namespace.to_owned(),
             client_id: "client".to_owned(),
             client_host: "/127.0.0.1".to_owned(),

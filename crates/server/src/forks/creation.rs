@@ -32,7 +32,7 @@ pub(crate) async fn create_fork(
     configs: &BTreeMap<String, String>,
     is_dry_run: bool,
 ) -> Result<(TopicId, u32)> {
-    let parent = node.resolve_name(configs[FORK_PARENT].trim(), Access::Use).await?;
+    let parent = node.resolve_name(principal, configs[FORK_PARENT].trim(), Access::Use).await?;
     let parent_partition_count = parent.get_placement().partition_count;
     if let Some(count) = partition_count.filter(|&count| count != parent_partition_count) {
         let message = format!(

@@ -34,7 +34,7 @@ pub(crate) fn check_lease(config: &NodeConfig, principal: &Principal, lease_ms: 
         )));
     }
     let max_lease_ms = config.max_fork_lease_ms;
-    if principal.is_agent && !(1..=max_lease_ms).contains(&lease_ms) {
+    if principal.is_agent() && !(1..=max_lease_ms).contains(&lease_ms) {
         let message = format!(
             "{FORK_LEASE_MS}={lease_ms} takes an administrator; the maximum is {max_lease_ms}"
         );

@@ -63,8 +63,7 @@ pub(crate) async fn query_points(
             {
                 sleep(RETRY_DELAY).await;
                 // A shard refuses a fork that was validated before its last collection.
-                let key = crate::controller::TopicKey::Id(target.get_id());
-                target = node.resolve(key, super::Access::Inspect).await.map_err(|error| {
+                target = node.revalidate(target.get_id()).await.map_err(|error| {
                     if error.is(ResponseError::UnknownTopicId) {
                         forklog_core::shard::ReadError::Dropped.into()
                     } else {

@@ -15,7 +15,7 @@ use forklog_kafka::protocol::ResponseError;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, timeout};
 
-use super::Target;
+use super::{Access, Principal, Target};
 use crate::controller::{ControllerRequest, Lookup, Resolution, TopicKey};
 use crate::error::{RequestError, Result};
 use crate::node::{Node, TrafficClass};
@@ -23,13 +23,6 @@ use crate::node::{Node, TrafficClass};
 /// A descriptor that was not used for one or two of these leaves the cache.
 const SWEEP_INTERVAL: Duration = Duration::from_secs(30);
 const MAX_KEYS_PER_ROUND: usize = 4096;
-
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Access {
-    /// Renews the fork's lease.
-    Use,
-    Inspect,
-}
 
 struct Query {
     key: TopicKey,
@@ -57,8 +50,27 @@ impl Node {
         }
     }
 
-    /// Starts resolving at once, so that a caller can start many and then await them.
+    /// The one place where a principal's name or ID becomes a target, and where `access` is
+    /// authorized. Starts resolving at once, so that a caller can start many and then await them.
     pub fn resolve(
+        &self,
+        principal: &Principal,
+        key: TopicKey,
+        access: Access,
+    ) -> impl Future<Output = Result<Target>> + use<> {
+        let (principal, lookup) = (principal.clone(), self.look_up(key, access));
+        async move {
+            let target = lookup.await?;
+            principal.authorize(access, &target).map(|()| target)
+        }
+    }
+
+    /// Confirms again that a topic or fork exists. Only for an ID that was already authorized.
+    pub fn revalidate(&self, id: TopicId) -> impl Future<Output = Result<Target>> + use<> {
+        self.look_up(TopicKey::Id(id), Access::Inspect)
+    }
+
+    fn look_up(
         &self,
         key: TopicKey,
         access: Access,
@@ -78,8 +90,13 @@ impl Node {
         }
     }
 
-    pub async fn resolve_name(&self, name: &str, access: Access) -> Result<Target> {
-        self.resolve(TopicKey::Name(name.to_owned()), access).await
+    pub async fn resolve_name(
+        &self,
+        principal: &Principal,
+        name: &str,
+        access: Access,
+    ) -> Result<Target> {
+        self.resolve(principal, TopicKey::Name(name.to_owned()), access).await
     }
 }
 
@@ -158,7 +175,7 @@ impl ForkCache {
         let request_time = Instant::now();
         let mut keys = BTreeMap::<TopicKey, bool>::new();
         for Query { key, access, .. } in &queries {
-            let is_use = *access == Access::Use;
+            let is_use = access.is_use();
             if self.find(key).is_none_or(|fork| {
                 is_use && fork.covered_until.is_some_and(|time| time <= request_time)
             }) {

@@ -1,6 +1,5 @@
-//! What a name denotes, and who is asking.
+//! What a name denotes.
 
-use std::hash::BuildHasher;
 use std::sync::Arc;
 
 use forklog_core::catalog::Topic;
@@ -10,49 +9,6 @@ use forklog_core::{LogId, Placement, TopicId};
 use forklog_kafka::protocol::ResponseError;
 
 use crate::error::{RequestError, Result};
-use crate::node::TrafficClass;
-
-const AGENT_CLIENT_ID_PREFIX: &str = "agent-";
-
-/// A client, named by its `client.id`.
-#[derive(Clone, Debug, Default)]
-pub(crate) struct Principal {
-    pub name: Arc<str>,
-    pub is_agent: bool,
-    /// Fork capacity is shared fairly among these.
-    pub key: u64,
-}
-
-impl Principal {
-    pub fn from_client_id(client_id: &str) -> Self {
-        let key = forklog_env::HashSet::<()>::default().hasher().hash_one(client_id);
-        Self {
-            name: client_id.into(),
-            is_agent: client_id.starts_with(AGENT_CLIENT_ID_PREFIX),
-            key,
-        }
-    }
-
-    /// The class of its work on `target`.
-    pub fn get_class(&self, target: &Target) -> TrafficClass {
-        if self.is_agent || target.is_fork() {
-            TrafficClass::Fork
-        } else {
-            TrafficClass::Production
-        }
-    }
-
-    pub fn check_production_access(&self, topic_name: &str) -> Result<()> {
-        if self.is_agent {
-            let message = format!(
-                "the agent {} cannot change the production topic {topic_name}; fork it",
-                self.name
-            );
-            return Err(RequestError::new(ResponseError::TopicAuthorizationFailed, message));
-        }
-        Ok(())
-    }
-}
 
 #[derive(Clone)]
 pub(crate) enum Target {

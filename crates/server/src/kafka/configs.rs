@@ -86,7 +86,7 @@ async fn describe_topic(
     principal: Principal,
     name: String,
 ) -> Result<Vec<DescribeConfigsResourceResult>> {
-    let target = node.resolve_name(&name, Access::Inspect).await?;
+    let target = node.resolve_name(&principal, &name, Access::Inspect).await?;
     let idempotence = target.get_idempotence_override();
     let is_required = idempotence.unwrap_or(node.config.producer_idempotence_required);
     let mut entries = vec![

@@ -11,6 +11,7 @@ use forklog_kafka::wire::{decode_request, encode_response};
 
 use super::connection::{Connection, create_protocol_error};
 use super::versions::{is_supported, list_versions};
+use crate::security::Principal;
 
 const MAX_ADMIN_REQUEST_SIZE: usize = 64 << 10;
 
@@ -110,7 +111,7 @@ impl Connection {
         }
     }
 
-    fn create_group_context(&self, version: i16) -> RequestContext {
+    fn create_group_context(&self, version: i16) -> RequestContext<Principal> {
         let client = &self.client;
         let host = client.remote_address.rsplit_once(':').map_or("", |(host, _)| host);
         RequestContext {
@@ -118,6 +119,7 @@ impl Connection {
             client_id: client.principal.name.to_string(),
             client_host: format!("/{host}"),
             version,
+            principal: client.principal.clone(),
         }
     }
 

@@ -45,12 +45,12 @@ impl Coordinators {
     }
 
     pub fn select(&self, principal: &Principal) -> &Coordinator<Backend> {
-        if principal.is_agent { &self.agents } else { &self.production }
+        if principal.is_agent() { &self.agents } else { &self.production }
     }
 }
 
 pub(super) fn get_namespace(principal: &Principal) -> String {
-    if principal.is_agent { principal.name.to_string() } else { String::new() }
+    if principal.is_agent() { principal.name.to_string() } else { String::new() }
 }
 
 /// Part of the stored format: groups are found by this hash, which is FNV-1a.
@@ -64,17 +64,20 @@ fn find_group_shard(node: &Node, key: &GroupKey) -> Option<ShardId> {
 impl Backend {
     async fn resolve_keys(
         &self,
+        principal: &Principal,
         keys: impl Iterator<Item = TopicKey>,
         access: Access,
     ) -> Result<Vec<Option<Target>>, BackendError> {
-        let resolutions: Vec<_> = keys.map(|key| self.node.resolve(key, access)).collect();
+        let resolutions: Vec<_> =
+            keys.map(|key| self.node.resolve(principal, key, access)).collect();
         let mut targets = Vec::new();
         for resolution in resolutions {
             targets.push(match resolution.await {
                 Ok(target) => Some(target),
                 Err(error)
                     if error.is(ResponseError::UnknownTopicOrPartition)
-                        || error.is(ResponseError::UnknownTopicId) =>
+                        || error.is(ResponseError::UnknownTopicId)
+                        || error.is(ResponseError::TopicAuthorizationFailed) =>
                 {
                     None
                 }
@@ -87,6 +90,8 @@ impl Backend {
 
 #[async_trait]
 impl GroupBackend for Backend {
+    type Principal = Principal;
+
     fn get_shard_id(&self, key: &GroupKey) -> Option<u32> {
         find_group_shard(&self.node, key)
     }
@@ -149,6 +154,7 @@ impl GroupBackend for Backend {
 
     async fn resolve_topics(
         &self,
+        principal: &Principal,
         names: &[&str],
     ) -> Result<Vec<Option<TopicReference>>, BackendError> {
         let keys: Vec<_> = names.iter().map(|name| TopicKey::Name((*name).to_owned())).collect();
@@ -158,17 +164,25 @@ impl GroupBackend for Backend {
             partition_count: target.get_placement().partition_count,
         };
         Ok(self
-            .resolve_keys(keys.into_iter(), Access::Use)
+            .resolve_keys(principal, keys.into_iter(), Access::Use)
             .await?
             .into_iter()
             .map(|target| target.map(to_reference))
             .collect())
     }
 
-    async fn resolve_topic_names(&self, ids: &[u64]) -> Result<Vec<Option<String>>, BackendError> {
-        let targets =
-            self.resolve_keys(ids.iter().copied().map(TopicKey::Id), Access::Inspect).await?;
-        Ok(targets.into_iter().map(|target| Some(target?.get_name().to_owned())).collect())
+    async fn resolve_topic_names(
+        &self,
+        principal: &Principal,
+        ids: &[u64],
+    ) -> Result<Vec<Option<String>>, BackendError> {
+        let targets = self
+            .resolve_keys(principal, ids.iter().copied().map(TopicKey::Id), Access::Inspect)
+            .await?;
+        Ok(targets
+            .into_iter()
+            .map(|target| Some(principal.get_visible_name(&target?).to_owned()))
+            .collect())
     }
 }
 

@@ -62,7 +62,7 @@ impl Client {
     async fn list_visible_targets(&mut self) -> Vec<Target> {
         let mut targets: Vec<_> =
             self.node.map.load().iter_topics().cloned().map(Target::Topic).collect();
-        if self.principal.is_agent {
+        if self.principal.is_agent() {
             let request = ControllerRequest::ListForksOf { owner: self.principal.name.to_string() };
             let names = finish_fork_work(
                 self.get_fork_deadline(),
@@ -113,7 +113,7 @@ impl Client {
         targets.retain(|(index, target)| {
             let topic = &mut topics[*index];
             (topic.name, topic.topic_id) = (
-                Some(TopicName(target.get_name().to_owned().into())),
+                Some(TopicName(self.principal.get_visible_name(target).to_owned().into())),
                 self.encode_topic_id(target.get_id()),
             );
             partition_count = MAX_RESPONSE_PARTITIONS

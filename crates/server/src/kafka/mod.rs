@@ -49,7 +49,7 @@ impl Broker {
     pub fn serve_client(self: &Arc<Self>, stream: Box<dyn Stream>, remote_address: String) {
         let client = Client {
             node: self.node.clone(),
-            principal: Principal::default(),
+            principal: Principal::from_client_id(""),
             remote_address,
             has_production_traffic: false,
             has_fork_traffic: false,
@@ -75,7 +75,7 @@ impl Client {
     /// The class whose threads should serve the connection.
     fn get_class(&self) -> TrafficClass {
         let is_fork =
-            self.principal.is_agent || (self.has_fork_traffic && !self.has_production_traffic);
+            self.principal.is_agent() || (self.has_fork_traffic && !self.has_production_traffic);
         if is_fork { TrafficClass::Fork } else { TrafficClass::Production }
     }
 
@@ -105,11 +105,11 @@ impl Client {
         let start = |key: Result<TopicKey>| {
             let key = key?;
             names_topic |= node.find_topic(&key).is_some();
-            Ok(node.resolve(key, access))
+            Ok(node.resolve(&self.principal, key, access))
         };
         let resolutions: Vec<Result<_>> = keys.into_iter().map(start).collect();
-        let is_production = names_topic && !self.principal.is_agent;
-        self.has_production_traffic |= is_production && access == Access::Use;
+        let is_production = names_topic && !self.principal.is_agent();
+        self.has_production_traffic |= is_production && access.is_use();
         let mut deadline = self.get_fork_deadline();
         if is_production {
             deadline = deadline.min(Instant::now() + SHARED_METADATA_TIMEOUT);
@@ -117,7 +117,9 @@ impl Client {
         let mut targets = Vec::with_capacity(resolutions.len());
         for resolution in resolutions {
             let target = async { finish_fork_work(deadline, resolution?).await }.await;
-            if let (Ok(target), Access::Use) = (&target, access) {
+            if let Ok(target) = &target
+                && access.is_use()
+            {
                 self.record_use(target);
             }
             targets.push(target);

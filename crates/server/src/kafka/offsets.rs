@@ -287,7 +287,7 @@ impl Client {
                 "a fork's records stay while it exists",
             ));
         }
-        self.principal.check_production_access(log.target.get_name())?;
+        self.principal.authorize(Access::Manage, &log.target)?;
         match offset {
             LATEST => Ok(log.contents.end),
             _ if (0..=log.contents.end).contains(&offset) => Ok(offset.max(log.contents.start)),

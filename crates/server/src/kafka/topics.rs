@@ -63,7 +63,7 @@ async fn create(
         (topic.num_partitions != -1).then_some(topic.num_partitions.max(0) as u32);
     let to_pair = |config: &forklog_kafka::protocol::messages::create_topics_request::CreatableTopicConfig| Some((config.name.to_string(), config.value.as_ref()?.to_string()));
     let configs: BTreeMap<_, _> = topic.configs.iter().filter_map(to_pair).collect();
-    if is_dry_run && node.resolve_name(&topic.name, Access::Inspect).await.is_ok() {
+    if is_dry_run && node.resolve_name(&principal, &topic.name, Access::Inspect).await.is_ok() {
         return Err(CatalogError::AlreadyExists.into());
     }
     if find_parent(&topic).is_some() {
@@ -144,7 +144,7 @@ impl Client {
             (entry.error_code, entry.error_message) = split_admin_error(&result);
             if let Ok(target) = result {
                 (entry.name, entry.topic_id) = (
-                    Some(TopicName(target.get_name().to_owned().into())),
+                    Some(TopicName(client.principal.get_visible_name(&target).to_owned().into())),
                     client.encode_topic_id(target.get_id()),
                 );
             }

@@ -85,9 +85,9 @@ impl Connection {
         let client = &mut self.client;
         let (map, known_forks) = (client.node.map.load_full(), &mut self.produce_state.targets);
         let find_known = |name: &str| {
-            map.get_topic(name)
-                .cloned()
-                .map(Target::Topic)
+            let topic = map.get_topic(name).cloned().map(Target::Topic);
+            topic
+                .filter(|topic| client.principal.authorize(Access::Write, topic).is_ok())
                 .or_else(|| known_forks.get(name).cloned())
         };
         let known: Vec<_> =
@@ -98,7 +98,7 @@ impl Connection {
         let unknown = request.topic_data.iter().zip(&known).filter(|(_, target)| target.is_none());
         let keys: Vec<_> =
             unknown.map(|(topic, _)| client.create_key(&topic.name, Uuid::nil())).collect();
-        let mut resolved = client.resolve_all(keys, Access::Use).await.into_iter();
+        let mut resolved = client.resolve_all(keys, Access::Write).await.into_iter();
         let targets = request.topic_data.iter().zip(known).map(|(topic, known)| {
             let target = known.map(Ok).unwrap_or_else(|| {
                 let target = resolved.next().expect("each unknown name was resolved")?;
@@ -250,9 +250,7 @@ impl Client {
         }
         let (shard_id, mut source) =
             (target.get_placement().get_shard_id(partition), target.get_source(partition));
-        if !target.is_fork() {
-            self.principal.check_production_access(target.get_name())?;
-        } else if !source.prefix.is_resolved() {
+        if target.is_fork() && !source.prefix.is_resolved() {
             let (node, principal_key) = (self.node.clone(), self.principal.key);
             let resolution = self.node.environment.spawn_with_handle(Pool::Fork, async move {
                 LogReader {

@@ -1,9 +1,8 @@
 //! Admits an entry of batches, and proposes it to its shard.
 
 use super::ShardAppend;
-use crate::controller::TopicKey;
 use crate::error::{RequestError, Result};
-use crate::forks::{Access, create_pin_budget_error};
+use crate::forks::create_pin_budget_error;
 use crate::node::{Node, TrafficClass};
 use crate::shards::ShardMachine;
 use forklog_core::ShardId;
@@ -59,9 +58,8 @@ async fn revalidate_forks(node: &Node, append: &mut ShardAppend, min_catalog_ind
         .iter_mut()
         .filter_map(|item| Some((item.log_id.owner_id, item.tail_origin.as_mut()?)));
     let stale_tails = tails.filter(|(_, origin)| origin.catalog_index < min_catalog_index);
-    let resolutions: Vec<_> = stale_tails
-        .map(|(fork_id, origin)| (origin, node.resolve(TopicKey::Id(fork_id), Access::Inspect)))
-        .collect();
+    let resolutions: Vec<_> =
+        stale_tails.map(|(fork_id, origin)| (origin, node.revalidate(fork_id))).collect();
     for (origin, resolution) in resolutions {
         if let Ok(target) = resolution.await {
             origin.catalog_index = target.get_catalog_index();

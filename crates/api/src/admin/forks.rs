@@ -1,0 +1,58 @@
+//! Descriptions of forks.
+
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ForkPage {
+    pub forks: Vec<ForkSummary>,
+    /// The `after_name` of the next page, or `None` on the last page.
+    pub next_name: Option<String>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ForkSummary {
+    pub name: String,
+    pub id: u64,
+    /// The parent can have been dropped, and its name reused: `parent_id` identifies it.
+    pub parent_name: String,
+    pub parent_id: u64,
+    pub root_topic: String,
+    /// The principal that created the fork.
+    pub owner: String,
+    /// 1 for a fork of a topic.
+    pub depth: u32,
+    pub partition_count: u32,
+    pub inherited_partition_count: u32,
+    pub created_at_ms: i64,
+    /// -1 if the fork never expires.
+    pub lease_ms: i64,
+    pub expires_at_ms: Option<i64>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ForkDescription {
+    pub summary: ForkSummary,
+    pub partitions: Vec<ForkPartition>,
+    pub usage: ForkUsage,
+}
+
+/// A fork inherits `start_offset..fork_offset`, and its tail is `fork_offset..end_offset`.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ForkPartition {
+    pub partition: u32,
+    pub start_offset: i64,
+    pub fork_offset: i64,
+    pub end_offset: i64,
+}
+
+/// The disk that a fork holds, in bytes of one replica.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ForkUsage {
+    pub name: String,
+    /// History that the fork can read and that retention has passed.
+    pub pinned_bytes: u64,
+    /// What dropping this fork alone would free.
+    pub exclusive_bytes: u64,
+    /// The fork's own records.
+    pub tail_bytes: u64,
+}

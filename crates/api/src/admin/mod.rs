@@ -1,0 +1,81 @@
+//! Administration requests that the Kafka protocol has no message for.
+//!
+//! On the Kafka port they travel under [`ADMIN_API_KEY`], version 0, with request header v1 and
+//! response header v0. The request body is the JSON of [`AdminRequest`], and the response body is
+//! the JSON of `Result<AdminResponse, AdminError>`.
+
+mod cluster;
+mod forks;
+mod users;
+
+use serde::{Deserialize, Serialize};
+
+pub use self::cluster::*;
+pub use self::forks::*;
+pub use self::users::*;
+
+pub const ADMIN_API_KEY: i16 = 10000;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum AdminRequest {
+    ClusterStatus,
+    /// Lists at most `limit` forks whose names sort after `after_name`, in name order.
+    ListForks {
+        root_topic: Option<String>,
+        after_name: Option<String>,
+        limit: u32,
+    },
+    DescribeFork {
+        name: String,
+    },
+    /// Lists the `limit` forks that hold the most disk, largest first.
+    GetForkUsage {
+        limit: u32,
+    },
+    /// Restarts the fork's lease. `lease_ms` also changes its length; -1 means no expiry.
+    RenewFork {
+        name: String,
+        lease_ms: Option<i64>,
+    },
+}
+
+/// Each variant answers the [`AdminRequest`] variant of the same name.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum AdminResponse {
+    ClusterStatus(ClusterStatus),
+    ListForks(ForkPage),
+    DescribeFork(ForkDescription),
+    GetForkUsage(Vec<ForkUsage>),
+    RenewFork(ForkSummary),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[error("{message}")]
+pub struct AdminError {
+    pub kind: AdminErrorKind,
+    pub message: String,
+}
+
+impl AdminError {
+    pub fn new(kind: AdminErrorKind, message: impl Into<String>) -> Self {
+        Self { kind, message: message.into() }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum AdminErrorKind {
+    NotFound,
+    InvalidArgument,
+    /// The cluster cannot answer now. A retry can succeed.
+    Unavailable,
+    /// A limit or a policy forbids the request.
+    Refused,
+    /// The credential is missing, wrong or revoked.
+    Unauthenticated,
+    /// The principal lacks a permission.
+    Forbidden,
+    AlreadyExists,
+}

@@ -1,0 +1,85 @@
+//! Administration requests, and the node's health.
+
+mod cluster;
+mod forks;
+mod readiness;
+
+use std::sync::Arc;
+
+use forklog_api::{AdminError, AdminErrorKind, AdminRequest, AdminResponse};
+use forklog_kafka::protocol::ResponseError;
+use serde::de::DeserializeOwned;
+
+pub(crate) use self::readiness::check_readiness;
+use crate::controller::ControllerRequest;
+use crate::error::{RequestError, Result};
+use crate::node::{Node, TrafficClass};
+use crate::security::Principal;
+
+impl From<RequestError> for AdminError {
+    fn from(error: RequestError) -> Self {
+        let kind = match ResponseError::try_from_code(error.code) {
+            Some(ResponseError::UnknownTopicOrPartition | ResponseError::UnknownTopicId) => {
+                AdminErrorKind::NotFound
+            }
+            Some(ResponseError::PolicyViolation) => AdminErrorKind::Refused,
+            Some(
+                ResponseError::TopicAuthorizationFailed
+                | ResponseError::GroupAuthorizationFailed
+                | ResponseError::ClusterAuthorizationFailed,
+            ) => AdminErrorKind::Forbidden,
+            Some(ResponseError::SaslAuthenticationFailed) => AdminErrorKind::Unauthenticated,
+            Some(ResponseError::TopicAlreadyExists) => AdminErrorKind::AlreadyExists,
+            _ if error.is_retriable() => AdminErrorKind::Unavailable,
+            _ => AdminErrorKind::InvalidArgument,
+        };
+        Self::new(kind, error.message)
+    }
+}
+
+async fn ask_controller<T: DeserializeOwned>(
+    node: &Arc<Node>,
+    request: ControllerRequest,
+) -> Result<T> {
+    node.call_controller(TrafficClass::Fork, request).await
+}
+
+/// The requests that do not take an administrator. The handler of each must reach topics and forks
+/// only through [`Node::resolve`], and list only what the principal may see.
+fn is_open_to_all_roles(request: &AdminRequest) -> bool {
+    matches!(
+        request,
+        AdminRequest::ClusterStatus
+            | AdminRequest::ListForks { .. }
+            | AdminRequest::DescribeFork { .. }
+            | AdminRequest::GetForkUsage { .. }
+            | AdminRequest::RenewFork { .. }
+    )
+}
+
+pub(crate) async fn execute(
+    node: &Arc<Node>,
+    principal: &Principal,
+    request: AdminRequest,
+) -> Result<AdminResponse, AdminError> {
+    if !is_open_to_all_roles(&request) {
+        principal.require_admin()?;
+    }
+    Ok(match request {
+        AdminRequest::ClusterStatus => {
+            AdminResponse::ClusterStatus(cluster::get_cluster_status(node).await)
+        }
+        AdminRequest::ListForks { root_topic, after_name, limit } => {
+            AdminResponse::ListForks(forks::list_forks(node, root_topic, after_name, limit).await?)
+        }
+        AdminRequest::DescribeFork { name } => {
+            AdminResponse::DescribeFork(forks::describe_fork(node, principal, &name).await?)
+        }
+        AdminRequest::GetForkUsage { limit } => AdminResponse::GetForkUsage(
+            ask_controller(node, ControllerRequest::MeasureForks { fork_id: None, limit }).await?,
+        ),
+        AdminRequest::RenewFork { name, lease_ms } => {
+            AdminResponse::RenewFork(forks::renew_fork(node, principal, &name, lease_ms).await?)
+        }
+    })
+}
