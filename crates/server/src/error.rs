@@ -92,6 +92,7 @@ impl From<AppendError> for RequestError {
             AppendError::OutOfOrderSequence { .. } => ResponseError::OutOfOrderSequenceNumber,
             AppendError::UnknownProducer => ResponseError::UnknownProducerId,
             AppendError::DuplicateSequence => ResponseError::DuplicateSequenceNumber,
+            AppendError::UnexpectedOffset { .. } => ResponseError::InvalidRecord,
         };
         Self::new(code, error)
     }

@@ -7,6 +7,7 @@ use forklog_groups::GroupCommand;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
+use super::LogSource;
 use crate::{LogId, TopicId};
 
 /// Sorted and disjoint.
@@ -27,6 +28,15 @@ pub struct AppendItem {
     /// `None` for a topic.
     pub tail_origin: Option<TailOrigin>,
     pub batch_size: u32,
+}
+
+impl AppendItem {
+    /// The prefix of `source` is resolved. A fork existed at `catalog_index`.
+    pub fn new(source: &LogSource, catalog_index: u64, batch: &Bytes) -> Self {
+        let inherited = source.prefix.start..source.prefix.end;
+        let tail_origin = source.is_fork().then_some(TailOrigin { inherited, catalog_index });
+        Self { log_id: source.log_id, tail_origin, batch_size: batch.len() as u32 }
+    }
 }
 
 #[derive(Serialize, Deserialize)]
@@ -62,6 +72,12 @@ pub enum ShardCommand {
         topic_ids: Vec<TopicId>,
         before_ms: i64,
     },
+    /// Appends the batch that follows the command, only if the log ends at `expected_offset`.
+    AppendAt {
+        append_time_ms: i64,
+        item: AppendItem,
+        expected_offset: i64,
+    },
 }
 
 /// Encodes an entry that appends each validated batch. The cache keeps slices of this buffer.
@@ -70,22 +86,26 @@ pub fn encode_append(
     items: SmallVec<[AppendItem; 2]>,
     batches: &[Bytes],
 ) -> Bytes {
-    let command = ShardCommand::Append { append_time_ms, items };
+    encode_with_batches(&ShardCommand::Append { append_time_ms, items }, batches)
+}
+
+/// Encodes a command that is followed by its batches.
+pub fn encode_with_batches(command: &ShardCommand, batches: &[Bytes]) -> Bytes {
     let header_size =
-        postcard::experimental::serialized_size(&command).expect("a command is serializable");
+        postcard::experimental::serialized_size(command).expect("a command is serializable");
     let entry = Vec::with_capacity(header_size + batches.iter().map(Bytes::len).sum::<usize>());
-    let mut entry = postcard::to_extend(&command, entry).expect("a command is serializable");
+    let mut entry = postcard::to_extend(command, entry).expect("a command is serializable");
     batches.iter().for_each(|batch| entry.extend_from_slice(batch));
     entry.into()
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Appended {
     pub base_offset: i64,
     pub start_offset: i64,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum AppendError {
     #[error("the topic or fork was dropped")]
     Dropped,
@@ -99,6 +119,8 @@ pub enum AppendError {
     OutOfOrderSequence { expected_sequence: i32 },
     #[error("the batch was appended earlier, and its offset is no longer known")]
     DuplicateSequence,
+    #[error("expected_offset is {expected_offset}, but the partition ends at {end_offset}")]
+    UnexpectedOffset { expected_offset: i64, end_offset: i64 },
 }
 
 pub type AppendResult = Result<Appended, AppendError>;

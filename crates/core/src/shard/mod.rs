@@ -1,6 +1,7 @@
 //! A shard's state machine: it deduplicates batches, assigns offsets, and records where each batch
 //! is. It holds partitions of many topics, the tails of their forks, and consumer groups.
 
+mod append;
 mod cache;
 mod checkpoint;
 mod chunks;
@@ -19,12 +20,13 @@ use forklog_kafka::records::StoredBatch;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
+use self::append::create_batch;
 use self::cache::SegmentCache;
 pub use self::cache::{CachedBatch, SealedChunks};
 pub use self::chunks::Chunk;
 pub use self::command::{
     AppendError, AppendItem, AppendResult, Appended, PinnedRanges, ShardCommand, ShardOutput,
-    TailOrigin, encode_append,
+    TailOrigin, encode_append, encode_with_batches,
 };
 pub use self::log::Log;
 pub use self::read::{Location, LogSource, ReadError};
@@ -99,15 +101,17 @@ impl Shard {
             ShardCommand::Append { append_time_ms, items } => {
                 let mut batches = entry.slice_ref(rest);
                 let append_item = |item: AppendItem| {
-                    let bytes = batches.split_to(item.batch_size as usize);
-                    let batch = StoredBatch { base_offset: 0, leader_epoch: term as i32, bytes };
-                    let result = self.append_batch(&item, batch.clone(), append_time_ms);
-                    if let Ok(Appended { base_offset, .. }) = result {
-                        on_change((item.log_id, Some(&StoredBatch { base_offset, ..batch })));
-                    }
-                    result
+                    let batch = create_batch(term, batches.split_to(item.batch_size as usize));
+                    self.append_batch(&item, batch, append_time_ms, &mut on_change)
                 };
                 return ShardOutput::Appended(items.into_iter().map(append_item).collect());
+            }
+            ShardCommand::AppendAt { append_time_ms, item, expected_offset } => {
+                let batch = create_batch(term, entry.slice_ref(rest));
+                let result = self
+                    .check_end_offset(&item, expected_offset)
+                    .and_then(|()| self.append_batch(&item, batch, append_time_ms, &mut on_change));
+                return ShardOutput::Appended([result].into_iter().collect());
             }
             ShardCommand::AllocateProducerId { time_ms } => {
                 // A clock that is wrong by centuries must not exhaust the sequence.
@@ -138,31 +142,6 @@ impl Shard {
             }
         }
         ShardOutput::None
-    }
-
-    fn append_batch(
-        &mut self,
-        item: &AppendItem,
-        batch: StoredBatch,
-        append_time_ms: i64,
-    ) -> AppendResult {
-        let LogId { owner_id, partition } = item.log_id;
-        if self.is_dropped(owner_id) {
-            return Err(AppendError::Dropped);
-        }
-        if self.get_log(item.log_id).is_none() {
-            if item
-                .tail_origin
-                .as_ref()
-                .is_some_and(|tail| tail.catalog_index < self.counters.min_catalog_index)
-            {
-                return Err(AppendError::StaleCatalog);
-            }
-            let inherited = item.tail_origin.as_ref().map_or(0..0, |tail| tail.inherited.clone());
-            self.owners.entry(owner_id).or_default().insert_log(partition, Log::new(inherited));
-            self.collection_version += 1;
-        }
-        self.get_log_for_update(item.log_id).expect("the log exists").append(batch, append_time_ms)
     }
 
     fn is_dropped(&self, owner_id: TopicId) -> bool {

@@ -9,8 +9,7 @@ use forklog_core::catalog::{
 };
 use forklog_core::fork::{Prefix, PrefixTable};
 use forklog_core::shard::{
-    AppendItem, AppendResult, LogSource, ReadError, ShardCommand, ShardOutput, TailOrigin,
-    encode_append,
+    AppendItem, AppendResult, LogSource, ReadError, ShardCommand, ShardOutput, encode_with_batches,
 };
 use forklog_core::{LogId, Placement, TopicId, encode};
 use forklog_kafka::records::{BatchBuilder, Compression, ProducerStamp};
@@ -181,14 +180,27 @@ impl Cluster {
         partition: u32,
         batch: Bytes,
     ) -> Result<AppendResult, ReadError> {
+        self.append_at(target, partition, batch, None)
+    }
+
+    pub fn append_at(
+        &mut self,
+        target: &Target,
+        partition: u32,
+        batch: Bytes,
+        expected_offset: Option<i64>,
+    ) -> Result<AppendResult, ReadError> {
         let replica = self.get_replica(target, partition);
         let source = replica.resolve_source(target.get_source(partition))?;
-        let (inherited, catalog_index) =
-            (source.prefix.start..source.prefix.end, target.catalog_index);
-        let tail_origin = source.is_fork().then_some(TailOrigin { inherited, catalog_index });
-        let item =
-            AppendItem { log_id: source.log_id, tail_origin, batch_size: batch.len() as u32 };
-        let entry = encode_append(self.time_ms, [item].into_iter().collect(), &[batch]);
+        let item = AppendItem::new(&source, target.catalog_index, &batch);
+        let append_time_ms = self.time_ms;
+        let command = match expected_offset {
+            None => ShardCommand::Append { append_time_ms, items: [item].into_iter().collect() },
+            Some(expected_offset) => {
+                ShardCommand::AppendAt { append_time_ms, item, expected_offset }
+            }
+        };
+        let entry = encode_with_batches(&command, &[batch]);
         match self.apply_to_shard(target.get_shard_index(partition), &entry) {
             ShardOutput::Appended(results) => Ok(results[0]),
             output => panic!("an append returned {output:?}"),

@@ -1,6 +1,7 @@
 //! Tests of the catalog and the shards through their public API.
 
 mod cluster;
+mod conditional_appends;
 mod leases;
 mod model;
 mod placement;

@@ -24,6 +24,7 @@ use uuid::Uuid;
 
 use self::connection::Connection;
 use self::groups::Coordinators;
+pub(crate) use self::produce::{DirectAppend, handle_direct_append};
 use crate::controller::TopicKey;
 use crate::error::{RequestError, Result};
 use crate::forks::{Access, Principal, Target};

@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::error::{RequestError, Result};
 use crate::forks::{PointQuery, answer_point_query};
+use crate::kafka::{DirectAppend, handle_direct_append};
 use crate::node::{Node, TrafficClass};
 
 /// About 100 microseconds on the replication thread.
@@ -34,11 +35,14 @@ pub(crate) enum ShardRequest {
     DescribeSegment { segment_id: SegmentId },
     /// The bytes.
     ReadSegment { segment_id: SegmentId, position: u64, length: u32 },
+    /// The `AppendResult`.
+    Append(DirectAppend),
 }
 
 pub(crate) async fn handle_request(node: &Arc<Node>, request: ShardRequest) -> Bytes {
     match request {
         ShardRequest::QueryPoints(query) => encode(&answer_point_query(node, query).await),
+        ShardRequest::Append(append) => encode(&handle_direct_append(node, append).await),
         ShardRequest::AllocateProducerId { shard_id, class } => {
             let command = ShardCommand::AllocateProducerId {
                 time_ms: node.gossip.get_view().clock.get_time_ms(),

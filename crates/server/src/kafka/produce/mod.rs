@@ -1,5 +1,6 @@
 //! Produce. A request becomes one Raft entry in each shard that it touches.
 
+mod direct;
 mod proposal;
 mod response;
 
@@ -10,7 +11,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use forklog_core::ShardId;
-use forklog_core::shard::{AppendItem, Appended, TailOrigin};
+use forklog_core::shard::{AppendItem, Appended};
 use forklog_env::{HashMap, Pool};
 use forklog_kafka::protocol::ResponseError;
 use forklog_kafka::protocol::messages::{ApiKey, ProduceRequest, RequestHeader, TopicName};
@@ -20,6 +21,7 @@ use smallvec::SmallVec;
 use tokio::time::{Instant, timeout_at};
 use uuid::Uuid;
 
+pub(crate) use self::direct::{DirectAppend, handle_direct_append};
 use self::proposal::propose_append;
 use super::connection::{Connection, Outcome, decode_supported};
 use super::{Client, finish_fork_work};
@@ -75,6 +77,8 @@ struct ShardAppend {
     batches: SmallVec<[Bytes; 2]>,
     partition_indexes: SmallVec<[usize; 2]>,
     byte_count: usize,
+    /// The condition of an append of one batch.
+    expected_offset: Option<i64>,
 }
 
 impl Connection {
@@ -199,6 +203,15 @@ impl Connection {
     }
 }
 
+fn check_batch_size(target: &Target, batch: &Bytes) -> Result<()> {
+    let max_size = get_max_batch_size(target);
+    if batch.len() > max_size {
+        let message = format!("the batch has {} bytes, above the limit of {max_size}", batch.len());
+        return Err(RequestError::new(ResponseError::MessageTooLarge, message));
+    }
+    Ok(())
+}
+
 fn check_request(acks: i16, is_transactional: bool) -> Result<()> {
     if is_transactional {
         return Err(RequestError::new(
@@ -223,15 +236,8 @@ impl Client {
         append: &mut PartitionAppend,
         fork_deadline: Instant,
     ) -> Result<((TrafficClass, ShardId), AppendItem, Bytes)> {
-        if let Some(max_size) = target
-            .as_ref()
-            .ok()
-            .map(get_max_batch_size)
-            .filter(|&max_size| records.len() > max_size)
-        {
-            let message =
-                format!("the batch has {} bytes, above the limit of {max_size}", records.len());
-            return Err(RequestError::new(ResponseError::MessageTooLarge, message));
+        if let Ok(target) = target {
+            check_batch_size(target, &records)?;
         }
         let (header, batch) = validate_batch(records)
             .map_err(|error| RequestError::new(error.get_error_code(), error))?;
@@ -265,12 +271,7 @@ impl Client {
             });
             source = finish_fork_work(fork_deadline, resolution).await?;
         }
-        let tail_origin = target.is_fork().then(|| TailOrigin {
-            inherited: source.prefix.start..source.prefix.end,
-            catalog_index: target.get_catalog_index(),
-        });
-        let item =
-            AppendItem { log_id: source.log_id, tail_origin, batch_size: batch.len() as u32 };
+        let item = AppendItem::new(&source, target.get_catalog_index(), &batch);
         Ok(((self.principal.get_class(target), shard_id), item, batch))
     }
 }

@@ -6,7 +6,7 @@ use crate::forks::create_pin_budget_error;
 use crate::node::{Node, TrafficClass};
 use crate::shards::ShardMachine;
 use forklog_core::ShardId;
-use forklog_core::shard::{ShardOutput, encode_append};
+use forklog_core::shard::{ShardCommand, ShardOutput, encode_with_batches};
 use forklog_env::Pool;
 use forklog_kafka::protocol::ResponseError;
 use forklog_replication::{ReplicaError, Replicas};
@@ -95,11 +95,14 @@ pub(super) async fn propose_append(
             .await
             .map_err(refusal)?;
     }
-    let entry = encode_append(
-        node.gossip.get_view().clock.get_append_time_ms(),
-        append.items,
-        &append.batches,
-    );
+    let append_time_ms = node.gossip.get_view().clock.get_append_time_ms();
+    let command = match append.expected_offset {
+        None => ShardCommand::Append { append_time_ms, items: append.items },
+        Some(expected_offset) => {
+            ShardCommand::AppendAt { append_time_ms, item: append.items.remove(0), expected_offset }
+        }
+    };
+    let entry = encode_with_batches(&command, &append.batches);
     let proposal = node.shards.call(
         class.get_priority(),
         move |replicas: &mut Replicas<ShardMachine>| -> ProposalResult {
