@@ -10,6 +10,8 @@ use std::str::FromStr;
 use serde::{Deserialize, Serialize};
 
 pub const NODE_ID_RANGE: RangeInclusive<u32> = 1..=65_535;
+/// The versions of the peer protocol that this build speaks. `docs/operations.md` lists them.
+pub const PROTOCOL_VERSION_RANGE: RangeInclusive<u32> = 2..=3;
 
 const HOUR_MS: u64 = 3_600_000;
 /// The upper limits keep conversions to bytes and additions to a clock far from overflow.
@@ -41,6 +43,8 @@ pub struct NodeConfig {
     pub segment_size_kb: Option<u64>,
     pub wal_file_size_kb: Option<u64>,
     pub election_timeout_ms: u64,
+    /// Keeps the cluster from using a later protocol version, so that an upgrade can be undone.
+    pub max_protocol_version: Option<u32>,
     pub max_fork_lease_ms: i64,
     pub scrub_interval_ms: u64,
     /// The default of the topic config `producer.idempotence.required`.
@@ -68,6 +72,7 @@ impl Default for NodeConfig {
             segment_size_kb: None,
             wal_file_size_kb: None,
             election_timeout_ms: 600,
+            max_protocol_version: None,
             max_fork_lease_ms: 24 * HOUR_MS as i64,
             scrub_interval_ms: 7 * 24 * HOUR_MS,
             producer_idempotence_required: true,
@@ -98,6 +103,11 @@ impl NodeConfig {
         self.initial_shard_count.unwrap_or((8 * self.initial_nodes.len() as u32).max(48))
     }
 
+    /// Returns `max_protocol_version`, by default the highest that this build speaks.
+    pub fn get_max_protocol_version(&self) -> u32 {
+        self.max_protocol_version.unwrap_or(*PROTOCOL_VERSION_RANGE.end())
+    }
+
     /// Returns an error that names the first invalid setting.
     pub fn validate(&self) -> Result<(), String> {
         self.validate_numbers()?;
@@ -124,6 +134,7 @@ impl NodeConfig {
         check_range("segment_size_kb", self.segment_size_kb, 1..=1 << 20)?;
         check_range("wal_file_size_kb", self.wal_file_size_kb, 16..=1 << 20)?;
         check_range("election_timeout_ms", self.election_timeout_ms, 50..=600_000)?;
+        check_range("max_protocol_version", self.max_protocol_version, PROTOCOL_VERSION_RANGE)?;
         check_range("max_fork_lease_ms", self.max_fork_lease_ms, 1..=MAX_DURATION_MS as i64)?;
         check_range("scrub_interval_ms", self.scrub_interval_ms, 1..=MAX_DURATION_MS)
     }

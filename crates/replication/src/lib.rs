@@ -16,5 +16,6 @@ pub use host::{GroupStatus, Host, HostOptions, HostStatistics, Priority, Replica
 pub use machine::{GroupFiles, GroupId, NodeId, ReplicaError, StateMachine};
 pub use replica::{Lease, Replica};
 pub use transport::{
-    Channel, Dialer, PeerConnection, RpcClient, RpcError, RpcHandler, accept_peer, serve_rpc,
+    Channel, Dialer, PeerConnection, RpcClient, RpcError, RpcHandler, VersionRange, accept_peer,
+    serve_rpc,
 };

@@ -106,6 +106,10 @@ async fn open_node(environment: Environment, config: NodeConfig) -> io::Result<A
         environment: environment.clone(),
         cluster_id: config.cluster_id.clone(),
         node_id: config.node_id,
+        versions: forklog_replication::VersionRange {
+            min: *forklog_api::PROTOCOL_VERSION_RANGE.start(),
+            max: config.get_max_protocol_version(),
+        },
     };
     let peer_addresses: BTreeMap<_, _> = config
         .get_initial_nodes()

@@ -12,7 +12,7 @@ use tokio::time::{Instant, MissedTickBehavior};
 use super::{Call, Host};
 use crate::checkpointer::{Job, RestoredMachine};
 use crate::identity::{DiskIdentity, DiskPosition};
-use crate::replica::{Context, ReplicaOptions, TICKS_PER_ELECTION_TIMEOUT};
+use crate::replica::{Context, ReplicaOptions, TICKS_PER_ELECTION_TIMEOUT, TICKS_PER_HEARTBEAT};
 use crate::transport::{GroupMessage, LinkEvent, Outbox, RaftFrame};
 use crate::wal_record::{StoredGroup, WalContents, encode_witness_record};
 use crate::{GroupId, NodeId, Replica, ReplicaError, StateMachine};
@@ -86,6 +86,7 @@ impl<M: StateMachine> Replicas<M> {
                 host.0.link_events.clone(),
             ),
             now,
+            heartbeat_phase: 0,
             incarnation: identity.get_incarnation(),
             last_appended_sequence: last_sequence,
             is_unfit_to_lead: false,
@@ -265,6 +266,7 @@ impl<M: StateMachine> Replicas<M> {
         let stall_timeout = self.replica_options.election_timeout * DISK_STALL_TIMEOUTS;
         self.context.is_unfit_to_lead =
             self.is_shutting_down || now > self.disk_progress_time + stall_timeout;
+        self.context.heartbeat_phase = (self.context.heartbeat_phase + 1) % TICKS_PER_HEARTBEAT;
         for replica in self.replicas.values_mut() {
             replica.tick(&mut self.context);
         }

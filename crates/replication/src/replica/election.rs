@@ -43,7 +43,7 @@ impl<M: StateMachine> Replica<M> {
 
     pub(crate) fn tick(&mut self, context: &mut Context) {
         self.is_poll_required = true;
-        self.raft.tick();
+        self.tick_raft(context);
         self.update_leadership(context);
         self.send_recovery_queries(context);
         self.repair_checkpoint(context);
@@ -55,6 +55,21 @@ impl<M: StateMachine> Replica<M> {
             self.election_deadline = context.now + self.draw_delay(context, 25, 50);
             context.has_status_changed = true;
             let _ = self.raft.campaign();
+        }
+    }
+
+    /// Heartbeats are most of an idle node's work, so they are as rare as the lease allows. Their
+    /// responses also drive a follower's catch-up, so a group with a lagging one sends twice as many.
+    fn tick_raft(&mut self, context: &Context) {
+        let Some(leadership) = self.leadership.as_ref().filter(|_| context.heartbeat_phase != 0)
+        else {
+            self.raft.tick();
+            return;
+        };
+        if context.heartbeat_phase == super::TICKS_PER_HEARTBEAT / 2
+            && leadership.followers.values().any(|follower| follower.in_sync_since.is_none())
+        {
+            self.raft.ping();
         }
     }
 

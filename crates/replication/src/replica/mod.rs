@@ -30,6 +30,8 @@ use crate::{GroupId, NodeId, ReplicaError, StateMachine};
 
 /// The host ticks this many times in an election timeout.
 pub(crate) const TICKS_PER_ELECTION_TIMEOUT: u32 = 12;
+/// A leader's Raft clock advances once for each heartbeat.
+pub(crate) const TICKS_PER_HEARTBEAT: u32 = 4;
 const MAX_MESSAGE_BYTES: u64 = 256 << 10;
 const MAX_INFLIGHT_MESSAGES: usize = 256;
 
@@ -39,6 +41,9 @@ pub(crate) struct Context {
     pub wal: Wal,
     pub outbox: Outbox,
     pub now: Instant,
+    /// Ticks since the last round of heartbeats. All groups send theirs together, so that those for
+    /// one peer share a frame.
+    pub heartbeat_phase: u32,
     pub incarnation: u64,
     pub last_appended_sequence: u64,
     /// A WAL write has been pending for too long, or the node is shutting down.
@@ -117,8 +122,8 @@ fn create_raft(node_id: NodeId, state: &DurableState, mut log: ReplicaLog) -> Ra
     let config = raft::Config {
         id: node_id.into(),
         applied: start.index,
-        heartbeat_tick: 2,
-        election_tick: 10,
+        heartbeat_tick: 1,
+        election_tick: (TICKS_PER_ELECTION_TIMEOUT / TICKS_PER_HEARTBEAT) as usize,
         // The replica starts elections itself, from the injected randomness.
         min_election_tick: usize::MAX - 1,
         max_election_tick: usize::MAX,

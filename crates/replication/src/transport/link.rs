@@ -20,7 +20,7 @@ use crate::identity::DiskPosition;
 use crate::replica::recovery::RecoveryReport;
 use crate::{GroupId, NodeId};
 
-const KEEPALIVE_INTERVAL: Duration = Duration::from_millis(500);
+const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(1);
 /// TCP's own retransmission would take far longer to notice a dead peer or a healed partition.
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(3);
 const RECONNECT_DELAY: Duration = Duration::from_millis(100);

@@ -5,6 +5,7 @@
 mod link;
 mod raft_frame;
 mod rpc;
+mod version;
 
 use std::io;
 use std::time::Duration;
@@ -18,10 +19,10 @@ use serde::{Deserialize, Serialize};
 pub(crate) use link::{LinkEvent, Outbox, serve_inbound_link};
 pub(crate) use raft_frame::{GroupMessage, RaftFrame};
 pub use rpc::{RpcClient, RpcError, RpcHandler, serve_rpc};
+pub use version::VersionRange;
 
 use crate::NodeId;
 
-const PROTOCOL_VERSION: u32 = 1;
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_HANDSHAKE_SIZE: usize = 4096;
 /// Above the largest snapshot, which is that of a catalog with 300,000 forks.
@@ -40,9 +41,11 @@ pub enum Channel {
     RepairRpc,
 }
 
+/// The first frame of a connection. Its encoding is the same in every protocol version, and a later
+/// version may append to it. The answer is `Result<(negotiated version, greeting), String>`.
 #[derive(Serialize, Deserialize)]
 struct Hello {
-    protocol_version: u32,
+    versions: VersionRange,
     cluster_id: String,
     from: NodeId,
     to: NodeId,
@@ -91,6 +94,8 @@ pub struct Dialer {
     pub environment: Environment,
     pub cluster_id: String,
     pub node_id: NodeId,
+    /// The protocol versions that this node speaks.
+    pub versions: VersionRange,
 }
 
 impl Dialer {
@@ -102,18 +107,14 @@ impl Dialer {
         channel: Channel,
     ) -> io::Result<(Box<dyn Stream>, T)> {
         let cluster_id = self.cluster_id.clone();
-        let hello = Hello {
-            protocol_version: PROTOCOL_VERSION,
-            cluster_id,
-            from: self.node_id,
-            to,
-            channel,
-        };
+        let hello = Hello { versions: self.versions, cluster_id, from: self.node_id, to, channel };
         let handshake = async {
             let mut stream = self.environment.network.connect(address).await?;
             write_frame(&mut stream, &hello).await?;
-            let greeting: Result<T, String> = read_handshake(&mut stream).await?;
-            Ok((stream, greeting.map_err(io::Error::other)?))
+            let answer: Result<(u32, T), String> = read_handshake(&mut stream).await?;
+            let (version, greeting) = answer.map_err(io::Error::other)?;
+            self.versions.negotiate(VersionRange { min: version, max: version })?;
+            Ok((stream, greeting))
         };
         tokio::time::timeout(HANDSHAKE_TIMEOUT, handshake).await?
     }
@@ -123,6 +124,8 @@ impl Dialer {
 pub struct PeerConnection {
     pub peer: NodeId,
     pub channel: Channel,
+    /// The highest protocol version that both nodes speak.
+    pub version: u32,
     stream: Box<dyn Stream>,
 }
 
@@ -130,27 +133,39 @@ impl PeerConnection {
     /// Binds the stream to the calling task's pool and accepts the peer.
     async fn greet(self, greeting: impl Serialize) -> io::Result<Box<dyn Stream>> {
         let mut stream = self.stream.move_to_current_pool()?;
-        write_frame(&mut stream, &Ok::<_, String>(greeting)).await?;
+        write_frame(&mut stream, &Ok::<_, String>((self.version, greeting))).await?;
         Ok(stream)
     }
 }
 
-/// Reads the handshake of an inbound connection, and refuses one that is meant for another node.
+/// Returns the protocol version of the connection.
+fn check_hello(dialer: &Dialer, hello: &Hello) -> io::Result<u32> {
+    let expected = (&dialer.cluster_id, dialer.node_id);
+    let actual = (&hello.cluster_id, hello.to);
+    if actual != expected {
+        let message =
+            format!("it dialed (cluster_id, node_id) {actual:?} and reached {expected:?}");
+        return Err(io::Error::other(message));
+    }
+    dialer.versions.negotiate(hello.versions)
+}
+
+/// Reads the handshake of an inbound connection. Refuses one that is meant for another node, or that
+/// has no protocol version in common with this one.
 pub async fn accept_peer(
     dialer: &Dialer,
     mut stream: Box<dyn Stream>,
 ) -> io::Result<PeerConnection> {
     let hello: Hello =
         tokio::time::timeout(HANDSHAKE_TIMEOUT, read_handshake(&mut stream)).await??;
-    let expected = (PROTOCOL_VERSION, &dialer.cluster_id, dialer.node_id);
-    let actual = (hello.protocol_version, &hello.cluster_id, hello.to);
-    if actual != expected {
-        let message = format!(
-            "node {} dialed (protocol version, cluster_id, node_id) {actual:?} and reached {expected:?}",
-            hello.from
-        );
-        write_frame(&mut stream, &Err::<(), _>(&message)).await?;
-        return Err(io::Error::other(message));
+    match check_hello(dialer, &hello) {
+        Ok(version) => {
+            Ok(PeerConnection { peer: hello.from, channel: hello.channel, version, stream })
+        }
+        Err(error) => {
+            let message = format!("node {} refuses node {}: {error}", dialer.node_id, hello.from);
+            write_frame(&mut stream, &Err::<(), _>(&message)).await?;
+            Err(io::Error::other(message))
+        }
     }
-    Ok(PeerConnection { peer: hello.from, channel: hello.channel, stream })
 }

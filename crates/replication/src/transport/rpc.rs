@@ -24,6 +24,10 @@ const MAX_BUFFERED_RESPONSE_BYTES: usize = 8 << 20;
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(2);
 const KEEPALIVE_INTERVAL: Duration = Duration::from_millis(500);
 const KEEPALIVE_ID: u64 = 0;
+/// The ID of a request that gets no response.
+const NOTIFICATION_ID: u64 = 0;
+/// After this long without a response, a notification asks for one, to test the connection.
+const LIVENESS_PROBE_INTERVAL: Duration = Duration::from_millis(3500);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum RpcError {
@@ -76,7 +80,7 @@ impl RpcClient {
         Self { calls }
     }
 
-    /// Sends `request` and ignores the response.
+    /// Sends `request` as a notification, which has no response.
     pub fn send(&self, request: Bytes) {
         let _ = self.calls.send((request, None));
     }
@@ -106,12 +110,16 @@ async fn exchange_calls(
             .take()
             .filter(|(_, reply)| reply.as_ref().is_none_or(|reply| !reply.is_closed()))
         {
-            if pending.is_empty() {
-                last_activity = Instant::now();
+            let mut id = NOTIFICATION_ID;
+            if reply.is_some() || last_activity.elapsed() >= LIVENESS_PROBE_INTERVAL {
+                if pending.is_empty() {
+                    last_activity = Instant::now();
+                }
+                last_id += 1;
+                id = last_id;
+                pending.insert(id, reply);
             }
-            last_id += 1;
-            encode_frame(&mut output, &last_id, std::iter::once(&request));
-            pending.insert(last_id, reply);
+            encode_frame(&mut output, &id, std::iter::once(&request));
         }
         tokio::select! {
             biased;
@@ -157,7 +165,10 @@ pub async fn serve_rpc(
             biased;
             Some((id, response)) = responses.next() => {
                 let (id, response): (u64, io::Result<Bytes>) = (id, response);
-                encode_frame(&mut output, &id, std::iter::once(&response?));
+                let response = response?;
+                if id != NOTIFICATION_ID {
+                    encode_frame(&mut output, &id, std::iter::once(&response));
+                }
             }
             result = output.write_to(&mut writer), if !output.is_empty() => {
                 result?;
