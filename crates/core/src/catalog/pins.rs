@@ -8,11 +8,15 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use forklog_env::HashSet;
+use smallvec::SmallVec;
 
 use super::Catalog;
 use crate::fork::{Extent, ForkDescriptor};
 use crate::shard::PinnedRanges;
-use crate::{LogId, TopicId};
+use crate::{LogId, ShardId, TopicId};
+
+/// Sorted and disjoint. Most dropped logs have one range, which then takes no allocation.
+type RangeSet = SmallVec<[Range<i64>; 1]>;
 
 /// A consistent view of the catalog, for work that is too long for the controller's task.
 pub struct CatalogSnapshot {
@@ -44,13 +48,14 @@ pub struct PinTable {
     last_id: TopicId,
     fork_ids: HashSet<TopicId>,
     start_offsets: BTreeMap<TopicId, Vec<i64>>,
-    /// By root, then by partition.
-    root_pins: BTreeMap<TopicId, Vec<PinnedRanges>>,
-    tail_pins: BTreeMap<LogId, PinnedRanges>,
+    /// By root, then by partition, with the partition's shard.
+    root_pins: BTreeMap<TopicId, Vec<(ShardId, RangeSet)>>,
+    /// Of dropped forks.
+    tail_pins: BTreeMap<(ShardId, LogId), RangeSet>,
 }
 
 #[inline]
-fn add_range(ranges: &mut PinnedRanges, range: Range<i64>) {
+fn add_range(ranges: &mut RangeSet, range: Range<i64>) {
     // Forks are added in order of creation, so most ranges extend the last.
     if let Some(last) =
         ranges.last_mut().filter(|last| (last.start..=last.end).contains(&range.start))
@@ -61,12 +66,13 @@ fn add_range(ranges: &mut PinnedRanges, range: Range<i64>) {
     }
 }
 
-fn insert_range(ranges: &mut PinnedRanges, range: Range<i64>) {
+fn insert_range(ranges: &mut RangeSet, range: Range<i64>) {
     let overlap = ranges.partition_point(|r| r.end < range.start)
         ..ranges.partition_point(|r| r.start <= range.end);
     let merged =
         ranges[overlap.clone()].iter().fold(range, |a, b| a.start.min(b.start)..a.end.max(b.end));
-    ranges.splice(overlap, [merged]);
+    ranges.drain(overlap.clone());
+    ranges.insert(overlap.start, merged);
 }
 
 impl PinTable {
@@ -79,23 +85,22 @@ impl PinTable {
     }
 
     pub fn add_fork(&mut self, fork: &ForkDescriptor) {
-        let root_id = fork.placement.root_id;
+        let (placement, root_id) = (fork.placement, fork.placement.root_id);
         let start_offsets = self.start_offsets.get(&root_id);
         let root_pins = self.root_pins.entry(root_id).or_default();
-        root_pins.resize(root_pins.len().max(fork.placement.partition_count as usize), Vec::new());
+        let new_partitions = root_pins.len() as u32..placement.partition_count;
+        root_pins.extend(new_partitions.map(|p| (placement.get_shard_id(p), RangeSet::new())));
         fork.prefixes.visit_extents(root_id, |partition, Extent { owner_id, offsets }| {
             if owner_id == root_id {
                 let index = partition as usize;
                 let end =
                     start_offsets.map_or(offsets.end, |starts| offsets.end.min(starts[index]));
                 if offsets.start < end {
-                    add_range(&mut root_pins[index], offsets.start..end);
+                    add_range(&mut root_pins[index].1, offsets.start..end);
                 }
             } else if !self.fork_ids.contains(&owner_id) {
-                add_range(
-                    self.tail_pins.entry(LogId { owner_id, partition }).or_default(),
-                    offsets,
-                );
+                let key = (placement.get_shard_id(partition), LogId { owner_id, partition });
+                add_range(self.tail_pins.entry(key).or_default(), offsets);
             }
         });
     }
@@ -115,16 +120,22 @@ impl PinTable {
             .root_pins
             .get(&log_id.owner_id)
             .and_then(|pins| pins.get(log_id.partition as usize));
-        Some((start_offset, pins.cloned().unwrap_or_default()))
+        Some((start_offset, pins.map_or_else(Vec::new, |(_, ranges)| ranges.to_vec())))
     }
 
-    /// The pins of a dropped topic or fork, sorted by partition.
-    pub fn get_dropped_pins(&self, owner_id: TopicId) -> Vec<(u32, PinnedRanges)> {
+    /// The pins of a dropped topic or fork in one shard, sorted by partition.
+    pub fn get_dropped_pins(
+        &self,
+        shard_id: ShardId,
+        owner_id: TopicId,
+    ) -> Vec<(u32, PinnedRanges)> {
         let root_pins = (0..).zip(self.root_pins.get(&owner_id).into_iter().flatten());
-        let log_ids = LogId { owner_id, partition: 0 }..=LogId { owner_id, partition: u32::MAX };
-        let tail_pins =
-            self.tail_pins.range(log_ids).map(|(log_id, ranges)| (log_id.partition, ranges));
-        let pins = root_pins.chain(tail_pins).filter(|(_, ranges)| !ranges.is_empty());
-        pins.map(|(partition, ranges)| (partition, ranges.clone())).collect()
+        let root_pins = root_pins
+            .filter(|(_, (other_id, ranges))| *other_id == shard_id && !ranges.is_empty())
+            .map(|(partition, (_, ranges))| (partition, ranges.to_vec()));
+        let get_key = |partition| (shard_id, LogId { owner_id, partition });
+        let tail_pins = self.tail_pins.range(get_key(0)..=get_key(u32::MAX));
+        let tail_pins = tail_pins.map(|((_, log_id), ranges)| (log_id.partition, ranges.to_vec()));
+        root_pins.chain(tail_pins).collect()
     }
 }

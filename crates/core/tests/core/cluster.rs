@@ -257,7 +257,7 @@ impl Cluster {
     pub fn plan_collection(&self, shard_index: usize, table: &PinTable) -> Vec<ShardCommand> {
         let (shard, mut commands) = (&self.shards[shard_index][0].shard, Vec::new());
         for (owner_id, _) in shard.iter_owners(0) {
-            let pins = table.get_dropped_pins(owner_id);
+            let pins = table.get_dropped_pins(shard_index as u32, owner_id);
             if table.is_dropped(owner_id) && shard.is_drop_required(owner_id, &pins) {
                 let (catalog_index, owners) = (table.catalog_index, vec![(owner_id, pins)]);
                 commands.push(ShardCommand::DropOwners { catalog_index, owners });

@@ -39,8 +39,8 @@ pub(crate) enum ControllerRequest {
     Resolve { validated_index: u64, keys: Vec<(TopicKey, bool)> },
     /// The catalog index of the pin table.
     GetPinTableIndex,
-    /// [`Pins`]
-    GetPins { topic_logs: Vec<LogId>, owner_ids: Vec<TopicId> },
+    /// [`Pins`] of the logs in `shard_id`.
+    GetPins { shard_id: ShardId, topic_logs: Vec<LogId>, owner_ids: Vec<TopicId> },
     /// [`ForkPage`]
     ListForks { root_topic: Option<String>, after_name: String, limit: u32 },
     /// The fork names.
@@ -107,7 +107,7 @@ pub(crate) async fn handle_request(node: &Arc<Node>, request: ControllerRequest)
         ControllerRequest::GetPinTableIndex => {
             encode(&get_pin_table().map(|table| table.catalog_index))
         }
-        ControllerRequest::GetPins { topic_logs, owner_ids } => {
+        ControllerRequest::GetPins { shard_id, topic_logs, owner_ids } => {
             encode(&get_pin_table().map(|table| {
                 let get_topic_pins = |log_id| {
                     table.get_topic_pins(log_id).map(|(start, pins)| (log_id, start, pins))
@@ -118,7 +118,7 @@ pub(crate) async fn handle_request(node: &Arc<Node>, request: ControllerRequest)
                     catalog_index: table.catalog_index,
                     topic_logs: topic_logs.into_iter().filter_map(get_topic_pins).collect(),
                     dropped_owners: dropped_ids
-                        .map(|owner_id| (owner_id, table.get_dropped_pins(owner_id)))
+                        .map(|owner_id| (owner_id, table.get_dropped_pins(shard_id, owner_id)))
                         .collect(),
                 }
             }))

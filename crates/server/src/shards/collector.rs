@@ -115,8 +115,8 @@ async fn collect_shard(node: &Arc<Node>, shard_id: ShardId) -> Result<()> {
         owner_ids.flat_map(list_logs).collect()
     };
     let topic_logs = node.access_shard(Priority::Low, shard_id, list_topic_logs).await?;
-    let request =
-        ControllerRequest::GetPins { topic_logs, owner_ids: list_owners(node, shard_id).await? };
+    let owner_ids = list_owners(node, shard_id).await?;
+    let request = ControllerRequest::GetPins { shard_id, topic_logs, owner_ids };
     let Pins { catalog_index, topic_logs, mut dropped_owners } =
         node.call_controller(TrafficClass::Production, request).await?;
 
