@@ -1,5 +1,6 @@
-//! One client connection. Consecutive Produce or CreateTopics requests overlap their commits; any
-//! other request waits for the earlier responses, so a connection holds one large response at most.
+//! One client connection. Consecutive Produce, CreateTopics or DeleteTopics requests overlap their
+//! commits; any other request waits for the earlier responses, so a connection holds one large
+//! response at most.
 
 use std::collections::VecDeque;
 use std::io;
@@ -8,13 +9,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use forklog_env::{HashSet, Pool, Stream};
-use forklog_kafka::protocol::messages::{
-    ApiKey, CreateTopicsRequest, CreateTopicsResponse, RequestHeader,
-};
+use forklog_kafka::protocol::messages::{ApiKey, RequestHeader};
 use forklog_kafka::protocol::protocol::Decodable;
-use forklog_kafka::wire::{
-    FrameReader, OutputBuffer, decode_request, decode_request_header, encode_response,
-};
+use forklog_kafka::wire::{FrameReader, OutputBuffer, decode_request, decode_request_header};
 use futures::StreamExt;
 use futures::future::BoxFuture;
 use futures::stream::FuturesOrdered;
@@ -23,7 +20,7 @@ use tokio::time::timeout;
 
 use super::fetch::FetchSession;
 use super::produce::{ProduceOutcome, ProduceState};
-use super::topics::find_parent;
+use super::topic_pipeline::TopicOutcome;
 use super::{Broker, Client};
 use crate::forks::Principal;
 use crate::node::TrafficClass;
@@ -40,7 +37,7 @@ const FORK_WRITE_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub(super) enum Outcome {
     Produce(ProduceOutcome),
-    Creation { header: RequestHeader, names: Vec<String>, response: CreateTopicsResponse },
+    Topics(TopicOutcome),
 }
 
 pub(super) struct Connection {
@@ -57,8 +54,8 @@ pub(super) struct Connection {
     /// The size of each request in `pipeline`.
     request_sizes: VecDeque<usize>,
     pipelined_key: Option<i16>,
-    /// The topics and forks that `pipeline` is creating.
-    pipelined_names: HashSet<String>,
+    /// The topics and forks that `pipeline` is creating or deleting.
+    pub pipelined_names: HashSet<String>,
     pipelined_bytes: usize,
     /// A request that was read on another pool.
     next_request: Option<(RequestHeader, Bytes)>,
@@ -155,6 +152,9 @@ impl Connection {
                 Some((header, body)) if header.request_api_key == ApiKey::CreateTopics as i16 => {
                     self.start_creation(header, body).await?;
                 }
+                Some((header, body)) if header.request_api_key == ApiKey::DeleteTopics as i16 => {
+                    self.start_deletion(header, body).await?;
+                }
                 Some((header, body)) => {
                     // It can drop a fork that the next request names.
                     self.produce_state.forget_targets();
@@ -194,42 +194,14 @@ impl Connection {
         }
     }
 
-    /// A creation overlaps the earlier ones, unless it names one of them.
-    async fn start_creation(&mut self, header: RequestHeader, body: Bytes) -> io::Result<()> {
-        let size = body.len();
-        let request: CreateTopicsRequest = decode_supported(ApiKey::CreateTopics, &header, body)?;
-        let names: Vec<_> = request.topics.iter().map(|topic| topic.name.to_string()).collect();
-        let parents = || request.topics.iter().filter_map(find_parent);
-        if names
-            .iter()
-            .map(String::as_str)
-            .chain(parents())
-            .any(|name| self.pipelined_names.contains(name))
-        {
-            self.drain_pipeline().await?;
-        }
-        self.client.has_fork_traffic |= parents().next().is_some();
-        self.produce_state.forget_targets();
-        self.pipelined_names.extend(names.iter().cloned());
-        let client = self.client.clone();
-        self.push_request(
-            ApiKey::CreateTopics,
-            size,
-            Box::pin(async move {
-                Outcome::Creation { response: client.create_topics(request).await, header, names }
-            }),
-        );
-        Ok(())
-    }
-
-    fn push_request(&mut self, key: ApiKey, size: usize, outcome: BoxFuture<'static, Outcome>) {
+    pub fn push_request(&mut self, key: ApiKey, size: usize, outcome: BoxFuture<'static, Outcome>) {
         (self.pipelined_key, self.pipelined_bytes) =
             (Some(key as i16), self.pipelined_bytes + size);
         self.request_sizes.push_back(size);
         self.pipeline.push_back(outcome);
     }
 
-    async fn drain_pipeline(&mut self) -> io::Result<()> {
+    pub async fn drain_pipeline(&mut self) -> io::Result<()> {
         while let Some(outcome) = self.pipeline.next().await {
             self.finish_request(outcome)?;
         }
@@ -241,18 +213,7 @@ impl Connection {
         self.pipelined_bytes -= self.request_sizes.pop_front().expect("each request has a size");
         match outcome {
             Outcome::Produce(outcome) => self.finish_produce(outcome),
-            Outcome::Creation { header, names, response } => {
-                for name in &names {
-                    self.pipelined_names.remove(name);
-                }
-                encode_response(
-                    &mut self.output,
-                    header.correlation_id,
-                    header.request_api_version,
-                    &response,
-                )
-                .map_err(io::Error::other)
-            }
+            Outcome::Topics(outcome) => self.finish_topic_request(outcome),
         }
     }
 }

@@ -90,7 +90,6 @@ impl Connection {
                 respond!(Box::pin(client.allocate_producer_id(decode!())).await)
             }
 
-            ApiKey::DeleteTopics => respond!(Box::pin(client.delete_topics(decode!())).await),
             ApiKey::DescribeConfigs => respond!(Box::pin(client.describe_configs(decode!())).await),
             ApiKey::AlterConfigs => respond!(Box::pin(client.replace_configs(decode!())).await),
             ApiKey::IncrementalAlterConfigs => {

@@ -9,6 +9,7 @@ mod metadata;
 mod offsets;
 mod produce;
 mod producer_ids;
+mod topic_pipeline;
 mod topics;
 mod versions;
 

@@ -118,10 +118,7 @@ impl Client {
         CreateTopicsResponse::default().with_topics(entries.collect().await)
     }
 
-    pub(super) async fn delete_topics(
-        &mut self,
-        request: DeleteTopicsRequest,
-    ) -> DeleteTopicsResponse {
+    pub(super) async fn delete_topics(&self, request: DeleteTopicsRequest) -> DeleteTopicsResponse {
         let named = request.topic_names.into_iter().map(|name| (Some(name), Uuid::nil()));
         let topics: Vec<_> = request
             .topics
@@ -129,7 +126,7 @@ impl Client {
             .map(|topic| (topic.name, topic.topic_id))
             .chain(named)
             .collect();
-        let client = &*self;
+        let client = self;
         let delete_entry = |(name, uuid): (Option<TopicName>, Uuid)| async move {
             let key = client.create_key(name.as_ref().map_or("", |name| name), uuid);
             let is_topic = key.as_ref().is_ok_and(|key| client.node.find_topic(key).is_some());

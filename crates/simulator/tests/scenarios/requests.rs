@@ -79,6 +79,23 @@ fn pipelined_creations_see_the_earlier_requests_of_their_connection() {
 }
 
 #[test]
+fn pipelined_drops_see_the_earlier_requests_of_their_connection() {
+    run_scenario(async |scenario| {
+        let connection = scenario.connect(scenario.get_roles().await?.0).await?;
+        for name in ["first", "second", "kept"] {
+            scenario.create_fork(name, TOPIC).await?;
+        }
+        let names = ["first", "missing", "second", "first", TOPIC, TOPIC];
+        let results = join_all(names.map(|name| connection.delete_topic(name))).await;
+        let codes = results.iter().map(|result| result.as_ref().err().map(|e| e.get_code()));
+        let is_missing = Some(Some(ResponseError::UnknownTopicOrPartition));
+        let expected = [None, is_missing, None, is_missing, None, is_missing];
+        assert_eq!(Vec::from_iter(codes), expected, "{results:?}");
+        scenario.check_records("kept", []).await
+    });
+}
+
+#[test]
 fn fetch_of_many_sealed_batches_respects_max_bytes_and_serves_each_partition() {
     const PARTITION_COUNT: usize = 40;
     const BATCHES_PER_RESPONSE: usize = 3;
