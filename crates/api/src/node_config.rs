@@ -47,6 +47,9 @@ pub struct NodeConfig {
     pub max_protocol_version: Option<u32>,
     pub max_fork_lease_ms: i64,
     pub scrub_interval_ms: u64,
+    /// For consumers with `group.protocol=consumer`, which cannot choose these themselves.
+    pub group_consumer_heartbeat_interval_ms: u64,
+    pub group_consumer_session_timeout_ms: u64,
     /// The default of the topic config `producer.idempotence.required`.
     #[serde(alias = "producer.idempotence.required")]
     pub producer_idempotence_required: bool,
@@ -75,6 +78,8 @@ impl Default for NodeConfig {
             max_protocol_version: None,
             max_fork_lease_ms: 24 * HOUR_MS as i64,
             scrub_interval_ms: 7 * 24 * HOUR_MS,
+            group_consumer_heartbeat_interval_ms: 3_000,
+            group_consumer_session_timeout_ms: 45_000,
             producer_idempotence_required: true,
         }
     }
@@ -135,6 +140,13 @@ impl NodeConfig {
         check_range("wal_file_size_kb", self.wal_file_size_kb, 16..=1 << 20)?;
         check_range("election_timeout_ms", self.election_timeout_ms, 50..=600_000)?;
         check_range("max_protocol_version", self.max_protocol_version, PROTOCOL_VERSION_RANGE)?;
+        let session_timeout_ms = self.group_consumer_session_timeout_ms;
+        check_range("group_consumer_session_timeout_ms", session_timeout_ms, 1_000..=HOUR_MS / 2)?;
+        check_range(
+            "group_consumer_heartbeat_interval_ms",
+            self.group_consumer_heartbeat_interval_ms,
+            10..=session_timeout_ms / 2,
+        )?;
         check_range("max_fork_lease_ms", self.max_fork_lease_ms, 1..=MAX_DURATION_MS as i64)?;
         check_range("scrub_interval_ms", self.scrub_interval_ms, 1..=MAX_DURATION_MS)
     }

@@ -5,13 +5,16 @@ use std::time::Duration;
 use async_trait::async_trait;
 use futures::future::BoxFuture;
 use kafka_protocol::ResponseError;
+use serde::{Deserialize, Serialize};
+use uuid::Uuid;
 
+use crate::limits::MAX_CLIENT_ID_BYTES;
 use crate::{GroupCommand, GroupKey, GroupStore};
 
 const LEADERSHIP_POLL_INTERVAL: Duration = Duration::from_millis(500);
 
 /// The topic or fork that a name currently denotes.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TopicReference {
     pub id: u64,
     pub is_fork: bool,
@@ -44,6 +47,12 @@ pub struct RequestContext<P = ()> {
     pub client_id: String,
     pub client_host: String,
     pub version: i16,
+}
+
+impl<P> RequestContext<P> {
+    pub(crate) fn get_stored_client_id(&self) -> &str {
+        &self.client_id[..self.client_id.floor_char_boundary(MAX_CLIENT_ID_BYTES)]
+    }
 }
 
 /// Shard leadership, the replicated stores and the topic catalog.
@@ -87,6 +96,15 @@ pub trait GroupBackend: Send + Sync + 'static {
         term: u64,
         command: GroupCommand,
     ) -> BoxFuture<'static, Result<(), BackendError>>;
+
+    /// Changes whenever a production topic does.
+    fn get_topics_version(&self) -> u64;
+
+    /// The production topics whose names pass `filter`.
+    fn list_topic_names(&self, filter: impl Fn(&str) -> bool) -> Vec<String>;
+
+    /// The topic ID that clients see. Its lower half is `topic_id`.
+    fn encode_topic_id(&self, topic_id: u64) -> Uuid;
 
     /// One result for each name. Immediate for production topics; asks the controller for other
     /// names.

@@ -8,6 +8,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use crate::ConsumerRecord;
+
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct GroupKey {
     /// Empty for production, else the agent principal.
@@ -68,7 +70,7 @@ pub struct MemberRecord {
     pub assignment: Bytes,
 }
 
-/// The result of a completed rebalance.
+/// The result of a completed rebalance under the classic protocol.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Membership {
     pub generation: i32,
@@ -77,6 +79,9 @@ pub struct Membership {
     pub leader_id: String,
     pub members: Vec<MemberRecord>,
 }
+
+/// Member IDs with their new records. `None` removes the member.
+pub type ConsumerChanges = Vec<(String, Option<Arc<ConsumerRecord>>)>;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum GroupCommand {
@@ -99,4 +104,10 @@ pub enum GroupCommand {
     },
     /// Deletes a bounded number of groups that have had no member and no commit for 7 days.
     ExpireGroups,
+    /// Changes members of `scope` that use the consumer protocol.
+    StoreConsumers {
+        key: GroupKey,
+        scope: Scope,
+        changes: ConsumerChanges,
+    },
 }

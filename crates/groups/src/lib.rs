@@ -1,14 +1,17 @@
 //! Consumer groups: the replicated [`GroupStore`] that each shard embeds, and the [`Coordinator`]
-//! that serves Kafka's classic group protocol for the shards that a node leads.
+//! that serves Kafka's classic and consumer group protocols for the shards that a node leads.
 //!
-//! `store`, `classic`, `scope` and `table` do no I/O and take the time as an argument. `shard`
-//! connects them to timers and to the [`GroupBackend`], and `coordinator` to Kafka's messages.
+//! `store`, `classic`, `consumer`, `group`, `scope` and `table` do no I/O and take the time as an
+//! argument. `shard` connects them to timers and to the [`GroupBackend`], and `coordinator` to
+//! Kafka's messages.
 
 mod backend;
 mod classic;
 mod command;
+mod consumer;
 mod consumer_protocol;
 mod coordinator;
+mod group;
 mod limits;
 mod scope;
 mod shard;
@@ -17,9 +20,15 @@ mod table;
 
 pub use backend::{BackendError, GroupBackend, RequestContext, TopicReference};
 pub use command::{
-    CommittedOffset, GroupCommand, GroupKey, MemberRecord, Membership, PartitionId, Protocol, Scope,
+    CommittedOffset, ConsumerChanges, GroupCommand, GroupKey, MemberRecord, Membership,
+    PartitionId, Protocol, Scope,
+};
+pub use consumer::{
+    Assignor, ConsumerProfile, ConsumerRecord, ConsumerSettings, Partitions, SubscribedTopic,
 };
 pub use coordinator::Coordinator;
 pub use store::GroupStore;
 
 type KafkaResult<T> = Result<T, kafka_protocol::ResponseError>;
+/// A reply that a group may hold. The channel closes if the group is dropped first.
+type HeldReply<T> = tokio::sync::oneshot::Receiver<KafkaResult<T>>;

@@ -17,6 +17,10 @@ pub const MAX_MEMBER_METADATA_BYTES: usize = 1 << 20;
 pub const MAX_MEMBERS_PER_SCOPE: usize = 2_000;
 /// Applies to the member records and to the assignments separately. Both go into one Raft entry.
 pub const MAX_SCOPE_BYTES: usize = 4 << 20;
+/// Of the topics that the members of a scope subscribe to under the consumer protocol.
+pub const MAX_PARTITIONS_PER_SCOPE: usize = 200_000;
+pub const MAX_PATTERN_BYTES: usize = 16 << 10;
+pub const MAX_COMPILED_PATTERN_BYTES: usize = 1 << 20;
 pub const MAX_OFFSET_METADATA_BYTES: usize = 4_096;
 
 pub const MAX_SCOPES_PER_SHARD: usize = 20_000;

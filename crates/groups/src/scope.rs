@@ -40,11 +40,12 @@ pub fn list_fork_ids(topics: &[(&str, Resolution)]) -> Vec<u64> {
     fork_ids
 }
 
-/// Selects the scope of a consumer that joins with `member_id` and subscribes to `topics`.
+/// Selects the scope of a consumer that is in `current_scope` and subscribes to `topics`.
 pub fn select_scope(
     key: &GroupKey,
     scopes: GroupScopes<'_>,
     member_id: &str,
+    current_scope: Option<Scope>,
     topics: &[(&str, Resolution)],
 ) -> KafkaResult<Scope> {
     let fork_ids = list_fork_ids(topics);
@@ -59,7 +60,7 @@ pub fn select_scope(
     } else if fork_ids.is_empty() {
         Ok(Scope::Unresolved)
     } else {
-        select_fork_scope(scopes, member_id, &fork_ids)
+        select_fork_scope(scopes, member_id, current_scope, &fork_ids)
     }
 }
 
@@ -72,7 +73,7 @@ fn check_primary_subscription(
     topics: &[(&str, Resolution)],
 ) -> KafkaResult<()> {
     let primary = scopes.get_active(Scope::Primary);
-    let is_outsider = primary.is_some_and(|group| group.get_member(member_id).is_none());
+    let is_outsider = primary.is_some_and(|group| !group.has_member(member_id));
     for (name, resolution) in topics {
         let error = match resolution {
             Ok(Some(topic)) if topic.is_fork => ResponseError::InconsistentGroupProtocol,
@@ -93,12 +94,13 @@ fn check_primary_subscription(
 fn select_fork_scope(
     scopes: GroupScopes<'_>,
     member_id: &str,
+    current_scope: Option<Scope>,
     fork_ids: &[u64],
 ) -> KafkaResult<Scope> {
     let mut overlapping_scopes = find_fork_consumers(scopes, fork_ids, member_id);
-    match (overlapping_scopes.next(), overlapping_scopes.next(), Scope::from_member_id(member_id)) {
+    match (overlapping_scopes.next(), overlapping_scopes.next(), current_scope) {
         (Some(_), Some(_), _) => Err(ResponseError::InconsistentGroupProtocol),
-        (Some(scope), None, _) | (None, _, scope @ Scope::Fork(_)) => Ok(scope),
+        (Some(scope), None, _) | (None, _, Some(scope @ Scope::Fork(_))) => Ok(scope),
         (None, _, _) => Ok(Scope::Fork(fork_ids[0])),
     }
 }
@@ -111,11 +113,8 @@ fn find_fork_consumers(
     excluded_member_id: &str,
 ) -> impl Iterator<Item = Scope> {
     scopes.list_active().filter_map(move |(scope, group)| {
-        let mut consumed_ids = (group.list_members())
-            .filter(|member| member.record.member_id != excluded_member_id)
-            .flat_map(|member| &member.record.fork_ids);
         let is_overlapping =
-            scope != Scope::Primary && consumed_ids.any(|id| fork_ids.binary_search(id).is_ok());
+            scope != Scope::Primary && group.is_consuming_any(fork_ids, excluded_member_id);
         is_overlapping.then_some(scope)
     })
 }

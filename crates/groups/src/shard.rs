@@ -12,8 +12,9 @@ use tokio::sync::{Notify, OnceCell};
 use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::classic::ClassicGroup;
-use crate::table::{GroupTable, MembershipWrite};
-use crate::{GroupBackend, GroupCommand, GroupKey, GroupStore, KafkaResult};
+use crate::store::Header;
+use crate::table::{GroupTable, ScopeWrite};
+use crate::{ConsumerSettings, GroupBackend, GroupCommand, GroupKey, GroupStore, KafkaResult};
 
 const LOAD_RETRY_DELAY: Duration = Duration::from_millis(100);
 /// Kafka's default `offsets.retention.check.interval.ms`.
@@ -23,6 +24,7 @@ const EXPIRY_CHECK_INTERVAL: Duration = Duration::from_secs(600);
 pub struct Dependencies<B> {
     pub environment: Environment,
     pub pool: Pool,
+    pub settings: ConsumerSettings,
     pub backend: B,
 }
 
@@ -68,23 +70,30 @@ impl<B: GroupBackend> Shard<B> {
     pub async fn load_groups(self: &Arc<Self>) -> KafkaResult<()> {
         let load = || async {
             let is_production = self.dependencies.pool != Pool::Fork;
-            let read_memberships = move |store: &GroupStore| {
-                let mut memberships = Vec::new();
-                for (key, group) in store.list_groups_from("") {
-                    if key.is_production() == is_production {
-                        let scopes = group.memberships.iter();
-                        memberships.extend(
-                            scopes.map(|(scope, stored)| (key.clone(), *scope, stored.clone())),
-                        );
-                    }
-                }
-                memberships
+            let read_members = move |store: &GroupStore| {
+                let groups = (store.list_groups_from(""))
+                    .filter(|(key, group)| {
+                        key.is_production() == is_production && group.has_members()
+                    })
+                    .map(|(key, group)| {
+                        (key.clone(), group.memberships.clone(), group.consumers.clone())
+                    });
+                Vec::from_iter(groups)
             };
-            let memberships = self.read_store(read_memberships).await?;
+            let groups = self.read_store(read_members).await?;
+            let settings = self.dependencies.settings;
             self.lock_table(|table, now| {
-                for (key, scope, membership) in memberships {
-                    let restored_group = ClassicGroup::restore(&membership, now);
-                    table.update_group(&key, scope, |group| *group = restored_group);
+                for (key, memberships, consumers) in groups {
+                    for (scope, membership) in memberships {
+                        let restored_group = ClassicGroup::restore(&membership, now);
+                        table.update_group(&key, scope, |group| group.classic = restored_group);
+                    }
+                    for ((scope, member_id), record) in consumers {
+                        table.index_consumer(&key, &member_id, scope);
+                        table.update_group(&key, scope, |group| {
+                            group.consumer.restore_member(member_id, record, settings, now);
+                        });
+                    }
                 }
                 Ok(())
             })
@@ -102,8 +111,8 @@ impl<B: GroupBackend> Shard<B> {
         let table = guard.as_mut().ok_or(ResponseError::NotCoordinator)?;
         let previous_deadline = table.get_next_deadline();
         let result = access(table, Instant::now());
-        for write in table.take_writes() {
-            self.start_write(write);
+        for (write, command) in table.take_writes() {
+            self.start_write(write, command);
         }
         if let Some(deadline) = table.get_next_deadline()
             && previous_deadline.is_none_or(|previous| deadline < previous)
@@ -122,10 +131,9 @@ impl<B: GroupBackend> Shard<B> {
     }
 
     /// `None` if the group is not in the store.
-    pub async fn read_protocol_type(&self, key: &GroupKey) -> KafkaResult<Option<String>> {
+    pub async fn read_header(&self, key: &GroupKey) -> KafkaResult<Option<Header>> {
         let key = key.clone();
-        self.read_store(move |store| Some(store.get_group(&key)?.get_protocol_type().to_owned()))
-            .await
+        self.read_store(move |store| Some(store.get_group(&key)?.header.clone())).await
     }
 
     /// See [`GroupBackend::commit_command`].
@@ -134,12 +142,8 @@ impl<B: GroupBackend> Shard<B> {
         self.dependencies.backend.commit_command(self.id, self.term, command).err_into().boxed()
     }
 
-    fn start_write(self: &Arc<Self>, mut write: MembershipWrite) {
-        let commit = self.commit_command(GroupCommand::StoreMembership {
-            key: write.key.clone(),
-            scope: write.scope,
-            membership: write.membership.take(),
-        });
+    fn start_write(self: &Arc<Self>, write: ScopeWrite, command: GroupCommand) {
+        let commit = self.commit_command(command);
         let shard = self.clone();
         self.dependencies.environment.spawn(self.dependencies.pool, async move {
             let result = commit.await;

@@ -6,44 +6,55 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{CommittedOffset, GroupCommand, GroupKey, Membership, PartitionId, Scope};
+use crate::consumer_protocol::PROTOCOL_TYPE;
+use crate::{
+    CommittedOffset, ConsumerChanges, ConsumerRecord, GroupCommand, GroupKey, Membership,
+    PartitionId, Scope,
+};
 
 /// Kafka's default `offsets.retention.minutes`.
 const OFFSET_RETENTION_MS: i64 = 7 * 24 * 60 * 60 * 1000;
 /// Bounds the time for which [`GroupCommand::ExpireGroups`] occupies the apply thread.
 const MAX_EXPIRED_GROUPS_PER_COMMAND: usize = 64;
 
+/// The scope and the member ID of a member that uses the consumer protocol.
+type ConsumerId = (Scope, String);
+
 /// Identifies a checkpoint entry within its group.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 enum EntryId {
     Header,
     Membership(Scope),
     Offset(PartitionId),
+    Consumer(ConsumerId),
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-struct Header {
+pub(crate) struct Header {
     /// That of the latest membership. Empty if the group has only ever committed offsets.
-    protocol_type: String,
+    pub protocol_type: String,
+    /// Whether the latest member used the consumer protocol.
+    pub uses_consumer_protocol: bool,
     /// When the group lost its last member or, if later, last committed without members.
     idle_since_ms: i64,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub(crate) struct StoredGroup {
-    header: Header,
+    pub header: Header,
     pub memberships: BTreeMap<Scope, Arc<Membership>>,
+    pub consumers: BTreeMap<ConsumerId, Arc<ConsumerRecord>>,
     pub offsets: BTreeMap<PartitionId, CommittedOffset>,
 }
 
 impl StoredGroup {
-    pub fn get_protocol_type(&self) -> &str {
-        &self.header.protocol_type
+    pub fn has_members(&self) -> bool {
+        !self.memberships.is_empty() || !self.consumers.is_empty()
     }
 
     /// The start of the retention period, which runs only while there is no member.
     fn get_idle_since_ms(&self) -> Option<i64> {
-        self.memberships.is_empty().then_some(self.header.idle_since_ms)
+        (!self.has_members()).then_some(self.header.idle_since_ms)
     }
 
     fn list_partitions(&self, topic_id: u64) -> impl Iterator<Item = PartitionId> {
@@ -51,11 +62,12 @@ impl StoredGroup {
         self.offsets.range(range).map(|(partition, _)| *partition)
     }
 
-    fn encode_entry(&self, entry_id: EntryId) -> Option<Bytes> {
+    fn encode_entry(&self, entry_id: &EntryId) -> Option<Bytes> {
         match entry_id {
             EntryId::Header => Some(encode_value(&self.header)),
-            EntryId::Membership(scope) => self.memberships.get(&scope).map(encode_value),
-            EntryId::Offset(partition) => self.offsets.get(&partition).map(encode_value),
+            EntryId::Membership(scope) => self.memberships.get(scope).map(encode_value),
+            EntryId::Offset(partition) => self.offsets.get(partition).map(encode_value),
+            EntryId::Consumer(id) => self.consumers.get(id).map(encode_value),
         }
     }
 }
@@ -86,6 +98,9 @@ impl GroupStore {
             }
             GroupCommand::DeleteGroup { key } => self.delete_group(&key),
             GroupCommand::ExpireGroups => self.expire_groups(now_ms),
+            GroupCommand::StoreConsumers { key, scope, changes } => {
+                self.store_consumers(&key, scope, changes, now_ms);
+            }
         }
     }
 
@@ -95,7 +110,7 @@ impl GroupStore {
         for (key, entry_ids) in std::mem::take(&mut self.changed_entries) {
             let group = self.groups.get(&key);
             changes.extend(entry_ids.into_iter().map(|entry_id| {
-                let value = group.and_then(|group| group.encode_entry(entry_id));
+                let value = group.and_then(|group| group.encode_entry(&entry_id));
                 (encode_value(&(&key, entry_id)), value)
             }));
         }
@@ -118,6 +133,10 @@ impl GroupStore {
                 let offset = postcard::from_bytes(&value)?;
                 self.update_group(&key, |group| group.offsets.insert(partition, offset));
                 self.groups_by_topic.entry(partition.topic_id).or_default().insert(key);
+            }
+            EntryId::Consumer(id) => {
+                let record = postcard::from_bytes(&value)?;
+                self.update_group(&key, |group| group.consumers.insert(id, record));
             }
         }
         Ok(())
@@ -173,10 +192,10 @@ impl GroupStore {
                     added_topic_ids.insert(partition.topic_id);
                 }
             }
-            if group.memberships.is_empty() {
+            if !group.has_members() {
                 group.header.idle_since_ms = group.header.idle_since_ms.max(now_ms);
             }
-            group.memberships.is_empty()
+            !group.has_members()
         });
         for topic_id in added_topic_ids {
             self.groups_by_topic.entry(topic_id).or_default().insert(key.clone());
@@ -214,6 +233,7 @@ impl GroupStore {
         self.update_group(key, |group| match membership {
             Some(membership) => {
                 group.header.protocol_type.clone_from(&membership.protocol_type);
+                group.header.uses_consumer_protocol = false;
                 group.memberships.insert(scope, membership);
             }
             None => {
@@ -225,11 +245,38 @@ impl GroupStore {
         self.free_group_if_empty(key);
     }
 
-    fn delete_group(&mut self, key: &GroupKey) {
-        let (memberships, partitions) = self.update_group(key, |group| {
-            (std::mem::take(&mut group.memberships), Vec::from_iter(group.offsets.keys().copied()))
+    fn store_consumers(
+        &mut self,
+        key: &GroupKey,
+        scope: Scope,
+        changes: ConsumerChanges,
+        now_ms: i64,
+    ) {
+        let entry_ids = changes.iter().map(|(id, _)| EntryId::Consumer((scope, id.clone())));
+        self.mark_changed(key, entry_ids.chain([EntryId::Header]));
+        self.update_group(key, |group| {
+            for (member_id, record) in changes {
+                match record {
+                    Some(record) => group.consumers.insert((scope, member_id), record),
+                    None => group.consumers.remove(&(scope, member_id)),
+                };
+            }
+            let idle_since_ms = group.header.idle_since_ms.max(now_ms);
+            let protocol_type = PROTOCOL_TYPE.to_owned();
+            group.header = Header { protocol_type, uses_consumer_protocol: true, idle_since_ms };
         });
-        self.mark_changed(key, memberships.into_keys().map(EntryId::Membership));
+        self.free_group_if_empty(key);
+    }
+
+    fn delete_group(&mut self, key: &GroupKey) {
+        let (member_entry_ids, partitions) = self.update_group(key, |group| {
+            let memberships = std::mem::take(&mut group.memberships).into_keys();
+            let consumers = std::mem::take(&mut group.consumers).into_keys();
+            let entry_ids =
+                memberships.map(EntryId::Membership).chain(consumers.map(EntryId::Consumer));
+            (entry_ids, Vec::from_iter(group.offsets.keys().copied()))
+        });
+        self.mark_changed(key, member_entry_ids);
         self.delete_offsets(key, &partitions);
     }
 

@@ -6,23 +6,24 @@ use std::sync::Arc;
 use kafka_protocol::ResponseError;
 use tokio::time::Instant;
 
-use crate::classic::ClassicGroup;
+use crate::consumer::Consumer;
+use crate::group::Group;
 use crate::limits::{MAX_SCOPES_PER_SHARD, MAX_SCOPES_PER_SHARD_FOR_FORKS};
-use crate::{GroupKey, KafkaResult, Membership, Scope};
+use crate::{GroupCommand, GroupKey, KafkaResult, Scope};
 
 struct Entry {
-    group: ClassicGroup,
+    group: Group,
     /// The entry's key in `deadlines`. Never later than the group's next deadline.
     indexed_deadline: Option<Instant>,
     latest_write_id: u64,
 }
 
-/// A membership that must be replicated, and then reported to [`GroupTable::finish_write`].
-pub struct MembershipWrite {
-    pub id: u64,
-    pub key: GroupKey,
-    pub scope: Scope,
-    pub membership: Option<Arc<Membership>>,
+/// Identifies a command that must be replicated, and then reported to [`GroupTable::finish_write`].
+pub struct ScopeWrite {
+    key: GroupKey,
+    scope: Scope,
+    /// `None` under the consumer protocol, whose writes do not overlap.
+    classic_write_id: Option<u64>,
 }
 
 /// A view of the scopes of one group that have members.
@@ -30,14 +31,20 @@ pub struct MembershipWrite {
 pub struct GroupScopes<'a>(Option<&'a BTreeMap<Scope, Entry>>);
 
 impl<'a> GroupScopes<'a> {
-    pub fn get_active(self, scope: Scope) -> Option<&'a ClassicGroup> {
+    pub fn get_active(self, scope: Scope) -> Option<&'a Group> {
         self.0?.get(&scope).map(|entry| &entry.group).filter(|group| group.has_members())
     }
 
     /// The primary scope comes first.
-    pub fn list_active(self) -> impl Iterator<Item = (Scope, &'a ClassicGroup)> {
+    pub fn list_active(self) -> impl Iterator<Item = (Scope, &'a Group)> {
         let groups = self.0.into_iter().flatten().map(|(scope, entry)| (*scope, &entry.group));
         groups.filter(|(_, group)| group.has_members())
+    }
+
+    /// The primary scope hides the others, so that forks do not change how a production group looks.
+    pub fn list_visible(self) -> impl Iterator<Item = &'a Group> {
+        let visible_count = if self.get_active(Scope::Primary).is_some() { 1 } else { usize::MAX };
+        self.list_active().take(visible_count).map(|(_, group)| group)
     }
 }
 
@@ -45,8 +52,11 @@ impl<'a> GroupScopes<'a> {
 pub struct GroupTable {
     groups: BTreeMap<GroupKey, BTreeMap<Scope, Entry>>,
     scope_count: usize,
+    /// Under the consumer protocol the client chooses its member ID, which so cannot name a scope.
+    /// An entry stays until the member's removal is written.
+    consumer_scopes: BTreeMap<(GroupKey, String), Scope>,
     deadlines: BTreeSet<(Instant, GroupKey, Scope)>,
-    writes: Vec<MembershipWrite>,
+    writes: Vec<(ScopeWrite, GroupCommand)>,
     latest_write_id: u64,
 }
 
@@ -60,6 +70,16 @@ impl GroupTable {
         (self.groups.range(first_key..))
             .take_while(move |(key, _)| key.namespace == namespace)
             .map(|(key, scopes)| (key.group_id.as_str(), GroupScopes(Some(scopes))))
+    }
+
+    /// Finds a member that uses the consumer protocol.
+    pub fn find_consumer(&self, key: &GroupKey, member_id: &str) -> Option<(Scope, &Consumer)> {
+        let scope = *self.consumer_scopes.get(&(key.clone(), member_id.to_owned()))?;
+        Some((scope, self.get_entry(key, scope)?.group.consumer.get_member(member_id)?))
+    }
+
+    pub fn index_consumer(&mut self, key: &GroupKey, member_id: &str, scope: Scope) {
+        self.consumer_scopes.insert((key.clone(), member_id.to_owned()), scope);
     }
 
     /// Checks that `scope` exists or may be created.
@@ -78,7 +98,7 @@ impl GroupTable {
         &mut self,
         key: &GroupKey,
         scope: Scope,
-        update: impl FnOnce(&mut ClassicGroup) -> T,
+        update: impl FnOnce(&mut Group) -> T,
     ) -> T {
         let scopes = match self.groups.get_mut(key) {
             Some(scopes) => scopes,
@@ -86,16 +106,28 @@ impl GroupTable {
         };
         let entry = scopes.entry(scope).or_insert_with(|| {
             self.scope_count += 1;
-            Entry { group: ClassicGroup::default(), indexed_deadline: None, latest_write_id: 0 }
+            Entry { group: Group::default(), indexed_deadline: None, latest_write_id: 0 }
         });
         let result = update(&mut entry.group);
 
-        if entry.group.start_write() {
+        let create_write =
+            |classic_write_id| ScopeWrite { key: key.clone(), scope, classic_write_id };
+        if entry.group.classic.start_write() {
             self.latest_write_id += 1;
             entry.latest_write_id = self.latest_write_id;
-            let membership = entry.group.get_membership().map(Arc::new);
-            let id = self.latest_write_id;
-            self.writes.push(MembershipWrite { id, key: key.clone(), scope, membership });
+            let membership = entry.group.classic.get_membership().map(Arc::new);
+            let command = GroupCommand::StoreMembership { key: key.clone(), scope, membership };
+            self.writes.push((create_write(Some(self.latest_write_id)), command));
+        }
+        if let Some(changes) = entry.group.consumer.start_write() {
+            for (member_id, _) in changes.iter().filter(|(_, record)| record.is_none()) {
+                let index_key = (key.clone(), member_id.clone());
+                if self.consumer_scopes.get(&index_key) == Some(&scope) {
+                    self.consumer_scopes.remove(&index_key);
+                }
+            }
+            let command = GroupCommand::StoreConsumers { key: key.clone(), scope, changes };
+            self.writes.push((create_write(None), command));
         }
 
         // Heartbeats and commits only postpone the deadline, so they leave the index unchanged.
@@ -117,15 +149,17 @@ impl GroupTable {
         result
     }
 
-    pub fn take_writes(&mut self) -> Vec<MembershipWrite> {
+    pub fn take_writes(&mut self) -> Vec<(ScopeWrite, GroupCommand)> {
         std::mem::take(&mut self.writes)
     }
 
-    pub fn finish_write(&mut self, write: &MembershipWrite, result: KafkaResult<()>, now: Instant) {
-        let entry = self.get_entry(&write.key, write.scope);
-        if entry.is_some_and(|entry| entry.latest_write_id == write.id) {
-            self.update_group(&write.key, write.scope, |group| group.finish_write(result, now));
-        }
+    pub fn finish_write(&mut self, write: &ScopeWrite, result: KafkaResult<()>, now: Instant) {
+        let latest_id = self.get_entry(&write.key, write.scope).map(|entry| entry.latest_write_id);
+        self.update_group(&write.key, write.scope, |group| match write.classic_write_id {
+            None => group.consumer.finish_write(result, now),
+            id if id == latest_id => group.classic.finish_write(result, now),
+            Some(_) => {}
+        });
     }
 
     pub fn get_next_deadline(&self) -> Option<Instant> {

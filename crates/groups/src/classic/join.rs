@@ -6,10 +6,10 @@ use kafka_protocol::ResponseError;
 use kafka_protocol::messages::JoinGroupResponse;
 use tokio::time::Instant;
 
-use super::{ClassicGroup, HeldReply, Member, MemberIdentity, State, WriteState};
+use super::{ClassicGroup, Member, MemberIdentity, State, WriteState};
 use crate::consumer_protocol::Subscription;
 use crate::limits::{MAX_MEMBERS_PER_SCOPE, MAX_SCOPE_BYTES};
-use crate::{KafkaResult, MemberRecord};
+use crate::{HeldReply, KafkaResult, MemberRecord};
 
 pub struct JoinParameters {
     /// `member_id` is the request's or, if `is_first_join`, a newly generated one.

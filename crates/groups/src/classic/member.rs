@@ -9,10 +9,7 @@ use tokio::sync::oneshot;
 use tokio::time::Instant;
 
 use crate::consumer_protocol::Subscription;
-use crate::{KafkaResult, MemberRecord};
-
-/// A reply that the group may hold. The channel closes if the group is dropped first.
-pub type HeldReply<T> = oneshot::Receiver<KafkaResult<T>>;
+use crate::{HeldReply, KafkaResult, MemberRecord};
 
 /// Holds at most one request of a member.
 pub(super) struct ReplySlot<T>(Option<oneshot::Sender<KafkaResult<T>>>);

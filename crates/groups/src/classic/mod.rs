@@ -19,7 +19,7 @@ use kafka_protocol::ResponseError;
 use tokio::time::Instant;
 
 pub use join::JoinParameters;
-pub use member::{HeldReply, Member};
+pub use member::Member;
 
 use crate::consumer_protocol::parse_subscription;
 use crate::{KafkaResult, Membership};
@@ -135,12 +135,6 @@ impl ClassicGroup {
 
     pub fn list_members(&self) -> impl Iterator<Item = &Member> {
         self.members.values()
-    }
-
-    /// A member with opaque metadata may consume any topic.
-    pub fn may_consume(&self, topic_name: &str) -> bool {
-        self.list_members().any(|member| member.subscription.is_none())
-            || self.is_subscribed_to(topic_name)
     }
 
     pub fn is_subscribed_to(&self, topic_name: &str) -> bool {

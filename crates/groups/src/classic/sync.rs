@@ -7,9 +7,9 @@ use kafka_protocol::ResponseError;
 use kafka_protocol::messages::{SyncGroupRequest, SyncGroupResponse};
 use tokio::time::Instant;
 
-use super::{ClassicGroup, HeldReply, MemberIdentity, State, WriteState};
-use crate::KafkaResult;
+use super::{ClassicGroup, MemberIdentity, State, WriteState};
 use crate::limits::MAX_SCOPE_BYTES;
+use crate::{HeldReply, KafkaResult};
 
 impl ClassicGroup {
     /// If the sender is the leader and `is_assignment_stale`, the group rebalances again.

@@ -11,11 +11,11 @@ use kafka_protocol::messages::{
 };
 use tokio::time::Instant;
 
-use super::{Coordinator, get_error_code};
-use crate::classic::{HeldReply, JoinParameters, MemberIdentity};
+use super::{Coordinator, get_error_code, wait_for_reply};
+use crate::classic::{JoinParameters, MemberIdentity};
 use crate::consumer_protocol::{has_assigned_partition, parse_subscription};
 use crate::limits::{
-    MAX_CLIENT_ID_BYTES, MAX_IDENTIFIER_BYTES, MAX_MEMBER_METADATA_BYTES, MAX_MEMBERS_PER_SCOPE,
+    MAX_IDENTIFIER_BYTES, MAX_MEMBER_METADATA_BYTES, MAX_MEMBERS_PER_SCOPE,
     MAX_PROTOCOLS_PER_MEMBER, MAX_REBALANCE_TIMEOUT_MS, SESSION_TIMEOUT_RANGE_MS,
 };
 use crate::scope::{list_fork_ids, select_scope};
@@ -58,7 +58,7 @@ impl<B: GroupBackend> Coordinator<B> {
                     .any(|entry| has_assigned_partition(&entry.assignment));
             let reply = shard.lock_table(|table, now| {
                 table.update_group(&key, scope, |group| {
-                    group.handle_sync(&request, is_assignment_stale, now)
+                    group.classic.handle_sync(&request, is_assignment_stale, now)
                 })
             })?;
             wait_for_reply(reply).await
@@ -79,7 +79,7 @@ impl<B: GroupBackend> Coordinator<B> {
         let result = location.and_then(|(key, shard)| {
             shard.lock_table(|table, now| {
                 table.update_group(&key, Scope::from_member_id(member_id), |group| {
-                    group.handle_heartbeat(identity, request.generation_id, now)
+                    group.classic.handle_heartbeat(identity, request.generation_id, now)
                 })
             })
         });
@@ -144,7 +144,7 @@ impl<B: GroupBackend> Coordinator<B> {
         // A production member that keeps its subscription never waits for the controller.
         let is_known_primary = shard.lock_table(|table, _| {
             let primary = table.get_scopes(&key).get_active(Scope::Primary);
-            let member = primary.and_then(|group| group.get_member(member_id));
+            let member = primary.and_then(|group| group.classic.get_member(member_id));
             Ok(member.is_some_and(|member| member.subscription == join.subscription))
         })?;
         let subscription = join.subscription.clone().filter(|_| !is_known_primary);
@@ -158,7 +158,9 @@ impl<B: GroupBackend> Coordinator<B> {
         let reply = shard.lock_table(|table, now| {
             let mut scope = Scope::Primary;
             if let Some(topics) = &topics {
-                scope = select_scope(&key, table.get_scopes(&key), member_id, topics)?;
+                let current_scope = Some(Scope::from_member_id(member_id));
+                scope =
+                    select_scope(&key, table.get_scopes(&key), member_id, current_scope, topics)?;
                 join.record.fork_ids = list_fork_ids(topics);
             }
             if join.is_first_join {
@@ -171,15 +173,22 @@ impl<B: GroupBackend> Coordinator<B> {
                 remove_member(table, &key, MemberIdentity { member_id, instance_id }, now)?;
                 return Err(ResponseError::UnknownMemberId);
             }
-            table.update_group(&key, scope, |group| group.handle_join(join, now))
+            table.update_group(&key, scope, |group| {
+                if group.consumer.has_members() {
+                    Err(ResponseError::InconsistentGroupProtocol)
+                } else if !group.consumer.is_unused() {
+                    Err(ResponseError::CoordinatorLoadInProgress)
+                } else {
+                    group.classic.handle_join(join, now)
+                }
+            })
         })?;
         wait_for_reply(reply).await
     }
 
     fn generate_member_id(&self, record: &MemberRecord, scope: Scope) -> String {
-        let generate_half = || u128::from(self.dependencies.environment.generate_random_u64());
         let prefix = record.instance_id.as_ref().unwrap_or(&record.client_id);
-        scope.format_member_id(prefix, generate_half() << 64 | generate_half())
+        scope.format_member_id(prefix, self.generate_nonce())
     }
 }
 
@@ -216,11 +225,10 @@ fn parse_join_request(
         name: protocol.name.to_string(),
         metadata: Bytes::copy_from_slice(&protocol.metadata),
     });
-    let client_id_length = context.client_id.floor_char_boundary(MAX_CLIENT_ID_BYTES);
     let record = MemberRecord {
         member_id: request.member_id.to_string(),
         instance_id: request.group_instance_id.as_deref().map(str::to_owned),
-        client_id: context.client_id[..client_id_length].to_owned(),
+        client_id: context.get_stored_client_id().to_owned(),
         client_host: context.client_host.clone(),
         session_timeout_ms,
         rebalance_timeout_ms,
@@ -248,15 +256,15 @@ fn remove_member(
         MemberIdentity { member_id: "", instance_id: Some(instance_id) } => {
             let mut scopes = table.get_scopes(key).list_active();
             let member = scopes.find_map(|(_, group)| group.find_static_member(instance_id));
-            member.ok_or(ResponseError::UnknownMemberId)?.record.member_id.clone()
+            member.ok_or(ResponseError::UnknownMemberId)?.to_owned()
         }
         MemberIdentity { member_id, .. } => member_id.to_owned(),
     };
+    if let Some((scope, _)) = table.find_consumer(key, &member_id) {
+        table.update_group(key, scope, |group| group.consumer.remove_member(&member_id));
+        return Ok(());
+    }
     table.update_group(key, Scope::from_member_id(&member_id), |group| {
-        group.handle_leave(MemberIdentity { member_id: &member_id, ..identity }, now)
+        group.classic.handle_leave(MemberIdentity { member_id: &member_id, ..identity }, now)
     })
-}
-
-async fn wait_for_reply<T>(reply: HeldReply<T>) -> KafkaResult<T> {
-    reply.await.unwrap_or(Err(ResponseError::NotCoordinator))
 }

@@ -1,8 +1,12 @@
 //! Serves the group APIs, and follows the leadership of shards.
 
 mod administration;
+mod consumer;
+mod consumer_request;
+mod description;
 mod membership;
 mod offsets;
+mod subscription;
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, Weak};
@@ -18,7 +22,9 @@ use tokio::time::timeout;
 use crate::limits::MAX_IDENTIFIER_BYTES;
 use crate::scope::Resolution;
 use crate::shard::{Dependencies, Shard};
-use crate::{BackendError, GroupBackend, GroupKey, KafkaResult, RequestContext};
+use crate::{
+    BackendError, ConsumerSettings, GroupBackend, GroupKey, HeldReply, KafkaResult, RequestContext,
+};
 
 /// How long a request waits for the controller.
 const CATALOG_TIMEOUT: Duration = Duration::from_secs(2);
@@ -47,8 +53,13 @@ pub struct Coordinator<B: GroupBackend> {
 impl<B: GroupBackend> Coordinator<B> {
     /// Timers run on `pool`, which also selects the groups that the coordinator takes over when it
     /// gains a shard: the agents' for [`Pool::Fork`], else production's. Send it only their requests.
-    pub fn new(environment: Environment, pool: Pool, backend: B) -> Arc<Self> {
-        let dependencies = Arc::new(Dependencies { environment, pool, backend });
+    pub fn new(
+        environment: Environment,
+        pool: Pool,
+        settings: ConsumerSettings,
+        backend: B,
+    ) -> Arc<Self> {
+        let dependencies = Arc::new(Dependencies { environment, pool, settings, backend });
         let coordinator =
             Arc::new(Self { dependencies: dependencies.clone(), shards: RwLock::default() });
         let task = Self::follow_leadership(Arc::downgrade(&coordinator), dependencies.clone());
@@ -72,7 +83,7 @@ impl<B: GroupBackend> Coordinator<B> {
 
     /// Returns the shard's state for the current term, or `None` if this node does not lead it.
     fn open_shard(&self, shard_id: u32) -> Option<Arc<Shard<B>>> {
-        let Dependencies { environment, pool, backend } = &*self.dependencies;
+        let Dependencies { environment, pool, backend, .. } = &*self.dependencies;
         let term = backend.get_leader_term(shard_id)?;
         let find_current = |shards: &BTreeMap<u32, LedShard<B>>| {
             shards.get(&shard_id).filter(|led| led.shard.term >= term).map(|led| led.shard.clone())
@@ -112,6 +123,11 @@ impl<B: GroupBackend> Coordinator<B> {
         Ok((key, shard))
     }
 
+    fn generate_nonce(&self) -> u128 {
+        let generate_half = || u128::from(self.dependencies.environment.generate_random_u64());
+        generate_half() << 64 | generate_half()
+    }
+
     /// One result for each name. Production topics resolve even if other names fail.
     async fn resolve_topics(
         &self,
@@ -132,6 +148,10 @@ impl<B: GroupBackend> Coordinator<B> {
         });
         join_all(resolutions).await
     }
+}
+
+async fn wait_for_reply<T>(reply: HeldReply<T>) -> KafkaResult<T> {
+    reply.await.unwrap_or(Err(ResponseError::NotCoordinator))
 }
 
 fn get_error_code<T>(result: &KafkaResult<T>) -> i16 {

@@ -116,16 +116,18 @@ impl<B: GroupBackend> Coordinator<B> {
         let identity =
             MemberIdentity { member_id, instance_id: request.group_instance_id.as_deref() };
         let generation = request.generation_id_or_member_epoch;
-        let scope = Scope::from_member_id(member_id);
 
         let mut results = Vec::new();
         let commit = shard.lock_table(|table, now| {
+            let consumer_scope = table.find_consumer(&key, member_id).map(|(scope, _)| scope);
+            let scope = consumer_scope.unwrap_or_else(|| Scope::from_member_id(member_id));
             let group = table.get_scopes(&key).get_active(scope);
             let is_simple_commit =
-                generation < 0 && group.is_none_or(|group| group.get_member(member_id).is_none());
+                generation < 0 && group.is_none_or(|group| !group.has_member(member_id));
             if !is_simple_commit {
-                table.update_group(&key, scope, |group| {
-                    group.handle_commit(identity, generation, now)
+                table.update_group(&key, scope, |group| match consumer_scope {
+                    Some(_) => group.consumer.check_commit_epoch(member_id, generation),
+                    None => group.classic.handle_commit(identity, generation, now),
                 })?;
             }
             let scopes = table.get_scopes(&key);
@@ -212,7 +214,7 @@ impl<B: GroupBackend> Coordinator<B> {
         if resolutions.iter().any(Result::is_err) {
             return Err(CATALOG_ERROR);
         }
-        let is_stored = shard.read_protocol_type(&key).await?.is_some();
+        let is_stored = shard.read_header(&key).await?.is_some();
         let (commit, topics) = shard.lock_table(|table, _| {
             let list_groups = || table.get_scopes(&key).list_active().map(|(_, group)| group);
             if !is_stored && list_groups().next().is_none() {

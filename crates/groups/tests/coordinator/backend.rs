@@ -14,6 +14,7 @@ use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot};
 use tokio::time::Instant;
+use uuid::Uuid;
 
 type CommitSender = oneshot::Sender<Result<(), BackendError>>;
 
@@ -151,6 +152,21 @@ impl GroupBackend for FakeBackend {
             self.apply_pending_commands(&mut state);
         }
         receiver.map(|result| result.unwrap_or(Err(BackendError::NotCoordinator))).boxed()
+    }
+
+    fn get_topics_version(&self) -> u64 {
+        let state = self.state.lock();
+        state.topics.values().map(|topic| topic.id << 32 | u64::from(topic.partition_count)).sum()
+    }
+
+    fn list_topic_names(&self, filter: impl Fn(&str) -> bool) -> Vec<String> {
+        let state = self.state.lock();
+        let topics = state.topics.iter().filter(|(name, topic)| !topic.is_fork && filter(name));
+        topics.map(|(name, _)| name.clone()).collect()
+    }
+
+    fn encode_topic_id(&self, topic_id: u64) -> Uuid {
+        Uuid::from_u64_pair(1, topic_id)
     }
 
     async fn resolve_topics(

@@ -1,10 +1,11 @@
 //! A consumer of group `GROUP_ID` that calls the coordinator directly.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::{BufMut, Bytes, BytesMut};
 use forklog_env::{Environment, Pool};
-use forklog_groups::{Coordinator, RequestContext};
+use forklog_groups::{ConsumerSettings, Coordinator, RequestContext};
 use futures::future::join_all;
 use kafka_protocol::ResponseError;
 use kafka_protocol::error::ParseResponseErrorCode;
@@ -32,7 +33,7 @@ pub fn check_code(error_code: i16) -> KafkaResult<()> {
 }
 
 pub async fn sleep_ms(duration_ms: u64) {
-    tokio::time::sleep(std::time::Duration::from_millis(duration_ms)).await;
+    tokio::time::sleep(Duration::from_millis(duration_ms)).await;
 }
 
 pub fn encode_payload(payload: &impl Encodable) -> Bytes {
@@ -67,8 +68,12 @@ impl Client {
             runtime: Arc::new(backend.clone()),
             ..forklog_env::system::create_client_environment()
         };
+        let settings = ConsumerSettings {
+            heartbeat_interval: Duration::from_secs(3),
+            session_timeout: Duration::from_millis(SESSION_TIMEOUT_MS),
+        };
         Self {
-            coordinator: Coordinator::new(environment, pool, backend.clone()),
+            coordinator: Coordinator::new(environment, pool, settings, backend.clone()),
             backend,
             namespace: if pool == Pool::Fork { "agent-1" } else { "" },
             topics: vec!["orders"],

@@ -78,7 +78,10 @@ impl Connection {
                 self.output.append(response);
                 Ok(())
             }
-            ApiKey::DescribeCluster => respond!(client.describe_cluster()),
+            ApiKey::DescribeCluster => respond!(client.describe_cluster(decode!())),
+            ApiKey::DescribeLogDirs => {
+                respond!(Box::pin(client.describe_log_dirs(decode!())).await)
+            }
             ApiKey::ListOffsets => {
                 respond!(Box::pin(client.list_offsets(version, decode!())).await)
             }
@@ -105,6 +108,8 @@ impl Connection {
             ApiKey::OffsetDelete => coordinate!(delete_offsets),
             ApiKey::ListGroups => coordinate!(list_groups),
             ApiKey::DescribeGroups => coordinate!(describe_groups),
+            ApiKey::ConsumerGroupHeartbeat => coordinate!(heartbeat_consumer),
+            ApiKey::ConsumerGroupDescribe => coordinate!(describe_consumer_groups),
             ApiKey::DeleteGroups => coordinate!(delete_groups),
             _ => unreachable!("{key:?} is advertised without a handler"),
         }

@@ -1,13 +1,15 @@
 //! Connects the group coordinators to the shards. A group's coordinator is its shard's leader.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use async_trait::async_trait;
 use forklog_core::shard::ShardCommand;
 use forklog_core::{ShardId, encode};
 use forklog_env::Pool;
 use forklog_groups::{
-    BackendError, Coordinator, GroupBackend, GroupCommand, GroupKey, GroupStore, TopicReference,
+    BackendError, ConsumerSettings, Coordinator, GroupBackend, GroupCommand, GroupKey, GroupStore,
+    TopicReference,
 };
 use forklog_kafka::protocol::ResponseError;
 use forklog_kafka::protocol::messages::{
@@ -15,6 +17,7 @@ use forklog_kafka::protocol::messages::{
 };
 use forklog_kafka::protocol::protocol::StrBytes;
 use futures::future::BoxFuture;
+use uuid::Uuid;
 
 use super::Client;
 use crate::controller::TopicKey;
@@ -35,8 +38,19 @@ pub(super) struct Coordinators {
 
 impl Coordinators {
     pub fn new(node: &Arc<Node>) -> Self {
+        let settings = ConsumerSettings {
+            heartbeat_interval: Duration::from_millis(
+                node.config.group_consumer_heartbeat_interval_ms,
+            ),
+            session_timeout: Duration::from_millis(node.config.group_consumer_session_timeout_ms),
+        };
         let create = |pool, class| {
-            Coordinator::new(node.environment.clone(), pool, Backend { node: node.clone(), class })
+            Coordinator::new(
+                node.environment.clone(),
+                pool,
+                settings,
+                Backend { node: node.clone(), class },
+            )
         };
         Self {
             production: create(Pool::Production, TrafficClass::Production),
@@ -150,6 +164,19 @@ impl GroupBackend for Backend {
                 forklog_replication::ReplicaError::OutcomeUnknown => BackendError::Unavailable,
             })
         })
+    }
+
+    fn get_topics_version(&self) -> u64 {
+        self.node.map.load().version
+    }
+
+    fn list_topic_names(&self, filter: impl Fn(&str) -> bool) -> Vec<String> {
+        let map = self.node.map.load();
+        map.iter_topics().map(|topic| &topic.name).filter(|name| filter(name)).cloned().collect()
+    }
+
+    fn encode_topic_id(&self, topic_id: u64) -> Uuid {
+        self.node.encode_topic_id(topic_id)
     }
 
     async fn resolve_topics(

@@ -9,7 +9,8 @@ use forklog_kafka::protocol::messages::metadata_response::{
     MetadataResponseBroker, MetadataResponsePartition, MetadataResponseTopic,
 };
 use forklog_kafka::protocol::messages::{
-    BrokerId, DescribeClusterResponse, MetadataRequest, MetadataResponse, TopicName,
+    BrokerId, DescribeClusterRequest, DescribeClusterResponse, MetadataRequest, MetadataResponse,
+    TopicName,
 };
 use forklog_kafka::wire::{OutputBuffer, encode_response};
 
@@ -22,6 +23,7 @@ use crate::node::TrafficClass;
 /// A larger response is built away from the production threads.
 const MAX_INLINE_PARTITIONS: u32 = 64;
 const MAX_RESPONSE_PARTITIONS: u32 = 1_000_000;
+const BROKER_ENDPOINT_TYPE: i8 = 1;
 
 fn describe_partitions(
     target: &Target,
@@ -59,7 +61,7 @@ fn describe_partitions(
 impl Client {
     /// All topics, and an agent's own forks. Other forks are left out, so that a pattern
     /// subscription never picks one up.
-    async fn list_visible_targets(&mut self) -> Vec<Target> {
+    pub(super) async fn list_visible_targets(&mut self) -> Vec<Target> {
         let mut targets: Vec<_> =
             self.node.map.load().iter_topics().cloned().map(Target::Topic).collect();
         if self.principal.is_agent() {
@@ -149,7 +151,17 @@ impl Client {
             .await
     }
 
-    pub(super) fn describe_cluster(&self) -> DescribeClusterResponse {
+    pub(super) fn describe_cluster(
+        &self,
+        request: DescribeClusterRequest,
+    ) -> DescribeClusterResponse {
+        if request.endpoint_type != BROKER_ENDPOINT_TYPE {
+            return DescribeClusterResponse::default()
+                .with_error_code(ResponseError::MismatchedEndpointType.code())
+                .with_error_message(Some(
+                    "the controller has no listener; use bootstrap.servers".into(),
+                ));
+        }
         DescribeClusterResponse::default()
             .with_cluster_id(self.node.config.cluster_id.clone().into())
             .with_controller_id(BrokerId(self.node.config.node_id as i32))

@@ -5,6 +5,7 @@ mod connection;
 mod dispatch;
 mod fetch;
 mod groups;
+mod log_dirs;
 mod metadata;
 mod offsets;
 mod produce;
@@ -130,7 +131,7 @@ impl Client {
     }
 
     fn encode_topic_id(&self, topic_id: TopicId) -> Uuid {
-        Uuid::from_u64_pair(self.node.map.load().cluster_uid, topic_id)
+        self.node.encode_topic_id(topic_id)
     }
 
     /// Requests name a topic by its ID, or by its name if the ID is nil.
@@ -170,6 +171,12 @@ impl Client {
             ))
         };
         view.live_nodes.iter().filter_map(describe).collect()
+    }
+}
+
+impl Node {
+    fn encode_topic_id(&self, topic_id: TopicId) -> Uuid {
+        Uuid::from_u64_pair(self.map.load().cluster_uid, topic_id)
     }
 }
 

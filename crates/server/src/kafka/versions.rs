@@ -3,7 +3,7 @@
 use forklog_kafka::protocol::messages::api_versions_response::ApiVersion;
 use forklog_kafka::protocol::messages::{ApiKey, ApiVersionsResponse};
 
-const MAX_VERSIONS: [(ApiKey, i16); 25] = [
+const MAX_VERSIONS: &[(ApiKey, i16)] = &[
     (ApiKey::Produce, 11),
     (ApiKey::Fetch, 16),
     (ApiKey::ListOffsets, 8),
@@ -29,6 +29,10 @@ const MAX_VERSIONS: [(ApiKey, i16); 25] = [
     (ApiKey::IncrementalAlterConfigs, 1),
     (ApiKey::OffsetDelete, 0),
     (ApiKey::DescribeCluster, 1),
+    (ApiKey::DescribeLogDirs, 4),
+    // Kafka 4.0's versions: librdkafka does not implement the preview of the consumer protocol.
+    (ApiKey::ConsumerGroupHeartbeat, 1),
+    (ApiKey::ConsumerGroupDescribe, 1),
 ];
 
 pub(super) fn is_supported(key: ApiKey, version: i16) -> bool {
@@ -38,7 +42,7 @@ pub(super) fn is_supported(key: ApiKey, version: i16) -> bool {
 }
 
 pub(super) fn list_versions() -> ApiVersionsResponse {
-    let describe = |(key, max_version): (ApiKey, i16)| {
+    let describe = |&(key, max_version): &(ApiKey, i16)| {
         // librdkafka before 2.11.1 compresses only if Produce v0 is advertised.
         let min_version = if key == ApiKey::Produce { 0 } else { key.valid_versions().min };
         ApiVersion::default()
@@ -46,5 +50,5 @@ pub(super) fn list_versions() -> ApiVersionsResponse {
             .with_min_version(min_version)
             .with_max_version(max_version)
     };
-    ApiVersionsResponse::default().with_api_keys(MAX_VERSIONS.map(describe).into())
+    ApiVersionsResponse::default().with_api_keys(MAX_VERSIONS.iter().map(describe).collect())
 }

@@ -1,0 +1,207 @@
+//! ConsumerGroupHeartbeat: admits a member, and reconciles its assignment with its target.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use kafka_protocol::ResponseError;
+use tokio::time::Instant;
+
+use super::{
+    Consumer, ConsumerGroup, ConsumerProfile, ConsumerRecord, ConsumerSettings, Partitions,
+    SubscribedTopic,
+};
+use crate::KafkaResult;
+use crate::limits::{MAX_MEMBERS_PER_SCOPE, MAX_PARTITIONS_PER_SCOPE, MAX_SCOPE_BYTES};
+
+pub struct Heartbeat<'a> {
+    pub member_id: &'a str,
+    /// The client's epoch, which the caller has checked.
+    pub epoch: i32,
+    /// Whether the client enters this scope, which it does without partitions.
+    pub is_joining: bool,
+    /// `None` if they have not changed since the member last reported them.
+    pub owned_partitions: Option<Partitions>,
+    /// `None` if the profile has not changed and was not resolved again. A join has one.
+    pub update: Option<SubscriptionUpdate>,
+}
+
+pub struct SubscriptionUpdate {
+    pub profile: ConsumerProfile,
+    pub topics: Vec<SubscribedTopic>,
+    /// See [`Consumer::topics_version`].
+    pub topics_version: Option<u64>,
+}
+
+pub struct HeartbeatOutcome {
+    pub record: Arc<ConsumerRecord>,
+    /// Whether the member waits for partitions that others still own.
+    pub is_waiting: bool,
+}
+
+impl ConsumerGroup {
+    /// The caller replies once [`Self::wait_for_write`] has resolved.
+    pub fn handle_heartbeat(
+        &mut self,
+        heartbeat: Heartbeat<'_>,
+        settings: ConsumerSettings,
+        now: Instant,
+    ) -> KafkaResult<HeartbeatOutcome> {
+        let Heartbeat { member_id, epoch, is_joining, owned_partitions, update } = heartbeat;
+        let session_deadline = now + settings.session_timeout;
+        if is_joining {
+            let update = update.as_ref().ok_or(ResponseError::InvalidRequest)?;
+            self.admit_member(member_id, update, epoch, session_deadline)?;
+        }
+        if let Some(update) = update {
+            self.update_subscription(member_id, update)?;
+        }
+        self.update_targets();
+        let member = self.get_member_mut(member_id);
+        member.session_deadline = session_deadline;
+        // A client with the previous epoch has not seen its assignment, so its report is outdated.
+        if is_joining || epoch == member.record.epoch {
+            self.reconcile_member(member_id, owned_partitions.as_ref(), epoch, now);
+        }
+        let member = &self.members[member_id];
+        let is_waiting = member.record.revoking.is_empty() && !member.is_reconciled();
+        Ok(HeartbeatOutcome { record: member.record.clone(), is_waiting })
+    }
+
+    /// A static member shuts down, and keeps its assignment for its replacement.
+    pub fn handle_departure(&mut self, member_id: &str, now: Instant) {
+        self.release_revoking(member_id, now);
+        self.edit_record(member_id).has_departed = true;
+    }
+
+    /// Adds a client that owns no partition and has `client_epoch`. It inherits the target of the
+    /// member that it replaces: itself after it was fenced, or a departed static member.
+    fn admit_member(
+        &mut self,
+        member_id: &str,
+        update: &SubscriptionUpdate,
+        client_epoch: i32,
+        session_deadline: Instant,
+    ) -> KafkaResult<()> {
+        let instance_id = update.profile.instance_id.as_deref();
+        let replaced_id = match instance_id.and_then(|id| self.find_static_member(id)) {
+            Some((id, member)) if id == member_id || member.record.has_departed => id.to_owned(),
+            Some(_) => return Err(ResponseError::UnreleasedInstanceId),
+            None => member_id.to_owned(),
+        };
+        self.check_admission(&replaced_id, update)?;
+        let replaced_member = self.remove_member(&replaced_id);
+        self.remove_member(member_id);
+
+        self.epoch = self.epoch.max(client_epoch).saturating_add(1);
+        let record = ConsumerRecord {
+            profile: update.profile.clone(),
+            topics: update.topics.clone(),
+            epoch: self.epoch,
+            previous_epoch: client_epoch,
+            min_commit_epoch: self.epoch,
+            ..ConsumerRecord::default()
+        };
+        let mut member = Consumer::new(Arc::new(record), session_deadline);
+        member.target = replaced_member.map(|member| member.target).unwrap_or_default();
+        self.members.insert(member_id.to_owned(), member);
+        self.are_targets_stale = true;
+        self.writes.mark_changed(member_id);
+        Ok(())
+    }
+
+    fn check_admission(&self, member_id: &str, update: &SubscriptionUpdate) -> KafkaResult<()> {
+        let others = self.list_members().filter(|(id, _)| *id != member_id);
+        let others = others.map(|(_, member)| (&member.record.profile, &member.record.topics));
+        let (mut member_count, mut byte_count) = (0, 0);
+        let mut partition_counts = BTreeMap::new();
+        for (profile, topics) in others.chain([(&update.profile, &update.topics)]) {
+            member_count += 1;
+            byte_count += profile.count_bytes(topics);
+            let references = topics.iter().map(|topic| topic.reference);
+            partition_counts.extend(references.map(|t| (t.id, t.partition_count as usize)));
+        }
+        let is_within_limits = member_count <= MAX_MEMBERS_PER_SCOPE
+            && byte_count <= MAX_SCOPE_BYTES
+            && partition_counts.values().sum::<usize>() <= MAX_PARTITIONS_PER_SCOPE;
+        is_within_limits.then_some(()).ok_or(ResponseError::GroupMaxSizeReached)
+    }
+
+    fn update_subscription(
+        &mut self,
+        member_id: &str,
+        update: SubscriptionUpdate,
+    ) -> KafkaResult<()> {
+        let record = &self.members[member_id].record;
+        if record.profile != update.profile || record.topics != update.topics {
+            self.check_admission(member_id, &update)?;
+            let record = self.edit_record(member_id);
+            (record.profile, record.topics) = (update.profile, update.topics);
+            self.are_targets_stale = true;
+        }
+        self.get_member_mut(member_id).topics_version = update.topics_version;
+        Ok(())
+    }
+
+    /// A member gains nothing until it has given up every partition outside its target.
+    fn reconcile_member(
+        &mut self,
+        member_id: &str,
+        reported: Option<&Partitions>,
+        client_epoch: i32,
+        now: Instant,
+    ) {
+        let member = &self.members[member_id];
+        if member.record.revoking.is_empty() && !member.record.assigned.is_subset(&member.target) {
+            let excess = &member.record.assigned - &member.target;
+            let record = self.edit_record(member_id);
+            record.assigned.retain(|partition| !excess.contains(partition));
+            record.revoking = excess;
+            self.get_member_mut(member_id).start_revocation_timer(now);
+        }
+        let revoking = &self.members[member_id].record.revoking;
+        let has_revoked = !revoking.is_empty();
+        if has_revoked {
+            if reported.is_none_or(|reported| !reported.is_disjoint(revoking)) {
+                return;
+            }
+            self.release_revoking(member_id, now);
+        }
+
+        let member = &self.members[member_id];
+        let mut gained = &member.target - &member.record.assigned;
+        // The target may have changed again during the revocation.
+        let has_excess = !member.record.assigned.is_subset(&member.target);
+        gained.retain(|partition| !has_excess && !self.owned_partitions.contains(partition));
+        if !has_revoked && gained.is_empty() {
+            return;
+        }
+        self.owned_partitions.extend(&gained);
+        // A joining client has not seen the epoch of its admission, which can serve again.
+        if client_epoch == member.record.epoch {
+            self.epoch = self.epoch.saturating_add(1);
+        }
+        let epoch = self.epoch;
+        let record = self.edit_record(member_id);
+        record.assigned.append(&mut gained);
+        (record.previous_epoch, record.epoch) = (client_epoch, epoch);
+        if has_revoked {
+            record.min_commit_epoch = epoch;
+        }
+    }
+
+    fn release_revoking(&mut self, member_id: &str, now: Instant) {
+        for partition in std::mem::take(&mut self.edit_record(member_id).revoking) {
+            self.owned_partitions.remove(&partition);
+        }
+        self.get_member_mut(member_id).start_revocation_timer(now);
+    }
+
+    fn get_member_mut(&mut self, member_id: &str) -> &mut Consumer {
+        self.members.get_mut(member_id).expect("the member was checked")
+    }
+
+    fn edit_record(&mut self, member_id: &str) -> &mut ConsumerRecord {
+        self.writes.mark_changed(member_id);
+        Arc::make_mut(&mut self.get_member_mut(member_id).record)
+    }
+}

@@ -1,0 +1,215 @@
+//! The state machine of one scope under the consumer protocol (KIP-848).
+//!
+//! An assignor computes a target for each member. Each heartbeat moves its sender towards that
+//! target: it first gives up the partitions outside it, and then gets those that nobody owns.
+//! Only the members' records are replicated. A new coordinator computes the targets again.
+
+mod assignor;
+mod heartbeat;
+mod record;
+mod writes;
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use kafka_protocol::ResponseError;
+use tokio::time::Instant;
+
+pub use heartbeat::{Heartbeat, HeartbeatOutcome, SubscriptionUpdate};
+pub use record::{Assignor, ConsumerProfile, ConsumerRecord, Partitions, SubscribedTopic};
+
+use self::assignor::Subscriber;
+use self::writes::WriteQueue;
+use crate::{ConsumerChanges, HeldReply, KafkaResult};
+
+/// The consumer protocol leaves these to the broker.
+#[derive(Clone, Copy, Debug)]
+pub struct ConsumerSettings {
+    pub heartbeat_interval: Duration,
+    pub session_timeout: Duration,
+}
+
+pub struct Consumer {
+    pub record: Arc<ConsumerRecord>,
+    pub target: Partitions,
+    /// The version of the production topics from which `record.topics` was resolved, if known.
+    pub topics_version: Option<u64>,
+    session_deadline: Instant,
+    /// Set while `record.revoking` has partitions.
+    revocation_deadline: Option<Instant>,
+}
+
+impl Consumer {
+    fn new(record: Arc<ConsumerRecord>, session_deadline: Instant) -> Self {
+        let target = record.assigned.clone();
+        Self { record, target, topics_version: None, session_deadline, revocation_deadline: None }
+    }
+
+    fn get_deadline(&self) -> Instant {
+        self.revocation_deadline
+            .map_or(self.session_deadline, |time| time.min(self.session_deadline))
+    }
+
+    fn start_revocation_timer(&mut self, now: Instant) {
+        let timeout = Duration::from_millis(self.record.profile.rebalance_timeout_ms.into());
+        self.revocation_deadline = (!self.record.revoking.is_empty()).then(|| now + timeout);
+    }
+
+    fn is_reconciled(&self) -> bool {
+        self.record.revoking.is_empty() && self.record.assigned == self.target
+    }
+}
+
+#[derive(Default)]
+pub struct ConsumerGroup {
+    /// The highest epoch that a member has been given.
+    epoch: i32,
+    members: BTreeMap<String, Consumer>,
+    /// The union of the members' assigned and revoking partitions.
+    owned_partitions: Partitions,
+    are_targets_stale: bool,
+    writes: WriteQueue,
+}
+
+impl ConsumerGroup {
+    /// Resumes a stored member, whose session and revocation start at `now`.
+    pub fn restore_member(
+        &mut self,
+        member_id: String,
+        record: Arc<ConsumerRecord>,
+        settings: ConsumerSettings,
+        now: Instant,
+    ) {
+        self.epoch = self.epoch.max(record.epoch);
+        self.owned_partitions.extend(record.list_owned());
+        self.are_targets_stale = true;
+        let mut member = Consumer::new(record, now + settings.session_timeout);
+        member.start_revocation_timer(now);
+        self.members.insert(member_id, member);
+    }
+
+    pub fn get_epoch(&self) -> i32 {
+        self.epoch
+    }
+
+    pub fn get_state_name(&self) -> &'static str {
+        if self.are_targets_stale {
+            "Assigning"
+        } else if self.members.values().all(Consumer::is_reconciled) {
+            "Stable"
+        } else {
+            "Reconciling"
+        }
+    }
+
+    /// The assignor that most members name. `uniform` breaks a tie.
+    pub fn select_assignor(&self) -> Assignor {
+        let count_votes = |assignor| {
+            self.list_records().filter(|record| record.profile.assignor == Some(assignor)).count()
+        };
+        let candidates = Assignor::ALL.into_iter();
+        candidates.min_by_key(|assignor| Reverse(count_votes(*assignor))).expect("there are two")
+    }
+
+    pub fn has_members(&self) -> bool {
+        !self.members.is_empty()
+    }
+
+    pub fn get_member(&self, member_id: &str) -> Option<&Consumer> {
+        self.members.get(member_id)
+    }
+
+    pub fn list_members(&self) -> impl Iterator<Item = (&str, &Consumer)> {
+        self.members.iter().map(|(member_id, member)| (member_id.as_str(), member))
+    }
+
+    pub fn find_static_member(&self, instance_id: &str) -> Option<(&str, &Consumer)> {
+        self.list_members()
+            .find(|(_, member)| member.record.profile.instance_id.as_deref() == Some(instance_id))
+    }
+
+    pub fn is_subscribed_to(&self, topic_name: &str) -> bool {
+        self.list_records().any(|record| {
+            record.profile.topic_names.contains(topic_name)
+                || record.topics.iter().any(|topic| topic.name == topic_name)
+        })
+    }
+
+    /// Whether dropping the group loses nothing.
+    pub fn is_unused(&self) -> bool {
+        !self.has_members() && self.writes.is_idle()
+    }
+
+    /// Checks that the member may commit offsets with `epoch`.
+    pub fn check_commit_epoch(&self, member_id: &str, epoch: i32) -> KafkaResult<()> {
+        let member = self.get_member(member_id).ok_or(ResponseError::UnknownMemberId)?;
+        let record = &member.record;
+        let is_valid = (record.min_commit_epoch..=record.epoch).contains(&epoch);
+        (is_valid && !record.has_departed).then_some(()).ok_or(ResponseError::StaleMemberEpoch)
+    }
+
+    /// Releases the member's partitions.
+    pub fn remove_member(&mut self, member_id: &str) -> Option<Consumer> {
+        let member = self.members.remove(member_id)?;
+        for partition in member.record.list_owned() {
+            self.owned_partitions.remove(partition);
+        }
+        self.are_targets_stale = true;
+        self.writes.mark_changed(member_id);
+        Some(member)
+    }
+
+    /// Resolves once the member's current record, or its removal, is replicated.
+    pub fn wait_for_write(&mut self, member_id: &str) -> Option<HeldReply<()>> {
+        self.writes.wait_for_member(member_id)
+    }
+
+    pub fn get_next_deadline(&self) -> Option<Instant> {
+        self.members.values().map(Consumer::get_deadline).chain(self.writes.get_retry_time()).min()
+    }
+
+    /// Afterwards every deadline is later than `now`.
+    pub fn handle_timeouts(&mut self, now: Instant) {
+        self.writes.handle_timeout(now);
+        let expired = self.list_members().filter(|(_, member)| member.get_deadline() <= now);
+        for member_id in Vec::from_iter(expired.map(|(member_id, _)| member_id.to_owned())) {
+            self.remove_member(&member_id);
+        }
+    }
+
+    /// Returns the changes that the caller must replicate and report to [`Self::finish_write`].
+    pub fn start_write(&mut self) -> Option<ConsumerChanges> {
+        let get_change = |member_id: &String| {
+            (member_id.clone(), self.members.get(member_id).map(|member| member.record.clone()))
+        };
+        Some(self.writes.start_write()?.iter().map(get_change).collect())
+    }
+
+    pub fn finish_write(&mut self, result: KafkaResult<()>, now: Instant) {
+        self.writes.finish_write(result, now);
+    }
+
+    fn list_records(&self) -> impl Iterator<Item = &ConsumerRecord> {
+        self.members.values().map(|member| &*member.record)
+    }
+
+    fn update_targets(&mut self) {
+        if !std::mem::take(&mut self.are_targets_stale) {
+            return;
+        }
+        let assignor = self.select_assignor();
+        // The instance ID orders a static member, so that its range survives a restart.
+        let mut members = Vec::from_iter(self.members.values_mut());
+        members.sort_by(|a, b| a.record.profile.instance_id.cmp(&b.record.profile.instance_id));
+        let subscribers = members.iter().map(|member| Subscriber {
+            topics: &member.record.topics,
+            previous_target: &member.target,
+        });
+        let targets = assignor.assign_partitions(&Vec::from_iter(subscribers));
+        for (member, target) in members.into_iter().zip(targets) {
+            member.target = target;
+        }
+    }
+}

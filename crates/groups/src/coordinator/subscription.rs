@@ -1,0 +1,85 @@
+//! Resolves the names and the pattern that a member of the consumer protocol subscribes to.
+
+use std::collections::BTreeSet;
+
+use kafka_protocol::ResponseError;
+use regex_lite::{Regex, RegexBuilder};
+
+use super::Coordinator;
+use super::consumer_request::Rejection;
+use crate::consumer::SubscriptionUpdate;
+use crate::limits::{MAX_COMPILED_PATTERN_BYTES, MAX_PATTERN_BYTES};
+use crate::scope::Resolution;
+use crate::{ConsumerProfile, GroupBackend, RequestContext, Scope, SubscribedTopic};
+
+pub(super) struct ResolvedSubscription {
+    pub profile: ConsumerProfile,
+    /// Read before the names were resolved.
+    topics_version: u64,
+    resolutions: Vec<(String, Resolution)>,
+}
+
+impl ResolvedSubscription {
+    pub fn list_resolutions(&self) -> Vec<(&str, Resolution)> {
+        self.resolutions.iter().map(|(name, resolution)| (name.as_str(), *resolution)).collect()
+    }
+
+    /// The primary scope is never assigned a fork.
+    pub fn into_update(self, scope: Scope) -> SubscriptionUpdate {
+        let topics = self.resolutions.into_iter().filter_map(|(name, resolution)| {
+            let reference = resolution.ok()??;
+            (scope != Scope::Primary || !reference.is_fork)
+                .then_some(SubscribedTopic { name, reference })
+        });
+        let topics_version = Some(self.topics_version);
+        SubscriptionUpdate { profile: self.profile, topics: topics.collect(), topics_version }
+    }
+}
+
+impl<B: GroupBackend> Coordinator<B> {
+    /// A pattern matches only the names of production topics. With `is_production_only`, other
+    /// names are left out too, so that the controller is not needed.
+    pub(super) async fn resolve_subscription(
+        &self,
+        context: &RequestContext<B::Principal>,
+        profile: ConsumerProfile,
+        is_production_only: bool,
+    ) -> Result<ResolvedSubscription, Rejection> {
+        let backend = &self.dependencies.backend;
+        let topics_version = backend.get_topics_version();
+        let pattern = profile.topic_pattern.as_deref().map(compile_pattern).transpose()?;
+        let mut names = BTreeSet::new();
+        if !is_production_only {
+            names.clone_from(&profile.topic_names);
+        }
+        if is_production_only || pattern.is_some() {
+            names.extend(backend.list_topic_names(|name| {
+                profile.topic_names.contains(name)
+                    || pattern.as_ref().is_some_and(|pattern| pattern.is_match(name))
+            }));
+        }
+        let borrowed_names = Vec::from_iter(names.iter().map(String::as_str));
+        let resolutions = self.resolve_topics(context, &borrowed_names).await;
+        let resolutions = (names.into_iter().zip(resolutions))
+            // A match that the sender may not read is not part of its subscription.
+            .filter(|(name, topic)| *topic != Ok(None) || profile.topic_names.contains(name))
+            .collect();
+        Ok(ResolvedSubscription { profile, topics_version, resolutions })
+    }
+}
+
+/// As in Kafka, the pattern has RE2 syntax and must match a whole name.
+fn compile_pattern(pattern: &str) -> Result<Regex, Rejection> {
+    let reject = |reason: String| {
+        let message = format!("the pattern {pattern:.80} is invalid: {reason}");
+        Rejection::new(ResponseError::InvalidRegularExpression, message)
+    };
+    if pattern.len() > MAX_PATTERN_BYTES {
+        return Err(reject(format!("it has more than {MAX_PATTERN_BYTES} bytes")));
+    }
+    let compile =
+        |text: &str| RegexBuilder::new(text).size_limit(MAX_COMPILED_PATTERN_BYTES).build();
+    // The enclosing group would make some unbalanced patterns valid, such as `a)|(b`.
+    let anchored = compile(pattern).and_then(|_| compile(&format!("^(?:{pattern})$")));
+    anchored.map_err(|error| reject(error.to_string()))
+}
