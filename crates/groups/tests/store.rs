@@ -41,7 +41,7 @@ fn update_checkpoint(checkpoint: &mut BTreeMap<Bytes, Bytes>, store: &mut GroupS
 }
 
 fn generate_command() -> impl Strategy<Value = GroupCommand> {
-    (0..8u8, 0..3u8, 0..3u64, 0..2u32, any::<i64>()).prop_map(
+    (0..10u8, 0..3u8, 0..3u64, 0..2u32, any::<i64>()).prop_map(
         |(kind, group, topic_id, index, offset)| {
             let key = create_key(group);
             let scope = if index == 0 { Scope::Primary } else { Scope::Fork(1) };
@@ -53,6 +53,11 @@ fn generate_command() -> impl Strategy<Value = GroupCommand> {
                 },
                 2 => GroupCommand::ExpireGroups,
                 3 | 4 => create_membership(key, scope, kind == 3),
+                5 | 6 => {
+                    let changes =
+                        vec![(format!("member-{topic_id}"), (kind == 5).then(Arc::default))];
+                    GroupCommand::StoreConsumers { key, scope, changes }
+                }
                 _ => create_commit(key, topic_id, index, offset),
             }
         },

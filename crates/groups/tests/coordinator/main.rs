@@ -2,6 +2,9 @@
 
 mod backend;
 mod client;
+mod consumer;
+mod consumer_reconciliation;
+mod consumer_scopes;
 mod failover;
 mod forks;
 mod offsets;

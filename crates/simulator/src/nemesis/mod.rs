@@ -54,7 +54,7 @@ impl fmt::Display for Fault {
     }
 }
 
-pub(crate) struct Nemesis<'a> {
+pub struct Nemesis<'a> {
     cluster: &'a Cluster,
     settings: &'a FaultSettings,
     random: RefCell<SmallRng>,

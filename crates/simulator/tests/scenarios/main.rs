@@ -2,6 +2,7 @@
 
 mod capacity;
 mod collection;
+mod consumer_protocol;
 mod controller;
 mod disks;
 mod fetch_sessions;
