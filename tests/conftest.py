@@ -10,6 +10,7 @@ pytest.register_assert_rewrite("support")
 
 from support.clients import Client, ConfluentClient, KafkaPythonClient  # noqa: E402
 from support.cluster import Cluster, run_cluster  # noqa: E402
+from support.http import HttpClient  # noqa: E402
 from support.raw import RawClient  # noqa: E402
 
 CLIENT_TYPES = {"confluent-kafka": ConfluentClient, "kafka-python": KafkaPythonClient}
@@ -56,3 +57,9 @@ def topic(confluent: ConfluentClient, name: str) -> str:
 def fork(name: str) -> str:
     """An unused name for a fork."""
     return f"{name}-fork"
+
+
+@pytest.fixture
+def api(cluster: Cluster) -> HttpClient:
+    """The HTTP API of one node, for an administrator."""
+    return HttpClient(cluster.nodes[1].http_address)

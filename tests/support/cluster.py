@@ -98,7 +98,7 @@ def find_free_base_port() -> int:
 
 
 @contextlib.contextmanager
-def run_cluster(directory: Path) -> Iterator[Cluster]:
+def run_cluster(directory: Path, settings: Iterable[str] = ()) -> Iterator[Cluster]:
     """Runs a cluster in `directory`. Afterwards it deletes the nodes' data and keeps their logs."""
     binary = Path(os.environ.get("FORKLOG_BINARY", DEFAULT_BINARY)).resolve()
     if not binary.exists():
@@ -106,6 +106,7 @@ def run_cluster(directory: Path) -> Iterator[Cluster]:
     log_path = directory / "dev.log"
     data_directory = directory / "cluster"
     command = [str(binary), "dev", "--nodes", str(NODE_COUNT), "--data-dir", str(data_directory)]
+    command += [f"--set={setting}" for setting in settings]
     process = start_process([*command, "--base-port", str(find_free_base_port())], log_path)
 
     def is_ready() -> bool:

@@ -4,11 +4,15 @@
 mod admin;
 mod cluster_file;
 mod node_config;
+mod record;
 mod settings;
+mod time;
 mod topic_config;
 
 pub use admin::*;
 pub use cluster_file::*;
 pub use node_config::*;
+pub use record::*;
 pub use settings::*;
+pub use time::*;
 pub use topic_config::*;

@@ -219,7 +219,7 @@ fn format_usages(usages: &[ForkUsage]) -> String {
 }
 
 fn format_description(description: &ForkDescription) -> String {
-    let ForkDescription { summary, partitions, usage } = description;
+    let ForkDescription { summary, partitions, usage, .. } = description;
     let fields = format_fields([
         ("Fork", summary.name.clone()),
         ("ID", summary.id.to_string()),

@@ -115,7 +115,8 @@ async fn run_node(
     let listener = TcpListener::bind(&config.http_address)
         .await
         .with_context(|| format!("cannot listen on http_address {}", config.http_address))?;
-    let http_task = forklog_http::serve_http(listener, node.clone());
+    let http_task =
+        forklog_http::serve_http(environment.clone(), config.clone(), listener, node.clone());
     let http_task = environment.spawn_with_handle(Pool::Background, http_task);
     let handle = forklog_server::start_node(environment, config.clone()).await?;
     node.get_or_init(|| handle);
@@ -127,7 +128,7 @@ async fn run_node(
         "started forklog {}",
         env!("CARGO_PKG_VERSION")
     );
-    http_task.await.context("the HTTP server failed")
+    match http_task.await {}
 }
 
 fn resolve_config(arguments: &ServerArguments) -> anyhow::Result<NodeConfig> {

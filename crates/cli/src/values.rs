@@ -40,11 +40,7 @@ fn is_unlimited(text: &str) -> bool {
 
 /// Parses epoch milliseconds, an RFC 3339 time, or a time before now such as `-2h`.
 pub fn parse_time_ms(text: &str) -> Result<i64, String> {
-    match text.trim().strip_prefix('-') {
-        Some(age) => Ok((get_wall_time_ms() - parse_duration_ms(age)?).max(0)),
-        None => forklog_api::parse_timestamp(text)
-            .map_err(|error| format!("{error}; a time before now is written like -2h")),
-    }
+    forklog_api::parse_time(text, get_wall_time_ms())
 }
 
 pub fn parse_assignment(text: &str) -> Result<(String, String), String> {

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use forklog_api::{AdminError, AdminErrorKind};
+use forklog_api::AdminError;
 use forklog_kafka::protocol::ResponseError;
 use forklog_kafka::protocol::protocol::StrBytes;
 use forklog_kafka::records::BatchError;
@@ -69,7 +69,7 @@ impl ClientError {
                     | NetworkException
                     | UnknownServerError
             ),
-            Self::Admin(error) => error.kind == AdminErrorKind::Unavailable,
+            Self::Admin(error) => error.kind.is_retriable(),
             Self::Unreachable { .. } | Self::InvalidRequest(_) | Self::InvalidBatch(_) => false,
             Self::Disconnected { .. }
             | Self::TimedOut { .. }
@@ -84,7 +84,7 @@ impl ClientError {
     pub fn is_retriable(&self) -> bool {
         match self {
             Self::Broker { code, .. } => code.is_retriable(),
-            Self::Admin(error) => error.kind == AdminErrorKind::Unavailable,
+            Self::Admin(error) => error.kind.is_retriable(),
             Self::Unreachable { .. } | Self::Disconnected { .. } | Self::TimedOut { .. } => true,
             Self::AfterUnknownOutcome(error) => error.is_retriable(),
             Self::MalformedResponse(_)

@@ -1,63 +1,70 @@
-//! A node's HTTP interface: liveness, readiness and metrics.
+//! A node's HTTP interface: probes and metrics, the JSON API, MCP and the console. The last three
+//! only translate; each operation is an [`AdminRequest`](forklog_api::AdminRequest).
 
+mod api;
+mod budget;
+mod caller;
+mod connection;
+mod error;
+mod extract;
+mod probes;
 mod process_metrics;
 
-use std::io;
+use std::convert::Infallible;
 use std::sync::{Arc, OnceLock};
 
 use axum::Router;
-use axum::extract::{FromRequestParts, State};
-use axum::http::request::Parts;
-use axum::http::{StatusCode, header};
-use axum::response::IntoResponse;
+use axum::http::{HeaderValue, header};
+use axum::middleware::{from_fn_with_state, map_response};
+use axum::response::Response;
 use axum::routing::get;
+use forklog_api::NodeConfig;
+use forklog_env::Environment;
 use forklog_server::NodeHandle;
 use tokio::net::TcpListener;
 
-const OPENMETRICS_CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+use self::budget::Budgets;
 
 /// The node, once it has recovered. HTTP starts earlier, so that a liveness probe does not kill a
 /// node during a long recovery.
 pub type SharedNode = Arc<OnceLock<NodeHandle>>;
 
-/// Serves requests until the future is dropped.
-pub async fn serve_http(listener: TcpListener, node: SharedNode) -> io::Result<()> {
+struct Server {
+    environment: Environment,
+    node: SharedNode,
+    budgets: Budgets,
+    is_loopback: bool,
+}
+
+/// Serves requests until the future is dropped. Call it on `Pool::Background`.
+pub async fn serve_http(
+    environment: Environment,
+    config: NodeConfig,
+    listener: TcpListener,
+    node: SharedNode,
+) -> Infallible {
+    let server = Arc::new(Server {
+        environment: environment.clone(),
+        node: node.clone(),
+        budgets: Budgets::new(config.memory_limit_mb),
+        is_loopback: listener.local_addr().is_ok_and(|address| address.ip().is_loopback()),
+    });
+    let (api_routes, document) = api::create_routes();
     let router = Router::new()
-        .route("/healthz", get(async || "ok\n"))
-        .route("/readyz", get(check_readiness))
-        .route("/metrics", get(encode_metrics))
-        .with_state(node);
-    axum::serve(listener, router).await
+        .merge(api_routes)
+        .route_layer(from_fn_with_state(server, caller::authenticate))
+        .route("/openapi.json", get(document))
+        .merge(probes::create_routes(node))
+        .fallback(error::refuse_path)
+        .method_not_allowed_fallback(error::refuse_method)
+        .layer(map_response(add_security_headers));
+    connection::accept_connections(environment, listener, router).await
 }
 
-/// Extracts the node, or answers 503 while it recovers.
-struct StartedNode(NodeHandle);
-
-impl FromRequestParts<SharedNode> for StartedNode {
-    type Rejection = (StatusCode, &'static str);
-
-    async fn from_request_parts(_: &mut Parts, node: &SharedNode) -> Result<Self, Self::Rejection> {
-        let rejection = (StatusCode::SERVICE_UNAVAILABLE, "the node is recovering\n");
-        node.get().cloned().map(Self).ok_or(rejection)
-    }
-}
-
-async fn check_readiness(StartedNode(node): StartedNode) -> (StatusCode, String) {
-    match node.check_readiness() {
-        Ok(()) => (StatusCode::OK, "ok\n".into()),
-        Err(reason) => (StatusCode::SERVICE_UNAVAILABLE, reason + "\n"),
-    }
-}
-
-async fn encode_metrics(State(node): State<SharedNode>) -> impl IntoResponse {
-    // Counting thousands of file descriptors and encoding the text would delay other tasks.
-    let encode_text = move || {
-        // The node's text comes last because it ends with the end-of-file marker.
-        let node_text = node.get().map_or_else(|| "# EOF\n".into(), NodeHandle::encode_metrics);
-        process_metrics::encode_process_metrics() + &node_text
-    };
-    match tokio::task::spawn_blocking(encode_text).await {
-        Ok(text) => Ok(([(header::CONTENT_TYPE, OPENMETRICS_CONTENT_TYPE)], text)),
-        Err(error) => Err((StatusCode::INTERNAL_SERVER_ERROR, error.to_string())),
-    }
+/// Records are users' text, which a browser must never take for a page.
+async fn add_security_headers(mut response: Response) -> Response {
+    let headers = response.headers_mut();
+    headers.insert(header::X_CONTENT_TYPE_OPTIONS, HeaderValue::from_static("nosniff"));
+    headers.entry(header::CACHE_CONTROL).or_insert(HeaderValue::from_static("no-store"));
+    response
 }

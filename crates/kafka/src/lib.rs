@@ -19,6 +19,7 @@
 
 pub use kafka_protocol as protocol;
 
+pub mod partitioner;
 pub mod records;
 mod varint;
 pub mod wire;

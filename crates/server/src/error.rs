@@ -35,6 +35,14 @@ impl RequestError {
         Self::new(ResponseError::InvalidConfig, message)
     }
 
+    pub fn invalid_request(message: impl Display) -> Self {
+        Self::new(ResponseError::InvalidRequest, message)
+    }
+
+    pub fn is_not_found(&self) -> bool {
+        self.is(ResponseError::UnknownTopicOrPartition) || self.is(ResponseError::UnknownTopicId)
+    }
+
     pub fn is(&self, error: ResponseError) -> bool {
         self.code == error.code()
     }
@@ -92,7 +100,10 @@ impl From<AppendError> for RequestError {
             AppendError::OutOfOrderSequence { .. } => ResponseError::OutOfOrderSequenceNumber,
             AppendError::UnknownProducer => ResponseError::UnknownProducerId,
             AppendError::DuplicateSequence => ResponseError::DuplicateSequenceNumber,
-            AppendError::UnexpectedOffset { .. } => ResponseError::InvalidRecord,
+            AppendError::UnexpectedOffset { .. } | AppendError::IdempotencyKeyReused => {
+                ResponseError::InvalidRecord
+            }
+            AppendError::TooManyIdempotencyKeys => ResponseError::NotEnoughReplicas,
         };
         Self::new(code, error)
     }

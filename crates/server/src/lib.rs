@@ -9,6 +9,7 @@ mod forks;
 mod kafka;
 mod metrics;
 mod node;
+mod records;
 mod security;
 mod shards;
 mod startup;

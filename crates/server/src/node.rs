@@ -62,6 +62,7 @@ pub(crate) struct Node {
     pub controller: Option<Controller>,
     pub resolver: Resolver,
     pub admission: ForkAdmission,
+    pub scan_permits: crate::records::ScanPermits,
     pub metrics: Metrics,
 }
 

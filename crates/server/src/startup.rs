@@ -175,6 +175,7 @@ async fn open_node(environment: Environment, config: NodeConfig) -> io::Result<A
         map: ArcSwap::from_pointee(cluster::load_map(&environment, &config).await?),
         gossip: Gossip::new(&environment, status_listener),
         admission: ForkAdmission::new(budget.fork_responses),
+        scan_permits: Default::default(),
         metrics,
         environment,
         config,
@@ -234,6 +235,15 @@ impl NodeHandle {
             }
             None => Ok(Principal::from_client_id(client_name)),
         }
+    }
+
+    /// Whether an append to `name`, or an unfiltered read of it, is in the production class.
+    pub fn is_production_work(&self, principal: &Principal, name: &str) -> bool {
+        let topic = self.0.find_topic(&controller::TopicKey::Name(name.to_owned()));
+        topic.is_some_and(|topic| {
+            principal.get_class(&crate::forks::Target::Topic(topic))
+                == crate::node::TrafficClass::Production
+        })
     }
 
     pub async fn execute_admin(

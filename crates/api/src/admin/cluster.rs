@@ -1,8 +1,9 @@
 //! The status of a cluster.
 
 use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
 
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct ClusterStatus {
     pub cluster_id: String,
     pub controller_leader: Option<u32>,
@@ -14,7 +15,7 @@ pub struct ClusterStatus {
     pub problems: Vec<String>,
 }
 
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct NodeStatus {
     pub node_id: u32,
     pub kafka_address: String,
@@ -27,7 +28,7 @@ pub struct NodeStatus {
     pub fork_held_bytes: u64,
 }
 
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct ShardStatus {
     pub shard_id: u32,
     pub leader: Option<u32>,

@@ -1,15 +1,16 @@
 //! Descriptions of forks.
 
 use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
 
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct ForkPage {
     pub forks: Vec<ForkSummary>,
     /// The `after_name` of the next page, or `None` on the last page.
     pub next_name: Option<String>,
 }
 
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct ForkSummary {
     pub name: String,
     pub id: u64,
@@ -29,15 +30,24 @@ pub struct ForkSummary {
     pub expires_at_ms: Option<i64>,
 }
 
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct ForkDescription {
     pub summary: ForkSummary,
     pub partitions: Vec<ForkPartition>,
     pub usage: ForkUsage,
+    pub throttle: ThrottleState,
+}
+
+/// Whether work on a fork is now delayed or refused for the sake of production.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct ThrottleState {
+    pub is_throttled: bool,
+    /// One sentence for each cause.
+    pub reasons: Vec<String>,
 }
 
 /// A fork inherits `start_offset..fork_offset`, and its tail is `fork_offset..end_offset`.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct ForkPartition {
     pub partition: u32,
     pub start_offset: i64,
@@ -46,7 +56,7 @@ pub struct ForkPartition {
 }
 
 /// The disk that a fork holds, in bytes of one replica.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct ForkUsage {
     pub name: String,
     /// History that the fork can read and that retention has passed.

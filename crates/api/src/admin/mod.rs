@@ -5,13 +5,19 @@
 //! the JSON of `Result<AdminResponse, AdminError>`.
 
 mod cluster;
+mod fork_request;
 mod forks;
+mod records;
+mod topics;
 mod users;
 
 use serde::{Deserialize, Serialize};
 
 pub use self::cluster::*;
+pub use self::fork_request::*;
 pub use self::forks::*;
+pub use self::records::*;
+pub use self::topics::*;
 pub use self::users::*;
 
 pub const ADMIN_API_KEY: i16 = 10000;
@@ -20,6 +26,30 @@ pub const ADMIN_API_KEY: i16 = 10000;
 #[serde(rename_all = "snake_case")]
 pub enum AdminRequest {
     ClusterStatus,
+    /// Lists at most `limit` topics whose names sort after `after_name`, in name order.
+    ListTopics {
+        after_name: Option<String>,
+        limit: u32,
+    },
+    /// Returns the offsets of a topic or fork.
+    DescribeTopic {
+        name: String,
+    },
+    ReadRecords(ReadRequest),
+    /// Returns once the partition may have a record at `offset`, after `wait_ms` at the latest.
+    WaitForRecords {
+        name: String,
+        partition: u32,
+        offset: i64,
+        wait_ms: u32,
+    },
+    SearchRecords(SearchRequest),
+    AppendRecords(AppendRequest),
+    CreateFork(ForkRequest),
+    DiffFork(DiffRequest),
+    DropFork {
+        name: String,
+    },
     /// Lists at most `limit` forks whose names sort after `after_name`, in name order.
     ListForks {
         root_topic: Option<String>,
@@ -45,6 +75,15 @@ pub enum AdminRequest {
 #[serde(rename_all = "snake_case")]
 pub enum AdminResponse {
     ClusterStatus(ClusterStatus),
+    ListTopics(TopicPage),
+    DescribeTopic(TopicDescription),
+    ReadRecords(RecordPage),
+    WaitForRecords(()),
+    SearchRecords(SearchPage),
+    AppendRecords(AppendReceipt),
+    CreateFork(CreatedFork),
+    DiffFork(ForkDiff),
+    DropFork(()),
     ListForks(ForkPage),
     DescribeFork(ForkDescription),
     GetForkUsage(Vec<ForkUsage>),
@@ -56,15 +95,17 @@ pub enum AdminResponse {
 pub struct AdminError {
     pub kind: AdminErrorKind,
     pub message: String,
+    /// After a conflict with an `expected_offset`: where the partition ends.
+    pub end_offset: Option<i64>,
 }
 
 impl AdminError {
     pub fn new(kind: AdminErrorKind, message: impl Into<String>) -> Self {
-        Self { kind, message: message.into() }
+        Self { kind, message: message.into(), end_offset: None }
     }
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum AdminErrorKind {
     NotFound,
@@ -78,4 +119,19 @@ pub enum AdminErrorKind {
     /// The principal lacks a permission.
     Forbidden,
     AlreadyExists,
+    /// The state differs from what the request expects.
+    Conflict,
+    /// The key was used for another request.
+    IdempotencyKeyReused,
+    /// The offset is outside the partition's readable range.
+    OutOfRange,
+    TooLarge,
+    /// Load delays the request. A retry can succeed.
+    Throttled,
+}
+
+impl AdminErrorKind {
+    pub fn is_retriable(self) -> bool {
+        matches!(self, Self::Unavailable | Self::Throttled)
+    }
 }

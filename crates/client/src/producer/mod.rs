@@ -5,7 +5,6 @@
 //! until they are acknowledged.
 
 mod accumulator;
-mod partitioner;
 mod sender;
 mod window;
 
@@ -22,7 +21,7 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, OnceCell, Semaphore};
 
 use accumulator::{Accumulator, BatchResult};
-pub use partitioner::select_partition;
+pub use forklog_kafka::partitioner::select_partition;
 
 use crate::{Client, ClientError, ProducerIdentity, Result, TopicPartition};
 

@@ -151,6 +151,7 @@ pub async fn measure(
             created_at_ms: generator.time_ms,
             lease_ms: HOUR_MS,
             requires_idempotence: None,
+            request_digest: 0,
             configs: Vec::new(),
             prefixes: table_timer.measure(|| PrefixTable::new(&rows)),
             highest_term: 1,

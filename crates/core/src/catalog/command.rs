@@ -15,6 +15,7 @@ pub struct NewFork {
     /// -1 for no expiry.
     pub lease_ms: i64,
     pub requires_idempotence: Option<bool>,
+    pub request_digest: u64,
     pub configs: Vec<(String, String)>,
     /// Read from the parent's shards. Apply checks them against retention.
     pub prefixes: PrefixTable,

@@ -150,6 +150,7 @@ impl Catalog {
                 fork.highest_term,
             )),
             requires_idempotence: fork.requires_idempotence.or(requires_idempotence),
+            request_digest: fork.request_digest,
             configs: fork.configs,
             prefixes,
             name: fork.name,

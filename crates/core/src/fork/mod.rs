@@ -27,5 +27,7 @@ pub struct ForkDescriptor {
     pub requires_idempotence: Option<bool>,
     /// The configs that chose the prefixes, as they were given, except `fork.offsets`.
     pub configs: Vec<(String, String)>,
+    /// Identifies the request that created it, so that a repetition returns this fork.
+    pub request_digest: u64,
     pub prefixes: PrefixTable,
 }

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use forklog_kafka::records::StoredBatch;
 
-use super::{AppendError, AppendItem, AppendResult, Log, Shard};
+use super::{AppendCondition, AppendError, AppendItem, AppendResult, Appended, Log, Shard};
 use crate::LogId;
 
 pub(super) fn create_batch(term: u64, bytes: Bytes) -> StoredBatch {
@@ -22,6 +22,33 @@ impl Shard {
             }
             (log, _) => Ok(log),
         }
+    }
+
+    pub(super) fn append_if(
+        &mut self,
+        item: &AppendItem,
+        AppendCondition { expected_offset, idempotency_key }: AppendCondition,
+        batch: StoredBatch,
+        append_time_ms: i64,
+        on_change: &mut impl FnMut((LogId, Option<&StoredBatch>)),
+    ) -> AppendResult {
+        if let Some(key) = &idempotency_key {
+            let start_offset = self.get_writable_log(item)?.map_or(0, Log::get_start_offset);
+            if let Some(base_offset) = self.idempotency_keys.check_key(key, &mut self.changes)? {
+                return Ok(Appended { base_offset, start_offset });
+            }
+        }
+        expected_offset.map(|offset| self.check_end_offset(item, offset)).transpose()?;
+        let appended = self.append_batch(item, batch, append_time_ms, on_change)?;
+        if let Some(key) = &idempotency_key {
+            self.idempotency_keys.record_key(
+                key,
+                appended.base_offset,
+                append_time_ms,
+                &mut self.changes,
+            );
+        }
+        Ok(appended)
     }
 
     pub(super) fn check_end_offset(

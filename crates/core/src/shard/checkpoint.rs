@@ -6,6 +6,7 @@ use std::io;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use super::idempotency::{IdempotencyKeys, KeyDigest};
 use super::log::LogHeader;
 use super::producer::Producer;
 use super::{Chunk, Log, SealedChunks, Shard, find_log_mut};
@@ -26,6 +27,8 @@ pub(super) enum Key<'a> {
     DroppedOwner(TopicId),
     ClosedTopic(TopicId),
     Group(&'a [u8]),
+    /// The flag selects the table of fork work.
+    Idempotency(bool, KeyDigest),
 }
 
 type LogEntries = BTreeMap<LogId, (LogHeader, Vec<Chunk>, Vec<Producer>)>;
@@ -81,6 +84,7 @@ impl Shard {
     pub fn restore(shard_id: ShardId, entries: BTreeMap<Bytes, Bytes>) -> io::Result<Self> {
         let (mut shard, mut logs) = (Self { shard_id, ..Self::default() }, LogEntries::new());
         let (mut chunk_ids, mut dropped_ids) = (Vec::new(), Vec::new());
+        let mut idempotency_keys = Vec::new();
         let missing_log = |log_id| io::Error::other(format!("the checkpoint lacks {log_id:?}"));
         for (key, value) in entries {
             match postcard::from_bytes(&key).map_err(io::Error::other)? {
@@ -96,6 +100,9 @@ impl Shard {
                     let producer = decode(&value)?;
                     logs.get_mut(&log_id).ok_or_else(|| missing_log(log_id))?.2.push(producer);
                 }
+                Key::Idempotency(is_fork_work, digest) => {
+                    idempotency_keys.push((is_fork_work, digest, decode(&value)?))
+                }
                 Key::DroppedOwner(owner_id) => dropped_ids.push(owner_id),
                 Key::ClosedTopic(topic_id) => drop(shard.closed_topics.insert(topic_id)),
                 Key::Group(key) => {
@@ -110,6 +117,7 @@ impl Shard {
         for owner_id in dropped_ids {
             shard.owners.entry(owner_id).or_default().is_dropped = true;
         }
+        shard.idempotency_keys = IdempotencyKeys::restore(idempotency_keys);
         chunk_ids.sort_unstable();
         let list_ordinals = |ids: &[(u64, u32)]| (ids[0].0, ids.iter().map(|id| id.1).collect());
         shard.segments = chunk_ids.chunk_by(|a, b| a.0 == b.0).map(list_ordinals).collect();

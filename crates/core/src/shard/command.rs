@@ -7,7 +7,7 @@ use forklog_groups::GroupCommand;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use super::LogSource;
+use super::{IdempotencyKey, LogSource};
 use crate::{LogId, TopicId};
 
 /// Sorted and disjoint.
@@ -72,12 +72,20 @@ pub enum ShardCommand {
         topic_ids: Vec<TopicId>,
         before_ms: i64,
     },
-    /// Appends the batch that follows the command, only if the log ends at `expected_offset`.
+    /// Appends the batch that follows the command, if `condition` holds.
     AppendAt {
         append_time_ms: i64,
         item: AppendItem,
-        expected_offset: i64,
+        condition: AppendCondition,
     },
+}
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct AppendCondition {
+    /// The offset at which the log must end.
+    pub expected_offset: Option<i64>,
+    /// A retry with the same key gets its original offset.
+    pub idempotency_key: Option<IdempotencyKey>,
 }
 
 /// Encodes an entry that appends each validated batch. The cache keeps slices of this buffer.
@@ -121,6 +129,10 @@ pub enum AppendError {
     DuplicateSequence,
     #[error("expected_offset is {expected_offset}, but the partition ends at {end_offset}")]
     UnexpectedOffset { expected_offset: i64, end_offset: i64 },
+    #[error("the idempotency key was used for other records or another expected_offset")]
+    IdempotencyKeyReused,
+    #[error("the shard has too many recent idempotency keys; retry, or use expected_offset")]
+    TooManyIdempotencyKeys,
 }
 
 pub type AppendResult = Result<Appended, AppendError>;

@@ -7,6 +7,7 @@ mod checkpoint;
 mod chunks;
 mod command;
 mod deletion;
+mod idempotency;
 mod log;
 mod producer;
 mod read;
@@ -25,8 +26,12 @@ use self::cache::SegmentCache;
 pub use self::cache::{CachedBatch, SealedChunks};
 pub use self::chunks::Chunk;
 pub use self::command::{
-    AppendError, AppendItem, AppendResult, Appended, PinnedRanges, ShardCommand, ShardOutput,
-    TailOrigin, encode_append, encode_with_batches,
+    AppendCondition, AppendError, AppendItem, AppendResult, Appended, PinnedRanges, ShardCommand,
+    ShardOutput, TailOrigin, encode_append, encode_with_batches,
+};
+pub use self::idempotency::{
+    IDEMPOTENCY_KEY_LIFETIME_MS, IdempotencyKey, MAX_IDEMPOTENCY_KEY_COUNT,
+    MIN_IDEMPOTENCY_KEY_LIFETIME_MS,
 };
 pub use self::log::Log;
 pub use self::read::{Location, LogSource, ReadError};
@@ -71,6 +76,7 @@ pub struct Shard {
     closed_topics: BTreeSet<TopicId>,
     counters: Counters,
     groups: GroupStore,
+    idempotency_keys: idempotency::IdempotencyKeys,
     /// The live chunk ordinals of each segment, sorted, by seal index.
     segments: BTreeMap<u64, SmallVec<[u32; 4]>>,
     segment_bytes: u64,
@@ -106,11 +112,10 @@ impl Shard {
                 };
                 return ShardOutput::Appended(items.into_iter().map(append_item).collect());
             }
-            ShardCommand::AppendAt { append_time_ms, item, expected_offset } => {
+            ShardCommand::AppendAt { append_time_ms, item, condition } => {
                 let batch = create_batch(term, entry.slice_ref(rest));
-                let result = self
-                    .check_end_offset(&item, expected_offset)
-                    .and_then(|()| self.append_batch(&item, batch, append_time_ms, &mut on_change));
+                let result =
+                    self.append_if(&item, condition, batch, append_time_ms, &mut on_change);
                 return ShardOutput::Appended([result].into_iter().collect());
             }
             ShardCommand::AllocateProducerId { time_ms } => {

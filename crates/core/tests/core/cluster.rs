@@ -9,7 +9,8 @@ use forklog_core::catalog::{
 };
 use forklog_core::fork::{Prefix, PrefixTable};
 use forklog_core::shard::{
-    AppendItem, AppendResult, LogSource, ReadError, ShardCommand, ShardOutput, encode_with_batches,
+    AppendCondition, AppendItem, AppendResult, LogSource, ReadError, ShardCommand, ShardOutput,
+    encode_with_batches,
 };
 use forklog_core::{LogId, Placement, TopicId, encode};
 use forklog_kafka::records::{BatchBuilder, Compression, ProducerStamp};
@@ -32,6 +33,7 @@ pub fn describe_fork(name: &str, parent_id: TopicId, rows: &[(u32, Prefix)]) -> 
         created_at_ms: 0,
         lease_ms: -1,
         requires_idempotence: None,
+        request_digest: 0,
         configs: Vec::new(),
         prefixes: PrefixTable::new(rows),
         highest_term: 1,
@@ -196,8 +198,9 @@ impl Cluster {
         let append_time_ms = self.time_ms;
         let command = match expected_offset {
             None => ShardCommand::Append { append_time_ms, items: [item].into_iter().collect() },
-            Some(expected_offset) => {
-                ShardCommand::AppendAt { append_time_ms, item, expected_offset }
+            Some(_) => {
+                let condition = AppendCondition { expected_offset, idempotency_key: None };
+                ShardCommand::AppendAt { append_time_ms, item, condition }
             }
         };
         let entry = encode_with_batches(&command, &[batch]);

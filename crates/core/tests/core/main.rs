@@ -2,6 +2,7 @@
 
 mod cluster;
 mod conditional_appends;
+mod idempotency_keys;
 mod leases;
 mod model;
 mod placement;

@@ -158,6 +158,11 @@ impl DecodedBatch {
         Records::new(&self.header, self.log_append_time, &self.records)
     }
 
+    /// The bytes of the records after decompression.
+    pub fn get_size(&self) -> usize {
+        self.records.len()
+    }
+
     /// Returns a key, value or header of one of this batch's records as `Bytes`, without a copy.
     ///
     /// # Panics

@@ -35,7 +35,7 @@ pub(super) async fn renew_fork(
     ask_controller(node, ControllerRequest::GetForkSummary { fork_id }).await
 }
 
-pub(super) async fn resolve_fork(
+pub(crate) async fn resolve_fork(
     node: &Node,
     principal: &Principal,
     name: &str,
@@ -83,5 +83,6 @@ pub(super) async fn describe_fork(
         summary: ask_controller(node, ControllerRequest::GetForkSummary { fork_id }).await?,
         partitions: partitions.collect(),
         usage: usages.pop().unwrap_or_default(),
+        throttle: Default::default(),
     })
 }

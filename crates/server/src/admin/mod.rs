@@ -1,8 +1,10 @@
 //! Administration requests, and the node's health.
 
 mod cluster;
+mod fork_lifecycle;
 mod forks;
 mod readiness;
+mod topics;
 
 use std::sync::Arc;
 
@@ -10,10 +12,12 @@ use forklog_api::{AdminError, AdminErrorKind, AdminRequest, AdminResponse};
 use forklog_kafka::protocol::ResponseError;
 use serde::de::DeserializeOwned;
 
+pub(crate) use self::forks::resolve_fork;
 pub(crate) use self::readiness::check_readiness;
 use crate::controller::ControllerRequest;
 use crate::error::{RequestError, Result};
 use crate::node::{Node, TrafficClass};
+use crate::records;
 use crate::security::Principal;
 
 impl From<RequestError> for AdminError {
@@ -30,6 +34,11 @@ impl From<RequestError> for AdminError {
             ) => AdminErrorKind::Forbidden,
             Some(ResponseError::SaslAuthenticationFailed) => AdminErrorKind::Unauthenticated,
             Some(ResponseError::TopicAlreadyExists) => AdminErrorKind::AlreadyExists,
+            Some(ResponseError::OffsetOutOfRange) => AdminErrorKind::OutOfRange,
+            Some(ResponseError::MessageTooLarge) => AdminErrorKind::TooLarge,
+            Some(ResponseError::NotEnoughReplicas | ResponseError::ThrottlingQuotaExceeded) => {
+                AdminErrorKind::Throttled
+            }
             _ if error.is_retriable() => AdminErrorKind::Unavailable,
             _ => AdminErrorKind::InvalidArgument,
         };
@@ -50,6 +59,15 @@ fn is_open_to_all_roles(request: &AdminRequest) -> bool {
     matches!(
         request,
         AdminRequest::ClusterStatus
+            | AdminRequest::ListTopics { .. }
+            | AdminRequest::DescribeTopic { .. }
+            | AdminRequest::ReadRecords(_)
+            | AdminRequest::WaitForRecords { .. }
+            | AdminRequest::SearchRecords(_)
+            | AdminRequest::AppendRecords(_)
+            | AdminRequest::CreateFork(_)
+            | AdminRequest::DiffFork(_)
+            | AdminRequest::DropFork { .. }
             | AdminRequest::ListForks { .. }
             | AdminRequest::DescribeFork { .. }
             | AdminRequest::GetForkUsage { .. }
@@ -68,6 +86,36 @@ pub(crate) async fn execute(
     Ok(match request {
         AdminRequest::ClusterStatus => {
             AdminResponse::ClusterStatus(cluster::get_cluster_status(node).await)
+        }
+        AdminRequest::ListTopics { after_name, limit } => {
+            AdminResponse::ListTopics(topics::list_topics(node, principal, after_name, limit))
+        }
+        AdminRequest::DescribeTopic { name } => {
+            AdminResponse::DescribeTopic(topics::describe_topic(node, principal, name).await?)
+        }
+        AdminRequest::ReadRecords(request) => {
+            AdminResponse::ReadRecords(records::read_records(node, principal, request).await?)
+        }
+        AdminRequest::WaitForRecords { name, partition, offset, wait_ms } => {
+            AdminResponse::WaitForRecords(
+                records::wait_for_records(node, principal, (&name, partition), offset, wait_ms)
+                    .await?,
+            )
+        }
+        AdminRequest::SearchRecords(request) => {
+            AdminResponse::SearchRecords(records::search_records(node, principal, request).await?)
+        }
+        AdminRequest::AppendRecords(request) => {
+            AdminResponse::AppendRecords(records::append_records(node, principal, request).await?)
+        }
+        AdminRequest::CreateFork(request) => {
+            AdminResponse::CreateFork(fork_lifecycle::create_fork(node, principal, request).await?)
+        }
+        AdminRequest::DiffFork(request) => {
+            AdminResponse::DiffFork(records::diff_fork(node, principal, request).await?)
+        }
+        AdminRequest::DropFork { name } => {
+            AdminResponse::DropFork(fork_lifecycle::drop_fork(node, principal, &name).await?)
         }
         AdminRequest::ListForks { root_topic, after_name, limit } => {
             AdminResponse::ListForks(forks::list_forks(node, root_topic, after_name, limit).await?)

@@ -23,6 +23,14 @@ const MAX_DESCRIPTOR_BYTES: usize = 1 << 20;
 const RETENTION_RACE_TIMEOUT: Duration = Duration::from_secs(5);
 const RETENTION_RACE_DELAY: Duration = Duration::from_millis(10);
 
+/// Tells a repeated request from another one for the same name.
+pub(crate) fn compute_request_digest(
+    principal: &Principal,
+    configs: &BTreeMap<String, String>,
+) -> u64 {
+    u64::from_le_bytes(crate::records::compute_digest(&(&principal.name, configs)))
+}
+
 /// Returns the fork's ID, which is 0 with `is_dry_run`, and its partition count.
 pub(crate) async fn create_fork(
     node: &Arc<Node>,
@@ -40,7 +48,7 @@ pub(crate) async fn create_fork(
         );
         return Err(RequestError::new(ResponseError::InvalidPartitions, message));
     }
-    let options = ForkOptions::parse(&node.config, principal, configs, parent_partition_count)?;
+    let options = ForkOptions::parse(node, principal, configs, parent_partition_count)?;
     let default_point = options.timestamp.map_or(PointRequest::End, PointRequest::Timestamp);
     let get_point = |partition| {
         options.offsets.get(partition).map_or(default_point, |&offset| PointRequest::Offset(offset))
@@ -70,6 +78,7 @@ pub(crate) async fn create_fork(
             lease_ms: options.lease_ms,
             requires_idempotence: options.requires_idempotence,
             configs: options.stored_configs.clone(),
+            request_digest: compute_request_digest(principal, configs),
             prefixes,
             highest_term: view.get_highest_term(),
         };

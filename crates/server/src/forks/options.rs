@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use forklog_api::{
     FORK_HISTORY_MS, FORK_LEASE_MS, FORK_MODE, FORK_OFFSETS, FORK_PARENT, FORK_PARTITIONS,
     FORK_TIMESTAMP, NodeConfig, PRODUCER_IDEMPOTENCE_REQUIRED, parse_fork_offsets,
-    parse_partitions, parse_timestamp,
+    parse_partitions, parse_time,
 };
 use forklog_kafka::protocol::ResponseError;
 
@@ -53,11 +53,12 @@ pub(crate) fn list_inherited_partitions(fork: &forklog_core::fork::ForkDescripto
 
 impl ForkOptions {
     pub fn parse(
-        node_config: &NodeConfig,
+        node: &crate::node::Node,
         principal: &Principal,
         configs: &BTreeMap<String, String>,
         partition_count: u32,
     ) -> Result<Self> {
+        let (node_config, now_ms) = (&node.config, node.gossip.get_view().clock.get_time_ms());
         let mut options = Self {
             offsets: BTreeMap::new(),
             timestamp: None,
@@ -74,7 +75,7 @@ impl ForkOptions {
                 FORK_PARENT => {}
                 FORK_OFFSETS => options.offsets = parse_fork_offsets(value).map_err(invalid)?,
                 FORK_TIMESTAMP => {
-                    options.timestamp = Some(parse_timestamp(value).map_err(invalid)?)
+                    options.timestamp = Some(parse_time(value, now_ms).map_err(invalid)?)
                 }
                 FORK_PARTITIONS => {
                     options.partitions =

@@ -52,10 +52,21 @@ pub(crate) async fn query_points(
     points: &[(u32, PointRequest)],
     history_ms: Option<i64>,
 ) -> Result<Vec<(u32, Prefix)>> {
+    let query =
+        |target| async move { query_leaders(node, principal, &target, points, history_ms).await };
+    retry_on_target(node, target, query).await
+}
+
+/// Repeats `attempt` after a retriable error, with `target` validated again.
+pub(crate) async fn retry_on_target<T, F: Future<Output = Result<T>>>(
+    node: &Node,
+    target: &Target,
+    attempt: impl Fn(Target) -> F,
+) -> Result<T> {
     let deadline = Instant::now() + RETRY_TIMEOUT;
     let mut target = target.clone();
     loop {
-        match query_leaders(node, principal, &target, points, history_ms).await {
+        match attempt(target.clone()).await {
             Err(error)
                 if error.is_retriable()
                     && !error.is(ResponseError::UnknownTopicOrPartition)

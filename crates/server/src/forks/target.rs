@@ -69,7 +69,8 @@ impl Target {
         i32::try_from(u64::from(base) + term).unwrap_or(i32::MAX)
     }
 
-    pub fn check_partition(&self, partition: i32) -> Result<u32> {
+    pub fn check_partition(&self, partition: impl Into<i64>) -> Result<u32> {
+        let partition = partition.into();
         let partition_count = self.get_placement().partition_count;
         u32::try_from(partition).ok().filter(|&partition| partition < partition_count).ok_or_else(
             || {

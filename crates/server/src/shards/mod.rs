@@ -21,7 +21,7 @@ use tokio::sync::mpsc;
 
 pub(crate) use self::files::ShardFiles;
 pub(crate) use self::machine::ShardMachine;
-pub(crate) use self::reader::{LogReader, ReadPlan};
+pub(crate) use self::reader::{LogReader, ReadPlan, convert_batch_error};
 pub(crate) use self::requests::{ShardRequest, handle_request};
 pub(crate) use self::retention::advance_starts;
 pub(crate) use self::watchers::{LogChange, Subscriber, Watcher};

@@ -86,7 +86,7 @@ impl ReadPlan {
     }
 }
 
-fn convert_batch_error(error: BatchError) -> RequestError {
+pub(crate) fn convert_batch_error(error: BatchError) -> RequestError {
     RequestError::new(
         ResponseError::KafkaStorageError,
         format!("a stored batch is malformed: {error}"),

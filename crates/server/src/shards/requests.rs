@@ -35,6 +35,8 @@ pub(crate) enum ShardRequest {
     DescribeSegment { segment_id: SegmentId },
     /// The bytes.
     ReadSegment { segment_id: SegmentId, position: u64, length: u32 },
+    /// See `RecordRequest`.
+    Records(crate::records::PartitionRequest),
     /// The `AppendResult`.
     Append(DirectAppend),
 }
@@ -42,6 +44,7 @@ pub(crate) enum ShardRequest {
 pub(crate) async fn handle_request(node: &Arc<Node>, request: ShardRequest) -> Bytes {
     match request {
         ShardRequest::QueryPoints(query) => encode(&answer_point_query(node, query).await),
+        ShardRequest::Records(request) => crate::records::handle_request(node, request).await,
         ShardRequest::Append(append) => encode(&handle_direct_append(node, append).await),
         ShardRequest::AllocateProducerId { shard_id, class } => {
             let command = ShardCommand::AllocateProducerId {

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use forklog_core::ShardId;
-use forklog_core::shard::{AppendError, AppendItem, AppendResult, LogSource};
+use forklog_core::shard::{AppendCondition, AppendError, AppendItem, AppendResult, LogSource};
 use forklog_kafka::records::validate_batch;
 use serde::{Deserialize, Serialize};
 use smallvec::smallvec;
@@ -25,23 +25,22 @@ pub(crate) struct DirectAppend {
     source: LogSource,
     catalog_index: u64,
     batch: Bytes,
-    expected_offset: Option<i64>,
+    condition: AppendCondition,
 }
 
 impl Node {
-    /// Appends one encoded batch, only if the partition ends at `expected_offset` if that is given.
+    /// Appends one encoded batch, if `condition` holds.
     /// A batch with a producer ID is also deduplicated. The caller has authorized the write.
     ///
     /// The inner error is the shard's decision, and nothing was appended. After the outer error
     /// REQUEST_TIMED_OUT the outcome is unknown.
-    #[allow(dead_code)]
     pub(crate) async fn append_batch(
         self: &Arc<Self>,
         principal: &Principal,
         target: &Target,
-        partition: i32,
+        partition: impl Into<i64>,
         batch: Bytes,
-        expected_offset: Option<i64>,
+        condition: AppendCondition,
     ) -> Result<AppendResult> {
         let partition = target.check_partition(partition)?;
         check_batch_size(target, &batch)?;
@@ -56,7 +55,7 @@ impl Node {
             source: target.get_source(partition),
             catalog_index: target.get_catalog_index(),
             batch,
-            expected_offset,
+            condition,
         };
         self.call_shard_leader(class, shard_id, ShardRequest::Append(append)).await
     }
@@ -77,7 +76,7 @@ pub(crate) async fn handle_direct_append(
         items: smallvec![AppendItem::new(&source, append.catalog_index, &batch)],
         batches: smallvec![batch],
         byte_count,
-        expected_offset: append.expected_offset,
+        condition: Some(append.condition),
         ..ShardAppend::default()
     };
     let proposal = propose_append(node, class, shard_id, shard_append, deadline).await?;

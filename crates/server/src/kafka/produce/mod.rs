@@ -78,7 +78,7 @@ struct ShardAppend {
     partition_indexes: SmallVec<[usize; 2]>,
     byte_count: usize,
     /// The condition of an append of one batch.
-    expected_offset: Option<i64>,
+    condition: Option<forklog_core::shard::AppendCondition>,
 }
 
 impl Connection {

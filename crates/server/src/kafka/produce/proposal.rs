@@ -96,10 +96,10 @@ pub(super) async fn propose_append(
             .map_err(refusal)?;
     }
     let append_time_ms = node.gossip.get_view().clock.get_append_time_ms();
-    let command = match append.expected_offset {
+    let command = match append.condition {
         None => ShardCommand::Append { append_time_ms, items: append.items },
-        Some(expected_offset) => {
-            ShardCommand::AppendAt { append_time_ms, item: append.items.remove(0), expected_offset }
+        Some(condition) => {
+            ShardCommand::AppendAt { append_time_ms, item: append.items.remove(0), condition }
         }
     };
     let entry = encode_with_batches(&command, &append.batches);

@@ -1,4 +1,4 @@
-//! The Java client's mapping from keys to partitions.
+//! The common clients' mappings from keys to partitions.
 
 /// Returns the partition that Kafka's default partitioner selects for `key`.
 ///
@@ -6,6 +6,14 @@
 /// If `partition_count` is 0.
 pub fn select_partition(key: &[u8], partition_count: usize) -> i32 {
     ((hash_murmur2(key) & 0x7fff_ffff) as usize % partition_count) as i32
+}
+
+/// Returns the partition that librdkafka's default partitioner selects for a non-empty `key`.
+///
+/// # Panics
+/// If `partition_count` is 0.
+pub fn select_crc32_partition(key: &[u8], partition_count: usize) -> i32 {
+    (crc_fast::crc32_iso_hdlc(key) as usize % partition_count) as i32
 }
 
 fn hash_murmur2(key: &[u8]) -> u32 {

@@ -1,0 +1,72 @@
+//! The request to create a fork, as fields instead of topic configs.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use crate::{ForkSummary, Time, format_fork_offsets, topic_config as config};
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct ForkRequest {
+    #[schema(pattern = "^[A-Za-z0-9._-]{1,249}$")]
+    pub name: String,
+    /// The topic or fork to branch from.
+    pub parent: String,
+    /// Fork points by partition. The default is `timestamp`, or else the end.
+    #[schema(example = json!({"0": 1200}))]
+    pub offsets: Option<BTreeMap<u32, i64>>,
+    /// The fork point is the first offset at or after this time.
+    pub timestamp: Option<Time>,
+    /// The partitions to inherit. The others start empty. The default is all.
+    pub partitions: Option<PartitionSelection>,
+    /// Inherit only this much history before the fork point.
+    #[schema(minimum = 0)]
+    pub history_ms: Option<i64>,
+    /// Drop the fork after this long without use, or -1 for never. The default is an hour.
+    pub lease_ms: Option<i64>,
+    /// `severed`, which is the default, or `continuous`.
+    pub mode: Option<String>,
+    /// Further topic configs, such as `producer.idempotence.required`.
+    pub configs: Option<BTreeMap<String, String>>,
+}
+
+/// A list of partitions, or a text such as `0-9,42`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(untagged, expecting = "expected a list of partitions, or a text such as 0-9,42")]
+pub enum PartitionSelection {
+    List(Vec<u32>),
+    Text(String),
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct CreatedFork {
+    #[serde(flatten)]
+    pub summary: ForkSummary,
+    /// False if an earlier, equal request created it.
+    pub is_new: bool,
+}
+
+impl ForkRequest {
+    /// A field overrides the entry of `configs` that it stands for.
+    pub fn to_configs(&self) -> BTreeMap<String, String> {
+        let partitions = self.partitions.as_ref().map(|selection| match selection {
+            PartitionSelection::List(partitions) => {
+                partitions.iter().map(u32::to_string).collect::<Vec<_>>().join(",")
+            }
+            PartitionSelection::Text(text) => text.clone(),
+        });
+        let fields = [
+            (config::FORK_PARENT, Some(self.parent.clone())),
+            (config::FORK_OFFSETS, self.offsets.as_ref().map(format_fork_offsets)),
+            (config::FORK_TIMESTAMP, self.timestamp.as_ref().map(|time| time.0.clone())),
+            (config::FORK_PARTITIONS, partitions),
+            (config::FORK_HISTORY_MS, self.history_ms.map(|value| value.to_string())),
+            (config::FORK_LEASE_MS, self.lease_ms.map(|value| value.to_string())),
+            (config::FORK_MODE, self.mode.clone()),
+        ];
+        let fields = fields.into_iter().filter_map(|(name, value)| Some((name.into(), value?)));
+        self.configs.clone().into_iter().flatten().chain(fields).collect()
+    }
+}

@@ -1,0 +1,188 @@
+//! Requests that read, search, append and compare records.
+
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use crate::{Blob, NewRecord, Record, Time};
+
+pub const MAX_PAGE_RECORD_COUNT: u32 = 10_000;
+pub const MAX_PAGE_BYTES: u32 = 4 << 20;
+pub const MAX_WAIT_MS: u32 = 20_000;
+pub const MAX_IDEMPOTENCY_KEY_LENGTH: usize = 255;
+
+/// A page ends at either limit, but has at least one record if any matches.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PageLimits {
+    /// From 1 to [`MAX_PAGE_RECORD_COUNT`].
+    pub record_count: u32,
+    /// From 1 to [`MAX_PAGE_BYTES`], as [`Record::get_size`] counts them.
+    pub byte_count: u32,
+    /// Longer values are cut to this length.
+    pub max_value_bytes: Option<u32>,
+}
+
+/// A record matches if it meets every condition.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RecordFilter {
+    pub key: Option<Blob>,
+    /// Each name must be present, with the value if one is given.
+    pub headers: Vec<(Blob, Option<Blob>)>,
+    /// The lowest timestamp.
+    pub since: Option<Time>,
+    /// Timestamps must be below it.
+    pub until: Option<Time>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReadRequest {
+    pub name: String,
+    pub partition: u32,
+    /// The default is the partition's start. A negative offset counts from its end.
+    pub offset: Option<i64>,
+    /// Only records below this offset.
+    pub end_offset: Option<i64>,
+    pub filter: RecordFilter,
+    pub limits: PageLimits,
+    /// Makes it fork work. A read with a filter always is.
+    pub is_low_priority: bool,
+    /// The `topic_id` of an earlier page. The read fails if the name now denotes another log.
+    pub expected_id: Option<u64>,
+}
+
+impl ReadRequest {
+    /// Reads all records from the partition's start.
+    pub fn new(name: String, partition: u32, limits: PageLimits) -> Self {
+        Self {
+            name,
+            partition,
+            offset: None,
+            end_offset: None,
+            filter: RecordFilter::default(),
+            limits,
+            is_low_priority: false,
+            expected_id: None,
+        }
+    }
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct RecordPage {
+    pub records: Vec<Record>,
+    /// The `offset` of the next page. With a filter, a page can be empty before the end.
+    pub next_offset: i64,
+    /// The partition's first readable offset.
+    pub start_offset: i64,
+    /// The offset after the partition's last record.
+    pub end_offset: i64,
+    /// The ID of the topic or fork. A name that is dropped and created again gets another.
+    pub topic_id: u64,
+    /// The bytes of records that the node examined.
+    pub scanned_bytes: u64,
+}
+
+/// How a producer maps keys to partitions.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Partitioner {
+    /// The default of the Java client, kafka-python, aiokafka, kafkajs and forklog.
+    Murmur2,
+    /// The default of librdkafka, and so of confluent-kafka.
+    Crc32,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SearchRequest {
+    pub name: String,
+    /// Such as `0-9,42`. The default is all.
+    pub partitions: Option<String>,
+    /// Searches only the partition to which it maps the filter's key.
+    pub partitioner: Option<Partitioner>,
+    pub filter: RecordFilter,
+    pub limits: PageLimits,
+    /// The `next_cursor` of the previous page of the same search.
+    pub cursor: Option<String>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct SearchPage {
+    /// In partition order, and then in offset order.
+    pub records: Vec<Record>,
+    /// Null on the last page. The work for a page is bounded, so an earlier page can be empty.
+    pub next_cursor: Option<String>,
+    /// The selected partitions that have not been searched to their end.
+    pub remaining_partition_count: u32,
+    /// The bytes of records that the nodes examined.
+    pub scanned_bytes: u64,
+}
+
+/// Appends records as one batch. It needs `idempotency_key`, `expected_offset` or both.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AppendRequest {
+    pub name: String,
+    /// The default is the partition that Murmur2 selects for the records' keys.
+    pub partition: Option<u32>,
+    pub records: Vec<NewRecord>,
+    pub idempotency_key: Option<String>,
+    pub expected_offset: Option<i64>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct AppendReceipt {
+    pub partition: u32,
+    /// The offset of the first record.
+    pub base_offset: i64,
+    /// The offset after the last record.
+    pub next_offset: i64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DiffRequest {
+    pub name: String,
+    /// The page starts at this partition.
+    pub first_partition: u32,
+    /// The most partitions in the page.
+    pub partition_limit: u32,
+    /// The most records from each side of each partition. It can be 0.
+    pub record_limit: u32,
+    /// The page ends once its records have this many bytes.
+    pub max_bytes: u32,
+    pub max_value_bytes: Option<u32>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct ForkDiff {
+    pub name: String,
+    pub parent_name: String,
+    /// False if the parent was dropped, or the caller may not read it.
+    pub is_parent_readable: bool,
+    /// The fork's own records, in all partitions.
+    pub fork_record_count: i64,
+    /// The parent's records from the fork points on, in all inherited partitions.
+    pub parent_record_count: i64,
+    pub changed_partition_count: u32,
+    /// A page of the partitions in which either side has records from the fork point on.
+    pub partitions: Vec<PartitionDiff>,
+    /// The `first_partition` of the next page, or null on the last page.
+    pub next_partition: Option<u32>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct PartitionDiff {
+    pub partition: u32,
+    /// The two sides have the same records below this offset.
+    pub fork_offset: i64,
+    pub fork: DiffSide,
+    /// Null if the parent is not readable, or the fork did not inherit the partition.
+    pub parent: Option<DiffSide>,
+}
+
+/// What a fork or its parent has appended to a partition since the fork point.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct DiffSide {
+    pub record_count: i64,
+    /// The fork point, or a later offset if retention has passed it.
+    pub start_offset: i64,
+    pub end_offset: i64,
+    /// The first of those records. Read the partition for the rest.
+    pub records: Vec<Record>,
+}

@@ -1,0 +1,37 @@
+//! Lists and descriptions of topics.
+
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct TopicPage {
+    pub topics: Vec<TopicSummary>,
+    /// Null on the last page.
+    pub next_cursor: Option<String>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct TopicSummary {
+    pub name: String,
+    pub partition_count: u32,
+    /// Null if records never expire.
+    pub retention_ms: Option<i64>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct TopicDescription {
+    pub name: String,
+    pub is_fork: bool,
+    pub partition_count: u32,
+    /// The readable records of all partitions.
+    pub record_count: i64,
+    pub partitions: Vec<PartitionOffsets>,
+}
+
+/// A partition's readable records are `start_offset..end_offset`.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct PartitionOffsets {
+    pub partition: u32,
+    pub start_offset: i64,
+    pub end_offset: i64,
+}

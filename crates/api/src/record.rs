@@ -1,0 +1,176 @@
+//! Records as the HTTP API, MCP and the administration requests carry them.
+
+use std::borrow::Cow;
+use std::fmt;
+
+use base64::prelude::{BASE64_STANDARD, Engine};
+use bytes::Bytes;
+use serde::de::{self, MapAccess, Visitor};
+use serde::ser::SerializeMap;
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use utoipa::openapi::schema::{AdditionalProperties, ObjectBuilder, OneOfBuilder, Type};
+use utoipa::openapi::{RefOr, Schema};
+use utoipa::{PartialSchema, ToSchema};
+
+const BASE64_FIELD: &str = "base64";
+
+/// A key, a value or a part of a header. In JSON it is a string if it is valid UTF-8, and otherwise
+/// `{"base64": "..."}`. Binary formats carry the bytes themselves.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Blob(pub Bytes);
+
+impl Blob {
+    pub fn from_base64(text: &str) -> Result<Self, String> {
+        let bytes = BASE64_STANDARD.decode(text);
+        bytes.map(|bytes| Self(bytes.into())).map_err(|error| format!("invalid base64: {error}"))
+    }
+
+    /// Copies at most `max_length` bytes. Text is cut between characters, so that it stays text.
+    pub fn copy_prefix(bytes: &[u8], max_length: usize) -> Self {
+        let length = match bytes.len() > max_length {
+            true => str::from_utf8(bytes).map_or(max_length, |s| s.floor_char_boundary(max_length)),
+            false => bytes.len(),
+        };
+        bytes[..length].into()
+    }
+}
+
+impl From<&[u8]> for Blob {
+    fn from(bytes: &[u8]) -> Self {
+        Self(Bytes::copy_from_slice(bytes))
+    }
+}
+
+impl From<String> for Blob {
+    fn from(text: String) -> Self {
+        Self(text.into())
+    }
+}
+
+impl std::ops::Deref for Blob {
+    type Target = [u8];
+
+    fn deref(&self) -> &[u8] {
+        &self.0
+    }
+}
+
+impl Serialize for Blob {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        if !serializer.is_human_readable() {
+            return serializer.serialize_bytes(self);
+        }
+        if let Ok(text) = str::from_utf8(self) {
+            return serializer.serialize_str(text);
+        }
+        let mut map = serializer.serialize_map(Some(1))?;
+        map.serialize_entry(BASE64_FIELD, &BASE64_STANDARD.encode(&self.0))?;
+        map.end()
+    }
+}
+
+struct BlobVisitor;
+
+impl<'de> Visitor<'de> for BlobVisitor {
+    type Value = Blob;
+
+    fn expecting(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        formatter.write_str(r#"a string, or {"base64": "..."} for binary data"#)
+    }
+
+    fn visit_str<E: de::Error>(self, text: &str) -> Result<Blob, E> {
+        Ok(text.as_bytes().into())
+    }
+
+    fn visit_map<M: MapAccess<'de>>(self, mut map: M) -> Result<Blob, M::Error> {
+        let other_object = || {
+            de::Error::custom(
+                r#"an object here must be {"base64": "..."}; send a JSON document as a string"#,
+            )
+        };
+        if map.next_key::<String>()?.as_deref() != Some(BASE64_FIELD) {
+            return Err(other_object());
+        }
+        let blob = Blob::from_base64(&map.next_value::<String>()?).map_err(de::Error::custom)?;
+        map.next_key::<de::IgnoredAny>()?.map_or(Ok(blob), |_| Err(other_object()))
+    }
+}
+
+impl<'de> Deserialize<'de> for Blob {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        match deserializer.is_human_readable() {
+            true => deserializer.deserialize_any(BlobVisitor),
+            false => Bytes::deserialize(deserializer).map(Self),
+        }
+    }
+}
+
+impl PartialSchema for Blob {
+    fn schema() -> RefOr<Schema> {
+        let create_string = || ObjectBuilder::new().schema_type(Type::String);
+        let base64_pattern =
+            "^([A-Za-z0-9+/]{4})*([A-Za-z0-9+/][AQgw]==|[A-Za-z0-9+/]{2}[AEIMQUYcgkosw048]=)?$";
+        let binary = ObjectBuilder::new()
+            .property(BASE64_FIELD, create_string().pattern(Some(base64_pattern)))
+            .required(BASE64_FIELD)
+            .additional_properties(Some(AdditionalProperties::FreeForm(false)));
+        OneOfBuilder::new()
+            .description(Some("UTF-8 text as a string, or any bytes in standard base64."))
+            .item(create_string())
+            .item(binary)
+            .into()
+    }
+}
+
+impl ToSchema for Blob {
+    fn name() -> Cow<'static, str> {
+        "Blob".into()
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Header {
+    pub key: Blob,
+    pub value: Option<Blob>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Record {
+    pub partition: u32,
+    pub offset: i64,
+    pub timestamp_ms: i64,
+    pub key: Option<Blob>,
+    pub value: Option<Blob>,
+    /// The length of the whole value in bytes, also if `max_value_bytes` has cut `value`.
+    pub value_size: u32,
+    pub headers: Vec<Header>,
+}
+
+impl Record {
+    /// What the record counts toward the byte limit of a page.
+    pub fn get_size(&self) -> usize {
+        /// About the JSON of a record, or of a header, without its fields' contents.
+        const OVERHEAD_BYTES: [usize; 2] = [112, 24];
+        let get_length = |blob: &Option<Blob>| blob.as_ref().map_or(0, |blob| blob.len());
+        let get_header_size =
+            |header: &Header| OVERHEAD_BYTES[1] + header.key.len() + get_length(&header.value);
+        OVERHEAD_BYTES[0]
+            + get_length(&self.key)
+            + get_length(&self.value)
+            + self.headers.iter().map(get_header_size).sum::<usize>()
+    }
+}
+
+/// A record to append.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct NewRecord {
+    pub key: Option<Blob>,
+    pub value: Option<Blob>,
+    #[serde(default)]
+    pub headers: Vec<Header>,
+    /// Epoch milliseconds. The default is the cluster's time.
+    #[schema(minimum = 0)]
+    pub timestamp_ms: Option<i64>,
+}

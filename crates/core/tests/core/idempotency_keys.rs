@@ -1,0 +1,90 @@
+//! Appends with an idempotency key.
+
+use forklog_core::LogId;
+use forklog_core::shard::{
+    AppendCondition, AppendError, AppendItem, IDEMPOTENCY_KEY_LIFETIME_MS, IdempotencyKey,
+    MAX_IDEMPOTENCY_KEY_COUNT, MIN_IDEMPOTENCY_KEY_LIFETIME_MS, ShardCommand, ShardOutput,
+    encode_with_batches,
+};
+use forklog_kafka::records::ProducerStamp;
+
+use crate::cluster::build_batch;
+use crate::replica::Replica;
+
+fn create_key(index: usize, time_ms: i64) -> IdempotencyKey {
+    let key_digest = (index as u128).to_le_bytes();
+    IdempotencyKey {
+        key_digest,
+        request_digest: 1,
+        is_fork_work: true,
+        expiry_time_ms: Some(time_ms),
+    }
+}
+
+/// Appends one record, and returns its offset.
+fn append(
+    replica: &mut Replica,
+    key: IdempotencyKey,
+    expected_offset: Option<i64>,
+) -> Result<i64, AppendError> {
+    let batch = build_batch(&[7], ProducerStamp::NONE);
+    let log_id = LogId { owner_id: 1, partition: 0 };
+    let command = ShardCommand::AppendAt {
+        append_time_ms: key.expiry_time_ms.unwrap_or(i64::MAX),
+        item: AppendItem { log_id, tail_origin: None, batch_size: batch.len() as u32 },
+        condition: AppendCondition { expected_offset, idempotency_key: Some(key) },
+    };
+    match replica.apply(&encode_with_batches(&command, &[batch])) {
+        ShardOutput::Appended(results) => results[0].map(|appended| appended.base_offset),
+        output => panic!("an append returned {output:?}"),
+    }
+}
+
+#[test]
+fn answers_a_retry_with_its_original_offset() {
+    let (mut replica, key) = (Replica::new(0), create_key(1, 0));
+    assert!(append(&mut replica, key, Some(5)).is_err(), "a refused append does not use its key");
+    assert_eq!(append(&mut replica, key, Some(0)), Ok(0));
+    assert_eq!(append(&mut replica, create_key(2, 0), None), Ok(1));
+    replica.take_checkpoint();
+    replica.restart();
+    assert_eq!(append(&mut replica, key, Some(0)), Ok(0));
+    let reused_key = IdempotencyKey { request_digest: 2, ..key };
+    assert_eq!(append(&mut replica, reused_key, None), Err(AppendError::IdempotencyKeyReused));
+}
+
+#[test]
+fn forgets_a_key_only_after_its_lifetime() {
+    let (mut replica, lifetime_ms) = (Replica::new(0), IDEMPOTENCY_KEY_LIFETIME_MS);
+    append(&mut replica, create_key(0, 0), None).unwrap();
+    append(&mut replica, create_key(1, lifetime_ms - 1), None).unwrap();
+    let key_of_wrong_clock = IdempotencyKey { expiry_time_ms: None, ..create_key(2, 0) };
+    append(&mut replica, key_of_wrong_clock, None).unwrap();
+    assert_eq!(append(&mut replica, create_key(0, 0), None), Ok(0));
+    replica.take_checkpoint();
+    append(&mut replica, create_key(3, lifetime_ms), None).unwrap();
+    replica.take_checkpoint();
+    replica.restart();
+    assert_eq!(append(&mut replica, create_key(1, lifetime_ms), None), Ok(1));
+    assert_eq!(append(&mut replica, create_key(0, lifetime_ms), None), Ok(4));
+}
+
+#[test]
+fn refuses_a_new_key_before_it_forgets_a_recent_one() {
+    let (mut replica, count) = (Replica::new(0), MAX_IDEMPOTENCY_KEY_COUNT);
+    for index in (0..count).rev() {
+        append(&mut replica, create_key(index, (index / 64) as i64), None).unwrap();
+    }
+    let mut restored = Replica::new(0);
+    replica.take_checkpoint();
+    restored.entries = replica.entries.clone();
+    restored.restart();
+    for replica in [&mut replica, &mut restored] {
+        let early_key = create_key(count, MIN_IDEMPOTENCY_KEY_LIFETIME_MS - 1);
+        assert_eq!(append(replica, early_key, None), Err(AppendError::TooManyIdempotencyKeys));
+        assert!(append(replica, IdempotencyKey { is_fork_work: false, ..early_key }, None).is_ok());
+        assert!(append(replica, create_key(count, MIN_IDEMPOTENCY_KEY_LIFETIME_MS), None).is_ok());
+        replica.take_checkpoint();
+    }
+    assert!(replica.entries == restored.entries, "a restored replica expires the same key");
+}

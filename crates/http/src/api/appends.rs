@@ -1,0 +1,100 @@
+//! Appends records.
+
+use axum::body::Body;
+use axum::http::HeaderMap;
+use axum::{Extension, Json};
+use forklog_api::{AppendReceipt, AppendRequest, NewRecord};
+use serde::Deserialize;
+use utoipa::{IntoParams, ToSchema};
+
+use super::reads::PartitionPath;
+use super::topics::NamePath;
+use crate::caller::{Caller, execute, get_header};
+use crate::error::{ApiResult, create_invalid_argument};
+use crate::extract::{Path, Query, parse_json};
+
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+struct AppendBody {
+    #[schema(min_items = 1)]
+    records: Vec<NewRecord>,
+    /// Appends only if the partition ends at this offset.
+    #[schema(minimum = 0)]
+    expected_offset: Option<i64>,
+}
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub(super) struct AppendParameters {
+    /// The same as the field of the body.
+    #[param(minimum = 0)]
+    expected_offset: Option<i64>,
+}
+
+#[derive(IntoParams)]
+#[into_params(parameter_in = Header)]
+#[expect(dead_code)]
+struct AppendHeaders {
+    /// A unique text, such as a UUID. A retry with it returns the first result and appends nothing.
+    #[param(rename = "Idempotency-Key", min_length = 1, max_length = 255, nullable = false)]
+    idempotency_key: Option<String>,
+}
+
+async fn append(
+    caller: Caller,
+    (name, partition): (String, Option<u32>),
+    parameters: AppendParameters,
+    headers: HeaderMap,
+    body: Body,
+) -> ApiResult<Json<AppendReceipt>> {
+    let idempotency_key = get_header(&headers, "idempotency-key")?.map(str::to_owned);
+    let class = caller.get_class(&name);
+    let receipt = caller.clone().spawn_work(class, async move {
+        let (body, _reservation) = caller.read_body(class, body).await?;
+        let AppendBody { records, expected_offset } = parse_json(&body)?;
+        drop(body);
+        if expected_offset.zip(parameters.expected_offset).is_some_and(|(a, b)| a != b) {
+            return Err(create_invalid_argument(
+                "the body and the query differ in expected_offset",
+            ));
+        }
+        let expected_offset = expected_offset.or(parameters.expected_offset);
+        let request = AppendRequest { name, partition, records, idempotency_key, expected_offset };
+        execute!(caller, AppendRecords(request))
+    });
+    Ok(Json(receipt.await?))
+}
+
+/// Append records to a partition of a topic or fork
+///
+/// The records are appended together or not at all. The request needs an `Idempotency-Key` or an
+/// `expected_offset`, so that a retry cannot append them twice.
+#[utoipa::path(post, path = "/v1/topics/{name}/partitions/{index}/records", tag = "records",
+    params(PartitionPath, AppendHeaders, AppendParameters), request_body = AppendBody,
+    responses((status = OK, body = AppendReceipt, description = "The records are durable")))]
+pub(super) async fn append_records(
+    Extension(caller): Extension<Caller>,
+    Path(PartitionPath { name, index }): Path<PartitionPath>,
+    Query(parameters): Query<AppendParameters>,
+    headers: HeaderMap,
+    body: Body,
+) -> ApiResult<Json<AppendReceipt>> {
+    append(caller, (name, Some(index)), parameters, headers, body).await
+}
+
+/// Append records to the partition of their key
+///
+/// All keys must map to one partition, by Murmur2 as in the Java client.
+#[utoipa::path(post, path = "/v1/topics/{name}/records", tag = "records",
+    params(NamePath, AppendHeaders, AppendParameters), request_body = AppendBody,
+    responses((status = OK, body = AppendReceipt, description = "The records are durable")))]
+pub(super) async fn append_records_by_key(
+    Extension(caller): Extension<Caller>,
+    Path(NamePath { name }): Path<NamePath>,
+    Query(parameters): Query<AppendParameters>,
+    headers: HeaderMap,
+    body: Body,
+) -> ApiResult<Json<AppendReceipt>> {
+    append(caller, (name, None), parameters, headers, body).await
+}

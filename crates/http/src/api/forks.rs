@@ -1,0 +1,193 @@
+//! Creates, inspects, renews, compares and drops forks.
+
+use axum::http::StatusCode;
+use axum::response::Response;
+use axum::{Extension, Json};
+use forklog_api::{
+    CreatedFork, DiffRequest, ForkDescription, ForkDiff, ForkPartition, ForkRequest, ForkSummary,
+    ForkUsage, ThrottleState,
+};
+use serde::{Deserialize, Serialize};
+use utoipa::{IntoParams, ToSchema};
+
+use super::create_reserved_response;
+use super::reads::DEFAULT_PAGE_BYTES;
+use super::topics::{DEFAULT_LIST_LIMIT, NamePath};
+use crate::caller::{Caller, execute};
+use crate::connection::WorkClass;
+use crate::error::ApiResult;
+use crate::extract::{JsonBody, Path, Query};
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub(super) struct ListParameters {
+    /// Only the forks that descend from this topic.
+    topic: Option<String>,
+    /// The `next_cursor` of the previous page.
+    cursor: Option<String>,
+    #[param(default = 1000, minimum = 1, maximum = 10000)]
+    limit: Option<u32>,
+}
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub(super) struct UsageParameters {
+    #[param(default = 1000, minimum = 1, maximum = 10000)]
+    limit: Option<u32>,
+}
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub(super) struct DiffParameters {
+    /// The `next_partition` of the previous page.
+    #[param(maximum = 4294967295_u32)]
+    first_partition: Option<u32>,
+    /// The most partitions in the page.
+    #[param(default = 100, minimum = 1, maximum = 10000)]
+    partition_limit: Option<u32>,
+    /// The most records from each side of each partition.
+    #[param(default = 10, maximum = 10000)]
+    record_limit: Option<u32>,
+    /// The page ends once its records have this many bytes.
+    #[param(default = 1048576, minimum = 1, maximum = 4194304)]
+    max_bytes: Option<u32>,
+    /// Cuts longer values to this many bytes.
+    #[param(maximum = 4294967295_u32)]
+    max_value_bytes: Option<u32>,
+}
+
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub(super) struct Renewal {
+    /// A new length for the lease, or -1 for no expiry.
+    lease_ms: Option<i64>,
+}
+
+#[derive(Serialize, ToSchema)]
+pub(super) struct ForkList {
+    forks: Vec<ForkSummary>,
+    /// Null on the last page.
+    next_cursor: Option<String>,
+}
+
+#[derive(Serialize, ToSchema)]
+pub(super) struct UsageList {
+    forks: Vec<ForkUsage>,
+}
+
+#[derive(Serialize, ToSchema)]
+pub(super) struct Fork {
+    #[serde(flatten)]
+    summary: ForkSummary,
+    /// The partitions that have, or had, any record.
+    partitions: Vec<ForkPartition>,
+    /// History that the fork can read and that retention has passed, in one replica.
+    pinned_bytes: u64,
+    /// What dropping this fork alone would free.
+    exclusive_bytes: u64,
+    /// The fork's own records.
+    tail_bytes: u64,
+    throttle: ThrottleState,
+}
+
+/// Create a fork of a topic or of another fork
+#[utoipa::path(post, path = "/v1/forks", tag = "forks", request_body = ForkRequest, responses(
+    (status = CREATED, body = CreatedFork, description = "The new fork"),
+    (status = OK, body = CreatedFork, description = "The fork that the same request created"),
+))]
+pub(super) async fn create_fork(
+    Extension(caller): Extension<Caller>,
+    JsonBody(request): JsonBody<ForkRequest>,
+) -> ApiResult<(StatusCode, Json<CreatedFork>)> {
+    let fork = execute!(caller, CreateFork(request))?;
+    Ok((if fork.is_new { StatusCode::CREATED } else { StatusCode::OK }, Json(fork)))
+}
+
+/// List forks, in name order
+#[utoipa::path(get, path = "/v1/forks", tag = "forks", params(ListParameters),
+    responses((status = OK, body = ForkList, description = "A page of forks")))]
+pub(super) async fn list_forks(
+    Extension(caller): Extension<Caller>,
+    Query(ListParameters { topic, cursor, limit }): Query<ListParameters>,
+) -> ApiResult<Response> {
+    const SUMMARY_BYTES: u32 = 400;
+    let limit = limit.unwrap_or(DEFAULT_LIST_LIMIT);
+    let byte_count = limit.saturating_mul(SUMMARY_BYTES);
+    let reservation = caller.get_budgets().reserve_bytes(WorkClass::Fork, byte_count).await?;
+    let page = execute!(caller, ListForks { root_topic: topic, after_name: cursor, limit })?;
+    let list = ForkList { forks: page.forks, next_cursor: page.next_name };
+    Ok(create_reserved_response(reservation, &list))
+}
+
+/// Get a fork's offsets, expiry, disk usage and throttle state
+#[utoipa::path(get, path = "/v1/forks/{name}", tag = "forks", params(NamePath),
+    responses((status = OK, body = Fork, description = "The fork")))]
+pub(super) async fn describe_fork(
+    Extension(caller): Extension<Caller>,
+    Path(NamePath { name }): Path<NamePath>,
+) -> ApiResult<Json<Fork>> {
+    let ForkDescription { summary, partitions, usage, throttle } =
+        execute!(caller, DescribeFork { name })?;
+    let ForkUsage { pinned_bytes, exclusive_bytes, tail_bytes, .. } = usage;
+    Ok(Json(Fork { summary, partitions, pinned_bytes, exclusive_bytes, tail_bytes, throttle }))
+}
+
+/// Drop a fork; its children stay whole
+#[utoipa::path(delete, path = "/v1/forks/{name}", tag = "forks", params(NamePath),
+    responses((status = NO_CONTENT, description = "The fork is dropped")))]
+pub(super) async fn drop_fork(
+    Extension(caller): Extension<Caller>,
+    Path(NamePath { name }): Path<NamePath>,
+) -> ApiResult<StatusCode> {
+    execute!(caller, DropFork { name })?;
+    Ok(StatusCode::NO_CONTENT)
+}
+
+/// Restart a fork's lease
+#[utoipa::path(post, path = "/v1/forks/{name}/renew", tag = "forks", params(NamePath),
+    request_body = Option<Renewal>,
+    responses((status = OK, body = ForkSummary, description = "The fork")))]
+pub(super) async fn renew_fork(
+    Extension(caller): Extension<Caller>,
+    Path(NamePath { name }): Path<NamePath>,
+    JsonBody(Renewal { lease_ms }): JsonBody<Renewal>,
+) -> ApiResult<Json<ForkSummary>> {
+    Ok(Json(execute!(caller, RenewFork { name, lease_ms })?))
+}
+
+/// Compare a fork with its parent
+///
+/// Returns where the fork diverges, its own records, and what the parent has received since.
+#[utoipa::path(get, path = "/v1/forks/{name}/diff", tag = "forks", params(NamePath, DiffParameters),
+    responses((status = OK, body = ForkDiff, description = "Totals, and a page of partitions")))]
+pub(super) async fn diff_fork(
+    Extension(caller): Extension<Caller>,
+    Path(NamePath { name }): Path<NamePath>,
+    Query(parameters): Query<DiffParameters>,
+) -> ApiResult<Response> {
+    let max_bytes = parameters.max_bytes.unwrap_or(DEFAULT_PAGE_BYTES);
+    let request = DiffRequest {
+        name,
+        first_partition: parameters.first_partition.unwrap_or(0),
+        partition_limit: parameters.partition_limit.unwrap_or(100),
+        record_limit: parameters.record_limit.unwrap_or(10),
+        max_bytes,
+        max_value_bytes: parameters.max_value_bytes,
+    };
+    let reservation = caller.get_budgets().reserve_bytes(WorkClass::Fork, max_bytes).await?;
+    Ok(create_reserved_response(reservation, &execute!(caller, DiffFork(request))?))
+}
+
+/// List the forks that hold the most disk, largest first
+#[utoipa::path(get, path = "/v1/fork-usage", tag = "forks", params(UsageParameters),
+    responses((status = OK, body = UsageList, description = "Sizes in one replica")))]
+pub(super) async fn list_fork_usage(
+    Extension(caller): Extension<Caller>,
+    Query(UsageParameters { limit }): Query<UsageParameters>,
+) -> ApiResult<Json<UsageList>> {
+    let limit = limit.unwrap_or(DEFAULT_LIST_LIMIT);
+    Ok(Json(UsageList { forks: execute!(caller, GetForkUsage { limit })? }))
+}

@@ -1,0 +1,282 @@
+//! Reads one partition, as pages or as a stream.
+
+use std::io;
+use std::time::Duration;
+
+use axum::Extension;
+use axum::body::Body;
+use axum::http::header;
+use axum::response::{IntoResponse, Response};
+use bytes::Bytes;
+use forklog_api::{
+    AdminError, MAX_PAGE_RECORD_COUNT, MAX_WAIT_MS, PageLimits, ReadRequest, Record, RecordFilter,
+    RecordPage, parse_time,
+};
+use futures::{StreamExt, stream};
+use serde::{Deserialize, Serialize};
+use tokio::sync::mpsc;
+use tokio::time::Instant;
+use utoipa::IntoParams;
+
+use super::create_reserved_response;
+use crate::budget::Reservation;
+use crate::caller::{Caller, execute};
+use crate::connection::WorkClass;
+use crate::error::{ApiResult, ErrorBody, create_invalid_argument};
+use crate::extract::{FilteredQuery, Path};
+
+const DEFAULT_RECORD_LIMIT: u32 = 1000;
+pub(super) const DEFAULT_PAGE_BYTES: u32 = 1 << 20;
+const STREAM_CONTENT_TYPE: &str = "application/x-ndjson";
+/// A stream outlasts a change of leader.
+const STREAM_RETRY_TIMEOUT: Duration = Duration::from_secs(30);
+const STREAM_RETRY_DELAY: Duration = Duration::from_millis(200);
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Path)]
+pub(super) struct PartitionPath {
+    /// The name of a topic or fork.
+    #[param(pattern = "^[A-Za-z0-9._-]{1,249}$")]
+    pub name: String,
+    /// The partition.
+    pub index: u32,
+}
+
+/// Documents the parameters that [`FilteredQuery`] parses.
+#[derive(IntoParams)]
+#[into_params(parameter_in = Query)]
+#[expect(dead_code)]
+pub(super) struct FilterParameters {
+    /// Only records with this key. Percent-encode the bytes of a binary key.
+    key: Option<String>,
+    /// Only records with this header, as `NAME` or `NAME=VALUE`. It can be repeated.
+    #[param(max_items = 16)]
+    header: Option<Vec<String>>,
+    /// Only records at or after this time: epoch milliseconds, RFC 3339, or such as `-2h`.
+    since: Option<String>,
+    /// Only records before this time.
+    until: Option<String>,
+}
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub(super) struct ReadParameters {
+    /// The first offset. The default is the partition's start, and `-10` is 10 before its end.
+    offset: Option<i64>,
+    /// Only records below this offset.
+    end_offset: Option<i64>,
+    /// The most records in the page.
+    #[param(default = 1000, minimum = 1, maximum = 10000)]
+    limit: Option<u32>,
+    /// The most bytes of records in the page. A larger record is returned alone.
+    #[param(default = 1048576, minimum = 1, maximum = 4194304)]
+    max_bytes: Option<u32>,
+    /// Cuts longer values to this many bytes.
+    #[param(maximum = 4294967295_u32)]
+    max_value_bytes: Option<u32>,
+    /// At the end of the partition, waits this long for a record.
+    #[param(default = 0, maximum = 20000)]
+    wait_ms: Option<u32>,
+    /// Makes the read fork work, which never delays production.
+    low_priority: Option<bool>,
+}
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub(super) struct StreamParameters {
+    /// The first offset. The default is the partition's start, and `-10` is 10 before its end.
+    offset: Option<i64>,
+    /// Ends the stream at this offset.
+    end_offset: Option<i64>,
+    /// Goes on with new records at the end of the partition.
+    follow: Option<bool>,
+    /// Makes the read fork work, which never delays production.
+    low_priority: Option<bool>,
+}
+
+pub(super) fn create_limits(
+    record_count: Option<u32>,
+    byte_count: Option<u32>,
+    max_value_bytes: Option<u32>,
+) -> PageLimits {
+    PageLimits {
+        record_count: record_count.unwrap_or(DEFAULT_RECORD_LIMIT),
+        byte_count: byte_count.unwrap_or(DEFAULT_PAGE_BYTES),
+        max_value_bytes,
+    }
+}
+
+/// Reads consecutive pages.
+struct PageReader {
+    caller: Caller,
+    class: WorkClass,
+    request: ReadRequest,
+}
+
+impl PageReader {
+    fn new(caller: &Caller, request: ReadRequest) -> Self {
+        let class = match request.is_low_priority || request.filter != RecordFilter::default() {
+            true => WorkClass::Fork,
+            false => caller.get_class(&request.name),
+        };
+        Self { caller: caller.clone(), class, request }
+    }
+
+    /// Waits for a record until `deadline`, without holding memory for it.
+    async fn read_page(
+        &mut self,
+        deadline: Instant,
+    ) -> Result<(RecordPage, Reservation), AdminError> {
+        loop {
+            let (budgets, request) = (self.caller.get_budgets(), self.request.clone());
+            let reservation = budgets.reserve_bytes(self.class, request.limits.byte_count).await?;
+            let page = execute!(self.caller, ReadRecords(request))?;
+            let offset = page.next_offset;
+            (self.request.offset, self.request.expected_id) = (Some(offset), Some(page.topic_id));
+            let wait_ms = deadline.saturating_duration_since(Instant::now()).as_millis() as u32;
+            if !page.records.is_empty()
+                || offset < page.end_offset
+                || self.is_done()
+                || wait_ms == 0
+            {
+                return Ok((page, reservation));
+            }
+            drop(reservation);
+            let _wait = budgets.reserve_wait(self.class)?;
+            let (name, partition) = (self.request.name.clone(), self.request.partition);
+            execute!(self.caller, WaitForRecords { name, partition, offset, wait_ms })?;
+            self.caller.reauthenticate().await?;
+        }
+    }
+
+    fn is_done(&self) -> bool {
+        self.request.offset.zip(self.request.end_offset).is_some_and(|(offset, end)| offset >= end)
+    }
+
+    async fn read_lines(&mut self) -> Result<Bytes, AdminError> {
+        let mut first_failure_time = None;
+        loop {
+            self.caller.reauthenticate().await?;
+            match self.read_page(Instant::now() + Duration::from_millis(MAX_WAIT_MS.into())).await {
+                Ok((page, reservation)) => {
+                    return Ok(reservation.attach_to(encode_lines(&page.records)));
+                }
+                Err(error)
+                    if error.kind.is_retriable()
+                        && first_failure_time.get_or_insert_with(Instant::now).elapsed()
+                            < STREAM_RETRY_TIMEOUT =>
+                {
+                    tokio::time::sleep(STREAM_RETRY_DELAY).await
+                }
+                Err(error) => return Err(error),
+            }
+        }
+    }
+
+    /// After a failure the response lacks its last chunk, so no client takes it for complete.
+    async fn send_pages(mut self, sender: mpsc::Sender<io::Result<Bytes>>) {
+        while !self.is_done() {
+            let Ok(slot) = sender.reserve().await else { return };
+            match self.read_lines().await {
+                Ok(lines) => slot.send(Ok(lines)),
+                Err(error) => {
+                    slot.send(Ok(encode_lines(&[ErrorBody::from(error.clone())]).into()));
+                    // The connection discards what it has not flushed when the body fails.
+                    tokio::time::sleep(STREAM_RETRY_DELAY).await;
+                    return drop(sender.send(Err(io::Error::other(error))).await);
+                }
+            }
+        }
+    }
+}
+
+fn encode_lines(values: &[impl Serialize]) -> Vec<u8> {
+    let mut lines = Vec::new();
+    for value in values {
+        serde_json::to_writer(&mut lines, value).expect("a line is serializable");
+        lines.push(b'\n');
+    }
+    lines
+}
+
+/// Read a page of a partition of a topic or fork
+#[utoipa::path(get, path = "/v1/topics/{name}/partitions/{index}/records", tag = "records",
+    params(PartitionPath, ReadParameters, FilterParameters),
+    responses((status = OK, body = RecordPage, description = "Records in offset order")))]
+pub(super) async fn read_records(
+    Extension(caller): Extension<Caller>,
+    Path(PartitionPath { name, index }): Path<PartitionPath>,
+    FilteredQuery(parameters, filter): FilteredQuery<ReadParameters>,
+) -> ApiResult<Response> {
+    let ReadParameters { offset, end_offset, limit, max_bytes, max_value_bytes, .. } = parameters;
+    let wait_ms = parameters.wait_ms.unwrap_or(0);
+    if wait_ms > MAX_WAIT_MS {
+        let message = format!("wait_ms must be at most {MAX_WAIT_MS}, but is {wait_ms}");
+        return Err(create_invalid_argument(message).into());
+    }
+    let request = ReadRequest {
+        offset,
+        end_offset,
+        filter,
+        is_low_priority: parameters.low_priority.unwrap_or(false),
+        ..ReadRequest::new(name, index, create_limits(limit, max_bytes, max_value_bytes))
+    };
+    let mut reader = PageReader::new(&caller, request);
+    let response = caller.spawn_work(reader.class, async move {
+        let deadline = Instant::now() + Duration::from_millis(wait_ms.into());
+        let (page, reservation) = reader.read_page(deadline).await?;
+        Ok(create_reserved_response(reservation, &page))
+    });
+    response.await
+}
+
+/// Stream a partition of a topic or fork, one record a line
+///
+/// Without `follow`, the stream ends where the partition ended when the request arrived. After a
+/// failure, the last line is an error and the connection closes without completing the response.
+#[utoipa::path(get, path = "/v1/topics/{name}/partitions/{index}/records/stream", tag = "records",
+    params(PartitionPath, StreamParameters, FilterParameters),
+    responses((status = OK, body = Record, content_type = "application/x-ndjson",
+        description = "Records in offset order")))]
+pub(super) async fn stream_records(
+    Extension(caller): Extension<Caller>,
+    Path(PartitionPath { name, index }): Path<PartitionPath>,
+    FilteredQuery(parameters, mut filter): FilteredQuery<StreamParameters>,
+) -> ApiResult<Response> {
+    // Each page would otherwise interpret a time such as `-2h` anew. An invalid one is refused later.
+    for time in [&mut filter.since, &mut filter.until].into_iter().flatten() {
+        if let Ok(time_ms) = parse_time(&time.0, caller.get_wall_time_ms()) {
+            time.0 = time_ms.to_string();
+        }
+    }
+    let request = ReadRequest {
+        offset: parameters.offset,
+        end_offset: parameters.end_offset,
+        filter,
+        is_low_priority: parameters.low_priority.unwrap_or(false),
+        ..ReadRequest::new(name, index, create_limits(Some(MAX_PAGE_RECORD_COUNT), None, None))
+    };
+    let mut reader = PageReader::new(&caller, request);
+    let class = reader.class;
+    // The first page comes before the status, so that a bad request gets its own.
+    let first_page = caller.spawn_work(class, async move {
+        let (page, reservation) = reader.read_page(Instant::now()).await?;
+        if parameters.follow != Some(true) {
+            let end_offset = reader.request.end_offset.unwrap_or(i64::MAX).min(page.end_offset);
+            reader.request.end_offset = Some(end_offset);
+        }
+        ApiResult::Ok((reservation.attach_to(encode_lines(&page.records)), reader))
+    });
+    let (first_lines, reader) = first_page.await?;
+    let (sender, mut receiver) = mpsc::channel(1);
+    let task = caller.spawn_work(class, reader.send_pages(sender));
+    let later_lines = stream::poll_fn(move |context| {
+        // The body owns the task, which ends when the client goes away.
+        let _ = &task;
+        receiver.poll_recv(context)
+    });
+    let body = Body::from_stream(stream::iter([Ok(first_lines)]).chain(later_lines));
+    Ok(([(header::CONTENT_TYPE, STREAM_CONTENT_TYPE)], body).into_response())
+}

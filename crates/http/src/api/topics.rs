@@ -1,0 +1,96 @@
+//! Lists, describes and searches topics.
+
+use axum::response::Response;
+use axum::{Extension, Json};
+use forklog_api::{Partitioner, SearchPage, SearchRequest, TopicDescription, TopicPage};
+use serde::Deserialize;
+use utoipa::IntoParams;
+
+use super::create_reserved_response;
+use super::reads::{FilterParameters, create_limits};
+use crate::caller::{Caller, execute};
+use crate::connection::WorkClass;
+use crate::error::ApiResult;
+use crate::extract::{FilteredQuery, Path, Query};
+
+pub(super) const DEFAULT_LIST_LIMIT: u32 = 1000;
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Path)]
+pub(super) struct NamePath {
+    /// The name of a topic or fork.
+    #[param(pattern = "^[A-Za-z0-9._-]{1,249}$")]
+    pub name: String,
+}
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub(super) struct ListParameters {
+    /// The `next_cursor` of the previous page.
+    cursor: Option<String>,
+    #[param(default = 1000, minimum = 1, maximum = 10000)]
+    limit: Option<u32>,
+}
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub(super) struct SearchParameters {
+    /// Such as `0-9,42`. The default is all.
+    partitions: Option<String>,
+    /// Searches only the partition to which this partitioner maps `key`.
+    partitioner: Option<Partitioner>,
+    /// The `next_cursor` of the previous page. Repeat the other parameters with it.
+    cursor: Option<String>,
+    /// The most records in the page.
+    #[param(default = 1000, minimum = 1, maximum = 10000)]
+    limit: Option<u32>,
+    /// The most bytes of records in the page. A larger record is returned alone.
+    #[param(default = 1048576, minimum = 1, maximum = 4194304)]
+    max_bytes: Option<u32>,
+    /// Cuts longer values to this many bytes.
+    #[param(maximum = 4294967295_u32)]
+    max_value_bytes: Option<u32>,
+}
+
+/// List topics, in name order
+#[utoipa::path(get, path = "/v1/topics", tag = "topics", params(ListParameters),
+    responses((status = OK, body = TopicPage, description = "A page of topics")))]
+pub(super) async fn list_topics(
+    Extension(caller): Extension<Caller>,
+    Query(ListParameters { cursor, limit }): Query<ListParameters>,
+) -> ApiResult<Json<TopicPage>> {
+    let limit = limit.unwrap_or(DEFAULT_LIST_LIMIT);
+    Ok(Json(execute!(caller, ListTopics { after_name: cursor, limit })?))
+}
+
+/// Get the offsets of each partition of a topic or fork
+#[utoipa::path(get, path = "/v1/topics/{name}", tag = "topics", params(NamePath),
+    responses((status = OK, body = TopicDescription, description = "The topic or fork")))]
+pub(super) async fn describe_topic(
+    Extension(caller): Extension<Caller>,
+    Path(NamePath { name }): Path<NamePath>,
+) -> ApiResult<Json<TopicDescription>> {
+    Ok(Json(execute!(caller, DescribeTopic { name })?))
+}
+
+/// Search a topic or fork by key, header and time
+///
+/// The nodes evaluate the filter, as fork work. Repeat the request with `cursor` until
+/// `next_cursor` is null.
+#[utoipa::path(get, path = "/v1/topics/{name}/search", tag = "records",
+    params(NamePath, FilterParameters, SearchParameters),
+    responses((status = OK, body = SearchPage, description = "A page of matching records")))]
+pub(super) async fn search_records(
+    Extension(caller): Extension<Caller>,
+    Path(NamePath { name }): Path<NamePath>,
+    FilteredQuery(parameters, filter): FilteredQuery<SearchParameters>,
+) -> ApiResult<Response> {
+    let SearchParameters { partitions, partitioner, cursor, .. } = parameters;
+    let limits = create_limits(parameters.limit, parameters.max_bytes, parameters.max_value_bytes);
+    let reservation =
+        caller.get_budgets().reserve_bytes(WorkClass::Fork, limits.byte_count).await?;
+    let request = SearchRequest { name, partitions, partitioner, filter, limits, cursor };
+    Ok(create_reserved_response(reservation, &execute!(caller, SearchRecords(request))?))
+}

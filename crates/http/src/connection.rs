@@ -1,0 +1,128 @@
+//! Accepts connections, and keeps each on the threads of its traffic class.
+
+use std::convert::Infallible;
+use std::pin::Pin;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::task::Poll;
+use std::time::Duration;
+
+use axum::Router;
+use axum::extract::Request;
+use forklog_env::{Environment, Pool};
+use futures::FutureExt;
+use futures::future::{BoxFuture, poll_fn};
+use hyper::server::conn::http1;
+use hyper::service::service_fn;
+use hyper_util::rt::{TokioIo, TokioTimer};
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::net::TcpListener;
+use tokio_io_timeout::TimeoutStream;
+use tower_service::Service;
+
+const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
+/// It also ends an idle connection. Clients' pools and load balancers give up earlier.
+const HEADER_TIMEOUT: Duration = Duration::from_secs(120);
+/// A client that accepts no byte for this long gives back the memory of its response.
+const WRITE_TIMEOUT: Duration = Duration::from_secs(20);
+/// It also limits a request's line and headers.
+const MAX_BUFFER_SIZE: usize = 64 << 10;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum WorkClass {
+    Production,
+    Fork,
+}
+
+impl WorkClass {
+    pub fn get_pool(self) -> Pool {
+        match self {
+            Self::Production => Pool::Background,
+            Self::Fork => Pool::Fork,
+        }
+    }
+}
+
+/// The classes of work that a connection has carried.
+#[derive(Clone, Default)]
+pub(crate) struct ConnectionUse(Arc<[AtomicBool; 2]>);
+
+impl ConnectionUse {
+    pub fn from_request(request: &Request) -> Self {
+        request.extensions().get::<Self>().expect("the connection adds it to each request").clone()
+    }
+
+    /// Call it on the connection's task.
+    pub fn record_use(&self, class: WorkClass) {
+        self.0[class as usize].store(true, Ordering::Relaxed);
+    }
+
+    /// As with Kafka, a connection is on the fork pool while it has carried only fork work.
+    fn get_pool(&self) -> Pool {
+        match self.0.each_ref().map(|is_used| is_used.load(Ordering::Relaxed)) {
+            [false, true] => WorkClass::Fork.get_pool(),
+            _ => WorkClass::Production.get_pool(),
+        }
+    }
+}
+
+pub(crate) async fn accept_connections(
+    environment: Environment,
+    listener: TcpListener,
+    router: Router,
+) -> Infallible {
+    loop {
+        match listener.accept().await {
+            Ok((stream, _)) => {
+                let _ = stream.set_nodelay(true);
+                serve_connection(environment.clone(), stream, router.clone());
+            }
+            Err(error) => {
+                tracing::warn!(%error, "cannot accept an HTTP connection");
+                tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
+            }
+        }
+    }
+}
+
+fn serve_connection(
+    environment: Environment,
+    stream: impl AsyncRead + AsyncWrite + Send + 'static,
+    router: Router,
+) {
+    let mut stream = TimeoutStream::new(stream);
+    stream.set_write_timeout(Some(WRITE_TIMEOUT));
+    let stream: Pin<Box<_>> = Box::pin(stream);
+    let connection_use = ConnectionUse::default();
+    let extension = connection_use.clone();
+    let service = service_fn(move |mut request: Request<hyper::body::Incoming>| {
+        request.extensions_mut().insert(extension.clone());
+        router.clone().call(request)
+    });
+    let connection = http1::Builder::new()
+        .timer(TokioTimer::new())
+        .header_read_timeout(HEADER_TIMEOUT)
+        .max_buf_size(MAX_BUFFER_SIZE)
+        .serve_connection(TokioIo::new(stream), service)
+        .map(|result| drop(result.inspect_err(|error| tracing::debug!(%error, "HTTP failed"))));
+    drive_connection(environment, connection_use, connection.boxed());
+}
+
+/// Polls `connection` on the pool for its use, and moves it when that changes.
+fn drive_connection(
+    environment: Environment,
+    connection_use: ConnectionUse,
+    mut connection: BoxFuture<'static, ()>,
+) {
+    let pool = connection_use.get_pool();
+    environment.clone().spawn(pool, async move {
+        let is_open = poll_fn(|context| match connection.poll_unpin(context) {
+            Poll::Ready(()) => Poll::Ready(false),
+            Poll::Pending if connection_use.get_pool() != pool => Poll::Ready(true),
+            Poll::Pending => Poll::Pending,
+        });
+        if is_open.await {
+            drive_connection(environment, connection_use, connection);
+        }
+    });
+}

@@ -1,0 +1,47 @@
+//! Liveness, readiness and metrics. They need no credential, and never run on the fork pool.
+
+use axum::Router;
+use axum::extract::{Request, State};
+use axum::http::{StatusCode, header};
+use axum::middleware::map_request;
+use axum::response::IntoResponse;
+use axum::routing::get;
+use forklog_server::NodeHandle;
+
+use crate::connection::{ConnectionUse, WorkClass};
+use crate::{SharedNode, process_metrics};
+
+const OPENMETRICS_CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+
+pub(crate) fn create_routes(node: SharedNode) -> Router {
+    let keep_off_fork_pool = async |request: Request| {
+        ConnectionUse::from_request(&request).record_use(WorkClass::Production);
+        request
+    };
+    Router::new()
+        .route("/healthz", get(async || "ok\n"))
+        .route("/readyz", get(check_readiness))
+        .route("/metrics", get(encode_metrics))
+        .route_layer(map_request(keep_off_fork_pool))
+        .with_state(node)
+}
+
+async fn check_readiness(State(node): State<SharedNode>) -> (StatusCode, String) {
+    match node.get().map_or(Err("the node is recovering".into()), NodeHandle::check_readiness) {
+        Ok(()) => (StatusCode::OK, "ok\n".into()),
+        Err(reason) => (StatusCode::SERVICE_UNAVAILABLE, reason + "\n"),
+    }
+}
+
+async fn encode_metrics(State(node): State<SharedNode>) -> impl IntoResponse {
+    // Counting thousands of file descriptors and encoding the text would delay other tasks.
+    let encode_text = move || {
+        // The node's text comes last because it ends with the end-of-file marker.
+        let node_text = node.get().map_or_else(|| "# EOF\n".into(), NodeHandle::encode_metrics);
+        process_metrics::encode_process_metrics() + &node_text
+    };
+    match tokio::task::spawn_blocking(encode_text).await {
+        Ok(text) => Ok(([(header::CONTENT_TYPE, OPENMETRICS_CONTENT_TYPE)], text)),
+        Err(error) => Err((StatusCode::INTERNAL_SERVER_ERROR, error.to_string())),
+    }
+}

@@ -1,0 +1,127 @@
+//! Appends records as one batch, so that a retry cannot append them twice.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use forklog_api::{
+    AdminError, AdminErrorKind, AppendReceipt, AppendRequest, MAX_IDEMPOTENCY_KEY_LENGTH, NewRecord,
+};
+use forklog_core::encode;
+use forklog_core::shard::{AppendCondition, AppendError, IdempotencyKey};
+use forklog_kafka::partitioner::select_partition;
+use forklog_kafka::protocol::ResponseError;
+use forklog_kafka::records::{BatchBuilder, Compression, ProducerStamp, RecordHeader};
+use serde::Serialize;
+use sha2::{Digest, Sha256};
+
+use crate::error::{RequestError, Result};
+use crate::forks::{Access, Principal, Target, retry_on_target};
+use crate::node::{Node, TrafficClass};
+
+pub(crate) fn compute_digest<const LENGTH: usize>(value: &impl Serialize) -> [u8; LENGTH] {
+    *Sha256::digest(encode(value)).first_chunk().expect("LENGTH is at most 32")
+}
+
+fn check_request(request: &AppendRequest) -> Result<()> {
+    let key_length = request.idempotency_key.as_ref().map(String::len);
+    let message = match (key_length, request.expected_offset) {
+        (None, None) => {
+            "an append needs an idempotency key or an expected_offset, so that a retry \
+                         cannot append twice; the HTTP header Idempotency-Key takes a unique text"
+                .to_owned()
+        }
+        (Some(length), _) if !(1..=MAX_IDEMPOTENCY_KEY_LENGTH).contains(&length) => {
+            format!("an idempotency key has 1 to {MAX_IDEMPOTENCY_KEY_LENGTH} bytes, not {length}")
+        }
+        (_, Some(offset @ ..0)) => format!("expected_offset must not be negative, but is {offset}"),
+        _ if request.records.is_empty() => "records is empty".to_owned(),
+        _ => match request
+            .records
+            .iter()
+            .position(|record| record.timestamp_ms.is_some_and(i64::is_negative))
+        {
+            Some(index) => format!("records[{index}].timestamp_ms is negative"),
+            None => return Ok(()),
+        },
+    };
+    Err(RequestError::invalid_request(message))
+}
+
+/// A batch is atomic only within a partition, so all keys must select the same one.
+fn select_partition_by_keys(records: &[NewRecord], target: &Target) -> Result<u32> {
+    let partition_count = target.get_placement().partition_count as usize;
+    let select = |record: &NewRecord| match &record.key {
+        Some(key) => Some(select_partition(key, partition_count) as u32),
+        None => (partition_count == 1).then_some(0),
+    };
+    let partition = select(&records[0]);
+    partition.filter(|_| records.iter().all(|record| select(record) == partition)).ok_or_else(|| {
+        RequestError::invalid_request(
+            "the records lack a key, or their keys map to different partitions: name a partition, \
+             or append the records of each key separately",
+        )
+    })
+}
+
+fn build_batch(records: &[NewRecord], now_ms: i64) -> Bytes {
+    let mut builder = BatchBuilder::new();
+    for NewRecord { key, value, headers, timestamp_ms } in records {
+        let headers: Vec<_> = headers
+            .iter()
+            .map(|h| RecordHeader { key: &h.key, value: h.value.as_deref() })
+            .collect();
+        let timestamp_ms = timestamp_ms.unwrap_or(now_ms);
+        builder.append_record(timestamp_ms, key.as_deref(), value.as_deref(), &headers);
+    }
+    builder.finish(Compression::None, ProducerStamp::NONE)
+}
+
+fn convert_refusal(error: AppendError) -> AdminError {
+    let kind = match error {
+        AppendError::UnexpectedOffset { end_offset, .. } => {
+            let error = AdminError::new(AdminErrorKind::Conflict, error.to_string());
+            return AdminError { end_offset: Some(end_offset), ..error };
+        }
+        AppendError::IdempotencyKeyReused => AdminErrorKind::IdempotencyKeyReused,
+        error => return RequestError::from(error).into(),
+    };
+    AdminError::new(kind, error.to_string())
+}
+
+pub(crate) async fn append_records(
+    node: &Arc<Node>,
+    principal: &Principal,
+    request: AppendRequest,
+) -> Result<AppendReceipt, AdminError> {
+    check_request(&request)?;
+    let AppendRequest { name, partition, records, idempotency_key, expected_offset } = request;
+    let target = node.resolve_name(principal, &name, Access::Write).await?;
+    let partition = match partition {
+        Some(partition) => target.check_partition(partition)?,
+        None => select_partition_by_keys(&records, &target)?,
+    };
+    let view = node.gossip.get_view().clone();
+    let idempotency_key = idempotency_key.map(|key| IdempotencyKey {
+        key_digest: compute_digest(&(&principal.name, target.get_id(), partition, key)),
+        request_digest: u64::from_le_bytes(compute_digest(&(&records, expected_offset))),
+        is_fork_work: principal.get_class(&target) == TrafficClass::Fork,
+        expiry_time_ms: view.clock.get_expiry_time_ms(),
+    });
+    let condition = AppendCondition { expected_offset, idempotency_key };
+    let (batch, record_count) = (build_batch(&records, view.clock.get_time_ms()), records.len());
+    drop(records);
+
+    let batch = &batch;
+    let append = |target: Target| async move {
+        let appended = node.append_batch(principal, &target, partition, batch.clone(), condition);
+        match appended.await {
+            // Without a key, a second attempt could report its predecessor as a conflict.
+            Err(error) if error.is(ResponseError::RequestTimedOut) && idempotency_key.is_none() => {
+                Ok(Err(RequestError::into(error)))
+            }
+            result => Ok(result?.map_err(convert_refusal)),
+        }
+    };
+    let base_offset = retry_on_target(node, &target, append).await??.base_offset;
+    Ok(AppendReceipt { partition, base_offset, next_offset: base_offset + record_count as i64 })
+}

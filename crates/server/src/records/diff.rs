@@ -1,0 +1,137 @@
+//! Compares a fork with its parent.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+
+use forklog_api::{
+    DiffRequest, DiffSide, ForkDiff, MAX_PAGE_BYTES, MAX_PAGE_RECORD_COUNT, PageLimits,
+    PartitionDiff, Record,
+};
+use forklog_kafka::protocol::ResponseError;
+use futures::{StreamExt, TryStreamExt};
+
+use super::filter::Filter;
+use super::routing::{TargetReader, query_offsets};
+use super::scan::{MAX_SCAN_BYTES, Scan, check_range};
+use crate::controller::TopicKey;
+use crate::error::Result;
+use crate::forks::{Access, PointRequest, Principal, Target, list_inherited_partitions};
+use crate::node::{Node, TrafficClass};
+
+const MAX_PARTITION_LIMIT: u32 = 10_000;
+const CONCURRENT_PARTITIONS: usize = 8;
+
+fn create_side(readable: &Range<i64>, fork_offset: i64) -> DiffSide {
+    let (start_offset, end_offset) = (readable.start.max(fork_offset), readable.end);
+    DiffSide { record_count: end_offset - fork_offset, start_offset, end_offset, records: vec![] }
+}
+
+async fn read_first_records(
+    reader: TargetReader<'_>,
+    partition: u32,
+    side: &mut DiffSide,
+    limits: PageLimits,
+) -> Result<usize> {
+    if side.start_offset >= side.end_offset || limits.record_count == 0 {
+        return Ok(0);
+    }
+    let mut scan = Scan {
+        offset: Some(side.start_offset),
+        end_offset: Some(side.end_offset),
+        filter: Filter::ALL,
+        limits,
+        max_scan_bytes: MAX_SCAN_BYTES,
+    };
+    side.records = match reader.scan_partition(partition, scan.clone()).await {
+        // Retention has advanced since the offsets were queried.
+        Err(error) if error.is(ResponseError::OffsetOutOfRange) => {
+            scan.offset = None;
+            let page = reader.scan_partition(partition, scan).await?;
+            side.start_offset = page.start_offset.min(side.end_offset);
+            page.records
+        }
+        page => page?.records,
+    };
+    Ok(side.records.iter().map(Record::get_size).sum())
+}
+
+/// Returns `None` if the parent was dropped, or `principal` may not read it.
+async fn resolve_parent(node: &Node, principal: &Principal, id: u64) -> Result<Option<Target>> {
+    match node.resolve(principal, TopicKey::Id(id), Access::Use).await {
+        Err(error) if error.is_retriable() && !error.is_not_found() => Err(error),
+        result => Ok(result.ok()),
+    }
+}
+
+pub(crate) async fn diff_fork(
+    node: &Arc<Node>,
+    principal: &Principal,
+    request: DiffRequest,
+) -> Result<ForkDiff> {
+    check_range("partition_limit", request.partition_limit, 1..=MAX_PARTITION_LIMIT)?;
+    check_range("record_limit", request.record_limit, 0..=MAX_PAGE_RECORD_COUNT)?;
+    check_range("max_bytes", request.max_bytes, 1..=MAX_PAGE_BYTES)?;
+    let fork = &crate::admin::resolve_fork(node, principal, &request.name, Access::Use).await?;
+    let Target::Fork { descriptor, .. } = fork else { unreachable!("the target is a fork") };
+    let parent = resolve_parent(node, principal, descriptor.parent_id).await?;
+
+    let partitions = 0..fork.get_placement().partition_count;
+    let query_fork = |point| query_offsets(node, principal, fork, partitions.clone(), point);
+    let query_parent = async {
+        let Some(parent) = &parent else { return Ok(Vec::new()) };
+        let inherited = list_inherited_partitions(descriptor);
+        query_offsets(node, principal, parent, inherited, PointRequest::ResolvedEnd).await
+    };
+    let (prefixes, fork_ranges, parent_ranges) = futures::try_join!(
+        query_fork(PointRequest::ResolvedForkPoint),
+        query_fork(PointRequest::ResolvedEnd),
+        query_parent
+    )?;
+    let parent_ranges = BTreeMap::from_iter(parent_ranges);
+    let compare = |((partition, prefix), (_, readable)): ((u32, Range<i64>), (u32, Range<i64>))| {
+        let (fork_offset, fork) = (prefix.end, create_side(&readable, prefix.end));
+        let parent = parent_ranges.get(&partition).map(|range| create_side(range, fork_offset));
+        (fork.record_count > 0 || parent.as_ref().is_some_and(|side| side.record_count > 0))
+            .then_some(PartitionDiff { partition, fork_offset, fork, parent })
+    };
+    let mut changes: Vec<_> = prefixes.into_iter().zip(fork_ranges).filter_map(compare).collect();
+    let mut diff = ForkDiff {
+        name: request.name,
+        parent_name: descriptor.parent_name.clone(),
+        is_parent_readable: parent.is_some(),
+        fork_record_count: changes.iter().map(|change| change.fork.record_count).sum(),
+        parent_record_count: changes.iter().flat_map(|c| &c.parent).map(|p| p.record_count).sum(),
+        changed_partition_count: changes.len() as u32,
+        ..ForkDiff::default()
+    };
+    changes.retain(|change| change.partition >= request.first_partition);
+    let partitions: Vec<_> = changes.iter().map(|change| change.partition).collect();
+    changes.truncate(request.partition_limit as usize);
+
+    let limits = PageLimits {
+        record_count: request.record_limit,
+        byte_count: request.max_bytes.div_ceil(2),
+        max_value_bytes: request.max_value_bytes,
+    };
+    let fork = TargetReader { node, principal, target: fork, class: TrafficClass::Fork };
+    let parent = parent.as_ref().map(|target| TargetReader { target, ..fork });
+    let add_records = |mut change: PartitionDiff| async move {
+        let mut size = read_first_records(fork, change.partition, &mut change.fork, limits).await?;
+        if let (Some(parent), Some(side)) = (parent, &mut change.parent) {
+            size += read_first_records(parent, change.partition, side, limits).await?;
+        }
+        Result::<_>::Ok((change, size))
+    };
+    let mut reads = futures::stream::iter(changes).map(add_records).buffered(CONCURRENT_PARTITIONS);
+    let mut byte_count = 0;
+    while let Some((change, size)) = reads.try_next().await? {
+        byte_count += size;
+        if byte_count > request.max_bytes as usize && !diff.partitions.is_empty() {
+            break;
+        }
+        diff.partitions.push(change);
+    }
+    diff.next_partition = partitions.get(diff.partitions.len()).copied();
+    Ok(diff)
+}

@@ -1,0 +1,51 @@
+//! Record operations for clients that are not Kafka clients. Any node takes a request, and asks the
+//! partitions' leaders.
+
+mod append;
+mod diff;
+mod filter;
+mod read;
+mod routing;
+mod scan;
+mod search;
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use forklog_core::encode;
+use serde::{Deserialize, Serialize};
+
+pub(crate) use self::append::{append_records, compute_digest};
+pub(crate) use self::diff::diff_fork;
+pub(crate) use self::read::{read_records, wait_for_records};
+use self::routing::PartitionAddress;
+pub(crate) use self::routing::query_offsets;
+pub(crate) use self::scan::ScanPermits;
+pub(crate) use self::search::search_records;
+use crate::node::Node;
+
+/// A request to a partition's leader. Each variant's comment names the response.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) enum RecordRequest {
+    /// The `RecordPage`.
+    Scan(scan::Scan),
+    /// `()`, once the partition may have a record at `offset`, or after `wait_ms`.
+    Wait { offset: i64, wait_ms: u32 },
+}
+
+pub(crate) type PartitionRequest = Box<(PartitionAddress, RecordRequest)>;
+
+pub(crate) async fn handle_request(node: &Arc<Node>, request: PartitionRequest) -> Bytes {
+    match *request {
+        (address, RecordRequest::Scan(scan)) => {
+            let (node, pool) = (node.clone(), address.class.get_worker_pool());
+            // The requests of a peer connection share one task, which a scan would hold up.
+            let environment = node.environment.clone();
+            let task = async move { encode(&scan::scan_partition(&node, address, scan).await) };
+            environment.spawn_with_handle(pool, task).await
+        }
+        (address, RecordRequest::Wait { offset, wait_ms }) => {
+            encode(&read::wait_on_leader(node, address, offset, wait_ms).await)
+        }
+    }
+}

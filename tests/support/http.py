@@ -1,0 +1,96 @@
+"""A client of the HTTP API."""
+
+import contextlib
+import http.client
+import json
+import uuid
+from collections.abc import Iterator, Mapping
+from dataclasses import dataclass, field
+from typing import Any
+from urllib.parse import urlencode
+
+from support.waiting import TIMEOUT_S
+
+
+@dataclass
+class Response:
+    status: int
+    headers: http.client.HTTPMessage
+    body: bytes
+
+    def parse_json(self) -> Any:
+        return json.loads(self.body) if self.body else None
+
+    def get_error(self) -> tuple[int, str]:
+        """Returns the status and the code, and checks that the error says what to do."""
+        error = self.parse_json()["error"]
+        assert error["message"] and error["hint"]
+        return self.status, error["code"]
+
+
+def get_records_path(name: str, partition: int = 0) -> str:
+    return f"/v1/topics/{name}/partitions/{partition}/records"
+
+
+@dataclass
+class HttpClient:
+    address: str
+    headers: Mapping[str, str] = field(default_factory=dict)
+
+    @contextlib.contextmanager
+    def open_response(
+        self,
+        method: str,
+        path: str,
+        body: object = None,
+        headers: Mapping[str, str] | None = None,
+        **query: object,
+    ) -> Iterator[http.client.HTTPResponse]:
+        """`body` is sent as JSON unless it is bytes. A query value of `None` is left out."""
+        pairs = {name: value for name, value in query.items() if value is not None}
+        target = f"{path}?{urlencode(pairs, doseq=True)}" if pairs else path
+        content = body if body is None or isinstance(body, bytes) else json.dumps(body).encode()
+        connection = http.client.HTTPConnection(self.address, timeout=TIMEOUT_S)
+        with contextlib.closing(connection):
+            connection.request(method, target, content, {**self.headers, **(headers or {})})
+            yield connection.getresponse()
+
+    def send_request(self, method: str, path: str, *arguments: Any, **query: Any) -> Response:
+        with self.open_response(method, path, *arguments, **query) as response:
+            return Response(response.status, response.headers, response.read())
+
+    def fetch_json(self, method: str, path: str, *arguments: Any, **query: Any) -> Any:
+        response = self.send_request(method, path, *arguments, **query)
+        assert 200 <= response.status < 300, response.body
+        return response.parse_json()
+
+    def create_fork(self, name: str, parent: str, **fields: object) -> Any:
+        return self.fetch_json("POST", "/v1/forks", {"name": name, "parent": parent, **fields})
+
+    def append_records(self, name: str, records: list[Any], partition: int = 0) -> Any:
+        headers = {"Idempotency-Key": str(uuid.uuid4())}
+        path = get_records_path(name, partition)
+        return self.fetch_json("POST", path, {"records": records}, headers)
+
+    def append_values(self, name: str, values: list[str], partition: int = 0) -> Any:
+        return self.append_records(name, [{"value": value} for value in values], partition)
+
+    def read_values(self, name: str, partition: int = 0) -> list[Any]:
+        values: list[Any] = []
+        offset = None
+        while True:
+            page = self.fetch_json("GET", get_records_path(name, partition), offset=offset)
+            values.extend(record["value"] for record in page["records"])
+            if (offset := page["next_offset"]) == page["end_offset"]:
+                return values
+
+    def search_pages(self, name: str, **query: object) -> list[Any]:
+        pages = [self.fetch_json("GET", f"/v1/topics/{name}/search", **query)]
+        while cursor := pages[-1]["next_cursor"]:
+            pages.append(
+                self.fetch_json("GET", f"/v1/topics/{name}/search", cursor=cursor, **query)
+            )
+        return pages
+
+    def search_records(self, name: str, **query: object) -> list[Any]:
+        return [record for page in self.search_pages(name, **query) for record in page["records"]]
