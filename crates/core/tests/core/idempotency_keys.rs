@@ -71,13 +71,14 @@ fn forgets_a_key_only_after_its_lifetime() {
 
 #[test]
 fn refuses_a_new_key_before_it_forgets_a_recent_one() {
-    let (mut replica, count) = (Replica::new(0), MAX_IDEMPOTENCY_KEY_COUNT);
-    for index in (0..count).rev() {
-        append(&mut replica, create_key(index, (index / 64) as i64), None).unwrap();
+    let count = MAX_IDEMPOTENCY_KEY_COUNT;
+    let [mut replica, mut restored] = [0; 2].map(Replica::new);
+    for replica in [&mut replica, &mut restored] {
+        for index in (0..count).rev() {
+            append(replica, create_key(index, (index / 64) as i64), None).unwrap();
+        }
+        replica.take_checkpoint();
     }
-    let mut restored = Replica::new(0);
-    replica.take_checkpoint();
-    restored.entries = replica.entries.clone();
     restored.restart();
     for replica in [&mut replica, &mut restored] {
         let early_key = create_key(count, MIN_IDEMPOTENCY_KEY_LIFETIME_MS - 1);
