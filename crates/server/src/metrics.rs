@@ -235,7 +235,7 @@ fn register_gauges(registry: &mut Registry, node: &Node) {
             "Applied entries that are not in segments yet",
             statistics.unflushed_bytes.load(Ordering::Relaxed),
         ),
-        ("wal_bytes", "WAL files in use", statistics.wal_bytes.load(Ordering::Relaxed)),
+        ("wal_bytes", "WAL files, spares included", statistics.wal_bytes.load(Ordering::Relaxed)),
         ("disk_used_bytes", "Live chunks and the WAL", disk.used_bytes),
         ("fork_held_bytes", "Chunks that only pins and tails hold", disk.fork_held_bytes),
         (

@@ -72,6 +72,7 @@ async fn run_measurements(environment: Environment, directory: &Path) -> io::Res
     let options = WalOptions {
         directory: directory.join("wal"),
         file_size: FILE_SIZE,
+        retained_file_count: 5,
         sync_monitor: Some(sync_monitor.clone()),
     };
     let start_time = Instant::now();

@@ -2,13 +2,25 @@
 
 use std::sync::atomic::Ordering;
 
-use super::Replicas;
+use super::{HostOptions, Replicas};
 use crate::{Replica, StateMachine};
 
 /// Copying this much forward costs less than keeping a WAL file for it.
 const CHEAP_COPY_BYTES: u64 = 32 << 10;
 
 const MIN_CATCH_UP_BYTES: u64 = 4 << 20;
+
+impl HostOptions {
+    /// Above this size of the WAL, a group that needs its oldest file takes a checkpoint.
+    fn get_wal_soft_limit(&self) -> u64 {
+        self.memory_bytes + 2 * self.wal_file_size
+    }
+
+    /// The soft limit, the files written during those checkpoints, and the spare files.
+    pub(super) fn get_retained_wal_file_count(&self) -> usize {
+        (self.get_wal_soft_limit() * 5 / 4 / self.wal_file_size) as usize + 2
+    }
+}
 
 impl<M: StateMachine> Replicas<M> {
     /// Evicts flushed entries, oldest first, until all replicas fit the budget.
@@ -45,7 +57,8 @@ impl<M: StateMachine> Replicas<M> {
     /// otherwise has its live entries copied forward.
     pub(super) fn reclaim_wal(&mut self) {
         let (options, context) = (&self.host.0.options, &mut self.context);
-        self.host.0.statistics.wal_bytes.store(context.wal.get_size(), Ordering::Relaxed);
+        let wal_bytes = context.wal.get_size() + context.wal.get_spare_size();
+        self.host.0.statistics.wal_bytes.store(wal_bytes, Ordering::Relaxed);
         if let Some((required_sequence, release_sequence)) = self.pending_release {
             if self.durable_sequence < required_sequence {
                 return;
@@ -54,7 +67,7 @@ impl<M: StateMachine> Replicas<M> {
             self.pending_release = None;
         }
         let Some(end_sequence) = context.wal.get_oldest_file_end_sequence() else { return };
-        let soft_limit = options.memory_bytes + 2 * options.wal_file_size;
+        let soft_limit = options.get_wal_soft_limit();
         let wal_size = context.wal.get_size();
         let is_old =
             |sequence: Option<u64>| sequence.is_some_and(|sequence| sequence < end_sequence);

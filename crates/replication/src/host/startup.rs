@@ -29,6 +29,7 @@ impl<M: StateMachine> Host<M> {
         let wal_options = WalOptions {
             directory: options.directory.join("wal"),
             file_size: options.wal_file_size,
+            retained_file_count: options.get_retained_wal_file_count(),
             sync_monitor: options.sync_monitor.clone(),
         };
         let change_time_ms = find_last_change_time(&environment, &wal_options.directory).await?;

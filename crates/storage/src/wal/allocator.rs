@@ -15,7 +15,6 @@ use crate::files::{
 };
 
 const MIN_SPARE_COUNT: usize = 2;
-const MAX_SPARE_COUNT: usize = 4;
 /// A new log starts with small files, so that many nodes can start at once on one disk.
 const FIRST_FILE_SIZE: u64 = 1 << 20;
 const FILE_SIZE_GROWTH_FACTOR: u64 = 4;
@@ -27,6 +26,7 @@ pub(super) struct Allocator {
     pub shared: Arc<Shared>,
     pub directory: PathBuf,
     pub file_size: u64,
+    pub retained_file_count: usize,
     pub manifest: Manifest,
     /// False for a new log, and for one whose corrupt suffix `manifest` omits.
     pub is_manifest_durable: bool,
@@ -78,9 +78,9 @@ impl Allocator {
         let released_entries: Vec<_> = manifest.files.drain(..released_count).collect();
         let mut spare_files = Vec::new();
         for released_entry @ FileEntry { id, length, .. } in released_entries {
-            if length != self.file_size
-                || self.get_spare_count() + spare_files.len() >= MAX_SPARE_COUNT
-            {
+            let is_surplus = manifest.files.len() >= self.retained_file_count
+                && self.get_spare_count() + spare_files.len() >= MIN_SPARE_COUNT;
+            if length != self.file_size || is_surplus {
                 continue;
             }
             let path = released_entry.get_path(&self.directory);

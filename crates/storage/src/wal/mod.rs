@@ -38,6 +38,9 @@ pub struct WalOptions {
     pub directory: PathBuf,
     /// A multiple of 4 KiB, at least 8 KiB. Recovery holds one file in memory at a time.
     pub file_size: u64,
+    /// Released files are recycled while the log has at most this many files, and otherwise removed.
+    /// Removing a file and zero-filling another both delay syncs, so it should cover the usual peak.
+    pub retained_file_count: usize,
     pub sync_monitor: Option<Arc<SyncMonitor>>,
 }
 
@@ -113,7 +116,7 @@ impl Wal {
         options: WalOptions,
         on_record: impl FnMut(u64, Bytes) + Send,
     ) -> io::Result<(Wal, WalRecovery)> {
-        let WalOptions { directory, file_size, sync_monitor } = options;
+        let WalOptions { directory, file_size, retained_file_count, sync_monitor } = options;
         if file_size <= FIRST_COMMIT_POSITION || !file_size.is_multiple_of(PAGE_SIZE as u64) {
             let message = format!("file_size {file_size} is not a multiple of 4096 above 4096");
             return Err(io::Error::new(io::ErrorKind::InvalidInput, message));
@@ -136,6 +139,7 @@ impl Wal {
             shared: shared.clone(),
             directory,
             file_size,
+            retained_file_count,
             manifest: log.manifest,
             is_manifest_durable: log.is_manifest_durable,
         };
@@ -186,6 +190,11 @@ impl Wal {
     pub fn get_size(&self) -> u64 {
         let state = self.shared.state.lock();
         state.sealed_files.iter().map(|file| file.length).sum::<u64>() + state.active_file_position
+    }
+
+    /// Returns the bytes of the files that are ready for later commits.
+    pub fn get_spare_size(&self) -> u64 {
+        self.shared.state.lock().spare_files.iter().map(|file| file.entry.length).sum()
     }
 
     /// Returns the `release_before` argument that frees the oldest file, or `None` if only the

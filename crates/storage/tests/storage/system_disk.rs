@@ -16,6 +16,7 @@ async fn reads_back_each_kind_of_file() {
     let options = WalOptions {
         directory: directory.path().join("wal"),
         file_size: 1 << 20,
+        retained_file_count: 5,
         sync_monitor: None,
     };
     let (mut wal, _) = Wal::open(&environment, options.clone(), |_, _| ()).await.unwrap();

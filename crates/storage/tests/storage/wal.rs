@@ -21,7 +21,12 @@ const FILE_SIZE: u64 = 64 << 10;
 const RECORDS_PER_FILE: u64 = 15;
 
 fn get_options() -> WalOptions {
-    WalOptions { directory: DIRECTORY.into(), file_size: FILE_SIZE, sync_monitor: None }
+    WalOptions {
+        directory: DIRECTORY.into(),
+        file_size: FILE_SIZE,
+        retained_file_count: 5,
+        sync_monitor: None,
+    }
 }
 
 fn get_file_path(id: u64) -> PathBuf {
