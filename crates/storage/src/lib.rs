@@ -3,6 +3,7 @@
 
 mod checkpoint;
 mod commit;
+mod deallocation;
 mod files;
 mod format;
 mod scheduler;

@@ -16,9 +16,9 @@ impl HostOptions {
         self.memory_bytes + 2 * self.wal_file_size
     }
 
-    /// The soft limit, the files written during those checkpoints, and the spare files.
+    /// The files up to the size at which entries are copied forward, and the spare files.
     pub(super) fn get_retained_wal_file_count(&self) -> usize {
-        (self.get_wal_soft_limit() * 5 / 4 / self.wal_file_size) as usize + 2
+        (self.get_wal_soft_limit() * 3 / 2 / self.wal_file_size) as usize + 2
     }
 }
 

@@ -10,6 +10,7 @@ use forklog_env::{Environment, File, allocate_aligned};
 
 use super::manifest::{FILE_SUFFIX, FileEntry, Manifest};
 use super::{DISK_FULL_RETRY_DELAY, FILE_FORMAT, FIRST_COMMIT_POSITION, OpenFile, Shared};
+use crate::deallocation::remove_file_gradually;
 use crate::files::{
     BULK_WRITE_SIZE, CREATE_DIRECT, OPEN_DIRECT, allow_not_found, sync_directory, sync_file,
 };
@@ -150,7 +151,7 @@ impl Allocator {
         let listed_names: Vec<_> = self.manifest.files.iter().map(FileEntry::get_name).collect();
         for name in self.environment.disk.list_directory(&self.directory).await? {
             if name.ends_with(FILE_SUFFIX) && !listed_names.contains(&name) {
-                self.environment.disk.remove_file(&self.directory.join(name)).await?;
+                remove_file_gradually(&self.environment, &self.directory.join(name), || ()).await?;
             }
         }
         Ok(())
