@@ -1,5 +1,6 @@
 //! The `forklog` binary: the server, a local cluster, and the client commands.
 
+mod allocator;
 mod cluster;
 mod connection;
 mod consume;
@@ -20,9 +21,6 @@ use clap::{Parser, Subcommand};
 
 use crate::connection::ClientCommand;
 use crate::output::OutputClosed;
-
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// A replicated, partitioned, forkable log that speaks the Kafka protocol.
 #[derive(Parser)]

@@ -42,14 +42,6 @@ pub fn raise_file_descriptor_limit() {
     }
 }
 
-/// Transparent huge pages cost a node 300 to 500 MB, several times the limit of a small one. A large
-/// node keeps them, because direct I/O from 4 KiB pages has about 25% less throughput.
-pub fn configure_huge_pages(memory_limit_mb: u64) {
-    if let Err(error) = rustix::thread::disable_transparent_huge_pages(memory_limit_mb < 1024) {
-        tracing::warn!("cannot configure transparent huge pages: {error}");
-    }
-}
-
 /// Installs handlers for SIGINT and SIGTERM, and returns a future that the first signal completes.
 pub fn listen_for_termination() -> io::Result<impl Future<Output = ()>> {
     let mut interrupt = signal(SignalKind::interrupt())?;

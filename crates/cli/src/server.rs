@@ -12,6 +12,7 @@ use forklog_env::{Environment, Pool};
 use forklog_http::SharedNode;
 use tokio::net::TcpListener;
 
+use crate::allocator::read_memory_usage;
 use crate::connection::BOOTSTRAP_SERVER_VARIABLE;
 use crate::output::Output;
 use crate::process::{LOG_VARIABLE, block_on, listen_for_termination};
@@ -80,8 +81,8 @@ pub fn run_server(arguments: ServerArguments) -> anyhow::Result<()> {
         background: BACKGROUND_THREAD_COUNT,
         fork: config.fork_threads,
     };
-    crate::process::configure_huge_pages(config.memory_limit_mb);
-    let environment = create_node_environment(thread_counts).context("cannot start threads")?;
+    let environment = create_node_environment(thread_counts, read_memory_usage)
+        .context("cannot start threads")?;
     // The main thread only waits for signals, so a node with stuck pools still ends on SIGTERM.
     block_on(async {
         let termination = listen_for_termination()?;

@@ -47,6 +47,16 @@ pub enum Pool {
     Dedicated,
 }
 
+/// The memory of the whole process.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct MemoryUsage {
+    pub resident_bytes: u64,
+    /// Live heap allocations.
+    pub allocated_bytes: u64,
+    /// Resident pages without an allocation, which the allocator reuses or returns within seconds.
+    pub freed_bytes: u64,
+}
+
 /// Threads, the wall clock and randomness.
 pub trait Runtime: Send + Sync {
     fn spawn(&self, pool: Pool, task: BoxFuture<'static, ()>);
@@ -56,6 +66,10 @@ pub trait Runtime: Send + Sync {
     /// Stops the node after an error that it must not survive, such as a failed sync. In the
     /// simulator the call returns, and no task of the node is polled again.
     fn stop_node(&self, reason: &str);
+    /// Returns `None` where it is not measured.
+    fn read_memory_usage(&self) -> Option<MemoryUsage> {
+        None
+    }
 }
 
 /// The injected dependencies of one node or client.

@@ -166,6 +166,7 @@ impl Metrics {
         );
         register_segment_statistics(&mut registry, node);
         register_gauges(&mut registry, node);
+        crate::memory::register_metrics(&mut registry, node);
         let mut text = String::new();
         prometheus_client::encoding::text::encode(&mut text, &registry)
             .expect("writing to memory succeeds");

@@ -13,6 +13,7 @@ use forklog_storage::SegmentStore;
 use crate::cluster::{Gossip, Peers};
 use crate::controller::Controller;
 use crate::forks::{ForkAdmission, Resolver};
+use crate::memory::Memory;
 use crate::metrics::Metrics;
 use crate::shards::{ShardFiles, ShardMachine};
 
@@ -63,6 +64,7 @@ pub(crate) struct Node {
     pub resolver: Resolver,
     pub admission: ForkAdmission,
     pub scan_permits: crate::records::ScanPermits,
+    pub memory: Memory,
     pub metrics: Metrics,
 }
 

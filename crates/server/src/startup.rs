@@ -17,44 +17,14 @@ use tokio::time::{Instant, sleep};
 use crate::cluster::{self, Gossip, Peers};
 use crate::controller::{self, Controller};
 use crate::forks::{ForkAdmission, Principal, Resolver};
+use crate::memory::{self, MIB, Memory, MemoryBudget};
 use crate::metrics::Metrics;
 use crate::node::Node;
 use crate::shards::{self, ShardFiles};
 use crate::{admin, kafka};
 
-const MIB: u64 = 1 << 20;
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 const HANDOVER_TIMEOUT: Duration = Duration::from_secs(2);
-
-/// How `memory_limit_mb` is divided. The rest is for state machines, connections and buffers.
-struct MemoryBudget {
-    write_cache: u64,
-    replay_cache: u64,
-    catch_up_cache: u64,
-    fork_responses: u64,
-    controller_log: u64,
-}
-
-impl MemoryBudget {
-    fn new(config: &NodeConfig) -> Self {
-        let total = config.memory_limit_mb * MIB;
-        // The WAL grows to about twice the write cache.
-        let disk_share = config.disk_limit_mb.map_or(u64::MAX, |limit_mb| limit_mb * MIB / 16);
-        // With a chosen segment size, more than a few segments for each replica are of no use.
-        let replica_count = u64::from(config.get_initial_shard_count()) * 3
-            / config.get_initial_nodes().len() as u64;
-        let segment_share = config
-            .segment_size_kb
-            .map_or(u64::MAX, |size_kb| (size_kb << 10) * 4 * replica_count.max(1));
-        Self {
-            write_cache: (total * 35 / 100).min(disk_share).min(segment_share),
-            replay_cache: total * 20 / 100,
-            catch_up_cache: total * 5 / 100,
-            fork_responses: total * 10 / 100,
-            controller_log: (total / 64).min(disk_share / 4).min(segment_share).min(32 * MIB),
-        }
-    }
-}
 
 /// Recovers the node from its data directory and starts all of its tasks. Call it on
 /// [`Pool::Background`].
@@ -176,6 +146,7 @@ async fn open_node(environment: Environment, config: NodeConfig) -> io::Result<A
         gossip: Gossip::new(&environment, status_listener),
         admission: ForkAdmission::new(budget.fork_responses),
         scan_permits: Default::default(),
+        memory: Memory::new(budget),
         metrics,
         environment,
         config,
@@ -188,6 +159,7 @@ async fn open_node(environment: Environment, config: NodeConfig) -> io::Result<A
     });
     cluster::spawn_tasks(&node);
     controller::spawn_tasks(&node);
+    memory::spawn_tasks(&node);
     shards::spawn_tasks(&node, suspect_receiver);
     node.environment.spawn(Pool::Fork, resolver_requests.serve(node.clone()));
     Ok(node)

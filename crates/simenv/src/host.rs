@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use forklog_env::{Environment, Pool, Runtime};
+use forklog_env::{Environment, MemoryUsage, Pool, Runtime};
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use rand::Rng;
@@ -20,6 +20,7 @@ struct HostState {
     scheduling_profile: SchedulingProfile,
     clock_offset_ms: i64,
     stop_reason: Option<String>,
+    memory_usage: Option<MemoryUsage>,
 }
 
 #[derive(Clone)]
@@ -55,6 +56,11 @@ impl Host {
     /// Sets the difference between this host's wall clock and the true time.
     pub fn set_clock_offset_ms(&self, offset_ms: i64) {
         self.state.lock().clock_offset_ms = offset_ms;
+    }
+
+    /// Sets the result of [`Runtime::read_memory_usage`].
+    pub fn set_memory_usage(&self, usage: Option<MemoryUsage>) {
+        self.state.lock().memory_usage = usage;
     }
 
     /// Kills the current process, if any, powers the host on and starts a process without tasks.
@@ -142,6 +148,10 @@ impl Runtime for ProcessRuntime {
 
     fn generate_random_u64(&self) -> u64 {
         self.host.context.lock_random().random()
+    }
+
+    fn read_memory_usage(&self) -> Option<MemoryUsage> {
+        self.host.state.lock().memory_usage
     }
 
     fn stop_node(&self, reason: &str) {

@@ -123,6 +123,23 @@ impl Cluster {
             .context("the cluster is not healthy")
     }
 
+    /// Waits until no node accounts any memory to `components`.
+    pub async fn wait_until_memory_is_freed(&self, components: &[&str]) -> Result<()> {
+        let check_nodes = async || {
+            for node in &self.nodes {
+                for component in components {
+                    let (node_id, byte_count) = (node.get_id(), node.get_memory_bytes(component)?);
+                    ensure!(
+                        byte_count == 0,
+                        "node {node_id} has {byte_count} bytes of {component}"
+                    );
+                }
+            }
+            Ok(())
+        };
+        wait_until(RECOVERY_TIMEOUT, check_nodes).await.context("memory remains in use")
+    }
+
     pub async fn wait_until_segments_are_deleted(&self) -> Result<()> {
         let check_disks = async || {
             for node in &self.nodes {

@@ -104,6 +104,14 @@ impl Node {
             .with_context(|| format!("node {} is not ready", self.get_id()))
     }
 
+    /// Returns one series of `forklog_memory_bytes`.
+    pub fn get_memory_bytes(&self, component: &str) -> Result<u64> {
+        let text = self.get_server()?.1.encode_metrics();
+        let prefix = format!("forklog_memory_bytes{{component=\"{component}\"}} ");
+        let value = text.lines().find_map(|line| line.strip_prefix(&prefix));
+        Ok(value.with_context(|| format!("the metrics lack {prefix}"))?.parse()?)
+    }
+
     pub async fn execute_admin(&self, request: AdminRequest) -> Result<AdminResponse> {
         Ok(self
             .call_server(|handle| async move {

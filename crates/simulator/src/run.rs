@@ -1,4 +1,4 @@
-//! One run: a workload under faults, then the checks of safety, liveness and disk reclamation.
+//! One run: a workload under faults, then the checks of safety, liveness and reclamation.
 
 use std::fs::File;
 use std::io::BufWriter;
@@ -81,6 +81,7 @@ async fn run_cluster(simulation: Simulation, options: &RunOptions) -> Result<Run
         tracing::warn!("dropping all topics and forks");
         workload.clean_up().await?;
         cluster.wait_until_segments_are_deleted().await?;
+        cluster.wait_until_memory_is_freed(&["catalog", "pin_table", "shard_logs"]).await?;
         Ok(injected_faults)
     };
     let result = cluster.supervise(run_phases).await;

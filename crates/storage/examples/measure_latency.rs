@@ -131,7 +131,7 @@ fn main() -> io::Result<()> {
     let directory = tempfile::tempdir_in(parent)?;
     let path = directory.path().to_owned();
     let environment =
-        create_node_environment(ThreadCounts { production: 1, background: 2, fork: 4 })?;
+        create_node_environment(ThreadCounts { production: 1, background: 2, fork: 4 }, || None)?;
     let task_environment = environment.clone();
     let task = async move { run_measurements(task_environment, &path).await };
     futures::executor::block_on(environment.spawn_with_handle(Pool::Production, task))

@@ -5,11 +5,11 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use cap::Cap;
-use mimalloc::MiMalloc;
+use tikv_jemallocator::Jemalloc;
 
 /// The server's allocator, with a count of the requested bytes.
 #[global_allocator]
-pub static ALLOCATOR: Cap<MiMalloc> = Cap::new(MiMalloc, usize::MAX);
+pub static ALLOCATOR: Cap<Jemalloc> = Cap::new(Jemalloc, usize::MAX);
 
 #[derive(Default)]
 pub struct Timer(Vec<Duration>);

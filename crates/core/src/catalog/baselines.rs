@@ -75,6 +75,9 @@ impl Catalog {
                 self.dirty_keys.insert(Key::Baseline(key));
                 (baseline.clone(), 0)
             });
+            if *reference_count == 0 {
+                self.fork_bytes += baseline.values.get_heap_size() as u64;
+            }
             *reference_count += 1;
         }
     }
@@ -86,6 +89,7 @@ impl Catalog {
             *reference_count -= 1;
             if *reference_count == 0 {
                 self.baselines.remove(&key);
+                self.fork_bytes -= baseline.values.get_heap_size() as u64;
                 self.dirty_keys.insert(Key::Baseline(key));
             }
         }

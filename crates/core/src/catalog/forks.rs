@@ -68,6 +68,10 @@ impl Catalog {
         self.forks.len()
     }
 
+    pub fn estimate_fork_bytes(&self) -> u64 {
+        self.fork_bytes
+    }
+
     /// The forks whose names sort after `name`, in name order.
     pub fn iter_forks_after(&self, name: &str) -> impl Iterator<Item = &ForkEntry> {
         let fork_ids = self.fork_ids.range::<str, _>((Bound::Excluded(name), Bound::Unbounded));
@@ -165,6 +169,7 @@ impl Catalog {
 
     pub(super) fn insert_fork(&mut self, descriptor: ForkDescriptor, lease: Lease) {
         self.retain_baselines(&descriptor);
+        self.fork_bytes += descriptor.estimate_memory_bytes();
         self.expirations.extend(lease.get_expiry_ms().map(|expiry_ms| (expiry_ms, descriptor.id)));
         self.owned_forks.insert((descriptor.owner.clone(), descriptor.id));
         self.fork_ids.insert(descriptor.name.clone(), descriptor.id);
@@ -200,6 +205,7 @@ impl Catalog {
             self.expirations.remove(&(expiry_ms, fork_id));
         }
         self.release_baselines(&descriptor);
+        self.fork_bytes -= descriptor.estimate_memory_bytes();
         self.owned_forks.remove(&(descriptor.owner.clone(), fork_id));
         self.raise_epoch_floor(
             &descriptor.name,

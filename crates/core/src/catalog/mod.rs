@@ -58,6 +58,8 @@ pub struct Catalog {
     recently_expired_names: VecDeque<String>,
     /// The index of the last command that can have made data deletable.
     release_index: u64,
+    /// The estimated memory of `forks` and `baselines`.
+    fork_bytes: u64,
 }
 
 fn get_epoch_bucket(name: &str) -> u32 {

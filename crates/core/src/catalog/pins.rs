@@ -105,6 +105,14 @@ impl PinTable {
         });
     }
 
+    pub fn estimate_memory_bytes(&self) -> u64 {
+        let root_count: usize = self.root_pins.values().map(Vec::len).sum();
+        // A B-tree's nodes are about two thirds full.
+        let tail_bytes = self.tail_pins.len() * size_of::<((ShardId, LogId), RangeSet)>() * 3 / 2;
+        let id_bytes = self.fork_ids.capacity() * size_of::<TopicId>();
+        (root_count * size_of::<(ShardId, RangeSet)>() + tail_bytes + id_bytes) as u64
+    }
+
     /// An ID that this table has never seen is of a newer topic or fork, not of a dropped one.
     pub fn is_dropped(&self, owner_id: TopicId) -> bool {
         owner_id <= self.last_id

@@ -31,3 +31,14 @@ pub struct ForkDescriptor {
     pub request_digest: u64,
     pub prefixes: PrefixTable,
 }
+
+impl ForkDescriptor {
+    /// Includes the entries of the tables that index it, but not its baselines.
+    pub fn estimate_memory_bytes(&self) -> u64 {
+        const INDEX_BYTES: usize = 320;
+        let names = [&self.name, &self.parent_name, &self.root_name, &self.owner].into_iter();
+        let configs = self.configs.iter().flat_map(|(name, value)| [name, value]);
+        let text_bytes: usize = names.chain(configs).map(String::len).sum();
+        (size_of::<Self>() + INDEX_BYTES + text_bytes + self.prefixes.get_heap_size()) as u64
+    }
+}

@@ -184,6 +184,12 @@ impl PrefixTable {
         .sum()
     }
 
+    /// The baselines, which only the catalog shares among forks.
+    pub fn get_baseline_heap_size(&self) -> usize {
+        let baselines = [&self.starts, &self.ends].into_iter().filter_map(Column::get_baseline);
+        baselines.map(|baseline| baseline.values.get_heap_size()).sum()
+    }
+
     fn get_partition(&self, row: usize) -> u32 {
         (self.partition_gaps.get(row) + row as i64) as u32
     }

@@ -9,6 +9,10 @@ use super::deletion::{find_pins, iter_unpinned_ranges};
 use super::{Chunk, Log, PinnedRanges, Shard};
 use crate::TopicId;
 
+/// Measured by the example `measure_metadata`. The first includes one producer.
+const LOG_BYTES: u64 = 100;
+const CHUNK_BYTES: u64 = 65;
+
 /// Where retention by time puts a log's start.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct RetentionPoint {
@@ -101,6 +105,14 @@ impl Shard {
     /// known to be dropped.
     pub fn iter_owners(&self, first_id: TopicId) -> impl Iterator<Item = (TopicId, bool)> {
         self.owners.range(first_id..).map(|(owner_id, owner)| (*owner_id, owner.is_dropped))
+    }
+
+    /// The memory of the logs and their chunk summaries, without batches. It visits each owner and
+    /// each segment.
+    pub fn estimate_log_bytes(&self) -> u64 {
+        let log_count: usize = self.owners.values().map(|owner| owner.logs.len()).sum();
+        let chunk_count: usize = self.segments.values().map(|ordinals| ordinals.len()).sum();
+        log_count as u64 * LOG_BYTES + chunk_count as u64 * CHUNK_BYTES
     }
 
     /// Whether dropping an owner down to `pins` would change anything.

@@ -9,11 +9,14 @@ use std::sync::Arc;
 
 pub use runtime::ThreadCounts;
 
-use crate::Environment;
+use crate::{Environment, MemoryUsage};
 
 /// Creates a node's environment. Its thread pools run until the process exits.
-pub fn create_node_environment(thread_counts: ThreadCounts) -> io::Result<Environment> {
-    Ok(create_environment(runtime::SystemRuntime::start_pools(thread_counts)?))
+pub fn create_node_environment(
+    thread_counts: ThreadCounts,
+    read_memory_usage: fn() -> Option<MemoryUsage>,
+) -> io::Result<Environment> {
+    Ok(create_environment(runtime::SystemRuntime::start_pools(thread_counts, read_memory_usage)?))
 }
 
 /// Creates an environment whose pools are all the calling task's Tokio runtime, for clients.

@@ -7,7 +7,7 @@ use std::time::{SystemTime, UNIX_EPOCH};
 use futures::future::BoxFuture;
 use tokio::runtime::{Builder, Handle};
 
-use crate::{Pool, Runtime};
+use crate::{MemoryUsage, Pool, Runtime};
 
 #[derive(Clone, Copy, Debug)]
 pub struct ThreadCounts {
@@ -25,15 +25,20 @@ pub(super) struct SystemRuntime {
     replication: Handle,
     background: Handle,
     fork: Handle,
+    read_memory_usage: fn() -> Option<MemoryUsage>,
 }
 
 impl SystemRuntime {
-    pub(super) fn start_pools(thread_counts: ThreadCounts) -> io::Result<Self> {
+    pub(super) fn start_pools(
+        thread_counts: ThreadCounts,
+        read_memory_usage: fn() -> Option<MemoryUsage>,
+    ) -> io::Result<Self> {
         Ok(Self {
             production: start_pool("production", thread_counts.production, || ())?,
             replication: start_pool("replication", 1, || ())?,
             background: start_pool("background", thread_counts.background, || ())?,
             fork: start_pool("fork", thread_counts.fork, set_idle_priority)?,
+            read_memory_usage,
         })
     }
 
@@ -44,6 +49,7 @@ impl SystemRuntime {
             replication: handle.clone(),
             background: handle.clone(),
             fork: handle,
+            read_memory_usage: || None,
         }
     }
 }
@@ -100,5 +106,9 @@ impl Runtime for SystemRuntime {
     fn stop_node(&self, reason: &str) {
         eprintln!("error: {reason}");
         std::process::exit(1);
+    }
+
+    fn read_memory_usage(&self) -> Option<MemoryUsage> {
+        (self.read_memory_usage)()
     }
 }

@@ -66,6 +66,8 @@ pub struct HostStatistics {
     pub memory_bytes: AtomicU64,
     pub unflushed_bytes: AtomicU64,
     pub wal_bytes: AtomicU64,
+    /// An input: the part of `memory_bytes` in [`HostOptions`] that flushed entries must leave free.
+    pub withheld_bytes: AtomicU64,
 }
 
 type Call<M> = Box<dyn FnOnce(&mut Replicas<M>) + Send>;

@@ -32,7 +32,7 @@ impl<M: StateMachine> Replicas<M> {
             if replica.is_follower_behind_checkpoint() {
                 budget + (budget / 2).max(MIN_CATCH_UP_BYTES)
             } else {
-                budget
+                budget.saturating_sub(shared.statistics.withheld_bytes.load(Ordering::Relaxed))
             }
         };
         let memory_bytes = loop {

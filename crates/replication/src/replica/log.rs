@@ -125,6 +125,10 @@ impl ReplicaLog {
             self.entries.drain(..(position.index - self.start.index) as usize).collect();
         self.memory_bytes -= removed.iter().map(get_memory_size).sum::<u64>();
         self.start = position;
+        // A burst of small entries leaves megabytes of capacity.
+        if self.entries.len() < self.entries.capacity() / 4 {
+            self.entries.shrink_to(2 * self.entries.len());
+        }
         removed
     }
 }

@@ -147,6 +147,7 @@ fn create_report(node: &Node) -> NodeReport {
             .filter(|s| s.is_recovering)
             .count() as u32,
         disk: DiskReport::clone(&node.gossip.disk.load()),
+        is_memory_exhausted: node.memory.is_exhausted(),
     }
 }
 

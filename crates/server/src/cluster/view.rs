@@ -36,6 +36,7 @@ pub(crate) struct NodeReport {
     pub catalog_index: u64,
     pub recovering_replica_count: u32,
     pub disk: DiskReport,
+    pub is_memory_exhausted: bool,
 }
 
 #[derive(Clone, Debug, Default)]

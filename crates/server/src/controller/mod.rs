@@ -119,6 +119,10 @@ impl Controller {
         self.host.get_status().get(&GROUP_ID).is_some_and(|status| status.is_established_leader)
     }
 
+    pub fn estimate_pin_table_bytes(&self) -> u64 {
+        self.pin_table.load().as_ref().map_or(0, |table| table.estimate_memory_bytes())
+    }
+
     /// Damage starts a repair from a peer.
     pub async fn verify_checkpoint(&self) {
         self.host.read_snapshot(GROUP_ID).await;

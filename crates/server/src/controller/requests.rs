@@ -16,6 +16,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Committed, Controller, GROUP_ID};
 use crate::error::{RequestError, Result};
+use crate::memory::check_fork_memory;
 use crate::node::{Node, TrafficClass};
 use crate::shards::ShardRequest;
 
@@ -187,6 +188,10 @@ async fn commit(
 ) -> Result<Committed> {
     if matches!(command, CatalogCommand::CreateFork(_) | CatalogCommand::RenewForks { .. }) {
         check_pin_budget(node)?;
+    }
+    if matches!(command, CatalogCommand::CreateFork(_)) {
+        let view = node.gossip.get_view();
+        check_fork_memory(&view, view.live_nodes.keys().copied(), ResponseError::PolicyViolation)?;
     }
     let _permit = if is_fork_work { controller.fork_proposals.acquire().await.ok() } else { None };
     controller.commit(node, &command).await

@@ -2,6 +2,7 @@
 
 mod admission;
 mod creation;
+mod descriptor_cache;
 mod options;
 mod points;
 mod resolver;

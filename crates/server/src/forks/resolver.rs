@@ -9,15 +9,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use forklog_core::TopicId;
-use forklog_core::fork::ForkDescriptor;
-use forklog_env::HashMap;
 use forklog_kafka::protocol::ResponseError;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, timeout};
 
+use super::descriptor_cache::DescriptorCache;
 use super::{Access, Principal, Target};
 use crate::controller::{ControllerRequest, Lookup, Resolution, TopicKey};
 use crate::error::{RequestError, Result};
+use crate::memory::Component;
 use crate::node::{Node, TrafficClass};
 
 /// A descriptor that was not used for one or two of these leaves the cache.
@@ -100,42 +100,12 @@ impl Node {
     }
 }
 
-struct CachedFork {
-    descriptor: Arc<ForkDescriptor>,
-    covered_until: Option<Instant>,
-    was_used: bool,
-}
-
-#[derive(Default)]
 struct ForkCache {
     validated_index: u64,
-    forks: HashMap<TopicId, CachedFork>,
-    ids: HashMap<String, TopicId>,
+    descriptors: DescriptorCache,
 }
 
 impl ForkCache {
-    fn find(&mut self, key: &TopicKey) -> Option<&mut CachedFork> {
-        match key {
-            TopicKey::Name(name) => self.forks.get_mut(self.ids.get(name)?),
-            TopicKey::Id(id) => self.forks.get_mut(id),
-        }
-    }
-
-    fn invalidate(&mut self, fork_ids: Option<Vec<TopicId>>) {
-        let Some(fork_ids) = fork_ids else {
-            self.forks.clear();
-            return self.ids.clear();
-        };
-        for fork in fork_ids.iter().filter_map(|fork_id| self.forks.remove(fork_id)) {
-            self.ids.remove(&fork.descriptor.name);
-        }
-    }
-
-    fn sweep(&mut self) {
-        self.forks.retain(|_, fork| std::mem::take(&mut fork.was_used));
-        self.ids.retain(|_, fork_id| self.forks.contains_key(fork_id));
-    }
-
     fn accept_lookup(
         &mut self,
         key: &TopicKey,
@@ -147,11 +117,7 @@ impl ForkCache {
             Lookup::Fork { descriptor, covered_ms } => {
                 let covered_until =
                     covered_ms.map(|covered_ms| request_time + Duration::from_millis(covered_ms));
-                self.ids.insert(descriptor.name.clone(), descriptor.id);
-                self.forks.insert(
-                    descriptor.id,
-                    CachedFork { descriptor: descriptor.clone(), covered_until, was_used: true },
-                );
+                self.descriptors.insert(descriptor.clone(), covered_until);
                 Ok(Target::Fork { descriptor, catalog_index: self.validated_index })
             }
             Lookup::Missing { has_expired } => Err(match key {
@@ -176,7 +142,7 @@ impl ForkCache {
         let mut keys = BTreeMap::<TopicKey, bool>::new();
         for Query { key, access, .. } in &queries {
             let is_use = access.is_use();
-            if self.find(key).is_none_or(|fork| {
+            if self.descriptors.find(key).is_none_or(|fork| {
                 is_use && fork.covered_until.is_some_and(|time| time <= request_time)
             }) {
                 *keys.entry(key.clone()).or_default() |= is_use;
@@ -199,7 +165,7 @@ impl ForkCache {
             }
         };
         self.validated_index = resolution.catalog_index;
-        self.invalidate(resolution.invalidations);
+        self.descriptors.invalidate(resolution.invalidations);
         let mut results = BTreeMap::new();
         for (key, lookup) in keys.into_keys().zip(resolution.lookups) {
             let result = self.accept_lookup(&key, lookup, request_time);
@@ -208,8 +174,7 @@ impl ForkCache {
         let (mut unanswered, catalog_index) = (Vec::new(), self.validated_index);
         for query in queries {
             let result = results.get(&query.key).cloned().or_else(|| {
-                let fork = self.find(&query.key)?;
-                fork.was_used = true;
+                let fork = self.descriptors.find(&query.key)?;
                 Some(Ok(Target::Fork { descriptor: fork.descriptor.clone(), catalog_index }))
             });
             match result {
@@ -223,8 +188,9 @@ impl ForkCache {
 
 impl ResolverRequests {
     pub async fn serve(mut self, node: Arc<Node>) {
-        let (mut cache, mut queries, mut last_sweep) =
-            (ForkCache::default(), Vec::new(), Instant::now());
+        let descriptors = DescriptorCache::new(node.memory.budget.descriptor_cache);
+        let mut cache = ForkCache { validated_index: 0, descriptors };
+        let (mut queries, mut last_sweep) = (Vec::new(), Instant::now());
         loop {
             if queries.is_empty() {
                 let _ = timeout(SWEEP_INTERVAL, self.0.recv_many(&mut queries, MAX_KEYS_PER_ROUND))
@@ -236,8 +202,10 @@ impl ResolverRequests {
             }
             if last_sweep.elapsed() >= SWEEP_INTERVAL {
                 last_sweep = Instant::now();
-                cache.sweep();
+                cache.descriptors.remove_unused();
             }
+            cache.descriptors.shrink_to_capacity();
+            node.memory.record(Component::DescriptorCache, cache.descriptors.get_used_bytes());
         }
     }
 }

@@ -9,6 +9,7 @@ mod fetch_sessions;
 mod forks;
 mod groups;
 mod leadership;
+mod memory;
 mod producers;
 mod requests;
 mod retention;

@@ -1,6 +1,7 @@
 //! Segments: immutable files of committed batches, identical on each replica.
 
 mod builder;
+mod cache;
 mod directory;
 mod index;
 mod output;
@@ -12,6 +13,7 @@ mod types;
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
 use forklog_env::{Environment, Pool};
@@ -204,6 +206,17 @@ impl SegmentStore {
             repair: self.directory.get_statistics(IoClass::Repair),
             fork: self.directory.get_statistics(IoClass::Fork),
         }
+    }
+
+    /// Returns the memory of the catch-up cache and of the fork cache. Takes no lock.
+    pub fn get_cache_bytes(&self) -> [u64; 2] {
+        [&self.catch_up_reader, &self.fork_reader]
+            .map(|reader| reader.cache.used_bytes.load(Ordering::Relaxed))
+    }
+
+    /// Takes effect within a second, and takes no lock.
+    pub fn set_fork_cache_capacity(&self, byte_count: u64) {
+        self.fork_reader.cache.capacity.store(byte_count, Ordering::Relaxed);
     }
 
     fn get_reader(&self, class: ReadClass) -> &CachedReader {

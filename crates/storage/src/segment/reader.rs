@@ -1,81 +1,23 @@
 //! Cached reads. Each read class has its own [`CachedReader`], so the classes share no lock.
 
-use std::hash::Hash;
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
-use foldhash::fast::FixedState;
 use forklog_env::{File, Pool};
 use forklog_kafka::records::{RecordPosition, StoredBatch, split_batches};
-use quick_cache::sync::{Cache, DefaultLifecycle};
-use quick_cache::{OptionsBuilder, Weighter};
 
+use super::cache::{BlockCache, MIN_UNCOPIED_BLOCK_LENGTH, WeightedCache, create_cache};
 use super::directory::{SegmentDirectory, SegmentFile};
-use super::index::{BlockIndex, ChunkIndex, Extent, GroupEntry, Root, decode_group};
-use super::{AppendMark, ChunkId, ReadClass, SegmentError, SegmentId};
-use crate::format::PAGE_SIZE;
+use super::index::{ChunkIndex, Extent, GroupEntry, decode_group};
+use super::{ChunkId, ReadClass, SegmentError, SegmentId};
 use crate::scheduler::Requester;
 
 const MAX_OPEN_FILE_COUNT: u64 = 128;
 /// No handle is cached for longer, so the space of a removed or replaced file is soon freed.
 const OPEN_FILE_LIFETIME: Duration = Duration::from_secs(1);
-const MIN_CACHE_SHARD_BYTES: u64 = 32 << 20;
-const ENTRY_OVERHEAD_BYTES: usize = 128;
-/// A shorter block is copied out of its read buffer, which is mostly alignment.
-const MIN_UNCOPIED_BLOCK_LENGTH: usize = 32 << 10;
-
-struct EntryWeighter<V>(fn(&V) -> usize);
-
-impl<V> Clone for EntryWeighter<V> {
-    fn clone(&self) -> Self {
-        Self(self.0)
-    }
-}
-
-impl<K, V> Weighter<K, V> for EntryWeighter<V> {
-    fn weight(&self, _: &K, value: &V) -> u64 {
-        self.0(value) as u64
-    }
-}
-
-/// Concurrent misses share one load. If its caller is cancelled or fails, another waiter loads.
-type WeightedCache<K, V> = Cache<K, V, EntryWeighter<V>, FixedState>;
-
-fn create_cache<K: Eq + Hash, V: Clone>(
-    capacity: u64,
-    typical_weight: u64,
-    get_weight: fn(&V) -> usize,
-) -> WeightedCache<K, V> {
-    let options = OptionsBuilder::new()
-        .shards((capacity / MIN_CACHE_SHARD_BYTES).clamp(1, 16) as usize)
-        .weight_capacity(capacity)
-        .estimated_items_capacity((capacity / typical_weight).max(1) as usize)
-        .build()
-        .expect("all required options are set");
-    let lifecycle = DefaultLifecycle::default();
-    Cache::with_options(options, EntryWeighter(get_weight), FixedState::default(), lifecycle)
-}
-
-fn get_root_weight(root: &Arc<Root>) -> usize {
-    ENTRY_OVERHEAD_BYTES + root.groups.capacity() * size_of::<GroupEntry>()
-}
-
-fn get_group_weight(group: &Arc<[ChunkIndex]>) -> usize {
-    let get_chunk_weight = |chunk: &ChunkIndex| {
-        size_of::<ChunkIndex>()
-            + chunk.blocks.capacity() * size_of::<BlockIndex>()
-            + chunk.marks.capacity() * size_of::<AppendMark>()
-    };
-    ENTRY_OVERHEAD_BYTES + group.iter().map(get_chunk_weight).sum::<usize>()
-}
-
-fn get_block_weight(block: &Bytes) -> usize {
-    let alignment = if block.len() < MIN_UNCOPIED_BLOCK_LENGTH { 0 } else { 2 * PAGE_SIZE };
-    ENTRY_OVERHEAD_BYTES + block.len() + alignment
-}
 
 struct OpenFiles {
     /// Keyed by file version.
@@ -101,16 +43,11 @@ pub(super) struct CachedReader {
     directory: Arc<SegmentDirectory>,
     pool: Pool,
     open_files: Arc<OpenFiles>,
-    /// Keyed by file version.
-    roots: WeightedCache<(SegmentId, u64), Arc<Root>>,
-    /// An extent includes its checksum, so these two caches stay valid when a file is replaced.
-    groups: WeightedCache<(SegmentId, Extent), Arc<[ChunkIndex]>>,
-    blocks: WeightedCache<(SegmentId, Extent), Bytes>,
+    pub cache: Arc<BlockCache>,
 }
 
 impl CachedReader {
     pub fn new(directory: Arc<SegmentDirectory>, pool: Pool, cache_bytes: u64) -> Self {
-        let (root_bytes, group_bytes) = (cache_bytes / 64, cache_bytes / 8);
         let open_files = OpenFiles {
             cache: create_cache(MAX_OPEN_FILE_COUNT, 1, |_| 1),
             is_close_scheduled: AtomicBool::new(false),
@@ -119,13 +56,7 @@ impl CachedReader {
             directory,
             pool,
             open_files: Arc::new(open_files),
-            roots: create_cache(root_bytes, 256, get_root_weight),
-            groups: create_cache(group_bytes, 16 << 10, get_group_weight),
-            blocks: create_cache(
-                cache_bytes - root_bytes - group_bytes,
-                64 << 10,
-                get_block_weight,
-            ),
+            cache: Arc::new(BlockCache::new(cache_bytes)),
         }
     }
 
@@ -192,17 +123,18 @@ impl CachedReader {
         class: ReadClass,
         ChunkId { segment_id: id, ordinal }: ChunkId,
     ) -> Result<ChunkIndexHandle, SegmentError> {
+        self.cache.record_use(&self.directory.environment, self.pool);
         let load_root = async {
             let root =
                 self.read_current_file(class, id, |file| async move { file.read_root().await });
             root.await.map(Arc::new)
         };
         let root_key = (id, self.directory.get_file_version(id));
-        let root = self.roots.get_or_insert_async(&root_key, load_root).await?;
+        let root = self.cache.roots.get_or_insert_async(&root_key, load_root).await?;
         let GroupEntry { first_ordinal, extent } = root.find_group(ordinal)?;
         let load_group =
             async { decode_group(id, &self.read_extent(class, id, extent).await?).map(Arc::from) };
-        let group = self.groups.get_or_insert_async(&(id, extent), load_group).await?;
+        let group = self.cache.groups.get_or_insert_async(&(id, extent), load_group).await?;
         let index_in_group = (ordinal - first_ordinal) as usize;
         if index_in_group >= group.len() {
             return Err(SegmentError::Corrupt(format!("{id}: the index lacks chunk {ordinal}")));
@@ -217,7 +149,7 @@ impl CachedReader {
         extent: Extent,
     ) -> Result<Bytes, SegmentError> {
         let counters = self.directory.get_counters(Requester::Reader(class).get_class());
-        let placeholder = match self.blocks.get_value_or_guard_async(&(id, extent)).await {
+        let placeholder = match self.cache.blocks.get_value_or_guard_async(&(id, extent)).await {
             Ok(block) => {
                 counters.cache_hit_count.fetch_add(1, Ordering::Relaxed);
                 return Ok(block);

@@ -3,6 +3,7 @@
 use super::ShardAppend;
 use crate::error::{RequestError, Result};
 use crate::forks::create_pin_budget_error;
+use crate::memory::check_fork_memory;
 use crate::node::{Node, TrafficClass};
 use crate::shards::ShardMachine;
 use forklog_core::ShardId;
@@ -25,13 +26,16 @@ pub(super) const MAX_VALIDATION_AGE: std::time::Duration = std::time::Duration::
 
 type ProposalResult = Result<oneshot::Receiver<Result<ShardOutput, ReplicaError>>>;
 
-fn check_disk_space(node: &Node, class: TrafficClass, shard_id: ShardId) -> Result<()> {
+fn check_replica_capacity(node: &Node, class: TrafficClass, shard_id: ShardId) -> Result<()> {
     let (map, view) = (node.map.load(), node.gossip.get_view());
     let replicas = map.shards.get(shard_id as usize).map_or(&[][..], Vec::as_slice);
     if class == TrafficClass::Fork
         && let Some(node_id) = view.find_node_over_fork_budget(replicas.iter().copied())
     {
         return Err(create_pin_budget_error(ResponseError::KafkaStorageError, node_id));
+    }
+    if class == TrafficClass::Fork {
+        check_fork_memory(&view, replicas.iter().copied(), ResponseError::KafkaStorageError)?;
     }
     let full_replicas = || {
         replicas
@@ -77,7 +81,7 @@ pub(super) async fn propose_append(
 ) -> Result<impl Future<Output = Result<SmallVec<[forklog_core::shard::AppendResult; 2]>>> + use<>>
 {
     node.check_cluster_time()?;
-    check_disk_space(node, class, shard_id)?;
+    check_replica_capacity(node, class, shard_id)?;
     let mut permit = None;
     if class == TrafficClass::Fork {
         let admission = node.admission.admit_append(append.batches.len(), append.byte_count);

@@ -1,0 +1,107 @@
+//! How `memory_limit_mb` is divided, and what gives way when metadata and connections grow.
+
+use forklog_api::NodeConfig;
+
+pub(crate) const MIB: u64 = 1 << 20;
+/// Code, threads and a few thousand connections can exceed a lower limit by themselves, so such a
+/// limit only sizes the caches.
+const MIN_ENFORCED_LIMIT: u64 = 256 * MIB;
+/// The rest of the limit is for freed pages, and for growth between two measurements.
+const TARGET_PERCENT: u64 = 88;
+/// Refused forks are accepted again once this share of the target is free.
+const HYSTERESIS_PERCENT: u64 = 2;
+
+/// The most that each part takes. The rest is for state machines, connections and buffers.
+#[derive(Clone, Copy)]
+pub(crate) struct MemoryBudget {
+    pub write_cache: u64,
+    pub replay_cache: u64,
+    pub catch_up_cache: u64,
+    pub descriptor_cache: u64,
+    pub fork_responses: u64,
+    pub controller_log: u64,
+    /// For the whole process.
+    target: u64,
+}
+
+/// The current limits of the two caches that can shrink.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct Allotment {
+    pub write_cache: u64,
+    pub replay_cache: u64,
+    /// Both caches are at their minimum, and the process is still above its target.
+    pub is_exhausted: bool,
+}
+
+impl MemoryBudget {
+    pub fn new(config: &NodeConfig) -> Self {
+        let total = config.memory_limit_mb * MIB;
+        // The WAL grows to about twice the write cache.
+        let disk_share = config.disk_limit_mb.map_or(u64::MAX, |limit_mb| limit_mb * MIB / 16);
+        // With a chosen segment size, more than a few segments for each replica are of no use.
+        let replica_count = u64::from(config.get_initial_shard_count()) * 3
+            / config.get_initial_nodes().len() as u64;
+        let segment_share = config
+            .segment_size_kb
+            .map_or(u64::MAX, |size_kb| (size_kb << 10) * 4 * replica_count.max(1));
+        Self {
+            write_cache: (total * 35 / 100).min(disk_share).min(segment_share),
+            replay_cache: total * 20 / 100,
+            catch_up_cache: total * 5 / 100,
+            descriptor_cache: total.max(MIN_ENFORCED_LIMIT) * 5 / 100,
+            fork_responses: total * 10 / 100,
+            controller_log: (total / 64).min(disk_share / 4).min(segment_share).min(32 * MIB),
+            target: total.max(MIN_ENFORCED_LIMIT) * TARGET_PERCENT / 100,
+        }
+    }
+
+    /// Divides what `other_bytes` leave of the target. The replay cache shrinks first, to an eighth,
+    /// and then the write cache, to a half or to its `unflushed_bytes`.
+    pub(super) fn allot_caches(
+        &self,
+        other_bytes: u64,
+        unflushed_bytes: u64,
+        was_exhausted: bool,
+    ) -> Allotment {
+        let available = self.target.saturating_sub(other_bytes);
+        let min_replay = self.replay_cache / 8;
+        let min_write = (self.write_cache / 2).max(unflushed_bytes);
+        let write_cache = available.saturating_sub(min_replay).min(self.write_cache).max(min_write);
+        let margin = if was_exhausted { self.target * HYSTERESIS_PERCENT / 100 } else { 0 };
+        Allotment {
+            write_cache,
+            replay_cache: available
+                .saturating_sub(write_cache)
+                .clamp(min_replay, self.replay_cache),
+            is_exhausted: available < min_write + min_replay + margin,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn shrinks_the_replay_cache_then_the_write_cache_and_then_refuses_forks() {
+        let budget = MemoryBudget::new(&NodeConfig { memory_limit_mb: 1000, ..Default::default() });
+        // (other MiB, unflushed MiB, was exhausted), (write cache MiB, replay cache MiB, is exhausted)
+        let cases = [
+            ((100, 50, false), (350, 200, false)),
+            ((430, 50, false), (350, 100, false)),
+            ((605, 50, false), (250, 25, false)),
+            ((670, 50, false), (185, 25, false)),
+            ((670, 50, true), (185, 25, true)),
+            ((700, 50, false), (175, 25, true)),
+            ((2000, 50, false), (175, 25, true)),
+            ((400, 420, false), (420, 60, false)),
+        ];
+        for ((other, unflushed, was_exhausted), (write, replay, is_exhausted)) in cases {
+            assert_eq!(
+                budget.allot_caches(other * MIB, unflushed * MIB, was_exhausted),
+                Allotment { write_cache: write * MIB, replay_cache: replay * MIB, is_exhausted },
+                "{other} MiB of other memory"
+            );
+        }
+    }
+}

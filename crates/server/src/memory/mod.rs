@@ -1,0 +1,94 @@
+//! Keeps the process within `memory_limit_mb`. It measures the whole process instead of adding up
+//! estimates, so it also covers what no component accounts for.
+
+mod account;
+mod budget;
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::time::Duration;
+
+use forklog_core::NodeId;
+use forklog_env::Pool;
+use forklog_kafka::protocol::ResponseError;
+use tokio::time::sleep;
+
+pub(crate) use self::account::{Component, register_metrics};
+pub(crate) use self::budget::{MIB, MemoryBudget};
+use crate::cluster::ClusterView;
+use crate::error::{RequestError, Result};
+use crate::node::Node;
+
+const MEASUREMENT_INTERVAL: Duration = Duration::from_millis(500);
+
+pub(crate) struct Memory {
+    pub budget: MemoryBudget,
+    /// Indexed by [`Component`].
+    component_bytes: [AtomicU64; Component::NAMES.len()],
+    is_exhausted: AtomicBool,
+}
+
+impl Memory {
+    pub fn new(budget: MemoryBudget) -> Self {
+        Self { budget, component_bytes: Default::default(), is_exhausted: false.into() }
+    }
+
+    pub fn record(&self, component: Component, byte_count: u64) {
+        self.component_bytes[component as usize].store(byte_count, Relaxed);
+    }
+
+    /// While it is, the cluster refuses work that would add fork metadata to this node.
+    pub fn is_exhausted(&self) -> bool {
+        self.is_exhausted.load(Relaxed)
+    }
+}
+
+/// Fails with `code` if one of `node_ids` has no memory for more fork metadata.
+pub(crate) fn check_fork_memory(
+    view: &ClusterView,
+    node_ids: impl IntoIterator<Item = NodeId>,
+    code: ResponseError,
+) -> Result<()> {
+    let is_exhausted = |node_id: &NodeId| {
+        view.live_nodes.get(node_id).is_some_and(|report| report.is_memory_exhausted)
+    };
+    node_ids.into_iter().find(is_exhausted).map_or(Ok(()), |node_id| {
+        let message = format!(
+            "the memory of node {node_id} is exhausted: the rest of its memory_limit_mb is reserved for production. \
+             Drop forks, close connections, or raise memory_limit_mb"
+        );
+        Err(RequestError::new(code, message))
+    })
+}
+
+pub(crate) fn spawn_tasks(node: &Arc<Node>) {
+    node.environment.spawn(Pool::Background, enforce_limit(node.clone()));
+    node.environment.spawn(Pool::Background, account::measure_metadata(node.clone()));
+}
+
+async fn enforce_limit(node: Arc<Node>) {
+    let (memory, statistics) = (&node.memory, node.shards.get_statistics());
+    loop {
+        sleep(MEASUREMENT_INTERVAL).await;
+        let usage = node.environment.runtime.read_memory_usage().unwrap_or_default();
+        let [_, replay_bytes] = node.segments.get_cache_bytes();
+        let shrinkable_bytes = statistics.memory_bytes.load(Relaxed) + replay_bytes;
+        let allotment = memory.budget.allot_caches(
+            usage.resident_bytes.saturating_sub(usage.freed_bytes + shrinkable_bytes),
+            statistics.unflushed_bytes.load(Relaxed),
+            memory.is_exhausted(),
+        );
+        let withheld_bytes = memory.budget.write_cache.saturating_sub(allotment.write_cache);
+        statistics.withheld_bytes.store(withheld_bytes, Relaxed);
+        node.segments.set_fork_cache_capacity(allotment.replay_cache);
+        if memory.is_exhausted.swap(allotment.is_exhausted, Relaxed) != allotment.is_exhausted {
+            tracing::warn!(
+                are_forks_refused = allotment.is_exhausted,
+                usage.resident_bytes,
+                "the memory budget changed state"
+            );
+            node.gossip.report_changed.notify_one();
+        }
+    }
+}

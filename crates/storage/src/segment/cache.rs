@@ -1,0 +1,140 @@
+//! One read class's cache of blocks and indexes. Only the pool of that class takes its locks.
+
+use std::hash::Hash;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::time::Duration;
+
+use bytes::Bytes;
+use foldhash::fast::FixedState;
+use forklog_env::{Environment, Pool};
+use quick_cache::sync::{Cache, DefaultLifecycle};
+use quick_cache::{OptionsBuilder, Weighter};
+use tokio::time::{Instant, sleep};
+
+use super::index::{BlockIndex, ChunkIndex, Extent, GroupEntry, Root};
+use super::{AppendMark, SegmentId};
+use crate::format::PAGE_SIZE;
+
+const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(250);
+/// A cache that no read has used for this long is emptied.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
+const MIN_CACHE_SHARD_BYTES: u64 = 32 << 20;
+const ENTRY_OVERHEAD_BYTES: usize = 128;
+/// A shorter block is copied out of its read buffer, which is mostly alignment.
+pub(super) const MIN_UNCOPIED_BLOCK_LENGTH: usize = 32 << 10;
+
+pub(super) struct EntryWeighter<V>(fn(&V) -> usize);
+
+impl<V> Clone for EntryWeighter<V> {
+    fn clone(&self) -> Self {
+        Self(self.0)
+    }
+}
+
+impl<K, V> Weighter<K, V> for EntryWeighter<V> {
+    fn weight(&self, _: &K, value: &V) -> u64 {
+        self.0(value) as u64
+    }
+}
+
+/// Concurrent misses share one load. If its caller is cancelled or fails, another waiter loads.
+pub(super) type WeightedCache<K, V> = Cache<K, V, EntryWeighter<V>, FixedState>;
+
+pub(super) fn create_cache<K: Eq + Hash, V: Clone>(
+    capacity: u64,
+    typical_weight: u64,
+    get_weight: fn(&V) -> usize,
+) -> WeightedCache<K, V> {
+    let options = OptionsBuilder::new()
+        .shards((capacity / MIN_CACHE_SHARD_BYTES).clamp(1, 16) as usize)
+        .weight_capacity(capacity)
+        .estimated_items_capacity((capacity / typical_weight).max(1) as usize)
+        .build()
+        .expect("all required options are set");
+    let lifecycle = DefaultLifecycle::default();
+    Cache::with_options(options, EntryWeighter(get_weight), FixedState::default(), lifecycle)
+}
+
+fn get_root_weight(root: &Arc<Root>) -> usize {
+    ENTRY_OVERHEAD_BYTES + root.groups.capacity() * size_of::<GroupEntry>()
+}
+
+fn get_group_weight(group: &Arc<[ChunkIndex]>) -> usize {
+    let get_chunk_weight = |chunk: &ChunkIndex| {
+        size_of::<ChunkIndex>()
+            + chunk.blocks.capacity() * size_of::<BlockIndex>()
+            + chunk.marks.capacity() * size_of::<AppendMark>()
+    };
+    ENTRY_OVERHEAD_BYTES + group.iter().map(get_chunk_weight).sum::<usize>()
+}
+
+fn get_block_weight(block: &Bytes) -> usize {
+    let alignment = if block.len() < MIN_UNCOPIED_BLOCK_LENGTH { 0 } else { 2 * PAGE_SIZE };
+    ENTRY_OVERHEAD_BYTES + block.len() + alignment
+}
+
+/// Returns the capacities for roots, groups and blocks.
+fn divide_capacity(capacity: u64) -> [u64; 3] {
+    let (root_bytes, group_bytes) = (capacity / 64, capacity / 8);
+    [root_bytes, group_bytes, capacity - root_bytes - group_bytes]
+}
+
+pub(super) struct BlockCache {
+    /// Keyed by file version.
+    pub roots: WeightedCache<(SegmentId, u64), Arc<Root>>,
+    /// An extent includes its checksum, so these two caches stay valid when a file is replaced.
+    pub groups: WeightedCache<(SegmentId, Extent), Arc<[ChunkIndex]>>,
+    pub blocks: WeightedCache<(SegmentId, Extent), Bytes>,
+    /// Any pool may use these two. They are exchanged with the caches at each maintenance.
+    pub capacity: AtomicU64,
+    pub used_bytes: AtomicU64,
+    was_used: AtomicBool,
+    is_maintained: AtomicBool,
+}
+
+impl BlockCache {
+    pub fn new(capacity: u64) -> Self {
+        let [root_bytes, group_bytes, block_bytes] = divide_capacity(capacity);
+        Self {
+            roots: create_cache(root_bytes, 256, get_root_weight),
+            groups: create_cache(group_bytes, 16 << 10, get_group_weight),
+            blocks: create_cache(block_bytes, 64 << 10, get_block_weight),
+            capacity: capacity.into(),
+            used_bytes: 0.into(),
+            was_used: false.into(),
+            is_maintained: false.into(),
+        }
+    }
+
+    /// Call it for each read. An idle cache has no task.
+    pub fn record_use(self: &Arc<Self>, environment: &Environment, pool: Pool) {
+        self.was_used.store(true, Relaxed);
+        if !self.is_maintained.swap(true, SeqCst) {
+            environment.spawn(pool, self.clone().maintain_until_idle());
+        }
+    }
+
+    async fn maintain_until_idle(self: Arc<Self>) {
+        let mut last_use_time = Instant::now();
+        while last_use_time.elapsed() < IDLE_TIMEOUT {
+            let [root_bytes, group_bytes, block_bytes] =
+                divide_capacity(self.capacity.load(Relaxed));
+            self.roots.set_capacity(root_bytes);
+            self.groups.set_capacity(group_bytes);
+            self.blocks.set_capacity(block_bytes);
+            let used_bytes = self.roots.weight() + self.groups.weight() + self.blocks.weight();
+            self.used_bytes.store(used_bytes, Relaxed);
+            sleep(MAINTENANCE_INTERVAL).await;
+            if self.was_used.swap(false, Relaxed) {
+                last_use_time = Instant::now();
+            }
+        }
+        self.is_maintained.store(false, SeqCst);
+        self.roots.clear();
+        self.groups.clear();
+        self.blocks.clear();
+        self.used_bytes.store(0, Relaxed);
+    }
+}
