@@ -17,12 +17,17 @@ use crate::record::{RecordFormat, RecordIdentity, get_payload_size};
 const RETRY_DELAY: Duration = Duration::from_millis(5);
 
 pub fn create_client(bootstrap_servers: &str, client_id: &str) -> Client {
+    let defaults = ClientConfig::new(bootstrap_servers, client_id);
     let config = ClientConfig {
+        // An agent's requests are late whenever it is throttled, and the checks would add load.
+        liveness_check_interval: defaults
+            .liveness_check_interval
+            .filter(|_| !client_id.starts_with("agent-")),
         // Connections last from the preparation through phases in which they are not used.
         idle_timeout: Duration::from_secs(3600),
         operation_timeout: Duration::from_secs(120),
         unknown_topic_timeout: Duration::from_secs(10),
-        ..ClientConfig::new(bootstrap_servers, client_id)
+        ..defaults
     };
     Client::new(forklog_env::system::create_client_environment(), config)
 }

@@ -10,8 +10,12 @@ pub struct ClientConfig {
     /// Limit on connecting and negotiating versions. Default: 5 s.
     pub connect_timeout: Duration,
     /// Limit on one attempt, not counting a fetch's `max_wait` or a rebalance. A timeout closes the
-    /// connection. It is also how long a paused node goes unnoticed. Default: 10 s.
+    /// connection. Default: 10 s.
     pub request_timeout: Duration,
+    /// When a response or a connection is this late, a [`Client`](crate::Client) asks another node
+    /// whether the cluster still lists the silent one, and disconnects if not. With `None`, a paused
+    /// or unreachable node costs `request_timeout`. Default: 200 ms.
+    pub liveness_check_interval: Option<Duration>,
     /// No retry of a [`Client`](crate::Client) operation starts after this time. Default: 30 s.
     pub operation_timeout: Duration,
     /// How long a topic must stay unknown before that error is final, because a new topic reaches
@@ -35,6 +39,7 @@ impl ClientConfig {
             client_id: client_id.into(),
             connect_timeout: Duration::from_secs(5),
             request_timeout: Duration::from_secs(10),
+            liveness_check_interval: Some(Duration::from_millis(200)),
             operation_timeout: Duration::from_secs(30),
             unknown_topic_timeout: Duration::from_secs(1),
             idle_timeout: Duration::from_secs(30),

@@ -197,6 +197,8 @@ impl Client {
     }
 }
 
-fn get_node_addresses(response: &MetadataResponse) -> impl Iterator<Item = (i32, String)> {
+pub(super) fn get_node_addresses(
+    response: &MetadataResponse,
+) -> impl Iterator<Item = (i32, String)> {
     response.brokers.iter().map(|node| (node.node_id.0, format_address(&node.host, node.port)))
 }

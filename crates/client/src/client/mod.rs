@@ -1,6 +1,7 @@
 //! The cluster-level client: connections, metadata and operations with retries.
 
 mod admin;
+mod liveness;
 mod metadata;
 mod offsets;
 mod retry;
@@ -28,7 +29,7 @@ const MIN_ROTATION_INTERVAL: Duration = Duration::from_secs(1);
 
 /// A client of one cluster. Clones share its connections and metadata.
 ///
-/// It has no task of its own and connects on first use. Its operations retry until
+/// It connects on first use. Its operations retry until
 /// [`ClientConfig::operation_timeout`]; for single attempts, call the methods of the
 /// [`Connection`] that [`get_connection`](Self::get_connection) returns.
 #[derive(Clone)]
@@ -43,6 +44,7 @@ struct Inner {
     /// The node for metadata and administration requests.
     selected_node: Mutex<SelectedNode>,
     topics: Mutex<metadata::TopicCache>,
+    liveness: liveness::LivenessMonitor,
 }
 
 /// The result of the last connection attempt, and when that ended.
@@ -72,6 +74,7 @@ impl Client {
                 selection_time: Instant::now(),
             }),
             topics: Mutex::default(),
+            liveness: Default::default(),
         }))
     }
 
@@ -110,7 +113,11 @@ impl Client {
     }
 
     pub(crate) async fn open_connection_to(&self, address: &str) -> Result<Connection> {
-        Connection::open(&self.0.environment, address, self.0.config.clone()).await
+        let open = Connection::open(&self.0.environment, address, self.0.config.clone());
+        match self.0.config.liveness_check_interval {
+            Some(interval) => self.monitor_connection(address, interval, open).await,
+            None => open.await,
+        }
     }
 
     /// Closes the shared connections once their outstanding requests complete. They reopen on demand.
@@ -152,7 +159,10 @@ impl Client {
         let (nodes, bootstrap_servers) = (self.0.nodes.lock(), &self.0.config.bootstrap_servers);
         let other_nodes = nodes.values().filter(|address| !bootstrap_servers.contains(address));
         let addresses: Vec<_> = bootstrap_servers.iter().chain(other_nodes).collect();
-        let index = (selected.index + 1) % addresses.len();
+        let mut indexes =
+            (1..=addresses.len()).map(|step| (selected.index + step) % addresses.len());
+        let index = indexes.find(|&index| !self.0.liveness.is_unlisted(addresses[index]));
+        let index = index.unwrap_or((selected.index + 1) % addresses.len());
         let address = Some(addresses[index].clone());
         *selected = SelectedNode { index, address, selection_time: Instant::now() };
     }

@@ -14,7 +14,8 @@ use forklog_kafka::protocol::protocol::{Decodable, HeaderVersion, Request, Versi
 
 pub(crate) use attempts::build_produce_request;
 pub use attempts::{FetchOptions, FetchedRecords, ListedOffset, OffsetQuery, ProducerIdentity};
-use transport::{RequestKind, Transport};
+use transport::RequestKind;
+pub(crate) use transport::Transport;
 
 use crate::{ClientConfig, ClientError, Result, check_error_code};
 
@@ -67,6 +68,10 @@ impl Connection {
 
     pub fn get_address(&self) -> &str {
         self.transport.get_address()
+    }
+
+    pub(crate) fn get_transport(&self) -> &Arc<Transport> {
+        &self.transport
     }
 
     /// A closed connection fails every request with [`ClientError::Unreachable`].

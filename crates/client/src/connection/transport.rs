@@ -28,7 +28,7 @@ pub(super) struct RequestKind {
     pub header_version: i16,
 }
 
-pub(super) struct Transport {
+pub(crate) struct Transport {
     shared: Arc<Shared>,
     client_id: StrBytes,
     _task: RemoteHandle<()>,
@@ -94,9 +94,19 @@ impl Transport {
         self.shared.state.lock().close_reason.is_some()
     }
 
+    /// When the oldest pending request times out.
+    pub fn get_next_deadline(&self) -> Option<Instant> {
+        self.shared.state.lock().pending.front().map(|request| request.deadline)
+    }
+
+    /// Fails the pending requests, whose outcome is then unknown.
+    pub fn close(&self, reason: &str) {
+        self.shared.close(&mut self.shared.state.lock(), reason.into());
+    }
+
     /// Enqueues a request and returns its response frame, which starts with the correlation ID.
     /// The future keeps the connection open.
-    pub fn send(
+    pub(super) fn send(
         self: &Arc<Self>,
         kind: RequestKind,
         timeout: Duration,
