@@ -25,6 +25,7 @@ libfuzzer_sys::fuzz_target!(|frame: &[u8]| {
     let checks = [
         check_request::<AlterConfigsRequest>,
         check_request::<ApiVersionsRequest>,
+        check_request::<CreatePartitionsRequest>,
         check_request::<CreateTopicsRequest>,
         check_request::<DeleteGroupsRequest>,
         check_request::<DeleteRecordsRequest>,

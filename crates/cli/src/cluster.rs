@@ -1,6 +1,6 @@
 //! `forklog cluster`.
 
-use forklog_api::ClusterStatus;
+use forklog_api::{ClusterStatus, Health};
 use forklog_client::Client;
 
 use crate::connection::execute_admin;
@@ -21,6 +21,9 @@ enum ClusterCommand {
         /// Also show each shard; JSON always does
         #[arg(long = "shards")]
         includes_shards: bool,
+        /// Exit with an error unless the cluster is healthy, as between the steps of a restart
+        #[arg(long = "check")]
+        requires_health: bool,
     },
 }
 
@@ -29,14 +32,21 @@ pub async fn run_cluster(
     client: &Client,
     output: &mut Output,
 ) -> anyhow::Result<()> {
-    let ClusterCommand::Status { includes_shards } = arguments.command;
+    let ClusterCommand::Status { includes_shards, requires_health } = arguments.command;
     let status = execute_admin!(client, ClusterStatus)?;
     output.print_result(&status, || {
         let mut sections = vec![format_summary(&status), format_nodes(&status)];
         sections.extend(includes_shards.then(|| format_shards(&status)));
         sections.push(format_problems(&status));
         sections.join("\n")
-    })
+    })?;
+    let is_healthy = status.health == Health::Healthy;
+    anyhow::ensure!(is_healthy || !requires_health, "the cluster is {}", format_health(&status));
+    Ok(())
+}
+
+fn format_health(status: &ClusterStatus) -> String {
+    format!("{:?}", status.health).to_lowercase()
 }
 
 fn format_summary(status: &ClusterStatus) -> String {
@@ -44,6 +54,8 @@ fn format_summary(status: &ClusterStatus) -> String {
     let led_count = status.shards.iter().filter(|shard| shard.leader.is_some()).count();
     format_fields([
         ("Cluster", status.cluster_id.clone()),
+        ("Health", format!("{}, as node {} sees it", format_health(status), status.reporting_node)),
+        ("Protocol version", status.protocol_version.to_string()),
         ("Controller leader", format_optional(status.controller_leader)),
         ("Nodes", format!("{alive_count} of {} alive", status.nodes.len())),
         ("Shards", format!("{led_count} of {} with a leader", status.shards.len())),
@@ -59,14 +71,24 @@ fn format_nodes(status: &ClusterStatus) -> String {
             node.kafka_address.clone(),
             format_optional(node.rack.as_ref()),
             if node.is_alive { "alive" } else { "down" }.into(),
+            node.release.clone(),
             node.leader_count.to_string(),
             node.replica_count.to_string(),
             format_size(node.disk_used_bytes),
             format_size(node.fork_held_bytes),
         ]
     });
-    let header =
-        ["NODE", "ADDRESS", "RACK", "STATE", "LEADERS", "REPLICAS", "DISK", "HELD BY FORKS"];
+    let header = [
+        "NODE",
+        "ADDRESS",
+        "RACK",
+        "STATE",
+        "RELEASE",
+        "LEADERS",
+        "REPLICAS",
+        "DISK",
+        "HELD BY FORKS",
+    ];
     format_table(header, rows)
 }
 

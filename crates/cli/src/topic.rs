@@ -52,6 +52,19 @@ enum TopicCommand {
         #[arg(long = "reset", value_name = "KEY")]
         reset_keys: Vec<String>,
     },
+    /// Raise a topic's partition count; its forks keep theirs
+    #[command(after_help = "\
+Producers then map keys to other partitions, so a key's records are ordered only from then on.
+
+Example:
+  forklog topic add-partitions shipments --total 24")]
+    AddPartitions {
+        name: String,
+        /// The number of partitions afterwards
+        #[arg(long = "total", value_name = "COUNT")]
+        #[arg(value_parser = clap::value_parser!(i32).range(1..))]
+        partition_count: i32,
+    },
     /// Drop topics; their forks stay whole
     #[command(alias = "delete")]
     Drop {
@@ -134,6 +147,13 @@ pub async fn run_topic(
                     false => format!("Topic {name} already exists."),
                 }
             })
+        }
+        TopicCommand::AddPartitions { name, partition_count } => {
+            let result = client.create_partitions(&name, partition_count).await;
+            result.context(format!("cannot add partitions to {name}"))?;
+            let result = json!({"name": name, "partition_count": partition_count});
+            output
+                .print_result(&result, || format!("Topic {name} has {partition_count} partitions."))
         }
         TopicCommand::List => list_topics(client, output).await,
         TopicCommand::Describe { name } => {

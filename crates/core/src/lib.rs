@@ -4,11 +4,13 @@
 pub mod catalog;
 mod changes;
 pub mod fork;
+mod placement;
 pub mod shard;
 
 use serde::{Deserialize, Serialize};
 
 pub use changes::Change;
+pub use placement::Placement;
 
 pub type NodeId = u32;
 pub type ShardId = u32;
@@ -20,25 +22,6 @@ pub type TopicId = u64;
 pub struct LogId {
     pub owner_id: TopicId,
     pub partition: u32,
-}
-
-/// Which shard holds each partition of a topic, and the tails of all its forks.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Placement {
-    pub root_id: TopicId,
-    pub partition_count: u32,
-    pub first_shard_id: ShardId,
-    pub shard_count: u32,
-}
-
-impl Placement {
-    pub fn get_shard_id(&self, partition: u32) -> ShardId {
-        (self.first_shard_id + partition) % self.shard_count
-    }
-
-    pub fn iter_shard_ids(self) -> impl Iterator<Item = ShardId> {
-        (0..self.partition_count.min(self.shard_count)).map(move |index| self.get_shard_id(index))
-    }
 }
 
 /// Serializes a command, a checkpoint value or a message between nodes.

@@ -157,6 +157,16 @@ impl GroupStore {
         }
     }
 
+    /// The committed offsets of the groups from `first_key` on, in key order.
+    pub fn iter_offsets_from(
+        &self,
+        first_key: &GroupKey,
+    ) -> impl Iterator<Item = (&GroupKey, Vec<(PartitionId, i64)>)> {
+        self.groups.range(first_key.clone()..).map(|(key, group)| {
+            (key, group.offsets.iter().map(|(id, committed)| (*id, committed.offset)).collect())
+        })
+    }
+
     pub(crate) fn get_group(&self, key: &GroupKey) -> Option<&StoredGroup> {
         self.groups.get(key)
     }

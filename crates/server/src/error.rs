@@ -119,6 +119,7 @@ impl From<CatalogError> for RequestError {
                 ResponseError::UnknownTopicOrPartition
             }
             CatalogError::BelowStart { .. } => ResponseError::InvalidConfig,
+            CatalogError::PartitionCountNotHigher { .. } => ResponseError::InvalidPartitions,
             CatalogError::Conflict => ResponseError::NotLeaderOrFollower,
         };
         Self::new(code, error)

@@ -7,6 +7,7 @@ mod controller;
 mod error;
 mod forks;
 mod kafka;
+mod lag;
 mod memory;
 mod metrics;
 mod node;

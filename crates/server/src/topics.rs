@@ -6,11 +6,11 @@ use std::time::Duration;
 
 use forklog_api::{PRODUCER_IDEMPOTENCE_REQUIRED, RETENTION_BYTES, RETENTION_MS};
 use forklog_core::TopicId;
-use forklog_core::catalog::{CatalogCommand, TopicConfig};
+use forklog_core::catalog::{CatalogCommand, CatalogError, TopicConfig};
 use forklog_kafka::protocol::ResponseError;
 use tokio::time::{sleep, timeout};
 
-use crate::cluster::wait_for_map_everywhere;
+use crate::cluster::{ADD_PARTITIONS_VERSION, wait_for_map_everywhere};
 use crate::controller::{TopicKey, commit_command};
 use crate::error::{RequestError, Result};
 use crate::forks::{Access, Principal, Target};
@@ -99,6 +99,15 @@ fn set_config(config: &mut TopicConfig, name: &str, value: Option<&str>) -> Resu
     Ok(())
 }
 
+fn check_partition_count(partition_count: u32) -> Result<()> {
+    if !(1..=MAX_PARTITION_COUNT).contains(&partition_count) {
+        let message =
+            format!("a topic has 1 to {MAX_PARTITION_COUNT} partitions, but not {partition_count}");
+        return Err(RequestError::new(ResponseError::InvalidPartitions, message));
+    }
+    Ok(())
+}
+
 async fn change_map(node: &Arc<Node>, command: CatalogCommand) -> Result<TopicId> {
     let committed = commit_command(node, TrafficClass::Production, command).await?;
     wait_for_map_everywhere(node, committed.map_version).await;
@@ -115,11 +124,7 @@ pub(crate) async fn create_topic(
     is_dry_run: bool,
 ) -> Result<TopicId> {
     principal.authorize_topic(Access::Manage, name)?;
-    if !(1..=MAX_PARTITION_COUNT).contains(&partition_count) {
-        let message =
-            format!("a topic has 1 to {MAX_PARTITION_COUNT} partitions, but not {partition_count}");
-        return Err(RequestError::new(ResponseError::InvalidPartitions, message));
-    }
+    check_partition_count(partition_count)?;
     let mut config = TopicConfig::default();
     configs.iter().try_for_each(|(name, value)| set_config(&mut config, name, Some(value)))?;
     if is_dry_run {
@@ -157,6 +162,31 @@ pub(crate) async fn alter_topic(
     if !is_dry_run {
         let (topic_id, expected) = (topic.placement.root_id, topic.config.clone());
         change_map(node, CatalogCommand::AlterTopic { topic_id, expected, config }).await?;
+    }
+    Ok(())
+}
+
+/// Raises the topic's partition count to `partition_count`. Its forks keep theirs.
+pub(crate) async fn add_partitions(
+    node: &Arc<Node>,
+    principal: &Principal,
+    name: &str,
+    partition_count: u32,
+    is_dry_run: bool,
+) -> Result<()> {
+    check_name(name)?;
+    let Target::Topic(topic) = node.resolve_name(principal, name, Access::Manage).await? else {
+        let message = format!("{name} is a fork, whose partition count cannot change");
+        return Err(RequestError::new(ResponseError::InvalidPartitions, message));
+    };
+    check_partition_count(partition_count)?;
+    node.require_protocol_version(ADD_PARTITIONS_VERSION, "adding partitions")?;
+    let (topic_id, current_count) = (topic.placement.root_id, topic.placement.partition_count);
+    if partition_count <= current_count {
+        return Err(CatalogError::PartitionCountNotHigher { current_count, partition_count }.into());
+    }
+    if !is_dry_run {
+        change_map(node, CatalogCommand::AddPartitions { topic_id, partition_count }).await?;
     }
     Ok(())
 }

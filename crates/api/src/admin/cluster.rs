@@ -6,13 +6,32 @@ use utoipa::ToSchema;
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct ClusterStatus {
     pub cluster_id: String,
+    pub health: Health,
+    /// The node whose knowledge this is.
+    pub reporting_node: u32,
+    /// The version of the peer protocol that the cluster uses.
+    pub protocol_version: u32,
     pub controller_leader: Option<u32>,
     pub nodes: Vec<NodeStatus>,
     pub shards: Vec<ShardStatus>,
     pub topic_count: u64,
     pub fork_count: u64,
-    /// One sentence for each condition that needs an operator. Empty in a healthy cluster.
+    /// What is wrong, why, and what to do, worst first. Empty in a healthy cluster.
     pub problems: Vec<String>,
+}
+
+/// Ordered from best to worst.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema,
+)]
+#[serde(rename_all = "snake_case")]
+pub enum Health {
+    #[default]
+    Healthy,
+    /// All production traffic is served, but redundancy or forks are affected.
+    Degraded,
+    /// Some production traffic is refused.
+    Unavailable,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -21,6 +40,8 @@ pub struct NodeStatus {
     pub kafka_address: String,
     pub rack: Option<String>,
     pub is_alive: bool,
+    /// The version of its binary. Empty if it has not reported.
+    pub release: String,
     pub leader_count: u32,
     pub replica_count: u32,
     pub disk_used_bytes: u64,
@@ -35,4 +56,15 @@ pub struct ShardStatus {
     pub term: u64,
     pub replicas: Vec<u32>,
     pub in_sync_replicas: Vec<u32>,
+}
+
+impl ShardStatus {
+    /// Whether it has a leader, and a replica that is not in sync.
+    pub fn is_under_replicated(&self) -> bool {
+        self.leader.is_some() && self.iter_lagging_replicas().next().is_some()
+    }
+
+    pub fn iter_lagging_replicas(&self) -> impl Iterator<Item = u32> {
+        self.replicas.iter().copied().filter(|node_id| !self.in_sync_replicas.contains(node_id))
+    }
 }

@@ -7,6 +7,7 @@
 mod cluster;
 mod fork_request;
 mod forks;
+mod lag;
 mod records;
 mod topics;
 mod users;
@@ -16,6 +17,7 @@ use serde::{Deserialize, Serialize};
 pub use self::cluster::*;
 pub use self::fork_request::*;
 pub use self::forks::*;
+pub use self::lag::*;
 pub use self::records::*;
 pub use self::topics::*;
 pub use self::users::*;
@@ -49,6 +51,10 @@ pub enum AdminRequest {
     DiffFork(DiffRequest),
     DropFork {
         name: String,
+    },
+    /// Lists the partitions in which the caller's group of that ID has committed an offset.
+    GetGroupLag {
+        group_id: String,
     },
     /// Lists at most `limit` forks whose names sort after `after_name`, in name order.
     ListForks {
@@ -84,6 +90,7 @@ pub enum AdminResponse {
     CreateFork(CreatedFork),
     DiffFork(ForkDiff),
     DropFork(()),
+    GetGroupLag(Vec<PartitionLag>),
     ListForks(ForkPage),
     DescribeFork(ForkDescription),
     GetForkUsage(Vec<ForkUsage>),

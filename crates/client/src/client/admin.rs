@@ -3,11 +3,14 @@
 use std::collections::BTreeMap;
 
 use forklog_api::{self as api, AdminRequest, AdminResponse};
+use forklog_kafka::protocol::messages::create_partitions_request::CreatePartitionsTopic;
 use forklog_kafka::protocol::messages::describe_configs_request::DescribeConfigsResource;
 use forklog_kafka::protocol::messages::incremental_alter_configs_request::{
     AlterConfigsResource, AlterableConfig,
 };
-use forklog_kafka::protocol::messages::{DescribeConfigsRequest, IncrementalAlterConfigsRequest};
+use forklog_kafka::protocol::messages::{
+    CreatePartitionsRequest, DescribeConfigsRequest, IncrementalAlterConfigsRequest, TopicName,
+};
 use futures::future::join_all;
 
 use super::{Client, Retry};
@@ -99,6 +102,26 @@ impl Client {
         options: &ForkOptions,
     ) -> Result<BTreeMap<String, String>> {
         self.create_topic(name, -1, &options.to_configs()).await
+    }
+
+    /// Raises the partition count of `topic` to `partition_count`. If a response is lost, the retry
+    /// can fail with `InvalidPartitions` inside [`ClientError::AfterUnknownOutcome`].
+    pub async fn create_partitions(&self, topic: &str, partition_count: i32) -> Result<()> {
+        let entry = CreatePartitionsTopic::default()
+            .with_name(TopicName(copy_string(topic)))
+            .with_count(partition_count)
+            .with_assignments(None);
+        let request = &CreatePartitionsRequest::default()
+            .with_topics(vec![entry])
+            .with_timeout_ms(self.get_config().get_broker_timeout_ms());
+        let attempt = |connection: Connection| async move {
+            let entry = connection.send(request).await?.results.pop();
+            let entry = entry.ok_or_else(|| ClientError::from_missing_entry(topic))?;
+            check_error_code(entry.error_code, entry.error_message.as_ref())
+        };
+        let result = self.retry_on_any_node(attempt).await;
+        self.remove_topic_metadata(topic);
+        result
     }
 
     /// Deletes a topic or drops a fork. It also succeeds if a retry after a lost response finds

@@ -145,6 +145,7 @@ pub async fn measure(
             })
             .collect();
         let fork = NewFork {
+            expected_partition_count: None,
             name: format!("what-if-{index:016x}"),
             parent_id,
             owner: format!("agent-{}", index % 3000),

@@ -43,6 +43,8 @@ pub struct ClusterMap {
     pub version: u64,
     /// Chosen at random when the cluster formed.
     pub cluster_uid: u64,
+    /// Every member speaks this version of the peer protocol, so its commands may be committed.
+    pub protocol_version: u32,
     /// The replicas of each shard, by shard ID. The first is the preferred leader.
     pub shards: Vec<Vec<NodeId>>,
     topics: BTreeMap<TopicId, Arc<Topic>>,

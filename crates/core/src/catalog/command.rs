@@ -10,6 +10,8 @@ use crate::{LogId, NodeId, TopicId};
 pub struct NewFork {
     pub name: String,
     pub parent_id: TopicId,
+    /// If present, the fork is refused unless its parent topic still has this many partitions.
+    pub expected_partition_count: Option<u32>,
     pub owner: String,
     pub created_at_ms: i64,
     /// -1 for no expiry.
@@ -39,6 +41,14 @@ pub enum CatalogCommand {
         topic_id: TopicId,
         expected: TopicConfig,
         config: TopicConfig,
+    },
+    /// Raises a topic's partition count to `partition_count`. Since protocol version 3.
+    AddPartitions {
+        topic_id: TopicId,
+        partition_count: u32,
+    },
+    RaiseProtocolVersion {
+        version: u32,
     },
     /// Drops a fork, or starts the deletion of a topic.
     Drop {
@@ -79,6 +89,10 @@ pub enum CatalogError {
         "retention has passed the fork point {offset} of partition {partition}, which now starts at {start_offset}"
     )]
     BelowStart { partition: u32, offset: i64, start_offset: i64 },
+    #[error(
+        "the topic has {current_count} partitions, so the new count must be higher, but is {partition_count}"
+    )]
+    PartitionCountNotHigher { current_count: u32, partition_count: u32 },
     #[error("the catalog changed concurrently; retry")]
     Conflict,
 }

@@ -127,6 +127,11 @@ impl Catalog {
                 (&p.name, &p.root_name, p.depth, p.placement, p.epoch_base, p.requires_idempotence)
             }
             (_, Some(topic)) => {
+                // The added partitions can have acknowledged records, which the fork would lack.
+                let partition_count = topic.placement.partition_count;
+                if fork.expected_partition_count.is_some_and(|count| count != partition_count) {
+                    return Err(CatalogError::Conflict);
+                }
                 prefixes = apply_start_offsets(prefixes, &self.start_offsets[&fork.parent_id])?;
                 (
                     &topic.name,

@@ -88,6 +88,14 @@ impl Catalog {
                 let topic = Topic { config, ..Topic::clone(topic) };
                 self.get_map_mut().insert_topic(topic);
             }
+            CatalogCommand::AddPartitions { topic_id, partition_count } => {
+                return self.add_partitions(topic_id, partition_count);
+            }
+            CatalogCommand::RaiseProtocolVersion { version } => {
+                if version > self.map.protocol_version {
+                    self.get_map_mut().protocol_version = version;
+                }
+            }
             CatalogCommand::Drop { name, expected_id } => {
                 return self.drop_name(&name, expected_id);
             }
@@ -170,12 +178,28 @@ impl Catalog {
         let root_id = self.counters.last_id;
         let first_shard_id = (self.counters.partition_total % u64::from(shard_count)) as u32;
         self.counters.partition_total += u64::from(partition_count);
-        let placement = Placement { root_id, partition_count, first_shard_id, shard_count };
+        let placement = Placement::new(root_id, partition_count, first_shard_id, shard_count);
         let epoch_base = self.get_epoch_base(&name, root_id, highest_term);
         self.get_map_mut().insert_topic(Topic { name, placement, epoch_base, config });
         self.start_offsets.insert(root_id, vec![0; partition_count as usize]);
         self.dirty_keys.insert(Key::StartOffsets(root_id));
         Ok(root_id)
+    }
+
+    /// Forks keep the placement that they were created with.
+    fn add_partitions(&mut self, topic_id: TopicId, partition_count: u32) -> CatalogResult {
+        let topic = self.map.get_topic_by_id(topic_id).ok_or(CatalogError::NotFound)?;
+        let mut topic = Topic::clone(topic);
+        let current_count = topic.placement.partition_count;
+        if partition_count <= current_count {
+            return Err(CatalogError::PartitionCountNotHigher { current_count, partition_count });
+        }
+        topic.placement.grow(partition_count, self.map.shards.len() as u32);
+        self.counters.partition_total += u64::from(partition_count - current_count);
+        self.get_map_mut().insert_topic(topic);
+        self.start_offsets.entry(topic_id).or_default().resize(partition_count as usize, 0);
+        self.dirty_keys.insert(Key::StartOffsets(topic_id));
+        Ok(topic_id)
     }
 
     fn drop_name(&mut self, name: &str, expected_id: Option<TopicId>) -> CatalogResult {

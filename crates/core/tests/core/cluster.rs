@@ -29,6 +29,7 @@ pub fn describe_fork(name: &str, parent_id: TopicId, rows: &[(u32, Prefix)]) -> 
     NewFork {
         name: name.to_owned(),
         parent_id,
+        expected_partition_count: None,
         owner: "agent-1".to_owned(),
         created_at_ms: 0,
         lease_ms: -1,

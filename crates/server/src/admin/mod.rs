@@ -3,6 +3,7 @@
 mod cluster;
 mod fork_lifecycle;
 mod forks;
+mod problems;
 mod readiness;
 mod topics;
 
@@ -12,6 +13,7 @@ use forklog_api::{AdminError, AdminErrorKind, AdminRequest, AdminResponse};
 use forklog_kafka::protocol::ResponseError;
 use serde::de::DeserializeOwned;
 
+pub(crate) use self::cluster::describe_cluster;
 pub(crate) use self::forks::resolve_fork;
 pub(crate) use self::readiness::check_readiness;
 use crate::controller::ControllerRequest;
@@ -68,6 +70,7 @@ fn is_open_to_all_roles(request: &AdminRequest) -> bool {
             | AdminRequest::CreateFork(_)
             | AdminRequest::DiffFork(_)
             | AdminRequest::DropFork { .. }
+            | AdminRequest::GetGroupLag { .. }
             | AdminRequest::ListForks { .. }
             | AdminRequest::DescribeFork { .. }
             | AdminRequest::GetForkUsage { .. }
@@ -116,6 +119,9 @@ pub(crate) async fn execute(
         }
         AdminRequest::DropFork { name } => {
             AdminResponse::DropFork(fork_lifecycle::drop_fork(node, principal, &name).await?)
+        }
+        AdminRequest::GetGroupLag { group_id } => {
+            AdminResponse::GetGroupLag(crate::lag::get_group_lag(node, principal, group_id).await?)
         }
         AdminRequest::ListForks { root_topic, after_name, limit } => {
             AdminResponse::ListForks(forks::list_forks(node, root_topic, after_name, limit).await?)

@@ -12,9 +12,10 @@ use forklog_env::Environment;
 use forklog_replication::Channel;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::clock::ClusterClock;
+use super::liveness::ReceivedReport;
 use super::view::LedShard;
 use super::{ClusterView, DiskReport, NodeReport, Request};
 use crate::node::Node;
@@ -22,14 +23,8 @@ use crate::node::Node;
 const REPORT_INTERVAL: Duration = Duration::from_secs(1);
 /// A failover changes several shards within this time.
 const MIN_REPORT_INTERVAL: Duration = Duration::from_millis(10);
-const LIVENESS_TIMEOUT: Duration = Duration::from_secs(3);
-
-struct ReceivedReport {
-    report: Arc<NodeReport>,
-    wall_time_ms: i64,
-    received_at: Instant,
-    is_connected: bool,
-}
+/// About 25 times what a view takes to build.
+const VIEW_INTERVAL_PER_NODE: Duration = Duration::from_micros(50);
 
 pub(crate) struct Gossip {
     view: ArcSwap<ClusterView>,
@@ -37,6 +32,7 @@ pub(crate) struct Gossip {
     reports: Mutex<BTreeMap<NodeId, ReceivedReport>>,
     /// Notify it when this node's report has changed.
     pub report_changed: Arc<Notify>,
+    view_outdated: Notify,
     /// Wakes all waiters after each new view.
     pub view_changed: Notify,
     pub map_changed: Notify,
@@ -55,6 +51,7 @@ impl Gossip {
             )),
             reports: Mutex::default(),
             report_changed,
+            view_outdated: Notify::new(),
             view_changed: Notify::new(),
             map_changed: Notify::new(),
             disk: ArcSwap::default(),
@@ -68,55 +65,65 @@ impl Gossip {
 }
 
 pub(super) fn handle_report(node: &Node, sender: NodeId, report: NodeReport, wall_time_ms: i64) {
-    let now = Instant::now();
-    let mut reports = node.gossip.reports.lock();
-    let is_own = sender == node.config.node_id;
-    // Disk figures change with every report, and can wait for this node's own next one.
-    let is_urgent = node.gossip.get_view().live_nodes.get(&sender).is_none_or(|known| {
-        (&known.led_shards, known.controller_term, known.map_version)
-            != (&report.led_shards, report.controller_term, report.map_version)
-    });
-    reports.insert(
-        sender,
-        ReceivedReport {
-            report: Arc::new(report),
-            wall_time_ms,
-            received_at: now,
-            is_connected: true,
-        },
-    );
-    if is_own || is_urgent {
-        publish_view(node, &reports);
+    // Other figures change with every report, and can wait for this node's own next one.
+    let is_urgent = sender == node.config.node_id
+        || node.gossip.get_view().live_nodes.get(&sender).is_none_or(|known| {
+            (&known.led_shards, known.controller_term, known.map_version)
+                != (&report.led_shards, report.controller_term, report.map_version)
+        });
+    node.gossip.reports.lock().insert(sender, ReceivedReport::new(report, wall_time_ms));
+    if is_urgent {
+        node.gossip.view_outdated.notify_one();
     }
 }
 
 /// The connection that carries a peer's reports ends as soon as its process does.
 pub(super) fn handle_disconnection(node: &Node, peer: NodeId) {
-    let mut reports = node.gossip.reports.lock();
-    reports.entry(peer).and_modify(|received| received.is_connected = false);
-    publish_view(node, &reports);
+    node.gossip.reports.lock().entry(peer).and_modify(ReceivedReport::mark_disconnected);
+    node.gossip.view_outdated.notify_one();
 }
 
-fn publish_view(node: &Node, reports: &BTreeMap<NodeId, ReceivedReport>) {
-    let now = Instant::now();
-    let is_live = |received: &ReceivedReport| {
-        received.is_connected && now < received.received_at + LIVENESS_TIMEOUT
-    };
-    let live_nodes = reports
-        .iter()
-        .filter(|(_, r)| is_live(r))
-        .map(|(node_id, r)| (*node_id, r.report.clone()))
-        .collect();
-    let peer_reports = reports.iter().filter(|(node_id, _)| **node_id != node.config.node_id);
-    let peer_times = peer_reports
-        .filter(|(_, received)| is_live(received))
-        .map(|(_, r)| r.wall_time_ms + (now - r.received_at).as_millis() as i64);
+/// Returns the next time at which a node would count as absent.
+fn publish_view(node: &Node) -> Option<Instant> {
+    let (now, own_time_ms) = (Instant::now(), node.environment.get_wall_time_ms());
+    let mut reports = node.gossip.reports.lock();
+    let (mut live_nodes, mut absent_nodes, mut clock_offsets_ms) =
+        <(BTreeMap<_, _>, BTreeMap<_, _>, BTreeMap<_, _>)>::default();
+    for (&node_id, received) in reports.iter() {
+        let is_own = node_id == node.config.node_id;
+        if let Some(absence) = received.find_absence(now).filter(|_| !is_own) {
+            absent_nodes.insert(node_id, absence);
+            continue;
+        }
+        live_nodes.insert(node_id, received.report.clone());
+        if !is_own {
+            clock_offsets_ms.insert(node_id, received.estimate_wall_time_ms(now) - own_time_ms);
+        }
+    }
     let (previous, has_peers) = (node.gossip.get_view(), node.config.initial_nodes.len() > 1);
-    let clock =
-        previous.clock.update(node.environment.get_wall_time_ms(), peer_times.collect(), has_peers);
-    let view = ClusterView::new(Some(&previous), live_nodes, clock);
+    let peer_times = clock_offsets_ms.values().map(|offset_ms| own_time_ms + offset_ms);
+    let clock = previous.clock.update(own_time_ms, peer_times.collect(), has_peers);
+    let mut view = ClusterView::new(Some(&previous), live_nodes, clock);
+    (view.absent_nodes, view.clock_offsets_ms) = (absent_nodes, clock_offsets_ms);
+    let deadlines = reports.iter_mut().map(|(&node_id, received)| {
+        received.check_claims(node_id, &view, now);
+        received.get_deadline()
+    });
+    let next_deadline = deadlines.filter(|deadline| *deadline > now).min();
     node.gossip.view.store(Arc::new(view));
     node.gossip.view_changed.notify_waiters();
+    next_deadline
+}
+
+/// A view costs time in proportion to the cluster, and a new map makes every node report at once. So
+/// reports that arrive together share one view.
+pub(super) async fn publish_views(node: Arc<Node>) {
+    loop {
+        let deadline = publish_view(&node).unwrap_or_else(|| Instant::now() + REPORT_INTERVAL);
+        let node_count = node.gossip.get_view().live_nodes.len() as u32;
+        sleep(VIEW_INTERVAL_PER_NODE * node_count).await;
+        let _ = timeout_at(deadline, node.gossip.view_outdated.notified()).await;
+    }
 }
 
 fn create_report(node: &Node) -> NodeReport {
@@ -134,6 +141,9 @@ fn create_report(node: &Node) -> NodeReport {
     NodeReport {
         kafka_address: node.config.get_advertised_kafka_address().to_owned(),
         rack: node.config.rack.clone(),
+        release: env!("CARGO_PKG_VERSION").to_owned(),
+        max_protocol_version: node.config.get_max_protocol_version(),
+        damaged_segment_count: node.metrics.damaged_segments.get() as u32,
         led_shards: led_shards.collect(),
         controller_term: controller
             .values()
@@ -152,12 +162,20 @@ fn create_report(node: &Node) -> NodeReport {
 }
 
 pub(super) async fn send_reports(node: Arc<Node>) {
-    let mut last_sent = None;
+    let mut last_sent: Option<(Instant, NodeReport)> = None;
     loop {
+        super::upgrade::check_protocol_version(&node).await;
         let (report, wall_time_ms) = (create_report(&node), node.environment.get_wall_time_ms());
-        if last_sent.as_ref().is_none_or(|(time, sent): &(Instant, _)| {
-            time.elapsed() >= REPORT_INTERVAL || *sent != report
-        }) {
+        if last_sent
+            .as_ref()
+            .is_none_or(|(time, sent)| time.elapsed() >= REPORT_INTERVAL || *sent != report)
+        {
+            let previous = last_sent.as_ref().map_or(&[][..], |(_, sent)| &sent.led_shards);
+            let is_new = |led: &&LedShard| {
+                !previous.iter().any(|old| (old.shard_id, old.term) == (led.shard_id, led.term))
+            };
+            let gained_count = report.led_shards.iter().filter(is_new).count();
+            node.metrics.gained_leaderships.inc_by(gained_count as u64);
             let request = encode(&Request::Report { report: report.clone(), wall_time_ms });
             node.peers.broadcast(Channel::ControlRpc, &request);
             handle_report(&node, node.config.node_id, report.clone(), wall_time_ms);

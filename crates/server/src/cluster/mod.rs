@@ -2,8 +2,11 @@
 
 mod clock;
 mod gossip;
+mod handover;
+mod liveness;
 mod map;
 mod rpc;
+mod upgrade;
 mod view;
 
 use std::sync::Arc;
@@ -13,11 +16,14 @@ use forklog_env::Pool;
 pub(crate) use self::gossip::Gossip;
 pub(crate) use self::map::{check_directory_owner, load_map, publish_map, wait_for_map_everywhere};
 pub(crate) use self::rpc::{Peers, Request, serve_peer};
+pub(crate) use self::upgrade::{ADD_PARTITIONS_VERSION, raise_protocol_version};
 pub(crate) use self::view::{ClusterView, DiskReport, NodeReport};
 use crate::node::Node;
 
 pub(crate) fn spawn_tasks(node: &Arc<Node>) {
     node.environment.spawn(Pool::Background, gossip::send_reports(node.clone()));
+    node.environment.spawn(Pool::Background, gossip::publish_views(node.clone()));
+    node.environment.spawn(Pool::Fork, crate::lag::update_lag_metrics(node.clone()));
     node.environment.spawn(Pool::Background, map::fetch_newer_maps(node.clone()));
     node.environment.spawn(Pool::Background, map::act_on_maps(node.clone()));
 }

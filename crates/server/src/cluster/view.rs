@@ -5,8 +5,10 @@ use std::sync::Arc;
 
 use forklog_core::{NodeId, ShardId};
 use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
 
 use super::clock::ClusterClock;
+use super::liveness::Absence;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct DiskReport {
@@ -28,6 +30,10 @@ pub(crate) struct LedShard {
 pub(crate) struct NodeReport {
     pub kafka_address: String,
     pub rack: Option<String>,
+    /// The version of its binary.
+    pub release: String,
+    pub max_protocol_version: u32,
+    pub damaged_segment_count: u32,
     pub led_shards: Vec<LedShard>,
     /// The term in which it leads the controller.
     pub controller_term: Option<u64>,
@@ -45,11 +51,17 @@ pub(crate) struct ShardView {
     /// Never falls, so that leader epochs only rise.
     pub term: u64,
     pub in_sync_replicas: Vec<NodeId>,
+    /// When the last known leader was lost.
+    pub leaderless_since: Option<Instant>,
 }
 
 pub(crate) struct ClusterView {
     /// The nodes that reported recently, this one included.
     pub live_nodes: BTreeMap<NodeId, Arc<NodeReport>>,
+    /// The nodes that have reported since this one started, but are not live.
+    pub absent_nodes: BTreeMap<NodeId, Absence>,
+    /// How far each live peer's wall clock is ahead of this node's.
+    pub clock_offsets_ms: BTreeMap<NodeId, i64>,
     pub controller_leader: Option<NodeId>,
     pub highest_catalog_index: u64,
     shards: Vec<ShardView>,
@@ -62,15 +74,24 @@ impl ClusterView {
         live_nodes: BTreeMap<NodeId, Arc<NodeReport>>,
         clock: ClusterClock,
     ) -> Self {
-        let terms = previous.into_iter().flat_map(|view| &view.shards).map(|shard| shard.term);
-        let mut shards: Vec<_> =
-            terms.map(|term| ShardView { term, ..ShardView::default() }).collect();
+        let now = Instant::now();
+        let remove_leader = |shard: &ShardView| ShardView {
+            term: shard.term,
+            leaderless_since: shard.leaderless_since.or(Some(now)),
+            ..ShardView::default()
+        };
+        let previous_shards = previous.into_iter().flat_map(|view| &view.shards);
+        let mut shards: Vec<_> = previous_shards.map(remove_leader).collect();
         for (&node_id, report) in &live_nodes {
             for LedShard { shard_id, term, in_sync_replicas } in report.led_shards.iter().cloned() {
                 shards.resize(shards.len().max(shard_id as usize + 1), ShardView::default());
                 if term >= shards[shard_id as usize].term {
-                    shards[shard_id as usize] =
-                        ShardView { leader: Some(node_id), term, in_sync_replicas };
+                    shards[shard_id as usize] = ShardView {
+                        leader: Some(node_id),
+                        term,
+                        in_sync_replicas,
+                        leaderless_since: None,
+                    };
                 }
             }
         }
@@ -84,15 +105,29 @@ impl ClusterView {
                 .max()
                 .unwrap_or(0),
             live_nodes,
+            absent_nodes: BTreeMap::new(),
+            clock_offsets_ms: BTreeMap::new(),
             shards,
             clock,
         }
     }
 
     pub fn get_shard(&self, shard_id: ShardId) -> &ShardView {
-        static UNKNOWN: ShardView =
-            ShardView { leader: None, term: 0, in_sync_replicas: Vec::new() };
+        static UNKNOWN: ShardView = ShardView {
+            leader: None,
+            term: 0,
+            in_sync_replicas: Vec::new(),
+            leaderless_since: None,
+        };
         self.shards.get(shard_id as usize).unwrap_or(&UNKNOWN)
+    }
+
+    /// How far the wall clock of a live node is ahead of the median of all.
+    pub fn get_clock_error_ms(&self, node_id: NodeId) -> i64 {
+        let mut offsets_ms: Vec<_> = self.clock_offsets_ms.values().copied().chain([0]).collect();
+        let middle = offsets_ms.len() / 2;
+        let median_ms = *offsets_ms.select_nth_unstable(middle).1;
+        self.clock_offsets_ms.get(&node_id).unwrap_or(&0) - median_ms
     }
 
     pub fn get_highest_term(&self) -> u32 {

@@ -35,6 +35,7 @@ pub(super) async fn maintain_catalog(node: Arc<Node>) {
         if map.shards.is_empty() {
             bootstrap_cluster(&node).await;
         }
+        crate::cluster::raise_protocol_version(&node).await;
         let deletions =
             map.deleted_topics.iter().map(|topic| finish_deletion(&node, topic.placement));
         futures::future::join_all(deletions).await;

@@ -73,6 +73,7 @@ pub(crate) async fn create_fork(
         let fork = NewFork {
             name: name.to_owned(),
             parent_id: parent.get_id(),
+            expected_partition_count: Some(parent_partition_count),
             owner: principal.name.to_string(),
             created_at_ms: view.clock.get_append_time_ms(),
             lease_ms: options.lease_ms,

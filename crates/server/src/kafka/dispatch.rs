@@ -93,6 +93,9 @@ impl Connection {
                 respond!(Box::pin(client.allocate_producer_id(decode!())).await)
             }
 
+            ApiKey::CreatePartitions => {
+                respond!(Box::pin(client.create_partitions(decode!())).await)
+            }
             ApiKey::DescribeConfigs => respond!(Box::pin(client.describe_configs(decode!())).await),
             ApiKey::AlterConfigs => respond!(Box::pin(client.replace_configs(decode!())).await),
             ApiKey::IncrementalAlterConfigs => {

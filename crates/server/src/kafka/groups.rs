@@ -63,12 +63,12 @@ impl Coordinators {
     }
 }
 
-pub(super) fn get_namespace(principal: &Principal) -> String {
+pub(crate) fn get_namespace(principal: &Principal) -> String {
     if principal.is_agent() { principal.name.to_string() } else { String::new() }
 }
 
 /// Part of the stored format: groups are found by this hash, which is FNV-1a.
-fn find_group_shard(node: &Node, key: &GroupKey) -> Option<ShardId> {
+pub(crate) fn find_group_shard(node: &Node, key: &GroupKey) -> Option<ShardId> {
     let bytes = key.namespace.bytes().chain([0]).chain(key.group_id.bytes());
     let hash =
         bytes.fold(0x811c_9dc5u32, |hash, byte| (hash ^ u32::from(byte)).wrapping_mul(0x0100_0193));

@@ -8,6 +8,7 @@ mod groups;
 mod log_dirs;
 mod metadata;
 mod offsets;
+mod partitions;
 mod produce;
 mod producer_ids;
 mod topic_pipeline;
@@ -26,6 +27,7 @@ use uuid::Uuid;
 
 use self::connection::Connection;
 use self::groups::Coordinators;
+pub(crate) use self::groups::{find_group_shard, get_namespace};
 pub(crate) use self::produce::{DirectAppend, handle_direct_append};
 use crate::controller::TopicKey;
 use crate::error::{RequestError, Result};

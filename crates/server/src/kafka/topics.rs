@@ -81,7 +81,7 @@ async fn create(
 }
 
 /// Admin clients look for another node on NOT_CONTROLLER, and give up on NOT_LEADER_OR_FOLLOWER.
-fn split_admin_error<T>(
+pub(super) fn split_admin_error<T>(
     result: &Result<T>,
 ) -> (i16, Option<forklog_kafka::protocol::protocol::StrBytes>) {
     let (code, message) = split_error(result);

@@ -25,6 +25,7 @@ const MAX_VERSIONS: &[(ApiKey, i16)] = &[
     (ApiKey::OffsetForLeaderEpoch, 4),
     (ApiKey::DescribeConfigs, 4),
     (ApiKey::AlterConfigs, 2),
+    (ApiKey::CreatePartitions, 3),
     (ApiKey::DeleteGroups, 2),
     (ApiKey::IncrementalAlterConfigs, 1),
     (ApiKey::OffsetDelete, 0),

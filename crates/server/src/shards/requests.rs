@@ -29,6 +29,8 @@ pub(crate) enum ShardRequest {
     CloseTopic { shard_id: ShardId, topic_id: TopicId },
     /// [`ShardHoldings`]
     GetHoldings { shard_id: ShardId },
+    /// The group's committed offsets.
+    GetGroupOffsets { shard_id: ShardId, key: forklog_groups::GroupKey },
     /// The checkpoint.
     GetSnapshot { shard_id: ShardId },
     /// The [`SegmentManifest`], or `None` if all of the segment was deleted.
@@ -63,6 +65,9 @@ pub(crate) async fn handle_request(node: &Arc<Node>, request: ShardRequest) -> B
                 .await
                 .map(drop),
         ),
+        ShardRequest::GetGroupOffsets { shard_id, key } => {
+            encode(&crate::lag::read_group_offsets(node, shard_id, key).await)
+        }
         ShardRequest::GetHoldings { shard_id } => encode(&get_holdings(node, shard_id).await),
         ShardRequest::GetSnapshot { shard_id } => encode(
             &node

@@ -137,8 +137,8 @@ impl Connection {
         for (index, topic) in
             self.fetch_session.topics.iter().enumerate().filter(|(_, topic)| topic.member_count > 0)
         {
-            // A topic that is still in the map still has its name.
-            if !matches!(&topic.target, Ok(target @ Target::Topic(_)) if map.get_topic_by_id(target.get_id()).is_some())
+            // A topic that is still in the map still has its name, but can have more partitions.
+            if !matches!(&topic.target, Ok(Target::Topic(known)) if map.get_topic_by_id(known.placement.root_id).is_some_and(|current| current.placement == known.placement))
             {
                 topic_indexes.push(index);
                 keys.push(self.client.create_key(&topic.name, topic.uuid));
@@ -197,6 +197,10 @@ impl Connection {
             let reads = Box::pin(self.prepare_reads(slot_indexes, &mut pass)).await;
             for result in visit.read_slots(&self.client.node, self.client.get_class(), reads).await
             {
+                if let (read, Err(error)) = &result {
+                    Box::pin(self.client.node.delay_refusal(read.class, read.shard_id, error))
+                        .await;
+                }
                 self.accept_result(result, &mut pass, &mut deferred);
             }
         }

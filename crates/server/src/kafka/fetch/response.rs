@@ -30,7 +30,7 @@ impl Connection {
                 partition.batches = batches;
             }
             Content::Failed(error) => {
-                metrics.fetch_errors.inc();
+                metrics.fetch_errors.record_error(&error);
                 (partition.error_code, partition.high_watermark, partition.log_start_offset) =
                     (error.code, -1, -1);
                 slot.reported_offsets = None;

@@ -170,10 +170,9 @@ impl Connection {
             .flat_map(|(key, entries)| entries.into_iter().map(move |entry| (key, entry)))
         {
             let partition_indexes = std::mem::take(&mut append.partition_indexes);
-            proposals.push((
-                partition_indexes,
-                propose_append(&client.node, class, shard_id, append, fork_deadline).await,
-            ));
+            let proposal =
+                propose_append(&client.node, class, shard_id, append, fork_deadline).await;
+            proposals.push((class, shard_id, partition_indexes, proposal));
         }
         let deadline =
             start_time + Duration::from_millis(request.timeout_ms.clamp(1000, 60_000) as u64);
@@ -182,9 +181,13 @@ impl Connection {
             // Resolving is what renews a lease, and the buffered requests can each wait as long.
             self.produce_state.forget_targets();
         }
+        let node = self.client.node.clone();
         Ok(Box::pin(async move {
-            for (partition_indexes, proposal) in proposals {
+            for (class, shard_id, partition_indexes, proposal) in proposals {
                 let results = async { timeout_at(deadline, proposal?).await? }.await;
+                if let Err(error) = &results {
+                    Box::pin(node.delay_refusal(class, shard_id, error)).await;
+                }
                 for (position, index) in partition_indexes.into_iter().enumerate() {
                     partitions[index].result = results
                         .as_ref()

@@ -77,7 +77,7 @@ impl Connection {
                         (appended.base_offset, appended.start_offset);
                 }
                 Err(error) => {
-                    metrics.append_errors.inc();
+                    metrics.append_errors.record_error(&error);
                     if error.is(ResponseError::UnknownProducerId) {
                         // Without a start offset, the Java client repeats the batch for ever.
                         partition.log_start_offset = 0;

@@ -1,8 +1,13 @@
 //! The node's Prometheus metrics. Each traffic class updates its own, so the classes share no lock.
 
+mod cluster;
+mod lag;
+
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
+use arc_swap::ArcSwap;
+use forklog_kafka::protocol::ResponseError;
 use forklog_storage::SyncMonitor;
 use parking_lot::Mutex;
 use prometheus_client::metrics::counter::{ConstCounter, Counter};
@@ -12,21 +17,43 @@ use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
 use tokio::time::Instant;
 
+use crate::error::RequestError;
+use crate::lag::TopicLag;
 use crate::node::{Node, TrafficClass};
 
 /// Further clients share the label `other`.
 const MAX_CLIENT_LABELS: usize = 100;
+/// That of a topic name.
+const MAX_LABEL_LENGTH: usize = 249;
 const REFUSAL_LOG_INTERVAL: std::time::Duration = std::time::Duration::from_secs(10);
 
 type Label = [(&'static str, String); 1];
 
+/// Counts by Kafka error, so the protocol bounds the labels.
+#[derive(Clone, Default)]
+pub(crate) struct ErrorCounters(Family<Label, Counter>);
+
+impl ErrorCounters {
+    pub fn record_error(&self, error: &RequestError) {
+        if let Some(error) = ResponseError::try_from_code(error.code) {
+            self.0.get_or_create(&[("error", format!("{error:?}"))]).inc();
+        }
+    }
+}
+
+/// The encoder writes label values as they are.
+fn escape_label_value(text: &str) -> String {
+    let prefix: String = text.chars().take(MAX_LABEL_LENGTH).collect();
+    prefix.replace('\\', "\\\\").replace('"', "\\\"").replace('\n', "\\n")
+}
+
 #[derive(Clone)]
 pub(crate) struct ClassMetrics {
     pub appended_bytes: Counter,
-    pub append_errors: Counter,
+    pub append_errors: ErrorCounters,
     pub append_seconds: Histogram,
     pub fetched_bytes: Counter,
-    pub fetch_errors: Counter,
+    pub fetch_errors: ErrorCounters,
     pub connections: Gauge,
 }
 
@@ -42,6 +69,9 @@ pub(crate) struct Metrics {
     pub malformed_requests: Counter,
     pub repaired_segments: Counter,
     pub damaged_segments: Gauge,
+    pub gained_leaderships: Counter,
+    /// Largest first.
+    consumer_lags: ArcSwap<Vec<TopicLag>>,
     refused_batches: Family<Label, Counter>,
     refusals: Mutex<Refusals>,
     sync_monitor: Arc<SyncMonitor>,
@@ -51,10 +81,10 @@ impl Metrics {
     pub fn new(sync_monitor: Arc<SyncMonitor>) -> Self {
         let create_class = |_| ClassMetrics {
             appended_bytes: Counter::default(),
-            append_errors: Counter::default(),
+            append_errors: ErrorCounters::default(),
             append_seconds: Histogram::new(exponential_buckets(0.000_25, 2.0, 14)),
             fetched_bytes: Counter::default(),
-            fetch_errors: Counter::default(),
+            fetch_errors: ErrorCounters::default(),
             connections: Gauge::default(),
         };
         Self {
@@ -63,6 +93,8 @@ impl Metrics {
             malformed_requests: Counter::default(),
             repaired_segments: Counter::default(),
             damaged_segments: Gauge::default(),
+            gained_leaderships: Counter::default(),
+            consumer_lags: ArcSwap::default(),
             refused_batches: Family::default(),
             refusals: Mutex::default(),
             sync_monitor,
@@ -73,12 +105,15 @@ impl Metrics {
         &self.classes[class as usize]
     }
 
+    pub fn set_consumer_lags(&self, mut lags: Vec<TopicLag>) {
+        lags.sort_by_key(|lag| std::cmp::Reverse(lag.record_count));
+        self.consumer_lags.store(Arc::new(lags));
+    }
+
     /// Some clients show no message of the broker, so the node names them.
     pub fn record_non_idempotent_batch(&self, client_id: &str) {
         let mut refusals = self.refusals.lock();
-        let is_safe =
-            |character: &char| character.is_ascii_graphic() && !"\"\\".contains(*character);
-        let mut label: String = client_id.chars().filter(is_safe).take(80).collect();
+        let mut label = escape_label_value(client_id);
         if refusals.last_log_time.is_none_or(|time| time.elapsed() >= REFUSAL_LOG_INTERVAL) {
             refusals.last_log_time = Some(Instant::now());
             tracing::warn!(
@@ -106,7 +141,7 @@ impl Metrics {
             registry.register(
                 "append_errors",
                 "Batches that were answered with an error",
-                class.append_errors,
+                class.append_errors.0,
             );
             registry.register(
                 "append_seconds",
@@ -121,7 +156,7 @@ impl Metrics {
             registry.register(
                 "fetch_errors",
                 "Partitions of fetches that were answered with an error",
-                class.fetch_errors,
+                class.fetch_errors.0,
             );
             registry.register(
                 "connections",
@@ -167,6 +202,8 @@ impl Metrics {
         register_segment_statistics(&mut registry, node);
         register_gauges(&mut registry, node);
         crate::memory::register_metrics(&mut registry, node);
+        cluster::register_cluster_metrics(&mut registry, node);
+        lag::register_lag_metrics(&mut registry, &self.consumer_lags.load());
         let mut text = String::new();
         prometheus_client::encoding::text::encode(&mut text, &registry)
             .expect("writing to memory succeeds");
@@ -246,6 +283,10 @@ fn register_gauges(registry: &mut Registry, node: &Node) {
         ),
         ("disk_full", "1 while appends are refused for disk space", disk.is_full.into()),
     ];
+    register_constants(registry, gauges);
+}
+
+fn register_constants<const N: usize>(registry: &mut Registry, gauges: [(&str, &str, u64); N]) {
     for (name, help, value) in gauges {
         registry.register(
             name,

@@ -1,0 +1,103 @@
+//! Which shard holds each partition of a topic, and the tails of all its forks.
+
+use std::collections::BTreeSet;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{ShardId, TopicId};
+
+/// Every fork's descriptor has a copy of the placement, so its size is fixed.
+const MAX_RANGE_COUNT: usize = 4;
+
+/// The partitions from `first_partition` go round the first `shard_count` shards.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+struct PartitionRange {
+    first_partition: u32,
+    /// 0 in an unused range.
+    shard_count: u32,
+}
+
+/// A partition never changes its shard.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Placement {
+    pub root_id: TopicId,
+    pub partition_count: u32,
+    first_shard_id: ShardId,
+    /// One for the topic's creation, and one for each time that it grew after the cluster had.
+    ranges: [PartitionRange; MAX_RANGE_COUNT],
+}
+
+impl Placement {
+    pub fn new(
+        root_id: TopicId,
+        partition_count: u32,
+        first_shard_id: ShardId,
+        shard_count: u32,
+    ) -> Self {
+        let mut ranges = [PartitionRange::default(); MAX_RANGE_COUNT];
+        ranges[0].shard_count = shard_count;
+        Self { root_id, partition_count, first_shard_id, ranges }
+    }
+
+    fn get_used_ranges(&self) -> &[PartitionRange] {
+        &self.ranges[..self.ranges.partition_point(|range| range.shard_count > 0)]
+    }
+
+    pub fn get_shard_id(&self, partition: u32) -> ShardId {
+        let ranges = self.get_used_ranges();
+        let index = ranges.partition_point(|range| range.first_partition <= partition) - 1;
+        // A later range starts at the first shard that the previous one could not use.
+        let first_shard_id =
+            if index == 0 { self.first_shard_id } else { ranges[index - 1].shard_count };
+        (first_shard_id + (partition - ranges[index].first_partition)) % ranges[index].shard_count
+    }
+
+    pub fn iter_shard_ids(self) -> impl Iterator<Item = ShardId> {
+        let partitions = self.get_used_ranges().iter().flat_map(|range| {
+            (range.first_partition..self.partition_count).take(range.shard_count as usize)
+        });
+        BTreeSet::from_iter(partitions.map(|partition| self.get_shard_id(partition))).into_iter()
+    }
+
+    /// Adds partitions up to `partition_count`, in a cluster that now has `shard_count` shards. Once
+    /// all ranges are used, they go to the shards of the last one.
+    pub(crate) fn grow(&mut self, partition_count: u32, shard_count: u32) {
+        let used_count = self.get_used_ranges().len();
+        if shard_count > self.ranges[used_count - 1].shard_count
+            && let Some(range) = self.ranges.get_mut(used_count)
+        {
+            *range = PartitionRange { first_partition: self.partition_count, shard_count };
+        }
+        self.partition_count = partition_count;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn list_shard_ids(placement: &Placement) -> Vec<ShardId> {
+        (0..placement.partition_count).map(|partition| placement.get_shard_id(partition)).collect()
+    }
+
+    #[test]
+    fn added_partitions_start_at_the_added_shards() {
+        let mut placement = Placement::new(1, 3, 2, 4);
+        placement.grow(5, 4);
+        assert_eq!(list_shard_ids(&placement), [2, 3, 0, 1, 2]);
+        placement.grow(8, 6);
+        assert_eq!(list_shard_ids(&placement), [2, 3, 0, 1, 2, 4, 5, 0]);
+    }
+
+    #[test]
+    fn growth_moves_no_partition_and_every_used_shard_is_listed() {
+        let mut placement = Placement::new(1, 2, 1, 3);
+        for step in 0..2 * MAX_RANGE_COUNT as u32 {
+            let previous = list_shard_ids(&placement);
+            placement.grow(placement.partition_count + 1 + 2 * step, 5 + 3 * step);
+            let current = list_shard_ids(&placement);
+            assert_eq!(current[..previous.len()], previous);
+            assert!(placement.iter_shard_ids().eq(BTreeSet::from_iter(current)));
+        }
+    }
+}

@@ -1,0 +1,162 @@
+//! Consumer lag: the records between a group's committed offsets and the ends of their logs.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use forklog_api::PartitionLag;
+use forklog_core::{ShardId, TopicId};
+use forklog_groups::{GroupKey, PartitionId};
+use forklog_kafka::protocol::ResponseError;
+use forklog_replication::Priority;
+use tokio::time::sleep;
+
+use crate::controller::TopicKey;
+use crate::error::{RequestError, Result};
+use crate::forks::{Access, PointRequest, Target, query_points};
+use crate::kafka::{find_group_shard, get_namespace};
+use crate::node::{Node, TrafficClass};
+use crate::security::Principal;
+use crate::shards::{ShardMachine, ShardRequest};
+
+const MEASUREMENT_INTERVAL: Duration = Duration::from_secs(10);
+/// Bounds the time of one call on the replication thread.
+const OFFSETS_PER_PAGE: usize = 2000;
+
+type GroupOffsets = Vec<(PartitionId, i64)>;
+
+/// The lag of one production group in all partitions of one topic.
+pub(crate) struct TopicLag {
+    pub group_id: String,
+    pub topic: String,
+    pub record_count: u64,
+}
+
+fn count_unread_records(committed_offset: i64, offsets: &Range<i64>) -> u64 {
+    (offsets.end - committed_offset.clamp(offsets.start, offsets.end)) as u64
+}
+
+async fn query_offset_ranges(
+    node: &Arc<Node>,
+    principal: &Principal,
+    target: &Target,
+    partitions: impl Iterator<Item = u32>,
+) -> Result<BTreeMap<u32, Range<i64>>> {
+    let points: Vec<_> = partitions.map(|index| (index, PointRequest::ResolvedEnd)).collect();
+    let contents = query_points(node, principal, target, &points, None).await?;
+    Ok(contents.into_iter().map(|(index, prefix)| (index, prefix.start..prefix.end)).collect())
+}
+
+pub(crate) async fn read_group_offsets(
+    node: &Node,
+    shard_id: ShardId,
+    key: GroupKey,
+) -> Result<GroupOffsets> {
+    let read = move |machine: &mut ShardMachine, _| {
+        let group = machine.shard.get_groups().iter_offsets_from(&key).next();
+        group.filter(|(found, _)| **found == key).map(|(_, offsets)| offsets).unwrap_or_default()
+    };
+    Ok(node.shards.read_confirmed(Priority::Low, shard_id, read).await?)
+}
+
+/// Leaves out the topics and forks that were dropped, or that `principal` may not see.
+pub(crate) async fn get_group_lag(
+    node: &Arc<Node>,
+    principal: &Principal,
+    group_id: String,
+) -> Result<Vec<PartitionLag>> {
+    let key = GroupKey { namespace: get_namespace(principal), group_id };
+    let shard_id = find_group_shard(node, &key)
+        .ok_or_else(|| RequestError::not_leader("the cluster has not formed"))?;
+    let request = ShardRequest::GetGroupOffsets { shard_id, key };
+    let offsets: GroupOffsets =
+        node.call_shard_leader(TrafficClass::Fork, shard_id, request).await?;
+    let mut lags = Vec::new();
+    for offsets in offsets.chunk_by(|(left, _), (right, _)| left.topic_id == right.topic_id) {
+        let key = TopicKey::Id(offsets[0].0.topic_id);
+        let target = match node.resolve(principal, key, Access::Inspect).await {
+            Err(error)
+                if error.is(ResponseError::UnknownTopicId)
+                    || error.is(ResponseError::TopicAuthorizationFailed) =>
+            {
+                continue;
+            }
+            result => result?,
+        };
+        let partitions = offsets.iter().map(|(partition, _)| partition.index);
+        let ranges = query_offset_ranges(node, principal, &target, partitions).await?;
+        lags.extend(offsets.iter().zip(ranges.values()).map(|((partition, offset), range)| {
+            PartitionLag {
+                topic: principal.get_visible_name(&target).to_owned(),
+                partition: partition.index,
+                committed_offset: *offset,
+                start_offset: range.start,
+                end_offset: range.end,
+                lag: count_unread_records(*offset, range),
+            }
+        }));
+    }
+    lags.sort_by(|left, right| left.topic.cmp(&right.topic));
+    Ok(lags)
+}
+
+/// Production's namespace is the empty string, which sorts first.
+async fn list_production_groups(node: &Node, shard_id: ShardId) -> Vec<(String, GroupOffsets)> {
+    let mut groups = Vec::new();
+    let mut next_key = Some(GroupKey { namespace: String::new(), group_id: String::new() });
+    while let Some(first_key) = next_key {
+        let list_page = move |machine: &mut ShardMachine| {
+            let (mut page, mut offset_count) = (Vec::new(), 0);
+            let all_groups = machine.shard.get_groups().iter_offsets_from(&first_key);
+            for (key, offsets) in all_groups.take_while(|(key, _)| key.namespace.is_empty()) {
+                if offset_count >= OFFSETS_PER_PAGE {
+                    return (page, Some(key.clone()));
+                }
+                offset_count += 1 + offsets.len();
+                page.push((key.group_id.clone(), offsets));
+            }
+            (page, None)
+        };
+        let page;
+        (page, next_key) =
+            node.access_shard(Priority::Low, shard_id, list_page).await.unwrap_or_default();
+        groups.extend(page);
+    }
+    groups
+}
+
+/// Leaves out a topic whose end offsets are unavailable.
+async fn measure_coordinated_groups(node: &Arc<Node>) -> Vec<TopicLag> {
+    let mut offsets_by_topic = BTreeMap::<TopicId, BTreeMap<String, Vec<(u32, i64)>>>::new();
+    for shard_id in node.list_led_shards() {
+        for (group_id, offsets) in list_production_groups(node, shard_id).await {
+            for (partition, offset) in offsets {
+                let groups = offsets_by_topic.entry(partition.topic_id).or_default();
+                groups.entry(group_id.clone()).or_default().push((partition.index, offset));
+            }
+        }
+    }
+    let (principal, mut lags) = (Principal::create_local_admin(), Vec::new());
+    for (topic_id, groups) in offsets_by_topic {
+        let Some(topic) = node.map.load().get_topic_by_id(topic_id).cloned() else { continue };
+        let partitions = BTreeSet::from_iter(groups.values().flatten().map(|(index, _)| *index));
+        let target = Target::Topic(topic.clone());
+        let ranges = query_offset_ranges(node, &principal, &target, partitions.into_iter());
+        let Ok(ranges) = ranges.await else { continue };
+        lags.extend(groups.into_iter().map(|(group_id, offsets)| {
+            let counts =
+                offsets.iter().map(|(index, offset)| count_unread_records(*offset, &ranges[index]));
+            TopicLag { group_id, topic: topic.name.clone(), record_count: counts.sum() }
+        }));
+    }
+    lags
+}
+
+/// Keeps the lag metrics of the production groups that this node coordinates.
+pub(crate) async fn update_lag_metrics(node: Arc<Node>) {
+    loop {
+        sleep(MEASUREMENT_INTERVAL).await;
+        node.metrics.set_consumer_lags(measure_coordinated_groups(&node).await);
+    }
+}

@@ -1,0 +1,60 @@
+//! The health of the cluster, as this node sees it.
+
+use prometheus_client::metrics::gauge::ConstGauge;
+use prometheus_client::metrics::info::Info;
+use prometheus_client::registry::Registry;
+
+use super::register_constants;
+use crate::admin::describe_cluster;
+use crate::node::Node;
+
+pub(super) fn register_cluster_metrics(registry: &mut Registry, node: &Node) {
+    let view = node.gossip.get_view().clone();
+    let status = describe_cluster(node, &view);
+    let leaderless_shards = status.shards.iter().filter(|shard| shard.leader.is_none());
+    let under_replicated_shards = status
+        .shards
+        .iter()
+        .filter(|shard| shard.leader == Some(node.config.node_id) && shard.is_under_replicated());
+    register_constants(
+        registry,
+        [
+            ("member_nodes", "Nodes that belong to the cluster", status.nodes.len() as u64),
+            (
+                "leaderless_shards",
+                "Shards of which this node knows no leader",
+                leaderless_shards.count() as u64,
+            ),
+            (
+                "under_replicated_shards",
+                "Shards that this node leads and that have a replica out of sync",
+                under_replicated_shards.count() as u64,
+            ),
+            (
+                "controller_has_leader",
+                "1 while this node knows the controller's leader",
+                status.controller_leader.is_some().into(),
+            ),
+            (
+                "protocol_version",
+                "The peer protocol version that the cluster uses",
+                status.protocol_version.into(),
+            ),
+        ],
+    );
+    registry.register(
+        "clock_offset_seconds",
+        "How far this node's wall clock is ahead of the cluster's median",
+        ConstGauge::new(view.get_clock_error_ms(node.config.node_id) as f64 / 1000.0),
+    );
+    registry.register(
+        "gained_leaderships",
+        "Times that this node became a shard's leader, by election or transfer",
+        node.metrics.gained_leaderships.clone(),
+    );
+    registry.register(
+        "build",
+        "The release of this node",
+        Info::new([("version", env!("CARGO_PKG_VERSION"))]),
+    );
+}
