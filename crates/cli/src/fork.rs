@@ -33,7 +33,8 @@ enum ForkCommand {
 Examples:
   forklog fork create what-if --parent shipments
   forklog fork create replay --parent shipments --at -2h --partitions 0-9 --history 6h
-  forklog fork create variant --parent what-if --offsets 0:1200,7:88 --lease 10m")]
+  forklog fork create variant --parent what-if --offsets 0:1200,7:88 --lease 10m
+  forklog fork create shadow --parent shipments --mode continuous")]
     Create(CreateArguments),
     /// List forks
     List {
@@ -100,9 +101,12 @@ struct CreateArguments {
     #[arg(long = "lease", value_name = "DURATION", allow_negative_numbers = true)]
     #[arg(value_parser = parse_duration_limit_ms)]
     lease_ms: Option<i64>,
-    /// The value of the config fork.mode [default: severed]
+    /// severed, or continuous to keep receiving the parent's records [default: severed]
     #[arg(long)]
-    mode: Option<String>,
+    mode: Option<api::ForkMode>,
+    /// Let the fork's own forks be promoted into it
+    #[arg(long = "accept-promotions")]
+    accepts_promotions: bool,
 }
 
 pub async fn run_fork(
@@ -166,7 +170,8 @@ async fn create_fork(
         (api::FORK_PARTITIONS, arguments.partitions.clone()),
         (api::FORK_HISTORY_MS, format_number(arguments.history_ms)),
         (api::FORK_LEASE_MS, format_number(arguments.lease_ms)),
-        (api::FORK_MODE, arguments.mode.clone()),
+        (api::FORK_MODE, arguments.mode.map(|mode| mode.to_string())),
+        (api::FORK_PROMOTE_ENABLE, arguments.accepts_promotions.then(|| true.to_string())),
     ];
     let configs: Vec<_> =
         configs.into_iter().filter_map(|(key, value)| Some((key.into(), value?))).collect();
@@ -225,6 +230,7 @@ fn format_description(description: &ForkDescription) -> String {
         ("ID", summary.id.to_string()),
         ("Parent", summary.parent_name.clone()),
         ("Root topic", summary.root_topic.clone()),
+        ("Mode", summary.mode.to_string()),
         ("Depth", summary.depth.to_string()),
         ("Owner", summary.owner.clone()),
         ("Inherited partitions", format_inherited_partitions(summary)),
@@ -236,8 +242,14 @@ fn format_description(description: &ForkDescription) -> String {
         ("Tail", format_size(usage.tail_bytes)),
     ]);
     let rows = partitions.iter().map(|entry| {
-        [entry.partition.into(), entry.start_offset, entry.fork_offset, entry.end_offset]
-            .map(|number| number.to_string())
+        [
+            entry.partition.into(),
+            entry.start_offset,
+            entry.fork_offset,
+            entry.end_offset,
+            entry.own_record_count,
+        ]
+        .map(|number| number.to_string())
     });
-    fields + "\n" + &format_table(["PARTITION", "START", "FORK POINT", "END"], rows)
+    fields + "\n" + &format_table(["PARTITION", "START", "FORK POINT", "END", "OWN RECORDS"], rows)
 }

@@ -104,6 +104,10 @@ impl From<AppendError> for RequestError {
                 ResponseError::InvalidRecord
             }
             AppendError::TooManyIdempotencyKeys => ResponseError::NotEnoughReplicas,
+            // Retriable, since the batch can be the retry of one that was appended.
+            AppendError::TooManyRuns => ResponseError::KafkaStorageError,
+            AppendError::AlreadyPromoted => ResponseError::NotLeaderOrFollower,
+            AppendError::TooManyPromotions => ResponseError::PolicyViolation,
         };
         Self::new(code, error)
     }

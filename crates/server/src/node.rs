@@ -15,7 +15,7 @@ use crate::controller::Controller;
 use crate::forks::{ForkAdmission, Resolver};
 use crate::memory::Memory;
 use crate::metrics::Metrics;
-use crate::shards::{ShardFiles, ShardMachine};
+use crate::shards::{FollowerRelay, ShardFiles, ShardMachine};
 
 /// Whose work a request is. It decides the threads, queues, caches and connections that it uses.
 #[derive(
@@ -65,6 +65,7 @@ pub(crate) struct Node {
     pub admission: ForkAdmission,
     pub scan_permits: crate::records::ScanPermits,
     pub memory: Memory,
+    pub follower_relay: FollowerRelay,
     pub metrics: Metrics,
 }
 

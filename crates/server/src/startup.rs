@@ -144,6 +144,7 @@ async fn open_node(environment: Environment, config: NodeConfig) -> io::Result<A
     let node = Arc::new(Node {
         map: ArcSwap::from_pointee(cluster::load_map(&environment, &config).await?),
         gossip: Gossip::new(&environment, status_listener),
+        follower_relay: shards::FollowerRelay::spawn(&environment),
         admission: ForkAdmission::new(budget.fork_responses),
         scan_permits: Default::default(),
         memory: Memory::new(budget),

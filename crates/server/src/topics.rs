@@ -4,7 +4,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use forklog_api::{PRODUCER_IDEMPOTENCE_REQUIRED, RETENTION_BYTES, RETENTION_MS};
+use forklog_api::{
+    FORK_PROMOTE_ENABLE, PRODUCER_IDEMPOTENCE_REQUIRED, RETENTION_BYTES, RETENTION_MS,
+};
 use forklog_core::TopicId;
 use forklog_core::catalog::{CatalogCommand, CatalogError, TopicConfig};
 use forklog_kafka::protocol::ResponseError;
@@ -74,6 +76,10 @@ fn set_config(config: &mut TopicConfig, name: &str, value: Option<&str>) -> Resu
         PRODUCER_IDEMPOTENCE_REQUIRED => {
             config.requires_idempotence =
                 value.map(|value| parse_boolean(name, value)).transpose()?
+        }
+        FORK_PROMOTE_ENABLE => {
+            config.accepts_promotions =
+                value.map_or(Ok(false), |value| parse_boolean(name, value))?
         }
         // A majority always syncs, which satisfies a lower minimum too.
         "min.insync.replicas" if value == Some("1") => {}

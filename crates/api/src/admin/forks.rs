@@ -3,6 +3,36 @@
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+/// The value of the config `fork.mode`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum ForkMode {
+    /// The fork sees nothing that its parent receives later.
+    #[default]
+    Severed,
+    /// The fork keeps receiving its parent's records, interleaved with its own.
+    Continuous,
+}
+
+impl std::fmt::Display for ForkMode {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.write_str(match self {
+            Self::Severed => "severed",
+            Self::Continuous => "continuous",
+        })
+    }
+}
+
+impl std::str::FromStr for ForkMode {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        let mut modes = [Self::Severed, Self::Continuous].into_iter();
+        let mode = modes.find(|mode| mode.to_string() == text.trim());
+        mode.ok_or_else(|| format!("expected severed or continuous, but got \"{text:.40}\""))
+    }
+}
+
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct ForkPage {
     pub forks: Vec<ForkSummary>,
@@ -20,6 +50,7 @@ pub struct ForkSummary {
     pub root_topic: String,
     /// The principal that created the fork.
     pub owner: String,
+    pub mode: ForkMode,
     /// 1 for a fork of a topic.
     pub depth: u32,
     pub partition_count: u32,
@@ -46,13 +77,15 @@ pub struct ThrottleState {
     pub reasons: Vec<String>,
 }
 
-/// A fork inherits `start_offset..fork_offset`, and its tail is `fork_offset..end_offset`.
+/// A fork inherits `start_offset..fork_offset`. Its own records follow, which in a continuous fork
+/// are interleaved with those that its parent has received since.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct ForkPartition {
     pub partition: u32,
     pub start_offset: i64,
     pub fork_offset: i64,
     pub end_offset: i64,
+    pub own_record_count: i64,
 }
 
 /// The disk that a fork holds, in bytes of one replica.

@@ -35,6 +35,9 @@ pub struct ForkOptions {
     pub history_ms: Option<i64>,
     /// -1 means no expiry.
     pub lease_ms: Option<i64>,
+    pub mode: Option<api::ForkMode>,
+    /// Whether its own forks can be promoted into it.
+    pub accepts_promotions: bool,
 }
 
 impl ForkOptions {
@@ -58,6 +61,8 @@ impl ForkOptions {
             (api::FORK_PARTITIONS, partitions),
             (api::FORK_HISTORY_MS, self.history_ms.map(|value| value.to_string())),
             (api::FORK_LEASE_MS, self.lease_ms.map(|value| value.to_string())),
+            (api::FORK_MODE, self.mode.map(|mode| mode.to_string())),
+            (api::FORK_PROMOTE_ENABLE, self.accepts_promotions.then(|| true.to_string())),
         ];
         configs.into_iter().filter_map(|(name, value)| Some((name.into(), value?))).collect()
     }

@@ -58,8 +58,11 @@ impl Append {
         };
         let mut batch = builder.finish(Compression::None, stamp).to_vec();
         batch[RECORD_COUNT_FIELD].copy_from_slice(&(self.record_count as i32).to_be_bytes());
-        let tail_origin = (self.log_id.owner_id != TOPIC_ID)
-            .then_some(TailOrigin { inherited: 1 << 31..1 << 32, catalog_index: 0 });
+        let tail_origin = (self.log_id.owner_id != TOPIC_ID).then_some(TailOrigin {
+            inherited: 1 << 31..1 << 32,
+            catalog_index: 0,
+            followed: None,
+        });
         let item = AppendItem { log_id: self.log_id, tail_origin, batch_size: batch.len() as u32 };
         encode_append(self.time_ms, [item].into_iter().collect(), &[batch.into()])
     }

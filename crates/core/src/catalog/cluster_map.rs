@@ -16,6 +16,7 @@ pub struct TopicConfig {
     pub retention_ms: Option<i64>,
     pub retention_bytes: Option<i64>,
     pub requires_idempotence: Option<bool>,
+    pub accepts_promotions: bool,
 }
 
 impl TopicConfig {

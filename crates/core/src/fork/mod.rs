@@ -2,11 +2,13 @@
 //! ancestors are dropped, and a read never climbs a chain of parents.
 
 mod column;
+mod merges;
 mod prefix;
 
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::column::{Baseline, Column};
+pub use self::merges::{MAX_CONTINUOUS_DEPTH, Merge};
 pub use self::prefix::{Extent, Prefix, PrefixTable};
 use crate::{Placement, TopicId};
 

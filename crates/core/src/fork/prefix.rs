@@ -4,7 +4,8 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use super::Column;
+use super::merges::MergeColumns;
+use super::{Column, Merge};
 use crate::TopicId;
 
 /// Offsets that one log holds.
@@ -28,6 +29,11 @@ pub struct Prefix {
     pub end_timestamp: Option<i64>,
     /// (first offset, fork), ascending. The root topic holds the offsets below the first.
     pub tails: Vec<(i64, TopicId)>,
+    /// Ascending by ID. A tail's first offset does not count the records of the merges above it.
+    pub merges: Vec<Merge>,
+    /// The run goes on past `end`, as its last tail, or else the root topic, and the merges above
+    /// that grow. It has no timestamps.
+    pub is_continuous: bool,
 }
 
 impl Prefix {
@@ -38,13 +44,19 @@ impl Prefix {
     /// Shrinks the bounds, and forgets the tails that lie outside them.
     pub fn restrict(&mut self, offsets: Range<i64>) {
         (self.start, self.end) = (offsets.start, offsets.end);
-        if offsets.is_empty() {
-            *self = Self { start: self.end, end: self.end, ..Self::default() };
-            return;
+        if !self.is_continuous {
+            if offsets.is_empty() {
+                *self = Self { start: self.end, end: self.end, ..Self::default() };
+                return;
+            }
+            self.tails.truncate(self.tails.partition_point(|(offset, _)| *offset < offsets.end));
+            self.merges.retain(|merge| merge.record_count > 0);
         }
-        self.tails.truncate(self.tails.partition_point(|(offset, _)| *offset < offsets.end));
-        let started_count = self.tails.partition_point(|(offset, _)| *offset <= offsets.start);
-        self.tails.drain(..started_count.saturating_sub(1));
+        let has_started = |&(offset, id): &(i64, TopicId)| offset <= self.get_lowest_offset(id);
+        if let Some(index) = self.tails.iter().rposition(has_started) {
+            self.tails.drain(..index);
+            self.merges.retain(|merge| merge.owner_id > self.tails[0].1);
+        }
     }
 
     /// Replaces the timestamps with the offsets that they were found to stand for.
@@ -65,19 +77,6 @@ impl Prefix {
         let timestamp = timestamp.min(self.end_timestamp.unwrap_or(timestamp));
         self.start_timestamp = self.start_timestamp.max(Some(timestamp));
     }
-
-    /// The non-empty extents from `offset` to the end. Finding the first is a binary search.
-    pub fn iter_extents(&self, root_id: TopicId, offset: i64) -> impl Iterator<Item = Extent> + '_ {
-        let offset = offset.max(self.start);
-        let first_index = self.tails.partition_point(|(first_offset, _)| *first_offset <= offset);
-        let get_extent = move |index: usize| {
-            let (start, owner_id) =
-                index.checked_sub(1).map_or((offset, root_id), |i| self.tails[i]);
-            let end = self.tails.get(index).map_or(self.end, |(next_offset, _)| *next_offset);
-            Extent { owner_id, offsets: start.max(offset)..end.min(self.end) }
-        };
-        (first_index..=self.tails.len()).map(get_extent).filter(|extent| !extent.offsets.is_empty())
-    }
 }
 
 /// The prefixes of all partitions, by column. A fork of 2,000 partitions takes about 5 bytes for
@@ -97,13 +96,14 @@ pub struct PrefixTable {
     /// From each tail's first offset to its row's end.
     tail_distances: Column,
     tail_owners: Column,
+    merges: Option<Box<MergeColumns>>,
 }
 
 /// A fork's timestamps are never negative.
 const NO_TIMESTAMP: i64 = -1;
 
 /// The number of tails up to and including `row`, if all rows had equally many.
-fn estimate_tail_end(row: usize, row_count: u32, tail_count: u32) -> i64 {
+pub(super) fn estimate_tail_end(row: usize, row_count: u32, tail_count: u32) -> i64 {
     if tail_count == 0 {
         0
     } else {
@@ -114,7 +114,7 @@ fn estimate_tail_end(row: usize, row_count: u32, tail_count: u32) -> i64 {
 impl PrefixTable {
     /// `rows` is sorted by partition. A partition without a row starts empty at offset 0.
     pub fn new(rows: &[(u32, Prefix)]) -> Self {
-        let rows = rows.iter().filter(|(_, prefix)| prefix.end > 0);
+        let rows = rows.iter().filter(|(_, prefix)| prefix.end > 0 || prefix.is_continuous);
         let prefixes = rows.clone().map(|(_, prefix)| prefix);
         let tails = prefixes.clone().flat_map(|prefix| &prefix.tails);
         let tail_distances = prefixes
@@ -138,6 +138,7 @@ impl PrefixTable {
             end_timestamps: Column::new(
                 prefixes.clone().map(|p| p.end_timestamp.unwrap_or(NO_TIMESTAMP)),
             ),
+            merges: MergeColumns::new(prefixes.clone()),
             tail_count,
             tail_ends: Column::new(prefixes.enumerate().scan(0, count_tails)),
             tail_distances: Column::new(tail_distances),
@@ -148,6 +149,11 @@ impl PrefixTable {
     /// The number of partitions that do not start empty at offset 0.
     pub fn get_row_count(&self) -> u32 {
         self.row_count
+    }
+
+    /// Whether the fork keeps receiving its parent's records in the partitions that have a row.
+    pub fn is_continuous(&self) -> bool {
+        self.merges.as_ref().is_some_and(|merges| merges.is_continuous)
     }
 
     /// Whether any start is still to be looked up by its timestamp.
@@ -168,6 +174,7 @@ impl PrefixTable {
             tail_ends,
             tail_distances,
             tail_owners,
+            merges,
         } = self;
         [
             partition_gaps,
@@ -181,7 +188,8 @@ impl PrefixTable {
         ]
         .map(Column::get_heap_size)
         .iter()
-        .sum()
+        .sum::<usize>()
+            + merges.as_ref().map_or(0, |merges| merges.get_heap_size())
     }
 
     /// The baselines, which only the catalog shares among forks.
@@ -204,6 +212,9 @@ impl PrefixTable {
         let (end, tails) = (prefix.end, first_tail..self.get_tail_end(row));
         prefix.tails.clear();
         prefix.tails.extend(tails.map(|index| self.get_tail(index, end)));
+        if let Some(merges) = &self.merges {
+            merges.read_row(row, prefix);
+        }
     }
 
     fn get_tail_end(&self, row: usize) -> usize {
@@ -227,8 +238,13 @@ impl PrefixTable {
         prefix
     }
 
-    /// Visits what [`Prefix::iter_extents`] returns for each row, several times faster.
+    /// Visits what [`Prefix::list_pinned_extents`] returns for each row, several times faster.
     pub(crate) fn visit_extents(&self, root_id: TopicId, mut visit: impl FnMut(u32, Extent)) {
+        if self.merges.is_some() {
+            return self.visit_rows(|partition, prefix| {
+                prefix.list_pinned_extents(root_id).into_iter().for_each(|e| visit(partition, e))
+            });
+        }
         let mut first_tail = 0;
         for row in 0..self.row_count as usize {
             let (partition, end) = (self.get_partition(row), self.ends.get(row));

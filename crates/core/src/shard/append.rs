@@ -3,7 +3,9 @@
 use bytes::Bytes;
 use forklog_kafka::records::StoredBatch;
 
-use super::{AppendCondition, AppendError, AppendItem, AppendResult, Appended, Log, Shard};
+use super::{
+    AppendCondition, AppendError, AppendItem, AppendResult, Appended, Log, Shard, TailOrigin,
+};
 use crate::LogId;
 
 pub(super) fn create_batch(term: u64, bytes: Bytes) -> StoredBatch {
@@ -51,14 +53,25 @@ impl Shard {
         Ok(appended)
     }
 
+    /// The end offset of the parent, if the item is of a continuous fork.
+    fn get_parent_end(&self, item: &AppendItem) -> Result<Option<i64>, AppendError> {
+        let Some(TailOrigin { followed: Some(followed), catalog_index, .. }) = &item.tail_origin
+        else {
+            return Ok(None);
+        };
+        let parent_end = self.get_followed_end(followed, item.log_id.partition, *catalog_index);
+        parent_end.map(Some).ok_or(AppendError::StaleCatalog)
+    }
+
     pub(super) fn check_end_offset(
         &self,
         item: &AppendItem,
         expected_offset: i64,
     ) -> Result<(), AppendError> {
-        let end_offset = match self.get_writable_log(item)? {
-            Some(log) => log.end_offset,
-            None => item.tail_origin.as_ref().map_or(0, |origin| origin.inherited.end),
+        let end_offset = match (self.get_writable_log(item)?, self.get_parent_end(item)?) {
+            (_, Some(parent_end)) => self.get_merged_end(item.log_id, parent_end),
+            (Some(log), None) => log.end_offset,
+            (None, None) => item.tail_origin.as_ref().map_or(0, |origin| origin.inherited.end),
         };
         if end_offset != expected_offset {
             return Err(AppendError::UnexpectedOffset { expected_offset, end_offset });
@@ -73,14 +86,30 @@ impl Shard {
         append_time_ms: i64,
         on_change: &mut impl FnMut((LogId, Option<&StoredBatch>)),
     ) -> AppendResult {
-        if self.get_writable_log(item)?.is_none() {
+        let (is_new, parent_end) =
+            (self.get_writable_log(item)?.is_none(), self.get_parent_end(item)?);
+        if parent_end.is_some_and(|end| {
+            self.merge_lists.get(item.log_id).is_some_and(|list| list.is_full(end))
+        }) {
+            return Err(AppendError::TooManyRuns);
+        }
+        if is_new {
             let LogId { owner_id, partition } = item.log_id;
             let inherited = item.tail_origin.as_ref().map_or(0..0, |tail| tail.inherited.clone());
             self.owners.entry(owner_id).or_default().insert_log(partition, Log::new(inherited));
             self.collection_version += 1;
         }
         let log = self.get_log_for_update(item.log_id).expect("the log exists");
-        let appended = log.append(batch.clone(), append_time_ms)?;
+        let own_end = log.end_offset;
+        let mut appended = log.append(batch.clone(), append_time_ms)?;
+        if let Some(parent_end) = parent_end {
+            // A retry has a lower offset, and keeps its position.
+            if appended.base_offset == own_end {
+                self.merge_lists.start_run(item.log_id, own_end, parent_end..parent_end);
+            }
+            let run = self.iter_own_runs(item.log_id, appended.base_offset).next();
+            appended.base_offset = run.expect("the tail has the batch").fork_offset;
+        }
         on_change((item.log_id, Some(&StoredBatch { base_offset: appended.base_offset, ..batch })));
         Ok(appended)
     }

@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use super::idempotency::{IdempotencyKeys, KeyDigest};
 use super::log::LogHeader;
+use super::merge_list::MergeLists;
 use super::producer::Producer;
 use super::{Chunk, Log, SealedChunks, Shard, find_log_mut};
 use crate::{Change, LogId, ShardId, TopicId, decode};
@@ -29,6 +30,8 @@ pub(super) enum Key<'a> {
     Group(&'a [u8]),
     /// The flag selects the table of fork work.
     Idempotency(bool, KeyDigest),
+    MergePage(LogId, usize),
+    Promotions(LogId),
 }
 
 type LogEntries = BTreeMap<LogId, (LogHeader, Vec<Chunk>, Vec<Producer>)>;
@@ -68,6 +71,7 @@ impl Shard {
             self.cache.push(seal_index, chunks.clone());
         }
         self.collection_version += 1;
+        self.merge_lists.write_changes(&mut self.changes);
         self.changes.set(&Key::Counters, &self.counters);
         for (key, value) in self.groups.take_changes() {
             self.changes.set_encoded(&Key::Group(&key), value);
@@ -85,6 +89,7 @@ impl Shard {
         let (mut shard, mut logs) = (Self { shard_id, ..Self::default() }, LogEntries::new());
         let (mut chunk_ids, mut dropped_ids) = (Vec::new(), Vec::new());
         let mut idempotency_keys = Vec::new();
+        let mut merge_pages = BTreeMap::new();
         let missing_log = |log_id| io::Error::other(format!("the checkpoint lacks {log_id:?}"));
         for (key, value) in entries {
             match postcard::from_bytes(&key).map_err(io::Error::other)? {
@@ -105,6 +110,10 @@ impl Shard {
                 }
                 Key::DroppedOwner(owner_id) => dropped_ids.push(owner_id),
                 Key::ClosedTopic(topic_id) => drop(shard.closed_topics.insert(topic_id)),
+                Key::MergePage(log_id, index) => {
+                    merge_pages.extend([((log_id, index), decode(&value)?)])
+                }
+                Key::Promotions(log_id) => shard.promotions.extend([(log_id, decode(&value)?)]),
                 Key::Group(key) => {
                     shard.groups.restore_entry(key, value).map_err(io::Error::other)?
                 }
@@ -118,6 +127,7 @@ impl Shard {
             shard.owners.entry(owner_id).or_default().is_dropped = true;
         }
         shard.idempotency_keys = IdempotencyKeys::restore(idempotency_keys);
+        shard.merge_lists = MergeLists::restore(merge_pages);
         chunk_ids.sort_unstable();
         let list_ordinals = |ids: &[(u64, u32)]| (ids[0].0, ids.iter().map(|id| id.1).collect());
         shard.segments = chunk_ids.chunk_by(|a, b| a.0 == b.0).map(list_ordinals).collect();

@@ -7,7 +7,9 @@ use forklog_groups::GroupCommand;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use super::{IdempotencyKey, LogSource};
+use super::{
+    FollowedLogs, IdempotencyKey, LogSource, MAX_PROMOTION_COUNT, MAX_RUN_COUNT, PromotionCommand,
+};
 use crate::{LogId, TopicId};
 
 /// Sorted and disjoint.
@@ -20,6 +22,8 @@ pub struct TailOrigin {
     pub inherited: Range<i64>,
     /// The fork existed at this index of the catalog.
     pub catalog_index: u64,
+    /// Present for a continuous fork. Each of its appends needs the parent's end offset.
+    pub followed: Option<Box<FollowedLogs>>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -33,8 +37,11 @@ pub struct AppendItem {
 impl AppendItem {
     /// The prefix of `source` is resolved. A fork existed at `catalog_index`.
     pub fn new(source: &LogSource, catalog_index: u64, batch: &Bytes) -> Self {
-        let inherited = source.prefix.start..source.prefix.end;
-        let tail_origin = source.is_fork().then_some(TailOrigin { inherited, catalog_index });
+        let tail_origin = source.is_fork().then(|| TailOrigin {
+            inherited: source.prefix.start..source.prefix.end,
+            catalog_index,
+            followed: source.get_followed_logs().map(Box::new),
+        });
         Self { log_id: source.log_id, tail_origin, batch_size: batch.len() as u32 }
     }
 }
@@ -72,6 +79,8 @@ pub enum ShardCommand {
         topic_ids: Vec<TopicId>,
         before_ms: i64,
     },
+    /// Appends the batches that follow the command to a fork's parent, all or none.
+    Promote(Box<PromotionCommand>),
     /// Appends the batch that follows the command, if `condition` holds.
     AppendAt {
         append_time_ms: i64,
@@ -127,6 +136,16 @@ pub enum AppendError {
     OutOfOrderSequence { expected_sequence: i32 },
     #[error("the batch was appended earlier, and its offset is no longer known")]
     DuplicateSequence,
+    #[error(
+        "the continuous fork's records alternate with its parent's {MAX_RUN_COUNT} times in this partition, which is the limit"
+    )]
+    TooManyRuns,
+    #[error("another promotion of the fork has already appended these records")]
+    AlreadyPromoted,
+    #[error(
+        "this partition of the fork was promoted {MAX_PROMOTION_COUNT} times, which is the limit"
+    )]
+    TooManyPromotions,
     #[error("expected_offset is {expected_offset}, but the partition ends at {end_offset}")]
     UnexpectedOffset { expected_offset: i64, end_offset: i64 },
     #[error("the idempotency key was used for other records or another expected_offset")]

@@ -124,6 +124,8 @@ impl Shard {
         let is_deleted = pins.is_none() && budget.0 > 0;
         if is_deleted {
             self.changes.remove(&Key::Log(log_id));
+            self.merge_lists.remove(log_id, &mut self.changes);
+            self.remove_promotions(log_id);
         } else {
             self.get_log_for_update(log_id);
         }

@@ -9,9 +9,12 @@ mod command;
 mod deletion;
 mod idempotency;
 mod log;
+mod merge_list;
 mod producer;
+mod promotion;
 mod read;
 mod retention;
+mod view;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -34,8 +37,14 @@ pub use self::idempotency::{
     MIN_IDEMPOTENCY_KEY_LIFETIME_MS,
 };
 pub use self::log::Log;
+use self::merge_list::MergeLists;
+pub use self::merge_list::{MAX_RUN_COUNT, OwnRun};
+pub use self::promotion::{
+    MAX_PROMOTION_COUNT, Promotion, PromotionCommand, list_appended_batches,
+};
 pub use self::read::{Location, LogSource, ReadError};
 pub use self::retention::{HeldChunk, RetentionPoint};
+pub use self::view::FollowedLogs;
 use crate::changes::ChangeList;
 use crate::{LogId, ShardId, TopicId};
 
@@ -77,6 +86,9 @@ pub struct Shard {
     counters: Counters,
     groups: GroupStore,
     idempotency_keys: idempotency::IdempotencyKeys,
+    merge_lists: MergeLists,
+    /// By the fork's log, oldest first.
+    promotions: BTreeMap<LogId, Vec<Promotion>>,
     /// The live chunk ordinals of each segment, sorted, by seal index.
     segments: BTreeMap<u64, SmallVec<[u32; 4]>>,
     segment_bytes: u64,
@@ -116,6 +128,10 @@ impl Shard {
                 let batch = create_batch(term, entry.slice_ref(rest));
                 let result =
                     self.append_if(&item, condition, batch, append_time_ms, &mut on_change);
+                return ShardOutput::Appended([result].into_iter().collect());
+            }
+            ShardCommand::Promote(command) => {
+                let result = self.promote(&command, term, entry.slice_ref(rest), &mut on_change);
                 return ShardOutput::Appended([result].into_iter().collect());
             }
             ShardCommand::AllocateProducerId { time_ms } => {

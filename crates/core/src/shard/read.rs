@@ -8,9 +8,14 @@ use serde::{Deserialize, Serialize};
 
 use super::cache::{find_batch_by_timestamp, get_batches_from};
 use super::log::LogState;
+use super::view::Span;
 use super::{CachedBatch, Chunk, Log, Shard};
-use crate::fork::{Extent, Prefix};
+use crate::fork::Prefix;
 use crate::{LogId, TopicId};
+
+/// These bound the time that one call takes. A continuous fork can have a million spans.
+const MAX_SEARCHED_SPAN_COUNT: usize = 256;
+const MAX_TIGHTENING_STEP_COUNT: usize = 16;
 
 /// One partition of a topic or fork, as a client sees it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -30,18 +35,30 @@ pub enum ReadError {
     Unavailable,
 }
 
+/// Its offsets are those that the reader sees.
 pub enum Location {
     Cached(Vec<StoredBatch>),
-    Sealed(Chunk),
+    /// The segment stores the batches at offsets that are lower by `shift`.
+    Sealed {
+        chunk: Chunk,
+        shift: i64,
+    },
+}
+
+impl Location {
+    fn from_chunk(chunk: Chunk, shift: i64) -> Self {
+        let (base_offset, end_offset) = (chunk.base_offset + shift, chunk.end_offset + shift);
+        Self::Sealed { chunk: Chunk { base_offset, end_offset, ..chunk }, shift }
+    }
+}
+
+fn shift_batch(batch: &StoredBatch, shift: i64) -> StoredBatch {
+    StoredBatch { base_offset: batch.base_offset + shift, ..batch.clone() }
 }
 
 impl LogSource {
     pub fn is_fork(&self) -> bool {
         self.log_id.owner_id != self.root_id
-    }
-
-    fn get_extent_log_id(&self, extent: &Extent) -> LogId {
-        LogId { owner_id: extent.owner_id, partition: self.log_id.partition }
     }
 }
 
@@ -75,14 +92,15 @@ impl Shard {
             .then(|| ChunkPart::Cached(get_batches_from(batches, offset), end_offset))
     }
 
-    /// Returns the first chunk or cached batch in `offsets` that may have a record at or after
-    /// `timestamp`, and the part of `offsets` that it holds.
-    fn find_candidate_in_log(
+    /// Returns the first chunk or cached batch in `span` that may have a record at or after
+    /// `timestamp`, and the part of the span that it holds.
+    fn find_candidate_in_span(
         &self,
-        log: &Log,
-        offsets: Range<i64>,
+        span: Span,
         timestamp: i64,
     ) -> Result<Option<(Range<i64>, Location)>, ReadError> {
+        let Span { log_id, offsets, shift } = span;
+        let log = self.get_log(log_id).ok_or(ReadError::Unavailable)?;
         let (state, mut offset) = (log.get_state(), offsets.start);
         loop {
             state.chunks.skip_chunks(offset, |summary| {
@@ -94,21 +112,22 @@ impl Shard {
             if offset >= offsets.end {
                 return Ok(None);
             }
-            let (held_offsets, location) = match self
-                .find_chunk_part(log, &state, offset)
-                .ok_or(ReadError::Unavailable)?
-            {
-                ChunkPart::Evicted(chunk) => (offset..chunk.end_offset, Location::Sealed(chunk)),
-                ChunkPart::Cached(batches, end_offset) => {
-                    let Some(batch) = find_batch_by_timestamp(batches, timestamp) else {
-                        offset = end_offset;
-                        continue;
-                    };
-                    let batch_offsets = batch.base_offset.max(offset)..batch.get_end_offset();
-                    (batch_offsets, Location::Cached(vec![batch.clone()]))
-                }
-            };
-            let searched_offsets = held_offsets.start..held_offsets.end.min(offsets.end);
+            let (held_offsets, location) =
+                match self.find_chunk_part(log, &state, offset).ok_or(ReadError::Unavailable)? {
+                    ChunkPart::Evicted(chunk) => {
+                        (offset..chunk.end_offset, Location::from_chunk(chunk, shift))
+                    }
+                    ChunkPart::Cached(batches, end_offset) => {
+                        let Some(batch) = find_batch_by_timestamp(batches, timestamp) else {
+                            offset = end_offset;
+                            continue;
+                        };
+                        let batch_offsets = batch.base_offset.max(offset)..batch.get_end_offset();
+                        (batch_offsets, Location::Cached(vec![shift_batch(batch, shift)]))
+                    }
+                };
+            let searched_offsets =
+                held_offsets.start + shift..held_offsets.end.min(offsets.end) + shift;
             return Ok((!searched_offsets.is_empty()).then_some((searched_offsets, location)));
         }
     }
@@ -138,6 +157,12 @@ impl Shard {
         catalog_index: u64,
     ) -> Result<Range<i64>, ReadError> {
         let log = self.get_own_log(source, catalog_index)?;
+        if let Some(followed) = source.get_followed_logs() {
+            let parent_end =
+                self.get_followed_end(&followed, source.log_id.partition, catalog_index);
+            let parent_end = parent_end.ok_or(ReadError::Unavailable)?;
+            return Ok(source.prefix.start..self.get_merged_end(source.log_id, parent_end));
+        }
         Ok(log
             .map_or(source.prefix.start..source.prefix.end, |log| log.start_offset..log.end_offset))
     }
@@ -148,6 +173,12 @@ impl Shard {
         source: &LogSource,
         catalog_index: u64,
     ) -> Result<Prefix, ReadError> {
+        if source.prefix.is_continuous {
+            let mut contents = self.get_continuous_prefix(source, catalog_index)?;
+            contents.is_continuous = false;
+            contents.restrict(contents.start..contents.end);
+            return Ok(contents);
+        }
         let mut contents = source.prefix.clone();
         if let Some(log) = self.get_own_log(source, catalog_index)? {
             if source.is_fork() {
@@ -167,25 +198,24 @@ impl Shard {
         offset: i64,
         max_bytes: usize,
     ) -> Result<(Location, i64), ReadError> {
-        let own_extent = Extent { owner_id: source.log_id.owner_id, offsets: offset..i64::MAX };
-        let extent =
-            source.prefix.iter_extents(source.root_id, offset).next().unwrap_or(own_extent);
-        let log = self.get_log(source.get_extent_log_id(&extent)).ok_or(ReadError::Unavailable)?;
-        let (state, end_offset) = (log.get_state(), extent.offsets.end);
-        let first_part = self.find_chunk_part(log, &state, offset).ok_or(ReadError::Unavailable)?;
+        let Span { log_id, offsets, shift } = self.find_source_span(source, offset)?;
+        let log = self.get_log(log_id).ok_or(ReadError::Unavailable)?;
+        let (state, end_offset) = (log.get_state(), offsets.end.saturating_add(shift));
+        let first_part =
+            self.find_chunk_part(log, &state, offsets.start).ok_or(ReadError::Unavailable)?;
         if let ChunkPart::Evicted(chunk) = first_part {
-            return Ok((Location::Sealed(chunk), end_offset));
+            return Ok((Location::from_chunk(chunk, shift), end_offset));
         }
         let (mut next_part, mut batches, mut byte_count) = (Some(first_part), Vec::new(), 0);
         'parts: while let Some(ChunkPart::Cached(part, next_offset)) = next_part {
             for CachedBatch { batch, .. } in part {
                 byte_count += batch.bytes.len();
-                if batch.base_offset >= end_offset
+                if batch.base_offset >= offsets.end
                     || (byte_count > max_bytes && !batches.is_empty())
                 {
                     break 'parts;
                 }
-                batches.push(batch.clone());
+                batches.push(shift_batch(batch, shift));
             }
             next_part = self.find_chunk_part(log, &state, next_offset);
         }
@@ -194,6 +224,7 @@ impl Shard {
 
     /// Returns the first chunk or cached batch of `prefix`, from `offset`, that may have a record
     /// at or after `timestamp`, and the offsets to search in it. It uses resident summaries only.
+    /// After many spans without one, it returns no batch and the empty range at which to go on.
     pub fn find_timestamp_candidate(
         &self,
         source: &LogSource,
@@ -201,18 +232,22 @@ impl Shard {
         offset: i64,
         timestamp: i64,
     ) -> Result<Option<(Range<i64>, Location)>, ReadError> {
-        for extent in prefix.iter_extents(source.root_id, offset) {
-            let log =
-                self.get_log(source.get_extent_log_id(&extent)).ok_or(ReadError::Unavailable)?;
-            if let Some(candidate) = self.find_candidate_in_log(log, extent.offsets, timestamp)? {
+        let mut offset = offset.max(prefix.start);
+        for _ in 0..MAX_SEARCHED_SPAN_COUNT {
+            if offset >= prefix.end {
+                return Ok(None);
+            }
+            let span = self.find_span(source, prefix, None, offset..prefix.end)?;
+            offset = span.offsets.end + span.shift;
+            if let Some(candidate) = self.find_candidate_in_span(span, timestamp)? {
                 return Ok(Some(candidate));
             }
         }
-        Ok(None)
+        Ok(Some((offset..offset, Location::Cached(Vec::new()))))
     }
 
     /// Tightens the bounds of `prefix` around its timestamps, so that it pins at most a chunk more
-    /// at each end than it reads. The records that it denotes stay the same.
+    /// at each end than it reads, unless it has very many spans. It denotes the same records.
     pub fn tighten_bounds(&self, source: &LogSource, prefix: &mut Prefix) -> Result<(), ReadError> {
         if let Some(timestamp) = prefix.start_timestamp {
             let candidate =
@@ -226,12 +261,18 @@ impl Shard {
             return Ok(());
         };
         let mut offset = prefix.start;
-        while let Some((offsets, location)) =
-            self.find_timestamp_candidate(source, prefix, offset, timestamp)?
-        {
-            let whole_offsets = match location {
-                Location::Sealed(chunk) => chunk.base_offset..chunk.end_offset,
-                Location::Cached(batches) => batches[0].base_offset..batches[0].get_end_offset(),
+        for _ in 0..MAX_TIGHTENING_STEP_COUNT {
+            let Some((offsets, location)) =
+                self.find_timestamp_candidate(source, prefix, offset, timestamp)?
+            else {
+                break;
+            };
+            let whole_offsets = match &location {
+                Location::Sealed { chunk, .. } => chunk.base_offset..chunk.end_offset,
+                Location::Cached(batches) => match batches.first() {
+                    Some(batch) => batch.base_offset..batch.get_end_offset(),
+                    None => break,
+                },
             };
             // In a chunk that the prefix covers in part, the matching record may lie outside it.
             if offsets == whole_offsets {

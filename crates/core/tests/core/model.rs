@@ -371,7 +371,8 @@ impl Simulation {
             for (owner_id, _) in replica.shard.iter_owners(0).filter(|(id, _)| *id != fork.id) {
                 for (partition, log) in replica.shard.get_logs(owner_id) {
                     let prefix = fork.prefixes.get(*partition);
-                    let mut extents = prefix.iter_extents(fork.placement.root_id, prefix.start);
+                    let mut extents =
+                        prefix.list_pinned_extents(fork.placement.root_id).into_iter();
                     let pin = extents.find(|e| e.owner_id == owner_id).map_or(0..0, |e| e.offsets);
                     for chunk in log.list_held_chunks(i64::MAX) {
                         let is_pinned =

@@ -1,6 +1,6 @@
 //! The encoding of prefixes.
 
-use forklog_core::fork::{Prefix, PrefixTable};
+use forklog_core::fork::{Merge, Prefix, PrefixTable};
 use forklog_core::{decode, encode};
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
@@ -17,7 +17,9 @@ fn generate_prefix(random: &mut StdRng, max_offset: i64) -> Prefix {
     let mut generate_timestamp =
         || random.random_bool(0.5).then(|| random.random_range(0..=max_offset));
     let (start_timestamp, end_timestamp) = (generate_timestamp(), generate_timestamp());
-    Prefix { start, end, start_timestamp, end_timestamp, tails }
+    let generate_merge = |_| Merge { owner_id: random.random(), record_count: start / 2 };
+    let merges = (0..end % 3).map(generate_merge).collect();
+    Prefix { start, end, start_timestamp, end_timestamp, tails, merges, is_continuous: false }
 }
 
 fn list_rows(table: &PrefixTable) -> Vec<(u32, Prefix)> {
@@ -56,14 +58,17 @@ fn table_of_one_partition_stores_no_rows() {
 fn restriction_forgets_the_tails_outside_it() {
     let mut prefix =
         Prefix { end: 40, tails: vec![(10, 2), (20, 3), (30, 4)], ..Prefix::default() };
-    let list_extents = |prefix: &Prefix, offset| {
-        Vec::from_iter(prefix.iter_extents(1, offset).map(|e| (e.owner_id, e.offsets)))
+    let list_extents = |prefix: &Prefix| {
+        Vec::from_iter(
+            prefix.list_pinned_extents(1).into_iter().rev().map(|e| (e.owner_id, e.offsets)),
+        )
     };
-    assert_eq!(list_extents(&prefix, 5), [(1, 5..10), (2, 10..20), (3, 20..30), (4, 30..40)]);
+    assert_eq!(list_extents(&prefix), [(1, 0..10), (2, 10..20), (3, 20..30), (4, 30..40)]);
     prefix.restrict(25..30);
     assert_eq!(prefix.tails, [(20, 3)]);
-    assert_eq!(list_extents(&prefix, 0), [(3, 25..30)]);
-    assert_eq!(list_extents(&prefix, 30), []);
+    assert_eq!(list_extents(&prefix), [(3, 25..30)]);
+    prefix.restrict(30..30);
+    assert_eq!(list_extents(&prefix), []);
 }
 
 #[test]

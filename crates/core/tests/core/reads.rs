@@ -21,7 +21,7 @@ fn fetch_inside_a_batch_returns_it_whole_even_above_the_size_limit() {
         .0
     {
         Location::Cached(batches) => Vec::from_iter(batches.iter().map(|b| b.base_offset)),
-        Location::Sealed(chunk) => panic!("{chunk:?} was not evicted"),
+        Location::Sealed { chunk, .. } => panic!("{chunk:?} was not evicted"),
     };
     assert_eq!(list_base_offsets(0), [4]);
     assert_eq!(list_base_offsets(250), [4, 8]);

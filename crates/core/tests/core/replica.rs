@@ -80,7 +80,11 @@ impl Replica {
     fn load_batches(&self, location: Location) -> Vec<StoredBatch> {
         match location {
             Location::Cached(batches) => batches,
-            Location::Sealed(chunk) => self.chunks[&(chunk.seal_index, chunk.ordinal)].clone(),
+            Location::Sealed { chunk, shift } => {
+                let mut batches = self.chunks[&(chunk.seal_index, chunk.ordinal)].clone();
+                batches.iter_mut().for_each(|batch| batch.base_offset += shift);
+                batches
+            }
         }
     }
 

@@ -9,7 +9,7 @@ use forklog_kafka::protocol::ResponseError;
 use super::ask_controller;
 use crate::controller::{ControllerRequest, commit_command};
 use crate::error::{RequestError, Result};
-use crate::forks::{Access, PointRequest, Principal, Target, check_lease, query_points};
+use crate::forks::{Access, PointRequest, Principal, Target, check_lease, get_mode, query_points};
 use crate::node::{Node, TrafficClass};
 
 pub(super) async fn list_forks(
@@ -28,8 +28,10 @@ pub(super) async fn renew_fork(
     name: &str,
     lease_ms: Option<i64>,
 ) -> Result<ForkSummary> {
-    lease_ms.map(|lease_ms| check_lease(&node.config, principal, lease_ms)).transpose()?;
-    let fork_id = resolve_fork(node, principal, name, Access::Manage).await?.get_id();
+    let fork = resolve_fork(node, principal, name, Access::Manage).await?;
+    let Target::Fork { descriptor, .. } = &fork else { unreachable!("the target is a fork") };
+    let (fork_id, mode) = (descriptor.id, get_mode(descriptor));
+    lease_ms.map(|lease_ms| check_lease(&node.config, principal, mode, lease_ms)).transpose()?;
     let command = CatalogCommand::RenewForks { fork_ids: vec![fork_id], lease_ms };
     commit_command(node, TrafficClass::Fork, command).await?;
     ask_controller(node, ControllerRequest::GetForkSummary { fork_id }).await
@@ -75,6 +77,11 @@ pub(super) async fn describe_fork(
         start_offset: prefix.start,
         fork_offset: prefix.end,
         end_offset: contents.end,
+        own_record_count: match contents.merges.last() {
+            Some(merge) if merge.owner_id == fork_id => merge.record_count,
+            _ if prefix.is_continuous => 0,
+            _ => contents.end - prefix.end,
+        },
     });
     let mut usages: Vec<ForkUsage> =
         ask_controller(node, ControllerRequest::MeasureForks { fork_id: Some(fork_id), limit: 1 })

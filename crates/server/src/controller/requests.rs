@@ -263,6 +263,7 @@ fn summarize_fork(catalog: &Catalog, entry: &ForkEntry, now_ms: i64) -> ForkSumm
         parent_id: fork.parent_id,
         root_topic: fork.root_name.clone(),
         owner: fork.owner.clone(),
+        mode: crate::forks::get_mode(fork),
         depth: fork.depth,
         partition_count: fork.placement.partition_count,
         inherited_partition_count: crate::forks::list_inherited_partitions(fork).len() as u32,

@@ -4,10 +4,10 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use forklog_api::FORK_PARENT;
+use forklog_api::{FORK_PARENT, ForkMode};
 use forklog_core::TopicId;
 use forklog_core::catalog::{CatalogCommand, CatalogError, NewFork};
-use forklog_core::fork::PrefixTable;
+use forklog_core::fork::{MAX_CONTINUOUS_DEPTH, Prefix, PrefixTable};
 use forklog_kafka::protocol::ResponseError;
 use tokio::time::{Instant, sleep};
 
@@ -31,6 +31,17 @@ pub(crate) fn compute_request_digest(
     u64::from_le_bytes(crate::records::compute_digest(&(&principal.name, configs)))
 }
 
+fn check_continuous_depth(rows: &[(u32, Prefix)]) -> Result<()> {
+    let get_depth = |prefix: &Prefix| prefix.merges.len() + usize::from(prefix.is_continuous);
+    if rows.iter().any(|(_, prefix)| get_depth(prefix) > MAX_CONTINUOUS_DEPTH) {
+        let message = format!(
+            "a chain of forks has at most {MAX_CONTINUOUS_DEPTH} continuous ones, dropped ancestors included; fork an ancestor that is nearer to the topic"
+        );
+        return Err(RequestError::new(ResponseError::PolicyViolation, message));
+    }
+    Ok(())
+}
+
 /// Returns the fork's ID, which is 0 with `is_dry_run`, and its partition count.
 pub(crate) async fn create_fork(
     node: &Arc<Node>,
@@ -49,7 +60,10 @@ pub(crate) async fn create_fork(
         return Err(RequestError::new(ResponseError::InvalidPartitions, message));
     }
     let options = ForkOptions::parse(node, principal, configs, parent_partition_count)?;
-    let default_point = options.timestamp.map_or(PointRequest::End, PointRequest::Timestamp);
+    let default_point = match options.mode {
+        ForkMode::Severed => options.timestamp.map_or(PointRequest::End, PointRequest::Timestamp),
+        ForkMode::Continuous => PointRequest::Continuous,
+    };
     let get_point = |partition| {
         options.offsets.get(partition).map_or(default_point, |&offset| PointRequest::Offset(offset))
     };
@@ -58,9 +72,11 @@ pub(crate) async fn create_fork(
     let deadline = Instant::now() + RETENTION_RACE_TIMEOUT;
     loop {
         let rows = query_points(node, principal, &parent, &points, options.history_ms).await?;
+        check_continuous_depth(&rows)?;
         let prefixes = PrefixTable::new(&rows);
         if prefixes.get_heap_size() > MAX_DESCRIPTOR_BYTES {
-            let tail_count: usize = rows.iter().map(|(_, prefix)| prefix.tails.len()).sum();
+            let tail_count: usize =
+                rows.iter().map(|(_, prefix)| prefix.tails.len() + prefix.merges.len()).sum();
             let message = format!(
                 "the fork would inherit {tail_count} tails of its ancestors, above the limit of {MAX_DESCRIPTOR_BYTES} bytes of metadata; select fewer partitions"
             );

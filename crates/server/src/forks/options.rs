@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 
 use forklog_api::{
     FORK_HISTORY_MS, FORK_LEASE_MS, FORK_MODE, FORK_OFFSETS, FORK_PARENT, FORK_PARTITIONS,
-    FORK_TIMESTAMP, NodeConfig, PRODUCER_IDEMPOTENCE_REQUIRED, parse_fork_offsets,
-    parse_partitions, parse_time,
+    FORK_PROMOTE_ENABLE, FORK_TIMESTAMP, ForkMode, NodeConfig, PRODUCER_IDEMPOTENCE_REQUIRED,
+    parse_fork_offsets, parse_partitions, parse_time,
 };
 use forklog_kafka::protocol::ResponseError;
 
@@ -16,6 +16,7 @@ use crate::topics::{parse_boolean, parse_integer};
 const DEFAULT_LEASE_MS: i64 = 3_600_000;
 
 pub(super) struct ForkOptions {
+    pub mode: ForkMode,
     pub offsets: BTreeMap<u32, i64>,
     pub timestamp: Option<i64>,
     /// Sorted.
@@ -27,13 +28,24 @@ pub(super) struct ForkOptions {
     pub stored_configs: Vec<(String, String)>,
 }
 
-pub(crate) fn check_lease(config: &NodeConfig, principal: &Principal, lease_ms: i64) -> Result<()> {
+pub(crate) fn check_lease(
+    config: &NodeConfig,
+    principal: &Principal,
+    mode: ForkMode,
+    lease_ms: i64,
+) -> Result<()> {
     if lease_ms == 0 || lease_ms < -1 {
         return Err(RequestError::invalid_config(format!(
             "{FORK_LEASE_MS} must be positive or -1, but is {lease_ms}"
         )));
     }
     let max_lease_ms = config.max_fork_lease_ms;
+    if mode == ForkMode::Continuous && !(1..=max_lease_ms).contains(&lease_ms) {
+        let message = format!(
+            "{FORK_LEASE_MS} of a continuous fork is at most {max_lease_ms}, but is {lease_ms}: it pins every new record, so it must expire if the pin budget runs out"
+        );
+        return Err(RequestError::new(ResponseError::PolicyViolation, message));
+    }
     if principal.is_agent() && !(1..=max_lease_ms).contains(&lease_ms) {
         let message = format!(
             "{FORK_LEASE_MS}={lease_ms} takes an administrator; the maximum is {max_lease_ms}"
@@ -41,6 +53,10 @@ pub(crate) fn check_lease(config: &NodeConfig, principal: &Principal, lease_ms: 
         return Err(RequestError::new(ResponseError::PolicyViolation, message));
     }
     Ok(())
+}
+
+pub(crate) fn get_mode(fork: &forklog_core::fork::ForkDescriptor) -> ForkMode {
+    if fork.prefixes.is_continuous() { ForkMode::Continuous } else { ForkMode::Severed }
 }
 
 /// The partitions that `fork.partitions` selected, or all.
@@ -60,6 +76,7 @@ impl ForkOptions {
     ) -> Result<Self> {
         let (node_config, now_ms) = (&node.config, node.gossip.get_view().clock.get_time_ms());
         let mut options = Self {
+            mode: ForkMode::Severed,
             offsets: BTreeMap::new(),
             timestamp: None,
             partitions: Vec::new(),
@@ -68,6 +85,7 @@ impl ForkOptions {
             requires_idempotence: None,
             stored_configs: Vec::new(),
         };
+        let mut accepts_promotions = false;
         for (name, value) in configs {
             let invalid =
                 |message: String| RequestError::invalid_config(format!("{name}: {message}"));
@@ -83,21 +101,25 @@ impl ForkOptions {
                 }
                 FORK_HISTORY_MS => options.history_ms = Some(parse_integer(name, value, 0)?),
                 FORK_LEASE_MS => options.lease_ms = parse_integer(name, value, -1)?,
-                FORK_MODE if value.trim() == "severed" => {}
-                FORK_MODE => {
-                    return Err(invalid(format!(
-                        "the mode {value:?} is not supported; use severed"
-                    )));
-                }
+                FORK_MODE => options.mode = value.parse().map_err(invalid)?,
+                FORK_PROMOTE_ENABLE => accepts_promotions = parse_boolean(name, value)?,
                 PRODUCER_IDEMPOTENCE_REQUIRED => {
                     options.requires_idempotence = Some(parse_boolean(name, value)?)
                 }
                 _ => return Err(invalid("this is not a config of a fork".into())),
             }
         }
-        check_lease(node_config, principal, options.lease_ms)?;
+        if options.mode == ForkMode::Continuous
+            && (options.timestamp.is_some() || !options.offsets.is_empty())
+        {
+            return Err(RequestError::invalid_config(format!(
+                "{FORK_MODE}=continuous takes neither {FORK_OFFSETS} nor {FORK_TIMESTAMP}: the fork receives all of its parent's later records, so it starts at the parent's end"
+            )));
+        }
+        check_lease(node_config, principal, options.mode, options.lease_ms)?;
         // Canonical forms have a bounded length.
         let stored = [
+            (FORK_PROMOTE_ENABLE, accepts_promotions.then(|| true.to_string())),
             (FORK_TIMESTAMP, options.timestamp.map(|timestamp| timestamp.to_string())),
             (FORK_HISTORY_MS, options.history_ms.map(|history_ms| history_ms.to_string())),
             (

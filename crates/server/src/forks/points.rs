@@ -27,6 +27,8 @@ pub(crate) enum PointRequest {
     End,
     Offset(i64),
     Timestamp(i64),
+    /// All records, now and later.
+    Continuous,
     /// All records, with any timestamps resolved.
     ResolvedEnd,
     /// The fork's own prefix, with any timestamps resolved.
@@ -181,13 +183,30 @@ pub(crate) async fn answer_point_query(
 ) -> Result<Vec<(u32, Prefix)>> {
     let PointQuery { catalog_index, principal_key, history_ms, shards } = query;
     let now_ms = node.gossip.get_view().clock.get_time_ms();
-    let answer_shard = |(shard_id, partitions): (ShardId, Vec<PartitionQuery>)| async move {
+    let answer_shard = |(shard_id, mut partitions): (ShardId, Vec<PartitionQuery>)| async move {
+        let create_reader = |source| LogReader {
+            node,
+            class: TrafficClass::Fork,
+            principal_key,
+            shard_id,
+            source: Arc::new(source),
+        };
+        for (source, point) in &mut partitions {
+            if matches!(point, PointRequest::Continuous) && !source.prefix.is_resolved() {
+                *source = create_reader(source.clone()).resolve_source().await?;
+            }
+        }
         let read = node.shards.read_confirmed(
             TrafficClass::Fork.get_priority(),
             shard_id,
             move |machine, _| {
                 let read_partition = |(source, point): PartitionQuery| {
-                    let contents = machine.shard.get_contents(&source, catalog_index)?;
+                    let contents = match point {
+                        PointRequest::Continuous => {
+                            machine.shard.get_continuous_prefix(&source, catalog_index)?
+                        }
+                        _ => machine.shard.get_contents(&source, catalog_index)?,
+                    };
                     Ok((
                         cut_by_time(&machine.shard, &source, contents, point, history_ms, now_ms)?,
                         source,
@@ -199,17 +218,16 @@ pub(crate) async fn answer_point_query(
         );
         let mut prefixes = Vec::new();
         for (contents, source, point) in read.await?? {
-            let reader = LogReader {
-                node,
-                class: TrafficClass::Fork,
-                principal_key,
-                shard_id,
-                source: Arc::new(source),
-            };
+            let reader = create_reader(source);
             let prefix = match point {
                 PointRequest::End | PointRequest::Timestamp(_) => contents,
                 PointRequest::Offset(offset) => {
                     cut_at_offset(&reader, contents, offset, history_ms, now_ms).await?
+                }
+                // A lookup on first use would also find the records that arrive until then.
+                PointRequest::Continuous => {
+                    let start_timestamp = history_ms.map(|length| (now_ms - length).max(0));
+                    reader.resolve_prefix(Prefix { start_timestamp, ..contents }).await?
                 }
                 PointRequest::ResolvedEnd => reader.resolve_prefix(contents).await?,
                 PointRequest::ResolvedForkPoint => {

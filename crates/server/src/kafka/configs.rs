@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use forklog_api::{
     FORK_EXPIRES_AT_MS, FORK_LEASE_MS, FORK_MODE, FORK_OFFSETS, FORK_PARENT, FORK_PARTITIONS,
-    ForkSummary, PRODUCER_IDEMPOTENCE_REQUIRED, RETENTION_BYTES, RETENTION_MS, format_fork_offsets,
-    format_partitions,
+    FORK_PROMOTE_ENABLE, ForkSummary, PRODUCER_IDEMPOTENCE_REQUIRED, RETENTION_BYTES, RETENTION_MS,
+    format_fork_offsets, format_partitions,
 };
 use forklog_core::fork::ForkDescriptor;
 use forklog_kafka::protocol::ResponseError;
@@ -73,7 +73,7 @@ async fn describe_fork(
     let derived = [
         (FORK_PARENT, fork.parent_name.clone()),
         (FORK_OFFSETS, format_fork_offsets(&offsets)),
-        (FORK_MODE, "severed".into()),
+        (FORK_MODE, crate::forks::get_mode(fork).to_string()),
         (FORK_LEASE_MS, summary.lease_ms.to_string()),
         (FORK_EXPIRES_AT_MS, summary.expires_at_ms.unwrap_or(-1).to_string()),
     ];
@@ -106,6 +106,13 @@ async fn describe_topic(
                 RETENTION_MS,
                 config.get_retention_ms().unwrap_or(-1),
                 config.retention_ms.is_none(),
+                false,
+            ));
+            let accepts_promotions = config.accepts_promotions;
+            entries.push(create_entry(
+                FORK_PROMOTE_ENABLE,
+                accepts_promotions,
+                !accepts_promotions,
                 false,
             ));
             entries.push(create_entry(

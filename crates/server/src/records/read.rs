@@ -79,12 +79,15 @@ pub(super) async fn wait_on_leader(
         token: Arc::downgrade(&token),
         is_sent_batches: false,
     };
-    let source = reader.source.clone();
+    let (source, relay) = (reader.source.clone(), node.follower_relay.clone());
     // A watcher that is not added is dropped, which closes the channel and so ends the wait.
     let watch = move |machine: &mut ShardMachine| {
         let offsets = machine.shard.get_offsets(&source, address.catalog_index);
         if offsets.is_ok_and(|offsets| offsets.end <= offset) {
-            machine.watchers.add(source.log_id, watcher);
+            match source.prefix.is_continuous {
+                true => drop(machine.followers.add(&source, watcher, &relay)),
+                false => machine.watchers.add(source.log_id, watcher),
+            }
         }
     };
     node.access_shard(reader.class.get_priority(), reader.shard_id, watch).await?;

@@ -33,7 +33,8 @@ pub(super) async fn collect_garbage(node: Arc<Node>) {
         for &shard_id in &shard_ids {
             let _ = node
                 .access_shard(Priority::Low, shard_id, |machine| {
-                    machine.watchers.remove_cancelled()
+                    machine.watchers.remove_cancelled();
+                    machine.followers.remove_cancelled();
                 })
                 .await;
         }

@@ -9,6 +9,7 @@ use forklog_core::shard::{SealedChunks, Shard, ShardOutput};
 
 use forklog_replication::{GroupId, StateMachine};
 
+use super::followers::Followers;
 use super::watchers::Watchers;
 
 pub(crate) struct ShardMachine {
@@ -18,6 +19,7 @@ pub(crate) struct ShardMachine {
     /// The files on disk have not been compared with this state since it was restored.
     pub is_reconciliation_due: bool,
     pub watchers: Watchers,
+    pub followers: Followers,
 }
 
 impl StateMachine for ShardMachine {
@@ -31,12 +33,14 @@ impl StateMachine for ShardMachine {
             durable_index: 0,
             is_reconciliation_due: true,
             watchers: Watchers::default(),
+            followers: Followers::default(),
         })
     }
 
     fn apply(&mut self, _index: u64, term: u64, command: &Bytes) -> ShardOutput {
         let output = self.shard.apply(term, command, |(log_id, batch)| {
-            self.watchers.notify(log_id, batch, command.len())
+            self.watchers.notify(log_id, batch, command.len());
+            self.followers.notify(log_id);
         });
         if matches!(output, ShardOutput::TopicClosed) {
             self.watchers.remove_all();
@@ -62,5 +66,6 @@ impl StateMachine for ShardMachine {
 
     fn handle_leadership_loss(&mut self) {
         self.watchers.remove_all();
+        self.followers.remove_all();
     }
 }

@@ -3,6 +3,7 @@
 mod collector;
 mod disk_budget;
 mod files;
+mod followers;
 mod machine;
 mod reader;
 mod requests;
@@ -20,6 +21,7 @@ use forklog_storage::SegmentId;
 use tokio::sync::mpsc;
 
 pub(crate) use self::files::ShardFiles;
+pub(crate) use self::followers::{ChangeFlags, FollowerRelay};
 pub(crate) use self::machine::ShardMachine;
 pub(crate) use self::reader::{LogReader, ReadPlan, convert_batch_error};
 pub(crate) use self::requests::{ShardRequest, handle_request};

@@ -54,7 +54,7 @@ impl ReadPlan {
                     let last = batches.last().expect("a location has a batch");
                     (last.get_end_offset(), batches.iter().map(|batch| batch.bytes.len()).sum())
                 }
-                Location::Sealed(chunk) => {
+                Location::Sealed { chunk, .. } => {
                     let share = (chunk.end_offset.min(end_offset) - offset) as f64
                         / (chunk.end_offset - chunk.base_offset) as f64;
                     (
@@ -133,17 +133,20 @@ impl LogReader<'_> {
     async fn read_piece(&self, piece: Piece) -> Result<Vec<StoredBatch>> {
         let mut batches = match piece.location {
             Location::Cached(batches) => batches,
-            Location::Sealed(chunk) => {
+            Location::Sealed { chunk, shift } => {
                 let chunk_id = self.get_chunk_id(&chunk);
                 let read = self.node.segments.read_batches(
                     self.get_read_class(),
                     chunk_id,
-                    piece.offset,
-                    piece.end_offset,
+                    piece.offset - shift,
+                    piece.end_offset - shift,
                     piece.max_bytes,
                 );
-                read.await
-                    .map_err(|error| self.node.report_segment_error(chunk_id.segment_id, error))?
+                let mut batches = read
+                    .await
+                    .map_err(|error| self.node.report_segment_error(chunk_id.segment_id, error))?;
+                batches.iter_mut().for_each(|batch| batch.base_offset += shift);
+                batches
             }
         };
         if let Some(last) =
@@ -195,19 +198,21 @@ impl LogReader<'_> {
             offset = offsets.end;
             let record = match location {
                 Location::Cached(batches) => {
-                    batches[0].find_timestamp(offsets, timestamp).map_err(convert_batch_error)?
+                    let Some(batch) = batches.first() else { continue };
+                    batch.find_timestamp(offsets, timestamp).map_err(convert_batch_error)?
                 }
-                Location::Sealed(chunk) => {
+                Location::Sealed { chunk, shift } => {
                     let chunk_id = self.get_chunk_id(&chunk);
                     let find = self.node.segments.find_timestamp(
                         self.get_read_class(),
                         chunk_id,
-                        offsets,
+                        offsets.start - shift..offsets.end - shift,
                         timestamp,
                     );
-                    find.await.map_err(|error| {
+                    let record = find.await.map_err(|error| {
                         self.node.report_segment_error(chunk_id.segment_id, error)
-                    })?
+                    })?;
+                    record.map(|record| RecordPosition { offset: record.offset + shift, ..record })
                 }
             };
             if record.is_some() {

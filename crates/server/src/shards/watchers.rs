@@ -39,6 +39,7 @@ impl Subscriber {
     }
 }
 
+#[derive(Clone)]
 pub(crate) struct Watcher {
     pub subscriber: Arc<Subscriber>,
     pub slot_index: u32,
@@ -50,7 +51,12 @@ pub(crate) struct Watcher {
 
 impl Watcher {
     /// Returns whether the watcher stays.
-    fn notify(&self, log_id: LogId, batch: Option<&StoredBatch>, entry_size: usize) -> bool {
+    pub(super) fn notify(
+        &self,
+        log_id: LogId,
+        batch: Option<&StoredBatch>,
+        entry_size: usize,
+    ) -> bool {
         if self.is_cancelled() {
             return false;
         }
@@ -63,7 +69,7 @@ impl Watcher {
         is_kept
     }
 
-    fn is_cancelled(&self) -> bool {
+    pub(super) fn is_cancelled(&self) -> bool {
         self.token.strong_count() == 0
     }
 }

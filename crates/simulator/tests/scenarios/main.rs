@@ -3,6 +3,7 @@
 mod capacity;
 mod collection;
 mod consumer_protocol;
+mod continuous_forks;
 mod controller;
 mod disks;
 mod failover;

@@ -98,6 +98,7 @@ impl Connection {
         let max_bytes = max_bytes.min(MAX_RESPONSE_BYTES[self.client.get_class() as usize]);
 
         self.fetch_session.check_leases();
+        self.fetch_session.check_change_flags();
         let mut pass = self.read_dirty_slots(max_bytes).await;
         while pass.byte_count < min_bytes.min(max_bytes.max(1)) && !pass.has_failure_or_surplus {
             if pass.byte_count > 0 {
@@ -223,7 +224,8 @@ impl Connection {
         let slot = &mut session.slots[read.slot_index as usize];
         slot.offsets = offsets;
         match state {
-            SlotState::AtEnd(lease) => {
+            SlotState::AtEnd(lease, flags) => {
+                session.change_flags.extend(flags.map(|flags| (read.slot_index, flags)));
                 (slot.is_watched, slot.tail) = (true, Some(Default::default()));
                 pass.add_clean_slot(read.slot_index, slot);
                 // An earlier term's lease stays listed until its slots are read again.

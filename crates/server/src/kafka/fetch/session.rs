@@ -19,7 +19,7 @@ use uuid::Uuid;
 
 use crate::error::{RequestError, Result};
 use crate::forks::Target;
-use crate::shards::{LogChange, Subscriber};
+use crate::shards::{ChangeFlags, LogChange, Subscriber};
 
 const MAX_TAIL_BATCHES: usize = 256;
 const INITIAL_EPOCH: i32 = 0;
@@ -101,6 +101,8 @@ pub(crate) struct FetchSession {
     pub(super) dirty_slots: VecDeque<u32>,
     /// The lease under which each shard's slots are watched. They are current while it holds.
     pub(super) leases: BTreeMap<ShardId, Arc<Lease>>,
+    /// By slot, for the continuous forks that are watched.
+    pub(super) change_flags: HashMap<u32, ChangeFlags>,
     pub(super) subscriber: Arc<Subscriber>,
     pub(super) changes: mpsc::UnboundedReceiver<LogChange>,
 }
@@ -118,6 +120,7 @@ impl Default for FetchSession {
             full_request,
             dirty_slots,
             leases,
+            change_flags: HashMap::default(),
             subscriber,
             changes,
         }
@@ -289,6 +292,16 @@ impl FetchSession {
                 slot.tail = None;
                 self.mark_dirty(slot_index as u32);
             }
+        }
+    }
+
+    /// Gives continuous forks the promise of [`Self::check_leases`]. Their notifications are relayed,
+    /// and so can arrive after the acknowledgement.
+    pub(super) fn check_change_flags(&mut self) {
+        let raised: Vec<_> = self.change_flags.extract_if(|_, flags| flags.is_raised()).collect();
+        for (slot_index, _) in raised {
+            self.slots[slot_index as usize].cancel_watch();
+            self.mark_dirty(slot_index);
         }
     }
 

@@ -12,7 +12,7 @@ use tokio::time::Instant;
 
 use crate::error::{RequestError, Result};
 use crate::node::{Node, TrafficClass};
-use crate::shards::{ReadPlan, ShardMachine, Subscriber, Watcher};
+use crate::shards::{ChangeFlags, FollowerRelay, ReadPlan, ShardMachine, Subscriber, Watcher};
 
 pub(super) struct SlotRead {
     pub slot_index: u32,
@@ -24,11 +24,14 @@ pub(super) struct SlotRead {
     /// Present unless the log is watched already.
     pub watch_token: Option<std::sync::Weak<()>>,
     pub class: TrafficClass,
+    /// Present for a continuous fork.
+    pub relay: Option<FollowerRelay>,
 }
 
 pub(super) enum SlotState {
     /// The fetch offset is the end. The log is watched for as long as the lease's term lasts.
-    AtEnd(Arc<Lease>),
+    /// A new watcher of a continuous fork comes with flags.
+    AtEnd(Arc<Lease>, Option<ChangeFlags>),
     Readable(ReadPlan),
     /// It has records, but the response has no room for them.
     Deferred,
@@ -65,15 +68,20 @@ impl Visit {
         let machine = replica.get_machine_mut();
         let offsets = machine.shard.get_offsets(&read.source, read.catalog_index)?;
         if read.fetch_offset == offsets.end {
+            let mut flags = None;
             if let Some(token) = read.watch_token.clone() {
                 let (subscriber, is_sent_batches) =
                     (self.subscriber.clone(), read.class == TrafficClass::Production);
-                machine.watchers.add(
-                    read.source.log_id,
-                    Watcher { subscriber, slot_index: read.slot_index, token, is_sent_batches },
-                );
+                let watcher =
+                    Watcher { subscriber, slot_index: read.slot_index, token, is_sent_batches };
+                match &read.relay {
+                    Some(relay) => {
+                        flags = Some(machine.followers.add(&read.source, watcher, relay))
+                    }
+                    None => machine.watchers.add(read.source.log_id, watcher),
+                }
             }
-            return Ok((offsets, SlotState::AtEnd(lease)));
+            return Ok((offsets, SlotState::AtEnd(lease, flags)));
         }
         if !offsets.contains(&read.fetch_offset) {
             return Err(RequestError::new(ResponseError::OffsetOutOfRange, ""));

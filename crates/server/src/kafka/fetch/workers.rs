@@ -108,6 +108,7 @@ impl Connection {
             let (fetch_offset, max_bytes) = (slot.fetch_offset, slot.max_bytes);
             let watch_token = (!slot.is_watched).then(|| Arc::downgrade(&slot.watch_token));
             Some(SlotRead {
+                relay: source.prefix.is_continuous.then(|| self.client.node.follower_relay.clone()),
                 slot_index,
                 shard_id,
                 source,

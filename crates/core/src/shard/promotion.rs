@@ -1,0 +1,137 @@
+//! Appends a fork's own records to its parent, and remembers which, so that it happens once.
+//!
+//! The leader checks for conflicts before it proposes the entry. Apply reads no record.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use forklog_kafka::records::{StoredBatch, split_batches};
+use serde::{Deserialize, Serialize};
+
+use super::append::create_batch;
+use super::checkpoint::Key;
+use super::{AppendError, AppendItem, AppendResult, Appended, Shard, ShardCommand};
+use crate::LogId;
+
+/// Of one partition of one fork. Each promotion writes the list again.
+pub const MAX_PROMOTION_COUNT: usize = 1024;
+
+/// A promotion that was applied.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Promotion {
+    /// The fork's own records below this own offset are in the parent.
+    pub own_end: i64,
+    /// Where the parent has the records of this promotion.
+    pub parent_offsets: Range<i64>,
+}
+
+/// The batches that follow it hold the records of `own_offsets`, and have no producer ID.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct PromotionCommand {
+    pub append_time_ms: i64,
+    pub fork_log_id: LogId,
+    /// They start where the last promotion ended, or else at the fork point.
+    pub own_offsets: Range<i64>,
+    /// Its batch size is not used.
+    pub parent: AppendItem,
+    /// Refuses the promotion unless the parent ends here.
+    pub expected_offset: Option<i64>,
+}
+
+fn iter_batches(bytes: Bytes) -> impl Iterator<Item = Bytes> {
+    split_batches(bytes).map(|batch| batch.expect("the leader built the batches").bytes)
+}
+
+/// The batches that a shard's entry would append to the logs that `is_selected` accepts, if apply
+/// refused none of them.
+pub fn list_appended_batches(entry: &Bytes, is_selected: impl Fn(LogId) -> bool) -> Vec<Bytes> {
+    let (command, rest) = postcard::take_from_bytes(entry).expect("a proposed entry is a command");
+    let mut bytes = entry.slice_ref(rest);
+    match command {
+        ShardCommand::Append { items, .. } => {
+            let take_batch = |item: &AppendItem| {
+                Some(bytes.split_to(item.batch_size as usize)).filter(|_| is_selected(item.log_id))
+            };
+            items.iter().filter_map(take_batch).collect()
+        }
+        ShardCommand::AppendAt { item, .. } => {
+            Vec::from_iter(is_selected(item.log_id).then_some(bytes))
+        }
+        ShardCommand::Promote(command) if is_selected(command.parent.log_id) => {
+            iter_batches(bytes).collect()
+        }
+        // A new command that appends must be handled above, or promotions would miss conflicts.
+        ShardCommand::Promote(_)
+        | ShardCommand::AllocateProducerId { .. }
+        | ShardCommand::Group { .. }
+        | ShardCommand::CloseTopic { .. }
+        | ShardCommand::TrimLogs { .. }
+        | ShardCommand::DropOwners { .. }
+        | ShardCommand::ExpireProducers { .. } => Vec::new(),
+    }
+}
+
+impl Shard {
+    pub fn get_promotions(&self, fork_log_id: LogId) -> &[Promotion] {
+        self.promotions.get(&fork_log_id).map_or(&[], Vec::as_slice)
+    }
+
+    /// The own offsets of a fork's records that are not promoted yet, or `None` without a tail.
+    pub fn get_unpromoted_offsets(&self, fork_log_id: LogId) -> Option<Range<i64>> {
+        let log = self.get_log(fork_log_id)?;
+        let last = self.get_promotions(fork_log_id).last();
+        Some(last.map_or(log.base_offset, |promotion| promotion.own_end)..log.end_offset)
+    }
+
+    pub(super) fn remove_promotions(&mut self, fork_log_id: LogId) {
+        if self.promotions.remove(&fork_log_id).is_some() {
+            self.changes.remove(&Key::Promotions(fork_log_id));
+        }
+    }
+
+    /// Returns the parent's offset of the first record.
+    pub(super) fn promote(
+        &mut self,
+        command: &PromotionCommand,
+        term: u64,
+        batches: Bytes,
+        on_change: &mut impl FnMut((LogId, Option<&StoredBatch>)),
+    ) -> AppendResult {
+        let PromotionCommand { fork_log_id, ref own_offsets, ref parent, .. } = *command;
+        let unpromoted = self.get_unpromoted_offsets(fork_log_id);
+        let unpromoted = unpromoted.filter(|_| !self.is_dropped(fork_log_id.owner_id));
+        let unpromoted = unpromoted.ok_or(AppendError::Dropped)?;
+        if unpromoted.start != own_offsets.start {
+            return Err(AppendError::AlreadyPromoted);
+        }
+        if self.get_promotions(fork_log_id).len() >= MAX_PROMOTION_COUNT {
+            return Err(AppendError::TooManyPromotions);
+        }
+        if let Some(expected_offset) = command.expected_offset {
+            self.check_end_offset(parent, expected_offset)?;
+        }
+        let mut first: Option<Appended> = None;
+        for bytes in iter_batches(batches) {
+            let batch = create_batch(term, bytes);
+            // Without a producer ID, whatever accepts the first batch accepts the others.
+            first = first.or(Some(self.append_batch(
+                parent,
+                batch,
+                command.append_time_ms,
+                on_change,
+            )?));
+        }
+        let appended = first.expect("a promotion has a record");
+        let record_count = own_offsets.end - own_offsets.start;
+        let parent_offsets = appended.base_offset..appended.base_offset + record_count;
+        if self.merge_lists.get(fork_log_id).is_some() {
+            // The fork has these records already.
+            self.merge_lists.start_run(fork_log_id, unpromoted.end, parent_offsets.clone());
+        }
+        let promotions = self.promotions.entry(fork_log_id).or_default();
+        promotions.reserve_exact(1);
+        promotions.push(Promotion { own_end: own_offsets.end, parent_offsets });
+        self.changes.set(&Key::Promotions(fork_log_id), promotions);
+        Ok(appended)
+    }
+}
