@@ -176,6 +176,7 @@ def test_followed_stream_fails_when_its_fork_is_replaced(
     [
         (b"{", "invalid body"),
         (b"[]", "JSON object"),
+        ({"records": [{}] * 100_001}, "at most 100000 records"),
         ({"records": []}, "records is empty"),
         ({"records": [{"valeu": "x"}]}, "valeu"),
         ({"records": [{}, {"value": {"status": "late"}}]}, "records[1].value"),

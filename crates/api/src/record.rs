@@ -12,6 +12,7 @@ use utoipa::openapi::schema::{AdditionalProperties, ObjectBuilder, OneOfBuilder,
 use utoipa::openapi::{RefOr, Schema};
 use utoipa::{PartialSchema, ToSchema};
 
+pub const MAX_APPEND_RECORD_COUNT: usize = 100_000;
 const BASE64_FIELD: &str = "base64";
 
 /// A key, a value or a part of a header. In JSON it is a string if it is valid UTF-8, and otherwise
@@ -173,4 +174,31 @@ pub struct NewRecord {
     /// Epoch milliseconds. The default is the cluster's time.
     #[schema(minimum = 0)]
     pub timestamp_ms: Option<i64>,
+}
+
+/// Stops at the limit, since a parsed empty record is 30 times as large as its JSON.
+pub fn deserialize_new_records<'de, D: Deserializer<'de>>(
+    deserializer: D,
+) -> Result<Vec<NewRecord>, D::Error> {
+    struct RecordsVisitor;
+
+    impl<'de> Visitor<'de> for RecordsVisitor {
+        type Value = Vec<NewRecord>;
+
+        fn expecting(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+            write!(formatter, "a list of at most {MAX_APPEND_RECORD_COUNT} records")
+        }
+
+        fn visit_seq<A: de::SeqAccess<'de>>(self, mut items: A) -> Result<Self::Value, A::Error> {
+            let mut records = Vec::new();
+            while let Some(record) = items.next_element()? {
+                if records.len() == MAX_APPEND_RECORD_COUNT {
+                    return Err(de::Error::invalid_value(de::Unexpected::Other("more"), &self));
+                }
+                records.push(record);
+            }
+            Ok(records)
+        }
+    }
+    deserializer.deserialize_seq(RecordsVisitor)
 }

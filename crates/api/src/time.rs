@@ -3,6 +3,7 @@
 use std::borrow::Cow;
 
 use serde::{Deserialize, Deserializer, Serialize};
+use serde_untagged::UntaggedEnumVisitor;
 use utoipa::openapi::schema::{ObjectBuilder, OneOfBuilder, Type};
 use utoipa::openapi::{RefOr, Schema};
 use utoipa::{PartialSchema, ToSchema};
@@ -23,26 +24,22 @@ pub fn parse_time(text: &str, now_ms: i64) -> Result<i64, String> {
         return parse_timestamp(text)
             .map_err(|error| format!("{error}; a time before now is written like -2h"));
     };
-    let age = humantime::parse_duration(age)
-        .map_err(|error| format!("expected a time before now, such as -2h or -90s: {error:.80}"))?;
+    let age = humantime::parse_duration(age).map_err(|error| {
+        format!("expected a time before now, such as -2h or -90s: {:.80}", error.to_string())
+    })?;
     Ok(now_ms.saturating_sub(age.as_millis().try_into().unwrap_or(i64::MAX)).max(0))
 }
 
 impl<'de> Deserialize<'de> for Time {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        #[derive(Deserialize)]
-        #[serde(untagged, expecting = "expected a time, such as -2h or 2030-01-31T08:00:00Z")]
-        enum TimeValue {
-            Number(i64),
-            Text(String),
-        }
         if !deserializer.is_human_readable() {
             return String::deserialize(deserializer).map(Self);
         }
-        Ok(Self(match TimeValue::deserialize(deserializer)? {
-            TimeValue::Number(time_ms) => time_ms.to_string(),
-            TimeValue::Text(text) => text,
-        }))
+        UntaggedEnumVisitor::new()
+            .expecting("a time, such as -2h or 2030-01-31T08:00:00Z")
+            .i64(|time_ms| Ok(Self(time_ms.to_string())))
+            .string(|text| Ok(Self(text.to_owned())))
+            .deserialize(deserializer)
     }
 }
 

@@ -16,6 +16,7 @@ pub const BOOTSTRAP_SERVER_VARIABLE: &str = "FORKLOG_BOOTSTRAP_SERVER";
 
 /// A wrong address fails after this time, not after the much longer `--timeout`.
 const FIRST_CONNECTION_TIMEOUT: Duration = Duration::from_secs(3);
+const DEFAULT_CLIENT_ID: &str = "forklog-cli";
 const MAX_TIMEOUT: Duration = Duration::from_secs(24 * 3600);
 
 /// Sends an `AdminRequest`, and returns the content of the `AdminResponse` of the same name.
@@ -49,7 +50,7 @@ struct ClientOptions {
     #[arg(long, global = true)]
     json: bool,
     /// The Kafka client ID; one that starts with "agent-" selects the agent role
-    #[arg(long, global = true, value_name = "ID", default_value = "forklog-cli")]
+    #[arg(long, global = true, value_name = "ID", default_value = DEFAULT_CLIENT_ID)]
     client_id: String,
     /// How long a request is retried
     #[arg(long, global = true, value_name = "DURATION", default_value = "30s")]
@@ -58,6 +59,13 @@ struct ClientOptions {
 }
 
 impl<T: clap::Args> ClientCommand<T> {
+    pub fn with_default_client_id(mut self, client_id: &str) -> Self {
+        if self.options.client_id == DEFAULT_CLIENT_ID {
+            self.options.client_id = client_id.into();
+        }
+        self
+    }
+
     pub fn run_with(
         self,
         run: impl AsyncFnOnce(T, &Client, &mut Output) -> anyhow::Result<()>,

@@ -50,6 +50,8 @@ Examples:
     },
     /// Show a fork's lease, disk usage and offsets
     Describe { name: String },
+    /// Show where a fork diverges, its own records, and what its parent has received since
+    Diff(crate::fork_diff::DiffArguments),
     /// List the forks that hold the most disk
     #[command(after_help = "\
 Sizes are those of one replica.
@@ -137,6 +139,9 @@ pub async fn run_fork(
         ForkCommand::Describe { name } => {
             let description = execute_admin!(client, DescribeFork { name })?;
             output.print_result(&description, || format_description(&description))
+        }
+        ForkCommand::Diff(arguments) => {
+            crate::fork_diff::print_diff(client, arguments, output).await
         }
         ForkCommand::Usage { limit } => {
             let usages = execute_admin!(client, GetForkUsage { limit })?;

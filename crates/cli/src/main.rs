@@ -6,7 +6,9 @@ mod connection;
 mod consume;
 mod dev;
 mod fork;
+mod fork_diff;
 mod fork_tree;
+mod mcp;
 mod output;
 mod process;
 mod produce;
@@ -58,6 +60,8 @@ enum Command {
     Consume(ClientCommand<consume::ConsumeArguments>),
     /// Inspect the cluster
     Cluster(ClientCommand<cluster::ClusterArguments>),
+    /// Serve the Model Context Protocol on standard input and output
+    Mcp(ClientCommand<mcp::McpArguments>),
     /// Measure a cluster under production traffic and agents
     Bench(Box<forklog_bench::BenchArguments>),
     /// Run a workload while nodes fail, and check the recorded history
@@ -77,7 +81,8 @@ fn main() -> ExitCode {
 fn run_command(command: Command) -> anyhow::Result<()> {
     process::abort_on_panic();
     process::initialize_logging(if matches!(command, Command::Server(_)) {
-        "info"
+        // The MCP library logs each request, and each error of a client.
+        "info,rmcp=off"
     } else {
         "warn"
     })?;
@@ -92,6 +97,9 @@ fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Produce(command) => command.run_with(produce::run_produce),
         Command::Consume(command) => command.run_with(consume::run_consume),
         Command::Cluster(command) => command.run_with(cluster::run_cluster),
+        Command::Mcp(command) => command
+            .with_default_client_id(forklog_http::DEFAULT_MCP_CLIENT_ID)
+            .run_with(mcp::run_mcp),
         Command::Bench(arguments) => forklog_bench::run_bench(*arguments),
         Command::Verify(arguments) => forklog_verify::run_verify(arguments),
     }

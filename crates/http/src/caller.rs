@@ -23,7 +23,8 @@ use crate::error::ApiResult;
 
 const CLIENT_ID_HEADER: &str = "x-client-id";
 const MAX_CLIENT_ID_LENGTH: usize = 255;
-pub(crate) const MAX_BODY_BYTES: usize = 8 << 20;
+/// For all requests but appends. Twice the largest batch of a fork, which MCP can carry.
+pub(crate) const MAX_BODY_BYTES: usize = 2 << 20;
 const BODY_TIMEOUT: Duration = Duration::from_secs(20);
 
 /// Sends an `AdminRequest`, and returns the content of the `AdminResponse` of the same name.
@@ -100,7 +101,8 @@ pub(crate) async fn authenticate(
         }
     };
     // A model is an agent unless its client says otherwise.
-    let default_name = if request.uri().path() == "/mcp" { "agent-mcp" } else { "http" };
+    let default_name =
+        if request.uri().path() == "/mcp" { crate::DEFAULT_MCP_CLIENT_ID } else { "http" };
     let client_name = get_header(headers, CLIENT_ID_HEADER)?.unwrap_or(default_name);
     if client_name.len() > MAX_CLIENT_ID_LENGTH {
         let message = format!("X-Client-Id is longer than {MAX_CLIENT_ID_LENGTH} bytes");
@@ -128,7 +130,7 @@ pub(crate) async fn run_as_fork_work(
 ) -> ApiResult<Response> {
     let handle = async move |caller: Caller| {
         let (parts, body) = request.into_parts();
-        let (body, _reservation) = caller.read_body(WorkClass::Fork, body).await?;
+        let (body, _reservation) = caller.read_body(WorkClass::Fork, body, MAX_BODY_BYTES).await?;
         Ok(next.run(Request::from_parts(parts, body.into())).await)
     };
     caller.spawn_work(WorkClass::Fork, handle(caller.clone())).await
@@ -176,24 +178,24 @@ impl Caller {
         &self,
         class: WorkClass,
         body: Body,
+        max_bytes: usize,
     ) -> Result<(Bytes, Option<Reservation>), AdminError> {
         let too_large = || {
-            let message = format!("the request body exceeds {MAX_BODY_BYTES} bytes");
+            let message = format!("the request body exceeds {max_bytes} bytes");
             AdminError::new(AdminErrorKind::TooLarge, message)
         };
-        let length = match body.size_hint().upper().unwrap_or(MAX_BODY_BYTES as u64) {
+        let length = match body.size_hint().upper().unwrap_or(max_bytes as u64) {
             0 => return Ok((Bytes::new(), None)),
-            length if length > MAX_BODY_BYTES as u64 => return Err(too_large()),
+            length if length > max_bytes as u64 => return Err(too_large()),
             length => length as u32,
         };
         let reservation = self.get_budgets().reserve_bytes(class, length).await?;
-        let message =
-            match timeout(BODY_TIMEOUT, Limited::new(body, MAX_BODY_BYTES).collect()).await {
-                Ok(Ok(body)) => return Ok((body.to_bytes(), Some(reservation))),
-                Ok(Err(error)) if error.is::<LengthLimitError>() => return Err(too_large()),
-                Ok(Err(error)) => format!("cannot read the request body: {error}"),
-                Err(_) => format!("the request body did not arrive within {BODY_TIMEOUT:?}"),
-            };
+        let message = match timeout(BODY_TIMEOUT, Limited::new(body, max_bytes).collect()).await {
+            Ok(Ok(body)) => return Ok((body.to_bytes(), Some(reservation))),
+            Ok(Err(error)) if error.is::<LengthLimitError>() => return Err(too_large()),
+            Ok(Err(error)) => format!("cannot read the request body: {error}"),
+            Err(_) => format!("the request body did not arrive within {BODY_TIMEOUT:?}"),
+        };
         Err(AdminError::new(AdminErrorKind::InvalidArgument, message))
     }
 }

@@ -7,6 +7,7 @@ mod caller;
 mod connection;
 mod error;
 mod extract;
+mod mcp;
 mod probes;
 mod process_metrics;
 
@@ -15,15 +16,16 @@ use std::sync::{Arc, OnceLock};
 
 use axum::Router;
 use axum::http::{HeaderValue, header};
-use axum::middleware::{from_fn_with_state, map_response};
+use axum::middleware::{from_fn, from_fn_with_state, map_response};
 use axum::response::Response;
-use axum::routing::get;
+use axum::routing::{get, post};
 use forklog_api::NodeConfig;
 use forklog_env::Environment;
 use forklog_server::NodeHandle;
 use tokio::net::TcpListener;
 
 use self::budget::Budgets;
+pub use self::mcp::{DEFAULT_MCP_CLIENT_ID, McpServer};
 
 /// The node, once it has recovered. HTTP starts earlier, so that a liveness probe does not kill a
 /// node during a long recovery.
@@ -51,6 +53,7 @@ pub async fn serve_http(
     });
     let (api_routes, document) = api::create_routes();
     let router = Router::new()
+        .route("/mcp", post(mcp::handle_request).route_layer(from_fn(caller::run_as_fork_work)))
         .merge(api_routes)
         .route_layer(from_fn_with_state(server, caller::authenticate))
         .route("/openapi.json", get(document))

@@ -33,11 +33,22 @@ pub struct ForkRequest {
 }
 
 /// A list of partitions, or a text such as `0-9,42`.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-#[serde(untagged, expecting = "expected a list of partitions, or a text such as 0-9,42")]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, ToSchema)]
+#[serde(untagged)]
 pub enum PartitionSelection {
     List(Vec<u32>),
     Text(String),
+}
+
+/// The derived implementation would first copy its input, at 16 times the size.
+impl<'de> Deserialize<'de> for PartitionSelection {
+    fn deserialize<D: serde::Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        serde_untagged::UntaggedEnumVisitor::new()
+            .expecting("a list of partitions, or a text such as 0-9,42")
+            .seq(|items| items.deserialize().map(Self::List))
+            .string(|text| Ok(Self::Text(text.to_owned())))
+            .deserialize(deserializer)
+    }
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -53,7 +64,8 @@ impl ForkRequest {
     pub fn to_configs(&self) -> BTreeMap<String, String> {
         let partitions = self.partitions.as_ref().map(|selection| match selection {
             PartitionSelection::List(partitions) => {
-                partitions.iter().map(u32::to_string).collect::<Vec<_>>().join(",")
+                let unique = std::collections::BTreeSet::from_iter(partitions.iter().copied());
+                config::format_partitions(&Vec::from_iter(unique))
             }
             PartitionSelection::Text(text) => text.clone(),
         });

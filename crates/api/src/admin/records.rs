@@ -121,6 +121,7 @@ pub struct AppendRequest {
     pub name: String,
     /// The default is the partition that Murmur2 selects for the records' keys.
     pub partition: Option<u32>,
+    #[serde(deserialize_with = "crate::deserialize_new_records")]
     pub records: Vec<NewRecord>,
     pub idempotency_key: Option<String>,
     pub expected_offset: Option<i64>,

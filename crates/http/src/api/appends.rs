@@ -13,10 +13,13 @@ use crate::caller::{Caller, execute, get_header};
 use crate::error::{ApiResult, create_invalid_argument};
 use crate::extract::{Path, Query, parse_json};
 
+const MAX_APPEND_BYTES: usize = 8 << 20;
+
 #[derive(Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 struct AppendBody {
-    #[schema(min_items = 1)]
+    #[schema(min_items = 1, max_items = 100_000)]
+    #[serde(deserialize_with = "forklog_api::deserialize_new_records")]
     records: Vec<NewRecord>,
     /// Appends only if the partition ends at this offset.
     #[schema(minimum = 0)]
@@ -51,7 +54,7 @@ async fn append(
     let idempotency_key = get_header(&headers, "idempotency-key")?.map(str::to_owned);
     let class = caller.get_class(&name);
     let receipt = caller.clone().spawn_work(class, async move {
-        let (body, _reservation) = caller.read_body(class, body).await?;
+        let (body, _reservation) = caller.read_body(class, body, MAX_APPEND_BYTES).await?;
         let AppendBody { records, expected_offset } = parse_json(&body)?;
         drop(body);
         if expected_offset.zip(parameters.expected_offset).is_some_and(|(a, b)| a != b) {

@@ -13,7 +13,21 @@ use super::connection::{Connection, create_protocol_error};
 use super::versions::{is_supported, list_versions};
 use crate::security::Principal;
 
-const MAX_ADMIN_REQUEST_SIZE: usize = 64 << 10;
+/// The largest batch of a fork fits, even if JSON takes six bytes for each of its bytes.
+const MAX_ADMIN_REQUEST_SIZE: usize = 8 << 20;
+
+fn parse_admin_request(body: &[u8]) -> Result<forklog_api::AdminRequest, AdminError> {
+    if body.len() > MAX_ADMIN_REQUEST_SIZE {
+        let message = format!("the request exceeds {MAX_ADMIN_REQUEST_SIZE} bytes");
+        return Err(AdminError::new(AdminErrorKind::TooLarge, message));
+    }
+    serde_json::from_slice(body).map_err(|error| {
+        AdminError::new(
+            AdminErrorKind::InvalidArgument,
+            format!("malformed request: {:.500}", error.to_string()),
+        )
+    })
+}
 
 impl Connection {
     pub(super) async fn handle_request(
@@ -31,7 +45,7 @@ impl Connection {
                     .map_err(io::Error::other);
             }
             _ if header.request_api_key == ADMIN_API_KEY && version == 0 => {
-                return self.handle_admin(correlation_id, &body).await;
+                return self.handle_admin(correlation_id, body).await;
             }
             // Without the response's schema, Kafka also closes the connection.
             _ => {
@@ -130,19 +144,15 @@ impl Connection {
         }
     }
 
-    async fn handle_admin(&mut self, correlation_id: i32, body: &[u8]) -> io::Result<()> {
+    async fn handle_admin(&mut self, correlation_id: i32, body: Bytes) -> io::Result<()> {
         let (node, principal) = (self.client.node.clone(), self.client.principal.clone());
-        let request = serde_json::from_slice(&body[..body.len().min(MAX_ADMIN_REQUEST_SIZE)])
-            .map_err(|error| {
-                AdminError::new(
-                    AdminErrorKind::InvalidArgument,
-                    format!("malformed request: {error}"),
-                )
-            });
         let pool = self.client.get_class().get_worker_pool();
         let response = self.client.node.environment.spawn_with_handle(pool, async move {
             serde_json::to_vec(
-                &async { crate::admin::execute(&node, &principal, request?).await }.await,
+                &async {
+                    crate::admin::execute(&node, &principal, parse_admin_request(&body)?).await
+                }
+                .await,
             )
         });
         let response = Bytes::from(response.await?);

@@ -36,16 +36,17 @@ pub(crate) enum RecordRequest {
 pub(crate) type PartitionRequest = Box<(PartitionAddress, RecordRequest)>;
 
 pub(crate) async fn handle_request(node: &Arc<Node>, request: PartitionRequest) -> Bytes {
-    match *request {
-        (address, RecordRequest::Scan(scan)) => {
-            let (node, pool) = (node.clone(), address.class.get_worker_pool());
-            // The requests of a peer connection share one task, which a scan would hold up.
-            let environment = node.environment.clone();
-            let task = async move { encode(&scan::scan_partition(&node, address, scan).await) };
-            environment.spawn_with_handle(pool, task).await
+    let (address, request) = *request;
+    let (pool, task_node) = (address.class.get_worker_pool(), node.clone());
+    // The requests of a peer connection share one task, which a scan would hold up.
+    let task = async move {
+        let node = &*task_node;
+        match request {
+            RecordRequest::Scan(scan) => encode(&scan::scan_partition(node, address, scan).await),
+            RecordRequest::Wait { offset, wait_ms } => {
+                encode(&read::wait_on_leader(node, address, offset, wait_ms).await)
+            }
         }
-        (address, RecordRequest::Wait { offset, wait_ms }) => {
-            encode(&read::wait_on_leader(node, address, offset, wait_ms).await)
-        }
-    }
+    };
+    node.environment.spawn_with_handle(pool, task).await
 }

@@ -1,0 +1,105 @@
+//! `forklog fork diff`.
+
+use std::fmt::Write;
+
+use forklog_api::{Blob, DiffRequest, DiffSide, ForkDiff, MAX_PAGE_BYTES};
+use forklog_client::Client;
+
+use crate::connection::execute_admin;
+use crate::output::Output;
+
+const PARTITIONS_PER_PAGE: u32 = 10_000;
+/// The text form shows one line for each record.
+const MAX_SHOWN_VALUE_BYTES: u32 = 200;
+
+#[derive(clap::Args)]
+#[command(after_help = "\
+Lines with + are the fork's own records, and lines with - are those that its parent has received
+since the fork point. `forklog consume` prints the rest.
+
+Examples:
+  forklog fork diff what-if
+  forklog fork diff what-if --records 0")]
+pub struct DiffArguments {
+    name: String,
+    /// The most records to show from each side of each partition
+    #[arg(long = "records", value_name = "COUNT", default_value_t = 5)]
+    record_limit: u32,
+}
+
+pub async fn print_diff(
+    client: &Client,
+    DiffArguments { name, record_limit }: DiffArguments,
+    output: &mut Output,
+) -> anyhow::Result<()> {
+    let request = DiffRequest {
+        name,
+        first_partition: 0,
+        partition_limit: PARTITIONS_PER_PAGE,
+        record_limit,
+        max_bytes: MAX_PAGE_BYTES,
+        max_value_bytes: (!output.is_json).then_some(MAX_SHOWN_VALUE_BYTES),
+    };
+    let mut diff = execute_admin!(client, DiffFork(request.clone()))?;
+    while let Some(first_partition) = diff.next_partition {
+        let page =
+            execute_admin!(client, DiffFork(DiffRequest { first_partition, ..request.clone() }))?;
+        diff.partitions.extend(page.partitions);
+        diff.next_partition = page.next_partition;
+    }
+    output.print_result(&diff, || format_diff(&diff))
+}
+
+/// Escapes all that a terminal could take for a command.
+fn format_blob(blob: &Option<Blob>) -> String {
+    let escape = |character: char| match character {
+        '"' | '\'' => character.to_string(),
+        _ => character.escape_debug().to_string(),
+    };
+    match blob.as_deref().map(|bytes| str::from_utf8(bytes).map_err(|_| bytes)) {
+        None => "(null)".into(),
+        Some(Ok(text)) => text.chars().map(escape).collect(),
+        Some(Err(bytes)) => bytes.escape_ascii().to_string(),
+    }
+}
+
+fn write_side(text: &mut String, sign: char, side: &DiffSide) -> std::fmt::Result {
+    for record in &side.records {
+        let is_cut = record.value.as_ref().is_some_and(|v| v.len() < record.value_size as usize);
+        let (key, value) = (format_blob(&record.key), format_blob(&record.value));
+        writeln!(
+            text,
+            "{sign} {}  {key}  {value}{}",
+            record.offset,
+            if is_cut { "..." } else { "" }
+        )?;
+    }
+    match side.record_count - side.records.len() as i64 {
+        count if count > 0 && !side.records.is_empty() => writeln!(text, "{sign} ({count} more)"),
+        _ => Ok(()),
+    }
+}
+
+fn write_diff(text: &mut String, diff: &ForkDiff) -> std::fmt::Result {
+    let ForkDiff { name, parent_name, fork_record_count, parent_record_count, .. } = diff;
+    writeln!(text, "+++ {name}: {fork_record_count} of its own")?;
+    match diff.is_parent_readable {
+        true => writeln!(text, "--- {parent_name}: {parent_record_count} since the fork point")?,
+        false => writeln!(text, "--- {parent_name}: dropped, or not readable by you")?,
+    }
+    for change in &diff.partitions {
+        let (partition, offset) = (change.partition, change.fork_offset);
+        let parent_count = change.parent.as_ref().map_or(0, |side| side.record_count);
+        let counts = format!("+{} -{parent_count}", change.fork.record_count);
+        writeln!(text, "@@ partition {partition}, from offset {offset}: {counts}")?;
+        write_side(text, '+', &change.fork)?;
+        change.parent.iter().try_for_each(|side| write_side(text, '-', side))?;
+    }
+    Ok(())
+}
+
+fn format_diff(diff: &ForkDiff) -> String {
+    let mut text = String::new();
+    write_diff(&mut text, diff).expect("writing to a String cannot fail");
+    text
+}

@@ -1,0 +1,223 @@
+//! The arguments of the tools. A model reads the comments as their descriptions.
+
+use std::borrow::Cow;
+use std::collections::BTreeMap;
+
+use forklog_api::{
+    Blob, ForkRequest, Header, NewRecord, PartitionSelection, Partitioner, RecordFilter,
+    TIME_DESCRIPTION, Time,
+};
+use rmcp::schemars::{self, JsonSchema, Schema, SchemaGenerator, json_schema};
+use serde::{Deserialize, Deserializer, de};
+use serde_json::Value;
+
+/// A key, a value or a header's value. Unlike the HTTP API, it takes any JSON, as models write it.
+pub(super) struct Content(Blob);
+
+impl<'de> Deserialize<'de> for Content {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let value = Value::deserialize(deserializer)?;
+        let is_binary = value.as_object().is_some_and(|o| o.len() == 1 && o.contains_key("base64"));
+        match is_binary || value.is_string() {
+            true => Blob::deserialize(value).map(Self).map_err(de::Error::custom),
+            false => Ok(Self(value.to_string().into())),
+        }
+    }
+}
+
+impl JsonSchema for Content {
+    fn inline_schema() -> bool {
+        true
+    }
+
+    fn schema_name() -> Cow<'static, str> {
+        "Content".into()
+    }
+
+    fn json_schema(_: &mut SchemaGenerator) -> Schema {
+        json_schema!({"anyOf": [{"type": "string"}, {"type": "object"}]})
+    }
+}
+
+fn create_time_schema(_: &mut SchemaGenerator) -> Schema {
+    json_schema!({"anyOf": [{"type": "string", "description": TIME_DESCRIPTION}, {"type": "integer"}]})
+}
+
+fn create_partitioner_schema(_: &mut SchemaGenerator) -> Schema {
+    json_schema!({"type": "string", "enum": ["murmur2", "crc32"]})
+}
+
+#[derive(Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub(super) struct ListTopics {
+    /// The next_cursor of the previous page.
+    pub cursor: Option<String>,
+}
+
+#[derive(Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub(super) struct ListForks {
+    /// Only the forks that descend from this topic.
+    pub topic: Option<String>,
+    /// The next_cursor of the previous page.
+    pub cursor: Option<String>,
+}
+
+#[derive(Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub(super) struct DescribeTopic {
+    /// The name of a topic or fork.
+    pub name: String,
+    /// The next_partition of the previous page.
+    #[serde(default)]
+    pub first_partition: u32,
+}
+
+#[derive(Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub(super) struct ForkName {
+    /// The name of the fork.
+    pub name: String,
+}
+
+#[derive(Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub(super) struct CreateFork {
+    /// A new name, of letters, digits, '.', '_' and '-'.
+    name: String,
+    /// The topic or fork to branch from.
+    parent: String,
+    /// Fork at this time, so that the fork has only earlier records. The default is now.
+    #[serde(default)]
+    #[schemars(schema_with = "create_time_schema")]
+    at: Option<Time>,
+    /// Fork points by partition, such as {"0": 1200}. The fork has the records below them.
+    offsets: Option<BTreeMap<u32, i64>>,
+    /// The partitions to inherit, such as "0-9,42". The default is all.
+    #[schemars(with = "Option<String>")]
+    partitions: Option<PartitionSelection>,
+    /// Inherit only this many milliseconds of history before the fork point.
+    history_ms: Option<i64>,
+    /// Drop the fork after this many milliseconds without use. The default is an hour.
+    lease_ms: Option<i64>,
+    /// "severed" (the default), or "continuous" to also receive the parent's later records.
+    mode: Option<String>,
+}
+
+impl From<CreateFork> for ForkRequest {
+    fn from(fork: CreateFork) -> Self {
+        let CreateFork { name, parent, at, offsets, partitions, history_ms, lease_ms, mode } = fork;
+        let (timestamp, configs) = (at, None);
+        Self { name, parent, offsets, timestamp, partitions, history_ms, lease_ms, mode, configs }
+    }
+}
+
+#[derive(Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub(super) struct ReadRecords {
+    /// The name of a topic or fork.
+    pub name: String,
+    pub partition: u32,
+    /// The first offset. The default is the partition's start; -10 reads its last 10 records.
+    pub offset: Option<i64>,
+    /// The most records in the page. The default is 20.
+    pub limit: Option<u32>,
+    /// Longer values are cut to this many bytes. The default is 2000, and the maximum 24000.
+    pub max_value_bytes: Option<u32>,
+}
+
+#[derive(Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub(super) struct SearchRecords {
+    /// The name of a topic or fork.
+    pub name: String,
+    /// Only records with exactly this key.
+    key: Option<Content>,
+    /// Only records with all of these headers. A null value matches any value.
+    headers: Option<BTreeMap<String, Option<Content>>>,
+    /// Only records at or after this time.
+    #[serde(default)]
+    #[schemars(schema_with = "create_time_schema")]
+    since: Option<Time>,
+    /// Only records before this time.
+    #[serde(default)]
+    #[schemars(schema_with = "create_time_schema")]
+    until: Option<Time>,
+    /// The partitions to search, such as "0-9,42". The default is all.
+    pub partitions: Option<String>,
+    /// Search only the key's partition, if you know how the producers choose it: crc32 for
+    /// librdkafka and confluent-kafka, murmur2 for the Java client and most others.
+    #[serde(default)]
+    #[schemars(schema_with = "create_partitioner_schema")]
+    pub partitioner: Option<Partitioner>,
+    /// The next_cursor of the previous page. Repeat the other arguments with it.
+    pub cursor: Option<String>,
+    /// The most records in the page. The default is 20.
+    pub limit: Option<u32>,
+    /// Longer values are cut to this many bytes. The default is 2000, and the maximum 24000.
+    pub max_value_bytes: Option<u32>,
+}
+
+fn convert_headers(
+    headers: Option<BTreeMap<String, Option<Content>>>,
+) -> impl Iterator<Item = (Blob, Option<Blob>)> {
+    headers.into_iter().flatten().map(|(name, value)| (name.into(), value.map(|value| value.0)))
+}
+
+impl SearchRecords {
+    pub fn take_filter(&mut self) -> RecordFilter {
+        RecordFilter {
+            key: self.key.take().map(|key| key.0),
+            headers: convert_headers(self.headers.take()).collect(),
+            since: self.since.take(),
+            until: self.until.take(),
+        }
+    }
+}
+
+#[derive(Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+#[schemars(inline)]
+pub(super) struct RecordArgument {
+    key: Option<Content>,
+    /// Text, a JSON object, or {"base64": "..."} for binary data.
+    value: Option<Content>,
+    headers: Option<BTreeMap<String, Option<Content>>>,
+    /// Epoch milliseconds. The default is now.
+    timestamp_ms: Option<i64>,
+}
+
+impl From<RecordArgument> for NewRecord {
+    fn from(RecordArgument { key, value, headers, timestamp_ms }: RecordArgument) -> Self {
+        let headers = convert_headers(headers).map(|(key, value)| Header { key, value }).collect();
+        Self { key: key.map(|key| key.0), value: value.map(|value| value.0), headers, timestamp_ms }
+    }
+}
+
+#[derive(Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub(super) struct AppendRecords {
+    /// The name of the fork.
+    pub name: String,
+    /// Use the partition in which you found the key's earlier records. The default is the one that
+    /// murmur2 selects for the key.
+    pub partition: Option<u32>,
+    pub records: Vec<RecordArgument>,
+    /// Any text that is new for each append. Repeat it only to retry, which appends nothing twice.
+    /// Required unless expected_offset is given.
+    pub idempotency_key: Option<String>,
+    /// Append only if the partition ends at this offset.
+    pub expected_offset: Option<i64>,
+}
+
+#[derive(Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub(super) struct DiffFork {
+    /// The name of the fork.
+    pub name: String,
+    /// The next_partition of the previous page.
+    #[serde(default)]
+    pub first_partition: u32,
+    /// The most records from each side of each partition. The default is 5; 0 gives only counts.
+    pub record_limit: Option<u32>,
+}
