@@ -16,7 +16,13 @@ def test_fork_lifecycle(api: HttpClient, topic: str, fork: str) -> None:
     api.append_values(fork, ["what-if"])
     description = api.fetch_json("GET", f"/v1/forks/{fork}")
     assert description["partitions"] == [
-        {"partition": 0, "start_offset": 0, "fork_offset": 2, "end_offset": 3}
+        {
+            "partition": 0,
+            "start_offset": 0,
+            "fork_offset": 2,
+            "end_offset": 3,
+            "own_record_count": 1,
+        }
     ]
     assert description["expires_at_ms"] > description["created_at_ms"]
     assert description["pinned_bytes"] == 0
