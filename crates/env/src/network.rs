@@ -19,6 +19,6 @@ pub trait Listener: Send {
 
 pub trait Stream: AsyncRead + AsyncWrite + Send + Unpin {
     /// Moves readiness polling to the calling task's pool, so that the stream's events no longer
-    /// wake the pool that accepted it.
+    /// wake the pool that accepted it. On the fork pool, its packets get a low priority.
     fn move_to_current_pool(self: Box<Self>) -> io::Result<Box<dyn Stream>>;
 }

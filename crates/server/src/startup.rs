@@ -9,6 +9,7 @@ use anyhow::{Context, anyhow};
 use arc_swap::ArcSwap;
 use forklog_api::{AdminError, AdminErrorKind, AdminRequest, AdminResponse, NodeConfig};
 use forklog_env::{Environment, Listener, Pool, Stream};
+use forklog_isolation::ProbeSchedule;
 use forklog_replication::{Channel, Dialer, Host, HostOptions};
 use forklog_storage::{SegmentStore, SegmentStoreOptions, SyncMonitor};
 use tokio::sync::{Notify, mpsc};
@@ -16,7 +17,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::cluster::{self, Gossip, Peers};
 use crate::controller::{self, Controller};
-use crate::forks::{ForkAdmission, Principal, Resolver};
+use crate::forks::{ForkAdmission, Principal, Resolver, WorkPacer};
 use crate::memory::{self, MIB, Memory, MemoryBudget};
 use crate::metrics::Metrics;
 use crate::node::Node;
@@ -87,7 +88,9 @@ async fn open_node(environment: Environment, config: NodeConfig) -> io::Result<A
         .map(|node| (node.node_id, node.peer_address))
         .collect();
     let peers = Arc::new(Peers::new(dialer.clone(), &peer_addresses));
-    let sync_monitor = Arc::new(SyncMonitor::new());
+    let probe_schedule = ProbeSchedule::new(environment.get_wall_time_ms());
+    let sync_monitor = Arc::new(SyncMonitor::new(probe_schedule));
+    let work_pacer = WorkPacer::new(sync_monitor.clone(), probe_schedule);
     let segment_options = SegmentStoreOptions {
         directory: config.data_dir.join("segments"),
         fork_cache_bytes: budget.replay_cache,
@@ -145,7 +148,7 @@ async fn open_node(environment: Environment, config: NodeConfig) -> io::Result<A
         map: ArcSwap::from_pointee(cluster::load_map(&environment, &config).await?),
         gossip: Gossip::new(&environment, status_listener),
         follower_relay: shards::FollowerRelay::spawn(&environment),
-        admission: ForkAdmission::new(budget.fork_responses),
+        admission: ForkAdmission::new(budget.fork_responses, work_pacer),
         scan_permits: Default::default(),
         memory: Memory::new(budget),
         metrics,

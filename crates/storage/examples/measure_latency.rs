@@ -1,26 +1,19 @@
-//! Measures the WAL's append-to-sync latency against a raw write and sync, and beside cold fork
-//! reads: `cargo run --release -p forklog-storage --example measure_latency -- DIRECTORY`.
+//! Measures the WAL's append-to-sync latency against a raw write and sync:
+//! `cargo run --release -p forklog-storage --example measure_latency -- DIRECTORY`.
 
 use std::fs;
 use std::io;
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::Path;
-use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use forklog_env::system::{ThreadCounts, create_node_environment};
 use forklog_env::{Environment, Pool, allocate_aligned};
-use forklog_kafka::records::{BatchBuilder, Compression, ProducerStamp, StoredBatch};
-use forklog_storage::{
-    ChunkBatch, ChunkId, ReadClass, SegmentId, SegmentStore, SegmentStoreOptions, SyncMonitor, Wal,
-    WalOptions,
-};
+use forklog_storage::{Wal, WalOptions};
 
 const FILE_SIZE: u64 = 16 << 20;
 const RUN_DURATION: Duration = Duration::from_secs(1);
-const SEGMENT_ID: SegmentId = SegmentId { shard_id: 0, seal_index: 1 };
-const BATCH_COUNT: i64 = 2048;
 
 fn format_latencies(mut latencies: Vec<Duration>) -> String {
     latencies.sort_unstable();
@@ -55,25 +48,15 @@ async fn measure_appends(wal: &mut Wal, length: usize, duration: Duration) -> Ve
     latencies
 }
 
-async fn read_random_blocks(environment: Environment, store: Arc<SegmentStore>, fork_id: u64) {
-    let class = ReadClass::Fork { principal: 1, fork_id };
-    let chunk = ChunkId { segment_id: SEGMENT_ID, ordinal: 0 };
-    loop {
-        let offset = (environment.generate_random_u64() % BATCH_COUNT as u64) as i64;
-        store.read_batches(class, chunk, offset, offset + 1, 1).await.expect("a read failed");
-    }
-}
-
 async fn run_measurements(environment: Environment, directory: &Path) -> io::Result<()> {
     let raw_path = directory.join("raw");
     fs::write(&raw_path, vec![0; FILE_SIZE as usize])?;
     fs::File::open(&raw_path)?.sync_all()?;
-    let sync_monitor = Arc::new(SyncMonitor::new());
     let options = WalOptions {
         directory: directory.join("wal"),
         file_size: FILE_SIZE,
         retained_file_count: 5,
-        sync_monitor: Some(sync_monitor.clone()),
+        sync_monitor: None,
     };
     let start_time = Instant::now();
     let (mut wal, _) = Wal::open(&environment, options, |_, _| ()).await?;
@@ -88,39 +71,6 @@ async fn run_measurements(environment: Environment, directory: &Path) -> io::Res
                 format_latencies(measure_appends(&mut wal, record_length, RUN_DURATION).await);
             println!("{record_length} bytes: raw {raw}; WAL {wal}");
         }
-    }
-
-    let options = SegmentStoreOptions {
-        directory: directory.join("segments"),
-        fork_cache_bytes: 1 << 20,
-        catch_up_cache_bytes: 0,
-        sync_monitor,
-    };
-    let store = Arc::new(SegmentStore::open(&environment, options).await?);
-    let mut builder = BatchBuilder::new();
-    builder.append_record(0, None, Some(&[1; 127 << 10]), &[]);
-    let bytes = builder.finish(Compression::None, ProducerStamp::NONE);
-    let chunk = (0..BATCH_COUNT).map(|base_offset| ChunkBatch {
-        batch: StoredBatch { base_offset, leader_epoch: 0, bytes: bytes.clone() },
-        append_time_ms: 0,
-    });
-    store.write_segment(SEGMENT_ID, &[chunk.collect()]).await?;
-    let get_read_mb = || store.get_statistics().fork.disk_read_bytes / 1_000_000;
-    for _ in 0..3 {
-        let alone = format_latencies(measure_appends(&mut wal, 60_000, 2 * RUN_DURATION).await);
-        let start_mb = get_read_mb();
-        let _readers: Vec<_> = (0..32)
-            .map(|fork_id| read_random_blocks(environment.clone(), store.clone(), fork_id))
-            .map(|reader| environment.spawn_with_handle(Pool::Fork, reader))
-            .collect();
-        let loaded = format_latencies(measure_appends(&mut wal, 60_000, 2 * RUN_DURATION).await);
-        let loaded_mb = get_read_mb();
-        tokio::time::sleep(RUN_DURATION).await;
-        let (loaded_rate, idle_rate) = ((loaded_mb - start_mb) / 2, get_read_mb() - loaded_mb);
-        println!(
-            "WAL alone {alone}; with 32 readers {loaded}, {loaded_rate} MB/s; \
-             readers alone {idle_rate} MB/s"
-        );
     }
     Ok(())
 }

@@ -1,39 +1,41 @@
-//! The WAL's recent sync latencies, readable from any thread without a lock.
+//! The WAL's sync latencies, readable from any thread without a lock.
 
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
+use forklog_isolation::{ActivityMonitor, LatencyMonitor, ProbeSchedule};
 use tokio::time::Instant;
 
-const HISTORY_LENGTH: u64 = 256;
 const NO_SYNC_IN_PROGRESS: u64 = u64::MAX;
 
 /// Has one writer, the WAL. A latency covers a group commit's write and its sync.
 #[derive(Debug)]
 pub struct SyncMonitor {
+    /// The WAL also syncs for forks, so its owner reports when production appends.
+    pub production: ActivityMonitor,
+    pub(crate) latencies: LatencyMonitor,
     creation_time: Instant,
     /// Microseconds since `creation_time`.
     start_time_us: AtomicU64,
     sync_count: AtomicU64,
     total_latency_us: AtomicU64,
-    /// A ring buffer, indexed by sync number.
-    latencies_us: [AtomicU64; HISTORY_LENGTH as usize],
 }
 
 impl Default for SyncMonitor {
     fn default() -> Self {
-        Self::new()
+        Self::new(ProbeSchedule::new(0))
     }
 }
 
 impl SyncMonitor {
-    pub fn new() -> Self {
+    pub fn new(schedule: ProbeSchedule) -> Self {
         Self {
+            production: ActivityMonitor::default(),
+            latencies: LatencyMonitor::new(schedule),
             creation_time: Instant::now(),
             start_time_us: AtomicU64::new(NO_SYNC_IN_PROGRESS),
             sync_count: AtomicU64::new(0),
             total_latency_us: AtomicU64::new(0),
-            latencies_us: [const { AtomicU64::new(0) }; _],
         }
     }
 
@@ -44,10 +46,10 @@ impl SyncMonitor {
     pub fn record_sync_end(&self) {
         let start_time_us = self.start_time_us.swap(NO_SYNC_IN_PROGRESS, Ordering::Relaxed);
         let latency_us = self.get_time_us().saturating_sub(start_time_us);
-        let sync_count = self.sync_count.load(Ordering::Relaxed);
-        self.get_slot(sync_count).store(latency_us, Ordering::Relaxed);
+        let start_time = self.creation_time + Duration::from_micros(start_time_us);
+        self.latencies.record_latency(start_time, Duration::from_micros(latency_us));
         self.total_latency_us.fetch_add(latency_us, Ordering::Relaxed);
-        self.sync_count.store(sync_count + 1, Ordering::Release);
+        self.sync_count.fetch_add(1, Ordering::Relaxed);
     }
 
     /// Returns how long the sync in progress has taken so far.
@@ -58,25 +60,11 @@ impl SyncMonitor {
     }
 
     pub fn get_sync_count(&self) -> u64 {
-        self.sync_count.load(Ordering::Acquire)
+        self.sync_count.load(Ordering::Relaxed)
     }
 
     pub fn get_total_latency(&self) -> Duration {
         Duration::from_micros(self.total_latency_us.load(Ordering::Relaxed))
-    }
-
-    /// Returns the latencies of the syncs from number `*cursor`, at most the last 256, and
-    /// advances `cursor` past them.
-    pub fn read_latencies(&self, cursor: &mut u64) -> impl Iterator<Item = Duration> + use<'_> {
-        let sync_count = self.get_sync_count();
-        let first_number =
-            std::mem::replace(cursor, sync_count).max(sync_count.saturating_sub(HISTORY_LENGTH));
-        (first_number..sync_count)
-            .map(|number| Duration::from_micros(self.get_slot(number).load(Ordering::Relaxed)))
-    }
-
-    fn get_slot(&self, sync_number: u64) -> &AtomicU64 {
-        &self.latencies_us[(sync_number % HISTORY_LENGTH) as usize]
     }
 
     fn get_time_us(&self) -> u64 {

@@ -102,6 +102,8 @@ pub struct Shard {
     shrunk_segments: BTreeSet<u64>,
     /// Changes whenever there may be something new to delete.
     collection_version: u64,
+    /// Not replicated. See [`Self::take_topic_activity`].
+    has_topic_activity: bool,
 }
 
 impl Shard {
@@ -118,6 +120,7 @@ impl Shard {
         match command {
             ShardCommand::Append { append_time_ms, items } => {
                 let mut batches = entry.slice_ref(rest);
+                self.has_topic_activity |= items.iter().any(|item| item.tail_origin.is_none());
                 let append_item = |item: AppendItem| {
                     let batch = create_batch(term, batches.split_to(item.batch_size as usize));
                     self.append_batch(&item, batch, append_time_ms, &mut on_change)
@@ -193,6 +196,11 @@ impl Shard {
             self.dirty_logs.push(log_id);
         }
         Some(log)
+    }
+
+    /// Whether an append to a topic was applied since the previous call.
+    pub fn take_topic_activity(&mut self) -> bool {
+        std::mem::take(&mut self.has_topic_activity)
     }
 
     pub fn get_groups(&self) -> &GroupStore {

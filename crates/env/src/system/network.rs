@@ -5,10 +5,16 @@ use std::io;
 use async_trait::async_trait;
 use tokio::net::{TcpListener, TcpSocket, TcpStream, lookup_host};
 
+use super::runtime::IS_IDLE_PRIORITY_THREAD;
 use crate::{Listener, Network, Stream};
 
 /// Thousands of agents can connect at once; the kernel caps this at `net.core.somaxconn`.
 const LISTEN_BACKLOG: u32 = 8192;
+
+/// `TC_PRIO_BULK`. Queueing disciplines with bands send these packets last.
+const BULK_PRIORITY: u32 = 2;
+/// Bounds the kernel memory of a stalled fork reader, which otherwise grows to megabytes.
+const MAX_UNSENT_BULK_BYTES: u32 = 256 << 10;
 
 pub(super) struct TcpNetwork;
 
@@ -40,6 +46,14 @@ impl Listener for TcpListener {
 
 impl Stream for TcpStream {
     fn move_to_current_pool(self: Box<Self>) -> io::Result<Box<dyn Stream>> {
+        let socket = socket2::SockRef::from(&*self);
+        if IS_IDLE_PRIORITY_THREAD.get() {
+            socket.set_priority(BULK_PRIORITY)?;
+            socket.set_tcp_notsent_lowat(MAX_UNSENT_BULK_BYTES)?;
+        } else {
+            socket.set_priority(0)?;
+            socket.set_tcp_notsent_lowat(0)?;
+        }
         Ok(Box::new(TcpStream::from_std(self.into_std()?)?))
     }
 }

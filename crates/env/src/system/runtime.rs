@@ -18,6 +18,7 @@ pub struct ThreadCounts {
 
 thread_local! {
     pub(super) static IS_DEDICATED_THREAD: Cell<bool> = const { Cell::new(false) };
+    pub(super) static IS_IDLE_PRIORITY_THREAD: Cell<bool> = const { Cell::new(false) };
 }
 
 pub(super) struct SystemRuntime {
@@ -67,6 +68,7 @@ fn start_pool(name: &str, thread_count: usize, on_thread_start: fn()) -> io::Res
 /// Under `SCHED_IDLE` the kernel preempts this thread as soon as any other thread wakes, and treats
 /// its core as idle when it places that thread.
 fn set_idle_priority() {
+    IS_IDLE_PRIORITY_THREAD.set(true);
     let parameters = libc::sched_param { sched_priority: 0 };
     // SAFETY: `parameters` outlives the call, and process ID 0 means the calling thread.
     unsafe { libc::sched_setscheduler(0, libc::SCHED_IDLE, &parameters) };

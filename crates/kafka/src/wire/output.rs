@@ -83,37 +83,54 @@ impl OutputBuffer {
     /// Writes the whole queue to `stream` and flushes it. Cancel-safe: the queue keeps exactly the
     /// bytes that were not written.
     pub async fn write_to(&mut self, stream: &mut (impl AsyncWrite + Unpin)) -> io::Result<()> {
+        self.write_until(stream, 0).await
+    }
+
+    /// Like [`Self::write_to`], but leaves the last `remaining_size` bytes in the queue.
+    pub async fn write_until(
+        &mut self,
+        stream: &mut (impl AsyncWrite + Unpin),
+        remaining_size: usize,
+    ) -> io::Result<()> {
         self.peak_copied_size = self.peak_copied_size.max(self.copied.len());
-        while !self.is_empty() {
+        while self.len() > remaining_size {
+            let max_size = self.len() - remaining_size;
             let byte_count = if self.shared.is_empty() {
-                stream.write(&self.copied).await?
+                stream.write(&self.copied[..max_size]).await?
             } else {
-                stream.write_vectored(&self.collect_slices()).await?
+                stream.write_vectored(&self.collect_slices(max_size)).await?
             };
             if byte_count == 0 {
                 return Err(io::ErrorKind::WriteZero.into());
             }
             self.consume_bytes(byte_count);
         }
-        if self.peak_copied_size > MAX_IDLE_CAPACITY || self.shared.capacity() > 0 {
+        if self.is_empty()
+            && (self.peak_copied_size > MAX_IDLE_CAPACITY || self.shared.capacity() > 0)
+        {
             *self = Self::default();
         }
         stream.flush().await
     }
 
-    fn collect_slices(&self) -> Vec<IoSlice<'_>> {
+    fn collect_slices<'a>(&'a self, mut max_size: usize) -> Vec<IoSlice<'a>> {
         let mut slices = Vec::with_capacity(MAX_WRITE_SLICES.min(2 * self.shared.len() + 1));
+        // Returns whether there is room for more.
+        let mut add_slice = |bytes: &'a [u8]| {
+            let bytes = &bytes[..bytes.len().min(max_size)];
+            max_size -= bytes.len();
+            slices.extend((!bytes.is_empty()).then(|| IoSlice::new(bytes)));
+            max_size > 0 && slices.len() < MAX_WRITE_SLICES
+        };
         let mut copied = &self.copied[..];
-        for piece in &self.shared {
-            if slices.len() + 3 > MAX_WRITE_SLICES {
-                return slices;
-            }
+        let add_piece = |piece: &'a SharedPiece| {
             let preceding;
             (preceding, copied) = copied.split_at(piece.preceding_size);
-            slices.extend((!preceding.is_empty()).then(|| IoSlice::new(preceding)));
-            slices.push(IoSlice::new(&piece.bytes));
+            add_slice(preceding) && add_slice(&piece.bytes)
+        };
+        if self.shared.iter().all(add_piece) {
+            add_slice(copied);
         }
-        slices.extend((!copied.is_empty()).then(|| IoSlice::new(copied)));
         slices
     }
 

@@ -1,100 +1,91 @@
-//! Bounds the fork work that a node has in progress.
+//! Bounds the fork work that a node has in progress, and shares it fairly among principals.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
-use std::time::Duration;
 
 use forklog_core::NodeId;
+use forklog_isolation::{FairQueue, KeyedSemaphore};
 use forklog_kafka::protocol::ResponseError;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
-use tokio::time::Instant;
-
+use super::{ForkWork, WorkPacer};
 use crate::error::RequestError;
 
 /// Fork appends share the WAL's group commit with production, so this bounds how much longer they
 /// can make one sync.
 const MAX_APPEND_BYTES_IN_FLIGHT: usize = 256 << 10;
-/// While production appends, a fork append keeps its share of that budget for this long, which limits
-/// forks to 13 MB/s a node. Each of their bytes is written six times, on disks that production syncs.
-const MIN_APPEND_HOLD_TIME: Duration = Duration::from_millis(20);
-const PRODUCTION_IDLE_MS: u64 = 1000;
 /// What a batch costs beside its bytes: an entry, a tail, a producer's state.
 const APPEND_OVERHEAD_BYTES: usize = 256;
+/// One principal, with any number of stalled readers, holds at most this part of the response memory.
+const RESPONSE_SHARE_DIVISOR: usize = 4;
+const BUDGET_CREDIT: u64 = 256 << 10;
 
-/// A byte budget that serves its waiters in order. A request above the budget takes all of it.
+/// A request above the budget takes all of it.
 struct ByteBudget {
+    turns: FairQueue,
     semaphore: Arc<Semaphore>,
     capacity: usize,
 }
 
 impl ByteBudget {
     fn new(capacity: usize) -> Self {
-        Self { semaphore: Arc::new(Semaphore::new(capacity)), capacity }
+        let capacity = capacity.min(u32::MAX as usize);
+        let semaphore = Arc::new(Semaphore::new(capacity));
+        Self { turns: FairQueue::new(BUDGET_CREDIT), semaphore, capacity }
     }
 
-    async fn reserve(&self, byte_count: usize) -> OwnedSemaphorePermit {
-        let permit_count = byte_count.min(self.capacity).min(u32::MAX as usize) as u32;
-        self.semaphore
-            .clone()
-            .acquire_many_owned(permit_count)
-            .await
-            .expect("the semaphore is never closed")
+    async fn reserve_bytes(&self, principal_key: u64, byte_count: usize) -> OwnedSemaphorePermit {
+        let _turn = self.turns.wait_for_turn(principal_key, byte_count as u64).await;
+        let permit_count = byte_count.min(self.capacity) as u32;
+        let acquisition = self.semaphore.clone().acquire_many_owned(permit_count);
+        acquisition.await.expect("the semaphore is never closed")
     }
 }
 
+/// The memory of one response.
+pub(crate) type ResponsePermit = [OwnedSemaphorePermit; 2];
+
+/// Its methods take locks that threads of idle priority hold, so call them on the fork pool.
 pub(crate) struct ForkAdmission {
+    pub pacer: WorkPacer,
     appends: ByteBudget,
     responses: ByteBudget,
-    start_time: Instant,
-    /// Milliseconds after `start_time`.
-    production_active_until_ms: AtomicU64,
+    principal_responses: KeyedSemaphore<u64>,
 }
 
 impl ForkAdmission {
-    pub fn new(response_bytes: u64) -> Self {
+    pub fn new(response_bytes: u64, pacer: WorkPacer) -> Self {
+        let responses = ByteBudget::new(response_bytes as usize);
+        let principal_share = (responses.capacity / RESPONSE_SHARE_DIVISOR) as u32;
         Self {
+            pacer,
             appends: ByteBudget::new(MAX_APPEND_BYTES_IN_FLIGHT),
-            responses: ByteBudget::new(response_bytes as usize),
-            start_time: Instant::now(),
-            production_active_until_ms: AtomicU64::new(0),
+            responses,
+            principal_responses: KeyedSemaphore::new(principal_share),
         }
     }
 
-    fn get_uptime_ms(&self) -> u64 {
-        self.start_time.elapsed().as_millis() as u64
-    }
-
-    pub fn record_production_append(&self) {
-        self.production_active_until_ms
-            .store(self.get_uptime_ms() + PRODUCTION_IDLE_MS, Ordering::Relaxed);
-    }
-
-    /// The earliest time at which an append that is admitted now may return its permit.
-    pub fn get_release_time(&self, byte_count: usize) -> Instant {
-        let budget_count = byte_count.div_ceil(MAX_APPEND_BYTES_IN_FLIGHT) as u32;
-        let is_production_active =
-            self.get_uptime_ms() < self.production_active_until_ms.load(Ordering::Relaxed);
-        Instant::now()
-            + if is_production_active {
-                MIN_APPEND_HOLD_TIME * budget_count
-            } else {
-                Duration::ZERO
-            }
-    }
-
-    /// Hold the permit until the append is applied, and until [`Self::get_release_time`].
+    /// Hold the permit until the append is applied.
     pub async fn admit_append(
         &self,
+        principal_key: u64,
         batch_count: usize,
         byte_count: usize,
     ) -> OwnedSemaphorePermit {
-        self.appends.reserve(byte_count + batch_count * APPEND_OVERHEAD_BYTES).await
+        let byte_count = byte_count + batch_count * APPEND_OVERHEAD_BYTES;
+        self.pacer.admit_work(principal_key, ForkWork::Append { byte_count }).await;
+        self.appends.reserve_bytes(principal_key, byte_count).await
     }
 
     /// Hold the permit until the response is written.
-    pub async fn admit_response(&self, byte_count: usize) -> OwnedSemaphorePermit {
-        self.responses.reserve(byte_count).await
+    pub async fn admit_response(&self, principal_key: u64, byte_count: usize) -> ResponsePermit {
+        [
+            self.principal_responses.acquire_permits(principal_key, byte_count).await,
+            self.responses.reserve_bytes(principal_key, byte_count).await,
+        ]
+    }
+
+    pub fn is_response_memory_exhausted(&self) -> bool {
+        self.responses.turns.has_waiters()
     }
 }
 

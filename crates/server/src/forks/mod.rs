@@ -7,8 +7,9 @@ mod options;
 mod points;
 mod resolver;
 mod target;
+mod work_pacer;
 
-pub(crate) use self::admission::{ForkAdmission, create_pin_budget_error};
+pub(crate) use self::admission::{ForkAdmission, ResponsePermit, create_pin_budget_error};
 pub(crate) use self::creation::{compute_request_digest, create_fork};
 pub(crate) use self::options::{check_lease, get_mode, list_inherited_partitions};
 pub(crate) use self::points::{
@@ -16,4 +17,5 @@ pub(crate) use self::points::{
 };
 pub(crate) use self::resolver::Resolver;
 pub(crate) use self::target::Target;
+pub(crate) use self::work_pacer::{ForkWork, WorkPacer};
 pub(crate) use crate::security::{Access, Principal};

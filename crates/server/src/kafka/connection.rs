@@ -15,14 +15,16 @@ use forklog_kafka::wire::{FrameReader, OutputBuffer, decode_request, decode_requ
 use futures::StreamExt;
 use futures::future::BoxFuture;
 use futures::stream::FuturesOrdered;
-use tokio::sync::OwnedSemaphorePermit;
+
 use tokio::time::timeout;
 
 use super::fetch::FetchSession;
+use super::paced_output::FORK_WRITE_TIMEOUT;
 use super::produce::{ProduceOutcome, ProduceState};
 use super::topic_pipeline::TopicOutcome;
 use super::{Broker, Client};
 use crate::forks::Principal;
+use crate::forks::{ForkWork, ResponsePermit};
 use crate::node::TrafficClass;
 
 const MAX_REQUEST_SIZE: usize = 64 << 20;
@@ -31,9 +33,6 @@ const MAX_PIPELINED_REQUESTS: usize = 1024;
 const MAX_PIPELINED_BYTES: usize = 16 << 20;
 const MAX_BUFFERED_OUTPUT: usize = 64 << 10;
 const FIRST_REQUEST_TIMEOUT: Duration = Duration::from_secs(600);
-/// A fork reader that does not take its response within this time loses its connection, and gives
-/// back its share of the response memory.
-const FORK_WRITE_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub(super) enum Outcome {
     Produce(ProduceOutcome),
@@ -47,7 +46,7 @@ pub(super) struct Connection {
     pub fetch_session: FetchSession,
     pub produce_state: ProduceState,
     /// Fork memory that `output` holds.
-    pub response_permit: Option<OwnedSemaphorePermit>,
+    pub response_permit: Option<ResponsePermit>,
     frames: FrameReader,
     /// Requests of one API key, whose commits overlap.
     pipeline: FuturesOrdered<BoxFuture<'static, Outcome>>,
@@ -143,6 +142,12 @@ impl Connection {
                     return Ok(reader.unsplit(writer));
                 }
             }
+            if let Some(work) =
+                next_key.filter(|_| class == TrafficClass::Fork).and_then(classify_request)
+            {
+                let pacer = &self.client.node.admission.pacer;
+                Box::pin(pacer.admit_work(self.client.principal.key, work)).await;
+            }
             match self.next_request.take() {
                 Some((header, body)) if header.request_api_key == ApiKey::Produce as i16 => {
                     let size = body.len();
@@ -159,12 +164,7 @@ impl Connection {
                     // It can drop a fork that the next request names.
                     self.produce_state.forget_targets();
                     self.handle_request(header, body).await?;
-                    match self.response_permit.take() {
-                        Some(_permit) => {
-                            timeout(FORK_WRITE_TIMEOUT, self.output.write_to(&mut writer)).await??
-                        }
-                        None => self.output.write_to(&mut writer).await?,
-                    }
+                    self.write_response(&mut writer, class).await?;
                 }
                 None => {}
             }
@@ -215,6 +215,15 @@ impl Connection {
             Outcome::Produce(outcome) => self.finish_produce(outcome),
             Outcome::Topics(outcome) => self.finish_topic_request(outcome),
         }
+    }
+}
+
+/// An append is admitted by its size, once it is validated.
+fn classify_request(api_key: i16) -> Option<ForkWork> {
+    match ApiKey::try_from(api_key) {
+        Ok(ApiKey::Produce) => None,
+        Ok(ApiKey::CreateTopics | ApiKey::DeleteTopics) => Some(ForkWork::CatalogChange),
+        _ => Some(ForkWork::Request),
     }
 }
 

@@ -8,6 +8,7 @@ mod groups;
 mod log_dirs;
 mod metadata;
 mod offsets;
+mod paced_output;
 mod partitions;
 mod produce;
 mod producer_ids;

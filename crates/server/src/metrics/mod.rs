@@ -274,6 +274,11 @@ fn register_gauges(registry: &mut Registry, node: &Node) {
             statistics.unflushed_bytes.load(Ordering::Relaxed),
         ),
         ("wal_bytes", "WAL files, spares included", statistics.wal_bytes.load(Ordering::Relaxed)),
+        (
+            "fork_work_limit",
+            "Cost a second of fork work that production's latency allows, in response bytes",
+            node.admission.pacer.get_rate(),
+        ),
         ("disk_used_bytes", "Live chunks and the WAL", disk.used_bytes),
         ("fork_held_bytes", "Chunks that only pins and tails hold", disk.fork_held_bytes),
         (

@@ -1,5 +1,6 @@
 //! This node's shard replicas: reads, retention, and the upkeep of their segment files.
 
+mod activity;
 mod collector;
 mod disk_budget;
 mod files;
@@ -32,6 +33,7 @@ use crate::node::Node;
 
 pub(crate) fn spawn_tasks(node: &Arc<Node>, suspect_segments: mpsc::UnboundedReceiver<SegmentId>) {
     let environment = &node.environment;
+    environment.spawn(Pool::Background, activity::watch_production_activity(node.clone()));
     environment.spawn(Pool::Background, retention::enforce_retention(node.clone()));
     environment.spawn(Pool::Background, collector::collect_garbage(node.clone()));
     environment.spawn(Pool::Background, disk_budget::measure_disk(node.clone()));

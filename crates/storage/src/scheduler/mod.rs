@@ -4,7 +4,6 @@
 //! atomics. So a descheduled fork thread blocks no other class. The first waiter of a queue does
 //! the waiting for it, so there is no dispatcher task, and no timer without a waiter.
 
-mod fairness;
 mod policy;
 #[cfg(test)]
 mod tests;
@@ -12,12 +11,16 @@ mod tests;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU64, AtomicUsize};
+use std::time::Duration;
 
+use forklog_isolation::{FairQueue, FeedbackLimit, KeyedSemaphore, Pacer};
 use tokio::sync::Notify;
 use tokio::time::Instant;
 
-use self::fairness::FairQueue;
-use self::policy::{DepthController, MAX_PAUSE, TIMER_SLACK, get_class_limits};
+use self::policy::{
+    ClassLimits, DURATION_WEIGHT, MAX_PAUSE, MAX_QUEUE_LENGTH_PER_PRINCIPAL,
+    MIN_STALLED_SYNC_DURATION, READ_CREDIT, STALLED_SYNC_RATIO, get_class_limits,
+};
 pub(crate) use self::policy::{MAX_READ_LENGTH, PACED_FLUSH_PAUSE};
 use crate::{ReadClass, SyncMonitor};
 
@@ -53,32 +56,34 @@ impl Requester {
 pub(crate) struct QueueFull;
 
 struct Pacing {
-    controller: DepthController,
-    next_start_time: Instant,
+    depth: FeedbackLimit,
+    pacer: Pacer,
+    mean_duration: Duration,
 }
 
 struct ClassQueue {
-    /// Held by the first waiter. It is FIFO.
-    head: tokio::sync::Mutex<()>,
+    limits: ClassLimits,
+    turns: FairQueue,
     pacing: parking_lot::Mutex<Pacing>,
     completion_event: Notify,
     length: AtomicUsize,
     in_flight_count: AtomicUsize,
-    /// The latest depth, as the bits of an `f64`.
+    /// The latest depth between probes, as the bits of an `f64`.
     depth_bits: AtomicU64,
 }
 
 impl ClassQueue {
-    fn new(class: IoClass, monitor: &SyncMonitor) -> Self {
-        let now = Instant::now();
-        let mut controller = DepthController::new(get_class_limits(class));
+    fn new(class: IoClass) -> Self {
+        let limits = get_class_limits(class);
+        let (depth, pacer) = (FeedbackLimit::new(limits.feedback), Pacer::default());
         Self {
-            depth_bits: controller.compute_depth(now, monitor, false).to_bits().into(),
-            head: tokio::sync::Mutex::default(),
-            pacing: parking_lot::Mutex::new(Pacing { controller, next_start_time: now }),
+            limits,
+            turns: FairQueue::new(READ_CREDIT),
+            pacing: parking_lot::Mutex::new(Pacing { depth, pacer, mean_duration: Duration::ZERO }),
             completion_event: Notify::new(),
             length: AtomicUsize::new(0),
             in_flight_count: AtomicUsize::new(0),
+            depth_bits: limits.idle_depth.to_bits().into(),
         }
     }
 }
@@ -96,17 +101,14 @@ impl Drop for QueueEntry<'_> {
 pub(crate) struct Permit<'a> {
     queue: &'a ClassQueue,
     start_time: Instant,
-    depth: f64,
 }
 
 impl Drop for Permit<'_> {
     fn drop(&mut self) {
-        if self.depth < 1.0 {
-            let duration = self.start_time.elapsed();
-            let interval = duration.div_f64(self.depth).min(duration + MAX_PAUSE);
-            let mut pacing = self.queue.pacing.lock();
-            let lateness = (self.start_time - pacing.next_start_time).min(TIMER_SLACK);
-            pacing.next_start_time = self.start_time + interval - lateness;
+        {
+            let mean_duration = &mut self.queue.pacing.lock().mean_duration;
+            *mean_duration = mean_duration.mul_f64(1.0 - DURATION_WEIGHT)
+                + self.start_time.elapsed().mul_f64(DURATION_WEIGHT);
         }
         self.queue.in_flight_count.fetch_sub(1, Relaxed);
         self.queue.completion_event.notify_one();
@@ -117,52 +119,95 @@ pub(crate) struct IoScheduler {
     monitor: Arc<SyncMonitor>,
     /// Indexed by [`IoClass`].
     queues: [ClassQueue; 4],
-    fork_turns: FairQueue,
+    /// Bounds each principal's queued reads.
+    principal_reads: KeyedSemaphore<u64>,
+    /// One read of each fork is in the fair queue, so a principal's forks take turns.
+    fork_heads: KeyedSemaphore<(u64, u64)>,
 }
 
 impl IoScheduler {
     pub fn new(monitor: Arc<SyncMonitor>) -> Self {
-        let queues = [IoClass::Flush, IoClass::CatchUp, IoClass::Repair, IoClass::Fork]
-            .map(|class| ClassQueue::new(class, &monitor));
-        Self { monitor, queues, fork_turns: FairQueue::default() }
+        Self {
+            monitor,
+            queues: [IoClass::Flush, IoClass::CatchUp, IoClass::Repair, IoClass::Fork]
+                .map(ClassQueue::new),
+            principal_reads: KeyedSemaphore::new(MAX_QUEUE_LENGTH_PER_PRINCIPAL),
+            fork_heads: KeyedSemaphore::new(1),
+        }
     }
 
     /// Waits until `requester` may start one small operation. Cancel-safe.
     pub async fn acquire_permit(&self, requester: Requester) -> Result<Permit<'_>, QueueFull> {
         let class = requester.get_class();
-        let (higher_queues, queue) = (&self.queues[..class as usize], &self.queues[class as usize]);
+        let queue = &self.queues[class as usize];
         let length = queue.length.fetch_add(1, Relaxed);
         let _entry = QueueEntry(queue);
-        if length >= get_class_limits(class).max_queue_length {
+        if length >= queue.limits.max_queue_length {
             return Err(QueueFull);
         }
-        let _turn = match requester {
+        let (principal, _permits) = match requester {
             Requester::Reader(ReadClass::Fork { principal, fork_id }) => {
-                Some(self.fork_turns.wait_for_turn(principal, fork_id).await?)
+                let read = self.principal_reads.try_acquire_permit(principal).ok_or(QueueFull)?;
+                let head = self.fork_heads.acquire_permits((principal, fork_id), 1).await;
+                (principal, Some((read, head)))
             }
-            _ => None,
+            _ => (0, None),
         };
-        let _head = queue.head.lock().await;
+        let _turn = queue.turns.wait_for_turn(principal, 1).await;
         loop {
-            let now = Instant::now();
-            let is_higher_class_active =
-                higher_queues.iter().any(|queue| queue.in_flight_count.load(Relaxed) > 0);
-            // Read before `next_start_time`, which a permit sets before it leaves the count.
-            let in_flight_count = queue.in_flight_count.load(Relaxed);
-            let (depth, next_start_time) = {
-                let Pacing { controller, next_start_time } = &mut *queue.pacing.lock();
-                let depth = controller.compute_depth(now, &self.monitor, is_higher_class_active);
-                (depth, *next_start_time)
-            };
-            queue.depth_bits.store(depth.to_bits(), Relaxed);
-            if in_flight_count >= (depth as usize).max(1) {
-                queue.completion_event.notified().await;
-            } else if now < next_start_time {
-                tokio::time::sleep_until(next_start_time).await;
-            } else {
-                queue.in_flight_count.fetch_add(1, Relaxed);
-                return Ok(Permit { queue, start_time: now, depth });
+            match self.try_start(class) {
+                Ok(permit) => return Ok(permit),
+                Err(Some(start_time)) => tokio::time::sleep_until(start_time).await,
+                Err(None) => queue.completion_event.notified().await,
             }
+        }
+    }
+
+    /// The error is the time at which to try again, or `None` for after the next completion.
+    fn try_start(&self, class: IoClass) -> Result<Permit<'_>, Option<Instant>> {
+        let (now, queue) = (Instant::now(), &self.queues[class as usize]);
+        let pacing = &mut *queue.pacing.lock();
+        let depth = self.compute_depth(class, &mut pacing.depth, now);
+        let is_full = queue.in_flight_count.load(Relaxed) as f64 >= depth;
+        let start_time = pacing.pacer.get_next_start_time();
+        if is_full || now < start_time {
+            pacing.depth.record_delay();
+            return Err((!is_full).then_some(start_time));
+        }
+        // From a depth of 2, the bound in flight is fine enough by itself.
+        if depth < 2.0 {
+            let interval = pacing.mean_duration.div_f64(depth).min(MAX_PAUSE);
+            pacing.pacer.record_start(now, interval, &self.monitor.latencies.schedule);
+        }
+        queue.in_flight_count.fetch_add(1, Relaxed);
+        Ok(Permit { queue, start_time: now })
+    }
+
+    fn compute_depth(&self, class: IoClass, feedback: &mut FeedbackLimit, now: Instant) -> f64 {
+        let (monitor, queue) = (&self.monitor, &self.queues[class as usize]);
+        let min_depth = queue.limits.feedback.min_limit;
+        let (mut depth, mut reported_depth) = (queue.limits.idle_depth, queue.limits.idle_depth);
+        if monitor.production.is_active(now) {
+            depth = feedback.compute_limit(now, &monitor.latencies);
+            reported_depth = feedback.get_limit();
+            if class == IoClass::Flush {
+                // It is production's own work, and so part of the baseline.
+                depth = reported_depth;
+            }
+        }
+        queue.depth_bits.store(reported_depth.to_bits(), Relaxed);
+        let is_sync_stalled = monitor.get_current_sync_duration().is_some_and(|duration| {
+            let is_slow = |baseline| duration > baseline * STALLED_SYNC_RATIO;
+            duration > MIN_STALLED_SYNC_DURATION
+                && monitor.latencies.compute_baseline().is_some_and(is_slow)
+        });
+        let higher_queues = &self.queues[..class as usize];
+        if is_sync_stalled {
+            depth.min(min_depth.max(1.0))
+        } else if higher_queues.iter().any(|queue| queue.in_flight_count.load(Relaxed) > 0) {
+            depth.min(min_depth.max(depth.min(2.0) / 2.0))
+        } else {
+            depth
         }
     }
 

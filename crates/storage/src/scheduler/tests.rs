@@ -21,7 +21,7 @@ fn get_fork_requester(principal: u64, fork_id: u64) -> Requester {
 /// without readers, each sync is delayed by `sync_delay_per_read`; `None` means no syncs.
 fn count_reads(requesters: &[Requester], sync_delay_per_read: Option<Duration>) -> Vec<u32> {
     run_test(1, async |_| {
-        let monitor = Arc::new(SyncMonitor::new());
+        let monitor = Arc::new(SyncMonitor::default());
         let scheduler = IoScheduler::new(monitor.clone());
         let counts = vec![Cell::new(0); requesters.len()];
         let started_count = Cell::new(0);
@@ -35,6 +35,7 @@ fn count_reads(requesters: &[Requester], sync_delay_per_read: Option<Duration>) 
         };
         let sync_forever = async {
             while let Some(delay) = sync_delay_per_read {
+                monitor.production.record_activity(Instant::now());
                 monitor.record_sync_start();
                 started_count.set(0);
                 sleep(READ_DURATION).await;
@@ -61,15 +62,15 @@ fn adapts_the_fork_depth_to_its_effect_on_syncs() {
     };
     let depths = [None, Some(0), Some(4)].map(compute_depth);
     assert!(depths[0] > 15.0, "{depths:?}");
-    assert!((1.5..2.1).contains(&depths[1]), "{depths:?}");
+    assert!((6.0..8.0).contains(&depths[1]), "{depths:?}");
     assert!((0.01..0.5).contains(&depths[2]), "{depths:?}");
 }
 
 #[test]
 fn guarantees_a_minimum_to_catch_up_and_repair() {
     let delay = Some(Duration::from_millis(20));
-    assert!(compute_mean_depth(Requester::Reader(ReadClass::CatchUp), delay) > 0.95);
-    assert!(compute_mean_depth(Requester::Repair, delay) > 0.24);
+    assert!(compute_mean_depth(Requester::Reader(ReadClass::CatchUp), delay) > 0.45);
+    assert!(compute_mean_depth(Requester::Repair, delay) > 0.22);
 }
 
 #[test]
@@ -82,12 +83,12 @@ fn limits_forks_while_a_higher_class_is_active() {
 
 #[test]
 fn shares_reads_among_principals_and_then_forks() {
-    let mut requesters = vec![get_fork_requester(1, 1); 40];
-    requesters.extend([get_fork_requester(1, 2); 5]);
-    requesters.extend([get_fork_requester(2, 3); 5]);
+    let mut requesters = vec![get_fork_requester(1, 1); 80];
+    requesters.extend([get_fork_requester(1, 2); 10]);
+    requesters.extend([get_fork_requester(2, 3); 10]);
     let counts = count_reads(&requesters, Some(Duration::ZERO));
     let [first, second, third] =
-        [0..40, 40..45, 45..50].map(|range| counts[range].iter().sum::<u32>());
+        [0..80, 80..90, 90..100].map(|range| counts[range].iter().sum::<u32>());
     assert!(first.abs_diff(second) < first / 10, "{first} {second}");
     assert!((first + second).abs_diff(third) < third / 10, "{first} {second} {third}");
 }
@@ -107,7 +108,7 @@ fn refuses_a_principal_with_a_full_queue_and_no_other_requester() {
                 None => waiters.push(waiter),
             }
         }
-        assert_eq!(waiters.len(), policy::MAX_QUEUE_LENGTH_PER_PRINCIPAL);
+        assert_eq!(waiters.len(), MAX_QUEUE_LENGTH_PER_PRINCIPAL as usize);
         assert!(acquire_permit(get_fork_requester(2, 2)).now_or_never().is_none());
         assert!(matches!(acquire_permit(Requester::Repair).now_or_never(), Some(Ok(_))));
         drop(waiters);

@@ -19,10 +19,13 @@ use self::shard_read::{SlotResult, SlotState, Visit};
 use super::connection::Connection;
 use crate::error::RequestError;
 use crate::forks::{Access, Target};
+use crate::node::TrafficClass;
 use crate::shards::ReadPlan;
 
-/// By class.
-const MAX_RESPONSE_BYTES: [usize; 2] = [16 << 20, 1 << 20];
+const MAX_PRODUCTION_RESPONSE_BYTES: usize = 16 << 20;
+/// A connection's first fork response is about one block, so that its first record comes quickly. The
+/// limit then grows with the bytes that the connection has fetched.
+const FORK_RESPONSE_BYTES: (usize, usize) = (128 << 10, 1 << 20);
 const MAX_WAIT: Duration = Duration::from_secs(30);
 /// Bounds the time that one visit takes on the replication thread.
 const MAX_SLOTS_PER_VISIT: usize = 256;
@@ -39,6 +42,16 @@ enum Content {
     Planned(ReadPlan),
     Batches(Vec<StoredBatch>),
     Failed(RequestError),
+}
+
+impl Content {
+    fn count_bytes(&self) -> usize {
+        match self {
+            Self::Planned(plan) => plan.byte_count,
+            Self::Batches(batches) => count_bytes(batches),
+            Self::Empty | Self::Failed(_) => 0,
+        }
+    }
 }
 
 /// The slots that one pass over the dirty ones has read.
@@ -95,7 +108,11 @@ impl Connection {
             (request.max_bytes.max(0) as usize, request.min_bytes.max(0) as usize);
         drop(request);
         self.resolve_session_topics().await;
-        let max_bytes = max_bytes.min(MAX_RESPONSE_BYTES[self.client.get_class() as usize]);
+        let max_bytes = max_bytes.min(match self.client.get_class() {
+            TrafficClass::Production => MAX_PRODUCTION_RESPONSE_BYTES,
+            TrafficClass::Fork => (self.fetch_session.sent_bytes * 4)
+                .clamp(FORK_RESPONSE_BYTES.0, FORK_RESPONSE_BYTES.1),
+        });
 
         self.fetch_session.check_leases();
         self.fetch_session.check_change_flags();
@@ -127,6 +144,7 @@ impl Connection {
             pass.contents.append(&mut unchanged);
         }
         self.read_planned_batches(&mut pass, max_bytes).await;
+        self.fetch_session.sent_bytes += pass.byte_count;
         self.requeue_slots(&pass.contents);
         self.encode_fetch(correlation_id, version, is_full, pass.contents);
         Ok(())

@@ -93,6 +93,7 @@ impl Slot {
 pub(crate) struct FetchSession {
     pub(super) id: i32,
     next_epoch: i32,
+    pub(super) sent_bytes: usize,
     pub(super) topics: Vec<SessionTopic>,
     topic_indexes: HashMap<(TopicName, Uuid), usize>,
     pub(super) slots: Vec<Slot>,
@@ -114,6 +115,7 @@ impl Default for FetchSession {
         Self {
             id: 0,
             next_epoch: 1,
+            sent_bytes: 0,
             topics,
             topic_indexes,
             slots,

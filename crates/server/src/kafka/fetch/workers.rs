@@ -3,11 +3,13 @@
 use super::shard_read::SlotRead;
 use super::{Content, Pass, count_bytes};
 use crate::error::Result;
+use crate::forks::ForkWork;
 use crate::kafka::Client;
 use crate::kafka::connection::Connection;
 use crate::kafka::finish_fork_work;
 use crate::node::TrafficClass;
 use crate::shards::{LogReader, ReadPlan};
+use forklog_env::Pool;
 use futures::future::RemoteHandle;
 use std::sync::Arc;
 use tokio::time::Instant;
@@ -122,31 +124,68 @@ impl Connection {
         slot_indexes.iter().copied().filter_map(create_read).collect()
     }
 
+    /// Reserves memory for the records of the fork class, or replaces them with a retriable error.
+    async fn admit_fork_contents(&mut self, pass: &mut Pass, fork_deadline: Instant) {
+        let (session, client) = (&self.fetch_session, &self.client);
+        let is_fork_work = |slot_index: u32| {
+            let topic = &session.topics[session.slots[slot_index as usize].topic_index];
+            topic
+                .target
+                .as_ref()
+                .is_ok_and(|target| client.principal.get_class(target) == TrafficClass::Fork)
+        };
+        let contents: Vec<_> = pass
+            .contents
+            .iter_mut()
+            .filter(|(slot_index, content)| content.count_bytes() > 0 && is_fork_work(*slot_index))
+            .map(|(_, content)| content)
+            .collect();
+        let byte_count = contents.iter().map(|content| content.count_bytes()).sum();
+        if byte_count == 0 {
+            return;
+        }
+        let (node, principal_key, is_shared) = (
+            client.node.clone(),
+            client.principal.key,
+            client.get_class() == TrafficClass::Production,
+        );
+        let admission = client.node.environment.spawn_with_handle(Pool::Fork, async move {
+            if is_shared {
+                // Production's records must not wait between slices, so the cost is paid in advance.
+                node.admission
+                    .pacer
+                    .admit_work(principal_key, ForkWork::Response { byte_count })
+                    .await;
+            }
+            Ok(node.admission.admit_response(principal_key, byte_count).await)
+        });
+        match finish_fork_work(fork_deadline, admission).await {
+            // A production consumer that stalls keeps its connection, so it must hold no fork memory.
+            Ok(permit) => self.response_permit = (!is_shared).then_some(permit),
+            Err(error) => {
+                contents.into_iter().for_each(|content| *content = Content::Failed(error.clone()))
+            }
+        }
+    }
+
     /// A plan only estimates sealed bytes, and a batch is never split. So reads run in windows, and
     /// those that would pass `max_bytes` are left for the next fetch.
     pub(super) async fn read_planned_batches(&mut self, pass: &mut Pass, max_bytes: usize) {
         let fork_deadline = self.client.get_fork_deadline();
-        let mut admission = Ok(());
-        if self.client.get_class() == TrafficClass::Fork && pass.byte_count > 0 {
-            let (node, byte_count) = (&self.client.node, pass.byte_count);
-            let permit = async { Ok(node.admission.admit_response(byte_count).await) };
-            admission = finish_fork_work(fork_deadline, permit)
-                .await
-                .map(|permit| self.response_permit = Some(permit));
+        if pass.byte_count > 0 && (self.client.has_fork_traffic || self.client.principal.is_agent())
+        {
+            Box::pin(self.admit_fork_contents(pass, fork_deadline)).await;
         }
         // Cached batches do not count here, or they could crowd out a large sealed one for ever.
         let (mut plans, mut byte_count) = (std::collections::VecDeque::new(), 0);
         for (position, (_, content)) in pass.contents.iter_mut().enumerate() {
-            *content = match (std::mem::replace(content, Content::Empty), &admission) {
-                (Content::Planned(_) | Content::Batches(_), Err(error)) => {
-                    Content::Failed(error.clone())
-                }
-                (Content::Planned(plan), Ok(())) => {
+            *content = match std::mem::replace(content, Content::Empty) {
+                Content::Planned(plan) => {
                     plans.push_back((position, plan));
                     Content::Batches(Vec::new())
                 }
 
-                (other, _) => other,
+                other => other,
             };
         }
         while !plans.is_empty() && (byte_count == 0 || byte_count < max_bytes) {

@@ -79,7 +79,8 @@ pub(crate) async fn handle_direct_append(
         condition: Some(append.condition),
         ..ShardAppend::default()
     };
-    let proposal = propose_append(node, class, shard_id, shard_append, deadline).await?;
+    let proposal =
+        propose_append(node, class, principal_key, shard_id, shard_append, deadline).await?;
     match timeout_at(deadline + FORK_WORK_TIMEOUT, proposal).await??[0] {
         Err(error @ AppendError::StaleCatalog) => Err(error.into()),
         result => {

@@ -170,8 +170,15 @@ impl Connection {
             .flat_map(|(key, entries)| entries.into_iter().map(move |entry| (key, entry)))
         {
             let partition_indexes = std::mem::take(&mut append.partition_indexes);
-            let proposal =
-                propose_append(&client.node, class, shard_id, append, fork_deadline).await;
+            let proposal = propose_append(
+                &client.node,
+                class,
+                client.principal.key,
+                shard_id,
+                append,
+                fork_deadline,
+            )
+            .await;
             proposals.push((class, shard_id, partition_indexes, proposal));
         }
         let deadline =

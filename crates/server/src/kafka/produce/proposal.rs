@@ -17,7 +17,7 @@ use smallvec::SmallVec;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use tokio::sync::oneshot;
-use tokio::time::{Instant, sleep_until, timeout_at};
+use tokio::time::{Instant, timeout_at};
 
 /// The share of the write cache that unflushed entries may take before appends of a class wait.
 const MAX_UNFLUSHED_PERCENT: [u64; 2] = [120, 70];
@@ -75,6 +75,7 @@ async fn revalidate_forks(node: &Node, append: &mut ShardAppend, min_catalog_ind
 pub(super) async fn propose_append(
     node: &Arc<Node>,
     class: TrafficClass,
+    principal_key: u64,
     shard_id: ShardId,
     mut append: ShardAppend,
     fork_deadline: Instant,
@@ -84,7 +85,12 @@ pub(super) async fn propose_append(
     check_replica_capacity(node, class, shard_id)?;
     let mut permit = None;
     if class == TrafficClass::Fork {
-        let admission = node.admission.admit_append(append.batches.len(), append.byte_count);
+        let (batch_count, byte_count, admitting_node) =
+            (append.batches.len(), append.byte_count, node.clone());
+        // A connection that also carries production traffic is not on the fork pool.
+        let admission = node.environment.spawn_with_handle(Pool::Fork, async move {
+            admitting_node.admission.admit_append(principal_key, batch_count, byte_count).await
+        });
         let refusal = |_| {
             RequestError::new(ResponseError::NotEnoughReplicas, "fork appends are throttled; retry")
         };
@@ -128,17 +134,13 @@ pub(super) async fn propose_append(
         }
     };
     let Some(permit) = permit else {
-        node.admission.record_production_append();
         return Ok(Either::Left(results));
     };
     // A task of its own returns the permit, even while this connection waits for its next one.
-    let (release_time, (task, results)) =
-        (node.admission.get_release_time(append.byte_count), results.remote_handle());
+    let (task, results) = results.remote_handle();
     node.environment.spawn(Pool::Fork, async move {
         task.await;
-        if release_time > Instant::now() {
-            sleep_until(release_time).await;
-        }
+
         drop(permit);
     });
     Ok(Either::Right(results))

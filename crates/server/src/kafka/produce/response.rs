@@ -4,6 +4,7 @@ use super::{PartitionAppend, ProduceOutcome};
 use crate::error::RequestError;
 use crate::kafka::connection::Connection;
 use crate::kafka::split_error;
+use crate::node::TrafficClass;
 use forklog_kafka::protocol::ResponseError;
 use forklog_kafka::protocol::messages::produce_response::{
     LeaderIdAndEpoch, NodeEndpoint, PartitionProduceResponse, TopicProduceResponse,
@@ -100,12 +101,11 @@ impl Connection {
             }
             response.responses[append.topic_index].partition_responses.push(partition);
         }
-        self.client
-            .node
-            .metrics
-            .get_class(last_class)
-            .append_seconds
-            .observe(outcome.start_time.elapsed().as_secs_f64());
+        let (node, latency) = (&self.client.node, outcome.start_time.elapsed());
+        node.metrics.get_class(last_class).append_seconds.observe(latency.as_secs_f64());
+        if last_class == TrafficClass::Production && first_error.is_none() {
+            node.admission.pacer.record_production_append(outcome.start_time, latency);
+        }
         if !outcome.is_response_expected {
             // Closing the connection is the only signal that such a client gets.
             return first_error.map_or(Ok(()), |error| Err(io::Error::other(error.message)));

@@ -1,0 +1,134 @@
+//! Start-time fair queueing among principals, with priority for one that has just become active.
+
+use std::collections::BTreeMap;
+use std::future::poll_fn;
+use std::task::{Poll, Waker};
+use std::time::Duration;
+
+use forklog_env::HashMap;
+use parking_lot::Mutex;
+use tokio::time::Instant;
+
+/// A principal that has had no turn for this long gets its credit back.
+const IDLE_TIME: Duration = Duration::from_secs(1);
+
+/// The start tag, which is 0 for a turn on credit, and the arrival number.
+type Position = (u64, u64);
+
+struct Flow {
+    /// The virtual time at which its queued turns end.
+    finish_tag: u64,
+    credit: u64,
+    turn_count: usize,
+    last_turn_time: Instant,
+}
+
+impl Flow {
+    fn is_idle(&self, now: Instant) -> bool {
+        self.turn_count == 0 && now - self.last_turn_time >= IDLE_TIME
+    }
+}
+
+#[derive(Default)]
+struct State {
+    virtual_time: u64,
+    arrival_count: u64,
+    flows: HashMap<u64, Flow>,
+    /// The length at which idle flows are next removed.
+    cleanup_length: usize,
+    holder: Option<Position>,
+    waiters: BTreeMap<Position, Option<Waker>>,
+}
+
+impl State {
+    /// Gives the turn to the first waiter.
+    fn pass_turn(&mut self) -> Option<Waker> {
+        let next = self.waiters.pop_first();
+        self.holder = next.as_ref().map(|(position, _)| *position);
+        let ((start_tag, _), waker) = next?;
+        self.virtual_time = self.virtual_time.max(start_tag);
+        waker
+    }
+}
+
+/// One turn at a time. Its holder waits for the resource, so the queue needs no task of its own.
+/// Backlogged principals get equal sums of cost, however many turns each has queued.
+pub struct FairQueue {
+    credit: u64,
+    state: Mutex<State>,
+}
+
+/// A position in the queue, and then the turn. Dropping it passes the turn on.
+pub struct Turn<'a> {
+    queue: &'a FairQueue,
+    principal: u64,
+    position: Position,
+    cost: u64,
+}
+
+impl FairQueue {
+    /// The first `credit` of a principal's cost after an idle time goes before all backlog. So a
+    /// short request, or the first response of a replay, does not wait for a round.
+    pub fn new(credit: u64) -> Self {
+        Self { credit, state: Mutex::default() }
+    }
+
+    pub fn has_waiters(&self) -> bool {
+        self.state.lock().holder.is_some()
+    }
+
+    /// Cancel-safe: a turn that is not reached costs nothing.
+    pub async fn wait_for_turn(&self, principal: u64, cost: u64) -> Turn<'_> {
+        let turn = self.enqueue_turn(principal, cost);
+        poll_fn(|context| match self.state.lock().waiters.get_mut(&turn.position) {
+            Some(waker) => {
+                *waker = Some(context.waker().clone());
+                Poll::Pending
+            }
+            None => Poll::Ready(()),
+        })
+        .await;
+        turn
+    }
+
+    fn enqueue_turn(&self, principal: u64, cost: u64) -> Turn<'_> {
+        let (now, state) = (Instant::now(), &mut *self.state.lock());
+        if state.flows.len() >= state.cleanup_length {
+            state.flows.retain(|_, flow| !flow.is_idle(now));
+            state.cleanup_length = 2 * state.flows.len() + 64;
+        }
+        let create_flow =
+            || Flow { finish_tag: 0, credit: self.credit, turn_count: 0, last_turn_time: now };
+        let flow = state.flows.entry(principal).or_insert_with(create_flow);
+        if flow.is_idle(now) {
+            *flow = create_flow();
+        }
+        let start_tag = flow.finish_tag.max(state.virtual_time);
+        let is_on_credit = flow.credit >= cost;
+        flow.credit = flow.credit.saturating_sub(cost);
+        flow.finish_tag = start_tag + cost;
+        flow.turn_count += 1;
+        state.arrival_count += 1;
+        let position = (if is_on_credit { 0 } else { start_tag }, state.arrival_count);
+        state.waiters.insert(position, None);
+        if state.holder.is_none() {
+            state.pass_turn();
+        }
+        Turn { queue: self, principal, position, cost }
+    }
+}
+
+impl Drop for Turn<'_> {
+    fn drop(&mut self) {
+        let mut state = self.queue.state.lock();
+        let was_waiting = state.waiters.remove(&self.position).is_some();
+        let flow = state.flows.get_mut(&self.principal).expect("a flow with a turn is not idle");
+        (flow.turn_count, flow.last_turn_time) = (flow.turn_count - 1, Instant::now());
+        if was_waiting {
+            flow.finish_tag -= self.cost;
+        } else if let Some(waker) = state.pass_turn() {
+            drop(state);
+            waker.wake();
+        }
+    }
+}

@@ -1,0 +1,91 @@
+//! Finds the highest limit on lower-class work at which production's latency stays near its baseline.
+
+use std::time::Duration;
+
+use tokio::time::Instant;
+
+use crate::LatencyMonitor;
+
+const ADJUSTMENT_INTERVAL: Duration = Duration::from_millis(50);
+const MIN_SAMPLE_COUNT: u64 = 4;
+/// Samples from before a gap this long say nothing of the work that starts now.
+const MAX_SAMPLE_AGE: Duration = Duration::from_secs(2);
+/// One adjustment multiplies the limit by `exp(GAIN * error)`. The error is the unused share of the
+/// allowance. Its bounds make the limit rise by 6% at most, and fall by 17% at most.
+const GAIN: f64 = 0.06;
+const ERROR_RANGE: (f64, f64) = (-3.0, 1.0);
+/// A low limit has a larger allowance, so that nodes that share a device converge to equal limits.
+const FAIRNESS_EXPONENT: f64 = -0.15;
+/// The share of the limit that applies during a probe.
+const PROBE_SHARE: f64 = 1.0 / 16.0;
+
+#[derive(Clone, Copy, Debug)]
+pub struct FeedbackOptions {
+    /// Guaranteed between probes.
+    pub min_limit: f64,
+    /// The limit starts here, and passes it only while work waits for it.
+    pub initial_limit: f64,
+    pub max_limit: f64,
+    /// The mean latency may exceed its baseline by `margin + baseline * margin_ratio`.
+    pub margin: Duration,
+    pub margin_ratio: f64,
+}
+
+/// An integral controller. It runs only when there is work to admit, so it needs no timer.
+pub struct FeedbackLimit {
+    options: FeedbackOptions,
+    limit: f64,
+    adjustment_time: Instant,
+    /// The monitor's totals at `adjustment_time`.
+    totals: (u64, u64),
+    has_delayed_work: bool,
+}
+
+impl FeedbackLimit {
+    pub fn new(options: FeedbackOptions) -> Self {
+        let (limit, adjustment_time) = (options.initial_limit, Instant::now());
+        Self { options, limit, adjustment_time, totals: (0, 0), has_delayed_work: false }
+    }
+
+    /// The limit between probes.
+    pub fn get_limit(&self) -> f64 {
+        self.limit
+    }
+
+    /// Call it when work has to wait for the limit.
+    pub fn record_delay(&mut self) {
+        self.has_delayed_work = true;
+    }
+
+    /// The limit that applies at `now`.
+    pub fn compute_limit(&mut self, now: Instant, monitor: &LatencyMonitor) -> f64 {
+        if monitor.schedule.find_probe_end(now).is_some() {
+            return self.limit * PROBE_SHARE;
+        }
+        if now - self.adjustment_time >= ADJUSTMENT_INTERVAL {
+            self.adjust_limit(now, monitor);
+        }
+        self.limit
+    }
+
+    fn adjust_limit(&mut self, now: Instant, monitor: &LatencyMonitor) {
+        let FeedbackOptions { min_limit, initial_limit, max_limit, margin, margin_ratio } =
+            self.options;
+        let totals = monitor.get_totals();
+        let (count, sum_us) = (totals.0 - self.totals.0, totals.1 - self.totals.1);
+        if now - self.adjustment_time >= MAX_SAMPLE_AGE {
+            self.limit = initial_limit;
+        } else if count < MIN_SAMPLE_COUNT {
+            return;
+        } else if let Some(baseline) = monitor.compute_baseline() {
+            let allowance = (margin + baseline.mul_f64(margin_ratio)).as_secs_f64()
+                * (self.limit / initial_limit).powf(FAIRNESS_EXPONENT);
+            let excess = sum_us as f64 / count as f64 / 1e6 - baseline.as_secs_f64();
+            let error = (1.0 - excess / allowance).clamp(ERROR_RANGE.0, ERROR_RANGE.1);
+            let ceiling =
+                if self.has_delayed_work { max_limit } else { self.limit.max(initial_limit) };
+            self.limit = (self.limit * (GAIN * error).exp()).clamp(min_limit, ceiling);
+        }
+        (self.adjustment_time, self.totals, self.has_delayed_work) = (now, totals, false);
+    }
+}

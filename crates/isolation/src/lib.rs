@@ -1,0 +1,21 @@
+//! Limits lower-class work by its measured effect on production.
+//!
+//! Once a second, all nodes nearly stop that work for a *probe*. A [`LatencyMonitor`] takes the
+//! latency of production during probes as the baseline, and a [`FeedbackLimit`] finds the most work
+//! that keeps the latency between probes near it. A [`Pacer`] applies such a limit, and a
+//! [`FairQueue`] decides whose work is next. See `journal/isolation-control.md`.
+//!
+//! Production only writes to monitors, which take no lock. So it never waits for a thread that runs
+//! at idle priority.
+
+mod fair_queue;
+mod feedback;
+mod keyed_semaphore;
+mod monitor;
+mod pacer;
+
+pub use fair_queue::{FairQueue, Turn};
+pub use feedback::{FeedbackLimit, FeedbackOptions};
+pub use keyed_semaphore::KeyedSemaphore;
+pub use monitor::{ActivityMonitor, LatencyMonitor, ProbeSchedule};
+pub use pacer::Pacer;

@@ -1,0 +1,35 @@
+//! Spaces the starts of operations.
+
+use std::time::Duration;
+
+use tokio::time::Instant;
+
+use crate::ProbeSchedule;
+
+/// Timers fire up to this late, and the following operations make up for it.
+const TIMER_SLACK: Duration = Duration::from_millis(2);
+
+pub struct Pacer {
+    next_start_time: Instant,
+}
+
+impl Default for Pacer {
+    fn default() -> Self {
+        Self { next_start_time: Instant::now() }
+    }
+}
+
+impl Pacer {
+    pub fn get_next_start_time(&self) -> Instant {
+        self.next_start_time
+    }
+
+    /// Records an operation that starts at `now`, and whose share of the limit lasts `interval`. The
+    /// lower limit of a probe delays nothing past its end.
+    pub fn record_start(&mut self, now: Instant, interval: Duration, schedule: &ProbeSchedule) {
+        let lateness = (now - self.next_start_time).min(TIMER_SLACK);
+        let next_start_time = now + interval - lateness;
+        self.next_start_time =
+            schedule.find_probe_end(now).map_or(next_start_time, |end| end.min(next_start_time));
+    }
+}

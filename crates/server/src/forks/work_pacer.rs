@@ -1,0 +1,110 @@
+//! Paces all of a node's fork work by its effect on the latency of production's appends. That one
+//! signal covers the network, the cores and the WAL. See `journal/isolation-control.md`.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use forklog_isolation::{
+    FairQueue, FeedbackLimit, FeedbackOptions, LatencyMonitor, Pacer, ProbeSchedule,
+};
+use forklog_storage::SyncMonitor;
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep_until};
+
+/// The unit of cost is one byte that is sent to a client. Limits are in cost a second.
+const RATE_OPTIONS: FeedbackOptions = FeedbackOptions {
+    min_limit: 16e6,
+    initial_limit: 200e6,
+    max_limit: 12.5e9,
+    margin: Duration::from_micros(500),
+    margin_ratio: 0.1,
+};
+/// Covers a fork's creation and its first response.
+const CREDIT: u64 = 1 << 20;
+const REQUEST_COST: usize = 16 << 10;
+/// Quorum rounds in every shard, and a commit of the controller.
+const CATALOG_CHANGE_COST: usize = 128 << 10;
+/// Three replicas each receive a byte, and write it twice.
+const APPENDED_BYTE_COST: usize = 8;
+
+#[derive(Clone, Copy)]
+pub(crate) enum ForkWork {
+    Request,
+    CatalogChange,
+    Append { byte_count: usize },
+    Response { byte_count: usize },
+}
+
+impl ForkWork {
+    fn get_cost(self) -> u64 {
+        let cost = match self {
+            Self::Request => REQUEST_COST,
+            Self::CatalogChange => CATALOG_CHANGE_COST,
+            Self::Append { byte_count } => REQUEST_COST + byte_count * APPENDED_BYTE_COST,
+            Self::Response { byte_count } => byte_count,
+        };
+        cost as u64
+    }
+}
+
+pub(crate) struct WorkPacer {
+    sync_monitor: Arc<SyncMonitor>,
+    append_latencies: LatencyMonitor,
+    turns: FairQueue,
+    pacing: Mutex<(FeedbackLimit, Pacer)>,
+    rate: AtomicU64,
+}
+
+impl WorkPacer {
+    pub fn new(sync_monitor: Arc<SyncMonitor>, schedule: ProbeSchedule) -> Self {
+        Self {
+            sync_monitor,
+            append_latencies: LatencyMonitor::new(schedule),
+            turns: FairQueue::new(CREDIT),
+            rate: AtomicU64::new(RATE_OPTIONS.initial_limit as u64),
+            pacing: Mutex::new((FeedbackLimit::new(RATE_OPTIONS), Pacer::default())),
+        }
+    }
+
+    /// Takes no lock.
+    pub fn record_production_activity(&self) {
+        self.sync_monitor.production.record_activity(Instant::now());
+    }
+
+    /// Takes no lock.
+    pub fn record_production_append(&self, start_time: Instant, latency: Duration) {
+        self.sync_monitor.production.record_activity(start_time + latency);
+        self.append_latencies.record_latency(start_time, latency);
+    }
+
+    /// The latest limit in cost a second. Takes no lock.
+    pub fn get_rate(&self) -> u64 {
+        self.rate.load(Ordering::Relaxed)
+    }
+
+    /// Waits until the principal may do `work`. Cancel-safe. Call it on the fork pool.
+    pub async fn admit_work(&self, principal_key: u64, work: ForkWork) {
+        if !self.sync_monitor.production.is_active(Instant::now()) {
+            return;
+        }
+        let cost = work.get_cost();
+        let _turn = self.turns.wait_for_turn(principal_key, cost).await;
+        while let Some(start_time) = self.try_start(cost) {
+            sleep_until(start_time).await;
+        }
+    }
+
+    /// Returns the time at which to try again, if the work cannot start.
+    fn try_start(&self, cost: u64) -> Option<Instant> {
+        let (now, (rate, pacer)) = (Instant::now(), &mut *self.pacing.lock());
+        if now < pacer.get_next_start_time() {
+            rate.record_delay();
+            return Some(pacer.get_next_start_time());
+        }
+        let seconds = cost as f64 / rate.compute_limit(now, &self.append_latencies);
+        self.rate.store(rate.get_limit() as u64, Ordering::Relaxed);
+        pacer.record_start(now, Duration::from_secs_f64(seconds), &self.append_latencies.schedule);
+        None
+    }
+}
