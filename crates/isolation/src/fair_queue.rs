@@ -97,13 +97,15 @@ impl FairQueue {
             state.flows.retain(|_, flow| !flow.is_idle(now));
             state.cleanup_length = 2 * state.flows.len() + 64;
         }
+        let finish_tag = state.virtual_time;
         let create_flow =
-            || Flow { finish_tag: 0, credit: self.credit, turn_count: 0, last_turn_time: now };
+            || Flow { finish_tag, credit: self.credit, turn_count: 0, last_turn_time: now };
         let flow = state.flows.entry(principal).or_insert_with(create_flow);
         if flow.is_idle(now) {
             *flow = create_flow();
         }
-        let start_tag = flow.finish_tag.max(state.virtual_time);
+        // Others can take turns between two of a principal's requests, and it may catch up with them.
+        let start_tag = flow.finish_tag.max(state.virtual_time.saturating_sub(self.credit));
         let is_on_credit = flow.credit >= cost;
         flow.credit = flow.credit.saturating_sub(cost);
         flow.finish_tag = start_tag + cost;

@@ -121,7 +121,7 @@ pub(crate) struct IoScheduler {
     queues: [ClassQueue; 4],
     /// Bounds each principal's queued reads.
     principal_reads: KeyedSemaphore<u64>,
-    /// One read of each fork is in the fair queue, so a principal's forks take turns.
+    /// Two reads of each fork are in the fair queue, so a principal's forks take turns.
     fork_heads: KeyedSemaphore<(u64, u64)>,
 }
 
@@ -132,7 +132,7 @@ impl IoScheduler {
             queues: [IoClass::Flush, IoClass::CatchUp, IoClass::Repair, IoClass::Fork]
                 .map(ClassQueue::new),
             principal_reads: KeyedSemaphore::new(MAX_QUEUE_LENGTH_PER_PRINCIPAL),
-            fork_heads: KeyedSemaphore::new(1),
+            fork_heads: KeyedSemaphore::new(2),
         }
     }
 
