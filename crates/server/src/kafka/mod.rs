@@ -200,7 +200,11 @@ async fn finish_fork_work<T>(
     work: impl Future<Output = Result<T>>,
 ) -> Result<T> {
     let result = tokio::time::timeout_at(deadline, work).await;
-    result.unwrap_or_else(|_| Err(RequestError::not_leader("fork work is delayed by load; retry")))
+    result.unwrap_or_else(|_| Err(create_delay_error()))
+}
+
+fn create_delay_error() -> RequestError {
+    RequestError::not_leader("fork work is delayed by load; retry")
 }
 
 /// The error code and message of a response.

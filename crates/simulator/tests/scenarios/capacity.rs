@@ -3,7 +3,10 @@
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
+use forklog_client::protocol::messages::ProduceRequest;
+use forklog_client::protocol::messages::produce_request::{PartitionProduceData, TopicProduceData};
 use forklog_client::{ForkOptions, ResponseError, TopicPartition};
+use forklog_simenv::Latency;
 use forklog_simulator::{ClusterSettings, wait_until};
 use tokio::time::{sleep, timeout};
 
@@ -149,5 +152,53 @@ fn leader_refuses_appends_while_its_followers_answer_heartbeats_but_sync_nothing
             scenario.append_batch(&partition, batch).await?;
         }
         scenario.check_records(TOPIC, 0..5000).await
+    });
+}
+
+#[test]
+fn each_retry_of_a_wide_append_progresses_while_timestamp_lookups_outlast_the_request() {
+    const PARTITION_COUNT: i32 = 500;
+    run_scenario(async |scenario| {
+        scenario.client.create_topic("wide", PARTITION_COUNT, &[]).await?;
+        // The batch is larger than a segment, so each partition has a file of its own.
+        let history = scenario.prepare_batch(0..50).await?;
+        for index in 0..PARTITION_COUNT {
+            scenario.append_batch(&TopicPartition::new("wide", index), &history).await?;
+        }
+        let options = ForkOptions { timestamp: Some(25), ..ForkOptions::new("wide") };
+        scenario.client.create_fork(FORK, &options).await?;
+        scenario.restart_cluster().await?;
+        let (leader, _) = scenario.get_roles().await?;
+        let latency = Latency { delay_probability: 1.0, max_delay_ms: 60, ..Latency::default() };
+        leader.host.get_disk().set_latency(latency);
+
+        let (connection, batch) =
+            (scenario.connect(leader).await?, scenario.prepare_batch(0..1).await?);
+        let (mut pending, mut request_count) = (Vec::from_iter(0..PARTITION_COUNT), 0);
+        while !pending.is_empty() {
+            let create_data = |&index: &i32| {
+                PartitionProduceData::default().with_index(index).with_records(Some(batch.clone()))
+            };
+            let topic = TopicProduceData::default()
+                .with_name(create_topic_name(FORK))
+                .with_partition_data(pending.iter().map(create_data).collect());
+            let request = ProduceRequest::default()
+                .with_acks(-1)
+                .with_timeout_ms(30_000)
+                .with_topic_data(vec![topic]);
+            let results = connection.send(&request).await?.responses.remove(0).partition_responses;
+            let (appended, failed): (Vec<_>, Vec<_>) =
+                results.iter().partition(|result| result.error_code == 0);
+            ensure!(
+                !appended.is_empty(),
+                "request {request_count} appended nothing: {:?}",
+                failed[0]
+            );
+            assert!(appended.iter().all(|result| result.base_offset == 25));
+            pending = failed.iter().map(|result| result.index).collect();
+            request_count += 1;
+        }
+        ensure!(request_count > 1, "the lookups did not outlast one request");
+        Ok(())
     });
 }

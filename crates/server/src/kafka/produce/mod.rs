@@ -3,16 +3,16 @@
 mod direct;
 mod proposal;
 mod response;
+mod sources;
 
 use std::collections::BTreeMap;
 use std::io;
-use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use forklog_core::ShardId;
 use forklog_core::shard::{AppendItem, Appended};
-use forklog_env::{HashMap, Pool};
+use forklog_env::HashMap;
 use forklog_kafka::protocol::ResponseError;
 use forklog_kafka::protocol::messages::{ApiKey, ProduceRequest, RequestHeader, TopicName};
 use forklog_kafka::records::{BatchHeader, validate_batch};
@@ -23,12 +23,12 @@ use uuid::Uuid;
 
 pub(crate) use self::direct::{DirectAppend, handle_direct_append};
 use self::proposal::propose_append;
+use self::sources::ResolvedSources;
+use super::Client;
 use super::connection::{Connection, Outcome, decode_supported};
-use super::{Client, finish_fork_work};
 use crate::error::{RequestError, Result};
 use crate::forks::{Access, Target};
 use crate::node::TrafficClass;
-use crate::shards::LogReader;
 
 /// A fork's entry shares a group commit with production, so it has Kafka's default limit.
 pub(super) fn get_max_batch_size(target: &Target) -> usize {
@@ -124,6 +124,7 @@ impl Connection {
         let request: ProduceRequest = decode_supported(ApiKey::Produce, &header, body)?;
         let topics = self.resolve_produce_targets(&request).await;
         let (client, fork_deadline) = (&self.client, self.client.get_fork_deadline());
+        let sources = ResolvedSources::look_up(client, &request, &topics, fork_deadline).await;
         let mut partitions = Vec::new();
         // Production sorts first, so it is queued before any wait for fork admission.
         let mut appends = BTreeMap::<(TrafficClass, ShardId), SmallVec<[ShardAppend; 1]>>::new();
@@ -132,17 +133,15 @@ impl Connection {
                 let result = Err(RequestError::timed_out(""));
                 let mut append =
                     PartitionAppend { topic_index, partition: data.index, header: None, result };
-                let prepare = async {
+                let prepare = || {
                     check_request(request.acks, request.transactional_id.is_some())?;
                     let target = &topics[topic_index].1;
-                    let (key, item, batch) = client
-                        .prepare_batch(
-                            target,
-                            data.records.unwrap_or_default(),
-                            &mut append,
-                            fork_deadline,
-                        )
-                        .await?;
+                    let (key, item, batch) = client.prepare_batch(
+                        target,
+                        data.records.unwrap_or_default(),
+                        &mut append,
+                        &sources,
+                    )?;
                     let entries = appends.entry(key).or_default();
                     let is_full = |entry: &ShardAppend| {
                         key.0 == TrafficClass::Fork
@@ -158,7 +157,7 @@ impl Connection {
                     shard_append.partition_indexes.push(partitions.len());
                     Ok(())
                 };
-                if let Err(error) = prepare.await {
+                if let Err(error) = prepare() {
                     append.result = Err(error);
                 }
                 partitions.push(append);
@@ -239,12 +238,12 @@ fn check_request(acks: i16, is_transactional: bool) -> Result<()> {
 }
 
 impl Client {
-    async fn prepare_batch(
+    fn prepare_batch(
         &self,
         target: &Result<Target>,
         records: Bytes,
         append: &mut PartitionAppend,
-        fork_deadline: Instant,
+        sources: &ResolvedSources,
     ) -> Result<((TrafficClass, ShardId), AppendItem, Bytes)> {
         if let Ok(target) = target {
             check_batch_size(target, &records)?;
@@ -264,23 +263,8 @@ impl Client {
                            producer, or producer.idempotence.required=false on the topic";
             return Err(RequestError::new(ResponseError::PolicyViolation, message));
         }
-        let (shard_id, mut source) =
-            (target.get_placement().get_shard_id(partition), target.get_source(partition));
-        if target.is_fork() && !source.prefix.is_resolved() {
-            let (node, principal_key) = (self.node.clone(), self.principal.key);
-            let resolution = self.node.environment.spawn_with_handle(Pool::Fork, async move {
-                LogReader {
-                    node: &node,
-                    class: TrafficClass::Fork,
-                    principal_key,
-                    shard_id,
-                    source: Arc::new(source),
-                }
-                .resolve_source()
-                .await
-            });
-            source = finish_fork_work(fork_deadline, resolution).await?;
-        }
+        let shard_id = target.get_placement().get_shard_id(partition);
+        let source = sources.get_source(target, partition)?;
         let item = AppendItem::new(&source, target.get_catalog_index(), &batch);
         Ok(((self.principal.get_class(target), shard_id), item, batch))
     }

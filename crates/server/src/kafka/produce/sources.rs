@@ -1,0 +1,76 @@
+//! Resolves the timestamps of the fork prefixes that a Produce request appends to. Without a tail,
+//! each takes a cold read, and a request can name hundreds of partitions.
+
+use forklog_core::LogId;
+use forklog_core::shard::LogSource;
+use forklog_env::{HashMap, Pool};
+use forklog_kafka::protocol::messages::{ProduceRequest, TopicName};
+use futures::{StreamExt, stream};
+use tokio::sync::mpsc;
+use tokio::time::{Instant, sleep_until};
+
+use crate::error::Result;
+use crate::forks::Target;
+use crate::kafka::{Client, create_delay_error};
+use crate::node::TrafficClass;
+use crate::shards::LogReader;
+
+/// A lookup is up to three reads in a row. With many at once on a busy disk, none would finish in time.
+const MAX_CONCURRENT_LOOKUPS: usize = 4;
+
+#[derive(Default)]
+pub(super) struct ResolvedSources(HashMap<LogId, Result<LogSource>>);
+
+impl ResolvedSources {
+    /// Uses half of the time until `fork_deadline`. Only a tail remembers a lookup, so the appends
+    /// need the other half: otherwise a retry would repeat every read, and might never finish.
+    pub async fn look_up(
+        client: &Client,
+        request: &ProduceRequest,
+        topics: &[(TopicName, Result<Target>)],
+        fork_deadline: Instant,
+    ) -> Self {
+        let mut sources = Vec::new();
+        for (topic, (_, target)) in request.topic_data.iter().zip(topics) {
+            let Ok(target @ Target::Fork { .. }) = target else { continue };
+            for partition in
+                topic.partition_data.iter().flat_map(|data| target.check_partition(data.index))
+            {
+                let source = target.get_source(partition);
+                if !source.prefix.is_resolved() {
+                    sources.push((target.get_placement().get_shard_id(partition), source));
+                }
+            }
+        }
+        if sources.is_empty() {
+            return Self::default();
+        }
+        let (node, principal_key) = (client.node.clone(), client.principal.key);
+        let deadline = fork_deadline - (fork_deadline - Instant::now()) / 2;
+        let (sender, mut receiver) = mpsc::unbounded_channel();
+        // Lookups in progress at the deadline go on, so that a retry finds their blocks in the cache.
+        client.node.environment.spawn(Pool::Fork, async move {
+            let (node, sender) = (&node, &sender);
+            let resolve_source = |(shard_id, source): (_, LogSource)| async move {
+                if !sender.is_closed() {
+                    let (class, log_id, source) =
+                        (TrafficClass::Fork, source.log_id, source.into());
+                    let reader = LogReader { node, class, principal_key, shard_id, source };
+                    let _ = sender.send((log_id, reader.resolve_source().await));
+                }
+            };
+            stream::iter(sources).for_each_concurrent(MAX_CONCURRENT_LOOKUPS, resolve_source).await;
+        });
+        let results = stream::poll_fn(|context| receiver.poll_recv(context));
+        Self(results.take_until(sleep_until(deadline)).collect().await)
+    }
+
+    /// Fails with a retriable error if the lookup did not finish.
+    pub fn get_source(&self, target: &Target, partition: u32) -> Result<LogSource> {
+        let source = target.get_source(partition);
+        if source.prefix.is_resolved() {
+            return Ok(source);
+        }
+        self.0.get(&source.log_id).cloned().unwrap_or_else(|| Err(create_delay_error()))
+    }
+}
