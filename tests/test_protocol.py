@@ -1,7 +1,10 @@
 """Version negotiation, malformed requests, unsupported features and the group protocol."""
 
+import contextlib
 import select
 import struct
+from collections import Counter
+from pathlib import Path
 from typing import Any
 
 import pytest
@@ -15,7 +18,8 @@ from kafka.protocol.consumer import (
 from kafka.protocol.metadata import ApiVersionsRequest, ApiVersionsResponse
 
 from support.clients import ConfluentClient, make_values
-from support.raw import Connection, ErrorCode, RawClient, retry_request
+from support.cluster import Cluster
+from support.raw import Connection, ErrorCode, RawClient, build_metadata, retry_request
 from support.waiting import wait_until
 
 PRODUCE_KEY = 0
@@ -71,6 +75,30 @@ def test_malformed_request_closes_only_its_connection(
     assert connection.receive_frame() is None
     raw.append_values(topic, make_values("a", 3))
     assert other_connection.fetch_partition(topic, 0).high_watermark == 3
+
+
+def measure_cpu_ns(pid: int) -> Counter[str]:
+    """Returns the CPU time that each thread pool of a node has used."""
+    cpu_ns: Counter[str] = Counter()
+    for thread in Path(f"/proc/{pid}/task").iterdir():
+        with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+            pool = (thread / "comm").read_text().strip()
+            cpu_ns[pool] += int((thread / "schedstat").read_text().split()[0])
+    return cpu_ns
+
+
+def test_large_metadata_response_is_built_off_the_production_thread(
+    cluster: Cluster, confluent: ConfluentClient, raw: RawClient, name: str
+) -> None:
+    confluent.create_topic(name, 50_000)
+    connection, pid = raw.connect_node(1), cluster.nodes[1].pid
+    cpu_ns = measure_cpu_ns(pid)
+    for _ in range(20):
+        connection.send_requests(build_metadata(name))
+        assert len(connection.receive_frame()) > 1 << 20
+    cpu_ns = measure_cpu_ns(pid) - cpu_ns
+    confluent.delete_topic(name)
+    assert cpu_ns["production"] < cpu_ns["background"]
 
 
 def test_compaction_is_refused(confluent: ConfluentClient, name: str) -> None:

@@ -14,6 +14,7 @@ pub const FORK_EXPIRES_AT_MS: &str = "fork.expires.at.ms";
 pub const FORK_PROMOTE_ENABLE: &str = "fork.promote.enable";
 pub const RETENTION_MS: &str = "retention.ms";
 pub const RETENTION_BYTES: &str = "retention.bytes";
+pub const MAX_MESSAGE_BYTES: &str = "max.message.bytes";
 pub const PRODUCER_IDEMPOTENCE_REQUIRED: &str = "producer.idempotence.required";
 
 /// The length at which an error message truncates the input that it quotes.

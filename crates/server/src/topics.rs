@@ -5,7 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use forklog_api::{
-    FORK_PROMOTE_ENABLE, PRODUCER_IDEMPOTENCE_REQUIRED, RETENTION_BYTES, RETENTION_MS,
+    FORK_PROMOTE_ENABLE, MAX_MESSAGE_BYTES, PRODUCER_IDEMPOTENCE_REQUIRED, RETENTION_BYTES,
+    RETENTION_MS,
 };
 use forklog_core::TopicId;
 use forklog_core::catalog::{CatalogCommand, CatalogError, TopicConfig};
@@ -20,6 +21,8 @@ use crate::node::{Node, TrafficClass};
 
 const MAX_NAME_LENGTH: usize = 249;
 const MAX_PARTITION_COUNT: u32 = 100_000;
+/// The default and the highest value of `max.message.bytes`.
+pub(crate) const MAX_BATCH_BYTES: u32 = 16 << 20;
 const DELETION_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Kafka configs that have one possible value here. Any other value is refused, never ignored.
@@ -63,6 +66,15 @@ pub(crate) fn parse_boolean(name: &str, value: &str) -> Result<bool> {
     })
 }
 
+fn parse_batch_limit(value: &str) -> Result<u32> {
+    let limit = u32::try_from(parse_integer(MAX_MESSAGE_BYTES, value, 0)?).ok();
+    limit.filter(|limit| *limit <= MAX_BATCH_BYTES).ok_or_else(|| {
+        RequestError::invalid_config(format!(
+            "{MAX_MESSAGE_BYTES} must be at most {MAX_BATCH_BYTES}, but is {value:.40}"
+        ))
+    })
+}
+
 /// A `value` of `None` restores the default.
 fn set_config(config: &mut TopicConfig, name: &str, value: Option<&str>) -> Result<()> {
     match name {
@@ -81,6 +93,7 @@ fn set_config(config: &mut TopicConfig, name: &str, value: Option<&str>) -> Resu
             config.accepts_promotions =
                 value.map_or(Ok(false), |value| parse_boolean(name, value))?
         }
+        MAX_MESSAGE_BYTES => config.max_batch_bytes = value.map(parse_batch_limit).transpose()?,
         // A majority always syncs, which satisfies a lower minimum too.
         "min.insync.replicas" if value == Some("1") => {}
         _ => match FIXED_CONFIGS.iter().find(|(fixed_name, _)| *fixed_name == name) {

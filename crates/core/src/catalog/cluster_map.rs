@@ -17,6 +17,7 @@ pub struct TopicConfig {
     pub retention_bytes: Option<i64>,
     pub requires_idempotence: Option<bool>,
     pub accepts_promotions: bool,
+    pub max_batch_bytes: Option<u32>,
 }
 
 impl TopicConfig {

@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use forklog_api::{
     FORK_EXPIRES_AT_MS, FORK_LEASE_MS, FORK_MODE, FORK_OFFSETS, FORK_PARENT, FORK_PARTITIONS,
-    FORK_PROMOTE_ENABLE, ForkSummary, PRODUCER_IDEMPOTENCE_REQUIRED, RETENTION_BYTES, RETENTION_MS,
-    format_fork_offsets, format_partitions,
+    FORK_PROMOTE_ENABLE, ForkSummary, MAX_MESSAGE_BYTES, PRODUCER_IDEMPOTENCE_REQUIRED,
+    RETENTION_BYTES, RETENTION_MS, format_fork_offsets, format_partitions,
 };
 use forklog_core::fork::ForkDescriptor;
 use forklog_kafka::protocol::ResponseError;
@@ -96,7 +96,12 @@ async fn describe_topic(
             idempotence.is_none(),
             target.is_fork(),
         ),
-        create_entry("max.message.bytes", get_max_batch_size(&target), true, true),
+        create_entry(
+            MAX_MESSAGE_BYTES,
+            get_max_batch_size(&target),
+            !matches!(&target, Target::Topic(topic) if topic.config.max_batch_bytes.is_some()),
+            target.is_fork(),
+        ),
     ];
     entries.extend(FIXED_CONFIGS.map(|(name, value)| create_entry(name, value, true, true)));
     match &target {

@@ -14,6 +14,7 @@ use forklog_kafka::protocol::messages::{
 };
 use forklog_kafka::wire::{OutputBuffer, encode_response};
 
+use super::authorized_operations::{get_cluster_operations, get_topic_operations};
 use super::{Client, finish_fork_work};
 use crate::cluster::ClusterView;
 use crate::controller::{ControllerRequest, TopicKey};
@@ -118,6 +119,9 @@ impl Client {
                 Some(TopicName(self.principal.get_visible_name(target).to_owned().into())),
                 self.encode_topic_id(target.get_id()),
             );
+            if request.include_topic_authorized_operations {
+                topic.topic_authorized_operations = get_topic_operations(&self.principal, target);
+            }
             partition_count = MAX_RESPONSE_PARTITIONS
                 .saturating_add(1)
                 .min(partition_count + target.get_placement().partition_count);
@@ -132,6 +136,9 @@ impl Client {
             // Every node accepts the requests that clients send to the controller.
             .with_controller_id(BrokerId(self.node.config.node_id as i32))
             .with_topics(topics);
+        if request.include_cluster_authorized_operations {
+            response.cluster_authorized_operations = get_cluster_operations(&self.principal);
+        }
         let (map, view) = (self.node.map.load_full(), self.node.gossip.get_view().clone());
         let encode = async move {
             for (index, target) in &targets {
@@ -162,7 +169,11 @@ impl Client {
                     "the controller has no listener; use bootstrap.servers".into(),
                 ));
         }
-        DescribeClusterResponse::default()
+        let mut response = DescribeClusterResponse::default();
+        if request.include_cluster_authorized_operations {
+            response.cluster_authorized_operations = get_cluster_operations(&self.principal);
+        }
+        response
             .with_cluster_id(self.node.config.cluster_id.clone().into())
             .with_controller_id(BrokerId(self.node.config.node_id as i32))
             .with_brokers(super::describe_brokers!(self, DescribeClusterBroker, with_broker_id))

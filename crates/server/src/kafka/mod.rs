@@ -1,5 +1,6 @@
 //! The Kafka protocol.
 
+mod authorized_operations;
 mod configs;
 mod connection;
 mod dispatch;

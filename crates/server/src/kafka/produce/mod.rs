@@ -29,10 +29,14 @@ use super::connection::{Connection, Outcome, decode_supported};
 use crate::error::{RequestError, Result};
 use crate::forks::{Access, Target};
 use crate::node::TrafficClass;
+use crate::topics::MAX_BATCH_BYTES;
 
 /// A fork's entry shares a group commit with production, so it has Kafka's default limit.
 pub(super) fn get_max_batch_size(target: &Target) -> usize {
-    if target.is_fork() { 1_048_588 } else { 16 << 20 }
+    match target {
+        Target::Topic(topic) => topic.config.max_batch_bytes.unwrap_or(MAX_BATCH_BYTES) as usize,
+        Target::Fork { .. } => 1_048_588,
+    }
 }
 
 /// A request's fork batches start a new entry past this size.
