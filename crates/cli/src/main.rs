@@ -8,6 +8,7 @@ mod dev;
 mod fork;
 mod fork_diff;
 mod fork_tree;
+mod group;
 mod mcp;
 mod output;
 mod process;
@@ -54,6 +55,8 @@ enum Command {
     Topic(ClientCommand<topic::TopicArguments>),
     /// Create, inspect, renew and drop forks
     Fork(ClientCommand<fork::ForkArguments>),
+    /// Inspect consumer groups, and change their offsets
+    Group(ClientCommand<group::GroupArguments>),
     /// Append the lines of standard input to a topic or fork
     Produce(ClientCommand<produce::ProduceArguments>),
     /// Print the records of a topic or fork
@@ -94,6 +97,7 @@ fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Server(arguments) => server::run_server(arguments),
         Command::Topic(command) => command.run_with(topic::run_topic),
         Command::Fork(command) => command.run_with(fork::run_fork),
+        Command::Group(command) => command.run_with(group::run_group),
         Command::Produce(command) => command.run_with(produce::run_produce),
         Command::Consume(command) => command.run_with(consume::run_consume),
         Command::Cluster(command) => command.run_with(cluster::run_cluster),

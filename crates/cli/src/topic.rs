@@ -3,8 +3,10 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use anyhow::{Context, bail, ensure};
-use forklog_api::{FORK_PARENT, RETENTION_BYTES, RETENTION_MS, parse_fork_offsets};
+use anyhow::{Context, anyhow, bail, ensure};
+use forklog_api::{
+    FORK_PARENT, RETENTION_BYTES, RETENTION_MS, parse_fork_offsets, parse_partitions,
+};
 use forklog_client::{Client, OffsetQuery, ResponseError, TopicPartition};
 use futures::future::try_join_all;
 use serde_json::json;
@@ -262,6 +264,34 @@ async fn delete_records(
             start_offsets.iter().map(|(index, start)| [index.to_string(), start.to_string()]);
         format_table(["PARTITION", "START"], rows)
     })
+}
+
+/// Parses the value of `--partitions`, whose default is all partitions of `name`.
+pub async fn select_partitions(
+    client: &Client,
+    name: &str,
+    text: Option<&str>,
+) -> anyhow::Result<Vec<u32>> {
+    let partition_count = client.get_topic_metadata(name).await?.partitions.len() as u32;
+    match text {
+        Some(text) => parse_partitions(text, partition_count)
+            .map_err(|error| anyhow!("--partitions: {error}")),
+        None => Ok((0..partition_count).collect()),
+    }
+}
+
+/// Returns `offset` if a consumer can start at it.
+pub fn check_offset_range(
+    partition: &TopicPartition,
+    offset: i64,
+    range: &Range<i64>,
+) -> anyhow::Result<i64> {
+    let Range { start, end } = *range;
+    ensure!(
+        (start..=end).contains(&offset),
+        "offset {offset} is outside {partition}, which starts at {start} and ends at {end}"
+    );
+    Ok(offset)
 }
 
 /// Returns the start and end offset of each of `partitions`.

@@ -2,6 +2,8 @@
 
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
+use forklog_client::StartOffset;
+
 /// The value of a topic config that has no limit.
 const UNLIMITED: i64 = -1;
 
@@ -41,6 +43,15 @@ fn is_unlimited(text: &str) -> bool {
 /// Parses epoch milliseconds, an RFC 3339 time, or a time before now such as `-2h`.
 pub fn parse_time_ms(text: &str) -> Result<i64, String> {
     forklog_api::parse_time(text, get_wall_time_ms())
+}
+
+pub fn parse_start_offset(text: &str) -> Result<StartOffset, &'static str> {
+    match (text, text.parse()) {
+        ("start" | "beginning" | "earliest", _) => Ok(StartOffset::Earliest),
+        ("end" | "latest", _) => Ok(StartOffset::Latest),
+        (_, Ok(offset @ 0..)) => Ok(StartOffset::Offset(offset)),
+        _ => Err("expected start, end or an offset"),
+    }
 }
 
 pub fn parse_assignment(text: &str) -> Result<(String, String), String> {

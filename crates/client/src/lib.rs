@@ -42,7 +42,10 @@ mod group;
 mod producer;
 mod topic_partition;
 
-pub use client::{Client, ConfigEntry, ForkOptions, PartitionMetadata, TopicMetadata};
+pub use client::{
+    Client, ConfigEntry, ForkOptions, GroupDescription, GroupListing, GroupMember,
+    PartitionMetadata, TopicMetadata,
+};
 pub use config::ClientConfig;
 pub use connection::{
     Connection, FetchOptions, FetchedRecords, ListedOffset, OffsetQuery, ProducerIdentity,

@@ -6,14 +6,14 @@ mod printer;
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use anyhow::{Context, anyhow, ensure};
-use forklog_api::{parse_fork_offsets, parse_partitions};
+use anyhow::{Context, ensure};
+use forklog_api::parse_fork_offsets;
 use forklog_client::{Assignment, Client, Consumer, ConsumerConfig, StartOffset, TopicPartition};
 use tokio::time::timeout;
 
 use crate::output::Output;
-use crate::topic::fetch_offset_ranges;
-use crate::values::parse_time_ms;
+use crate::topic::{check_offset_range, fetch_offset_ranges, select_partitions};
+use crate::values::{parse_start_offset, parse_time_ms};
 use printer::{PrintOptions, RecordPrinter};
 
 #[derive(clap::Args)]
@@ -61,26 +61,13 @@ impl ConsumeArguments {
     }
 }
 
-fn parse_start_offset(text: &str) -> Result<StartOffset, &'static str> {
-    match (text, text.parse()) {
-        ("start" | "beginning" | "earliest", _) => Ok(StartOffset::Earliest),
-        ("end" | "latest", _) => Ok(StartOffset::Latest),
-        (_, Ok(offset @ 0..)) => Ok(StartOffset::Offset(offset)),
-        _ => Err("expected start, end or an offset"),
-    }
-}
-
 pub async fn run_consume(
     arguments: ConsumeArguments,
     client: &Client,
     output: &mut Output,
 ) -> anyhow::Result<()> {
-    let partition_count = client.get_topic_metadata(&arguments.name).await?.partitions.len() as u32;
-    let partitions = match &arguments.partitions {
-        Some(text) => parse_partitions(text, partition_count)
-            .map_err(|error| anyhow!("--partitions: {error}"))?,
-        None => (0..partition_count).collect(),
-    };
+    let partitions =
+        select_partitions(client, &arguments.name, arguments.partitions.as_deref()).await?;
     let ranges = fetch_offset_ranges(client, &arguments.name, &partitions).await?;
     let mut printer = RecordPrinter::new(&arguments.print_options, output);
     match &arguments.group_id {
@@ -131,12 +118,7 @@ fn create_assignments(
         let start =
             offsets.get(index).copied().map_or(arguments.get_default_start(), StartOffset::Offset);
         if let StartOffset::Offset(offset) = start {
-            ensure!(
-                (range.start..=range.end).contains(&offset),
-                "offset {offset} is outside {partition}, which starts at {} and ends at {}",
-                range.start,
-                range.end
-            );
+            check_offset_range(&partition, offset, range)?;
         }
         Ok(Assignment { partition, start, end_offset: arguments.until_end.then_some(range.end) })
     };

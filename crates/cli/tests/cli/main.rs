@@ -4,6 +4,7 @@ mod commands;
 mod demo;
 mod dev;
 mod fork_model;
+mod groups;
 mod server;
 mod support;
 mod verify;

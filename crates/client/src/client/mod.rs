@@ -1,6 +1,7 @@
 //! The cluster-level client: connections, metadata and operations with retries.
 
 mod admin;
+mod groups;
 mod liveness;
 mod metadata;
 mod offsets;
@@ -17,6 +18,7 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 
 pub use admin::{ConfigEntry, ForkOptions};
+pub use groups::{GroupDescription, GroupListing, GroupMember};
 pub use metadata::{PartitionMetadata, TopicMetadata};
 pub(crate) use offsets::{Membership, commit_offsets, fetch_offsets};
 pub(crate) use retry::Retry;

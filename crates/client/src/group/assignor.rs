@@ -32,7 +32,7 @@ pub(super) fn encode_assignment(partitions: &[TopicPartition]) -> Result<Bytes> 
     encode_message(&ConsumerProtocolAssignment::default().with_assigned_partitions(topics))
 }
 
-pub(super) fn decode_assignment(bytes: Bytes) -> Result<Vec<TopicPartition>> {
+pub(crate) fn decode_assignment(bytes: Bytes) -> Result<Vec<TopicPartition>> {
     if bytes.is_empty() {
         return Ok(Vec::new());
     }

@@ -10,6 +10,7 @@ use forklog_env::Pool;
 use futures::future::RemoteHandle;
 use tokio::sync::{mpsc, oneshot};
 
+pub(crate) use self::assignor::decode_assignment;
 use crate::consumer::Receiver;
 use crate::{
     Client, ClientError, ConsumerConfig, ConsumerError, FetchedRecords, Result, StartOffset,
