@@ -61,11 +61,11 @@ class Cluster:
             for node in description["nodes"]
         }
 
-    def kill_nodes(self, node_ids: Iterable[int]) -> None:
-        """Sends SIGKILL to the nodes, and waits until they have exited."""
+    def kill_nodes(self, node_ids: Iterable[int], signal_number: int = signal.SIGKILL) -> None:
+        """Sends the signal to the nodes, and waits until they have exited."""
         nodes = [self.nodes[node_id] for node_id in node_ids]
         for node in nodes:
-            os.kill(node.pid, signal.SIGKILL)
+            os.kill(node.pid, signal_number)
         wait_until(lambda: not any(node.is_running() for node in nodes), "nodes to exit")
 
     def restart_nodes(self, node_ids: Iterable[int]) -> None:
@@ -76,6 +76,13 @@ class Cluster:
             node.process = start_process(node.command, log_path)
             node.pid = node.process.pid
         wait_until(lambda: all(node.is_ready() for node in nodes), "restarted nodes to be ready")
+
+    def kill_restarted_nodes(self) -> None:
+        """Ends the processes that `forklog dev` does not know."""
+        for node in self.nodes.values():
+            if node.process:
+                node.process.kill()
+                node.process.wait()
 
 
 def start_process(command: list[str], log_path: Path) -> subprocess.Popen[bytes]:
@@ -114,18 +121,15 @@ def run_cluster(directory: Path, settings: Iterable[str] = ()) -> Iterator[Clust
             raise RuntimeError(f"forklog dev exited: {log_path.read_text()}")
         return (data_directory / "cluster.json").exists()
 
-    nodes: Iterable[Node] = []
+    cluster = None
     try:
         wait_until(is_ready, "cluster.json")
         cluster = Cluster(data_directory)
-        nodes = cluster.nodes.values()
         yield cluster
     finally:
-        for node in nodes:
-            if node.process:
-                node.process.kill()
-                node.process.wait()
+        if cluster:
+            cluster.kill_restarted_nodes()
         process.terminate()
         process.wait(TIMEOUT_S)
-        for node in nodes:
+        for node in cluster.nodes.values() if cluster else []:
             shutil.rmtree(node.data_dir)

@@ -1,0 +1,134 @@
+# Prometheus alert rules. They expect one scrape job for each cluster, with a name that starts with
+# `forklog`. docs/operations.md has the procedures.
+groups:
+  - name: forklog-availability
+    rules:
+      - alert: ForklogShardsWithoutLeader
+        # The median, so that one node that is cut off does not report all shards.
+        expr: quantile by (job) (0.5, forklog_leaderless_shards) > 0
+        for: 15s
+        labels: {severity: critical}
+        annotations:
+          summary: "Shards have no leader, so their partitions refuse appends and reads."
+          action: "Run `forklog cluster status`, and start the nodes that it names."
+      - alert: ForklogDiskFull
+        expr: forklog_disk_full == 1
+        labels: {severity: critical}
+        annotations:
+          summary: "The disk of {{ $labels.instance }} is full, so it refuses production appends."
+          action: "Drop forks, shorten retention or add space."
+      - alert: ForklogProductionAppendsFail
+        # A change of leader causes NotLeaderOrFollower, which clients retry.
+        expr: >
+          sum by (job, error)
+          (rate(forklog_production_append_errors_total{error!="NotLeaderOrFollower"}[1m])) > 1
+        for: 3m
+        labels: {severity: critical}
+        annotations:
+          summary: "Production appends fail with {{ $labels.error }}."
+          action: "Look the error up in docs/kafka-clients.md."
+      - alert: ForklogProductionAppendsSlow
+        expr: >
+          histogram_quantile(0.99, rate(forklog_production_append_seconds_bucket[5m])) > 0.032
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "The p99 of production appends on {{ $labels.instance }} is above 32 ms."
+          action: "Compare the WAL sync latency, CPU and network of the node and its followers."
+      - alert: ForklogControllerWithoutLeader
+        expr: max by (job) (forklog_controller_has_leader) == 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "The controller has no leader: forks, retention and repair have stopped."
+          action: "Start the controller's voters before the disks fill."
+
+  - name: forklog-redundancy
+    rules:
+      - alert: ForklogNodeDown
+        expr: up{job=~"forklog.*"} == 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} does not answer."
+          action: "Start or replace the node, and stop no other until then."
+      - alert: ForklogNodeCutOff
+        expr: 2 * forklog_live_nodes <= forklog_member_nodes
+        for: 30s
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} hears from no majority of the nodes."
+          action: "Check the network to the other nodes' peer_address."
+      - alert: ForklogShardsUnderReplicated
+        expr: sum by (job) (forklog_under_replicated_shards) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} shards have a replica that is not in sync."
+          action: "Run `forklog cluster status`, and stop no other node."
+      - alert: ForklogSegmentsDamaged
+        expr: forklog_damaged_segments > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has damaged segments that no peer has replaced."
+          action: "Check its disk, and start the nodes that are down."
+      - alert: ForklogLeadershipUnstable
+        # A rolling restart moves each leadership twice.
+        expr: >
+          sum by (job) (increase(forklog_gained_leaderships_total[15m]))
+          > 4 * sum by (job) (forklog_leaders)
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Shards change their leader more than four times in 15 minutes."
+          action: "Look for pauses and packet loss, or raise election_timeout_ms."
+      - alert: ForklogClockOffset
+        expr: abs(forklog_clock_offset_seconds) > 2
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The clock of {{ $labels.instance }} differs from the cluster's."
+          action: "Check its time synchronization."
+      - alert: ForklogMixedReleases
+        expr: count by (job) (count by (job, version) (forklog_build_info)) > 1
+        for: 4h
+        labels: {severity: warning}
+        annotations:
+          summary: "Nodes run different releases."
+          action: "Finish or undo the upgrade."
+
+  - name: forklog-capacity
+    rules:
+      - alert: ForklogWalSyncsSlow
+        expr: rate(forklog_wal_sync_seconds_total[5m]) / rate(forklog_wal_syncs_total[5m]) > 0.01
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "A WAL sync on {{ $labels.instance }} takes more than 10 ms on average."
+          action: "Check the disk and its other users."
+      - alert: ForklogForksRefused
+        expr: forklog_pin_budget_exhausted == 1 or forklog_memory_exhausted == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} lacks disk space or memory, so forks are refused."
+          action: "Run `forklog fork usage`, and drop forks or add capacity."
+      - alert: ForklogConsumerLagGrowing
+        # A group's series moves to another node with its coordinator.
+        expr: >
+          max by (job, group, topic) (forklog_consumer_lag_records) > 100000
+          and max by (job, group, topic) (forklog_consumer_lag_records)
+          > max by (job, group, topic) (forklog_consumer_lag_records offset 10m)
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "The group {{ $labels.group }} keeps falling behind {{ $labels.topic }}."
+          action: "Run `forklog group describe`."
+      - alert: ForklogFileDescriptorsScarce
+        expr: process_open_fds{job=~"forklog.*"} / process_max_fds > 0.8
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} uses more than 80% of its file descriptors."
+          action: "Raise LimitNOFILE."
