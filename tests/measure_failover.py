@@ -128,8 +128,9 @@ def main() -> None:
     ConfluentClient(cluster.bootstrap_servers).create_topic(topic, PARTITION_COUNT)
     config = {"bootstrap.servers": cluster.bootstrap_servers, "log_level": "0"}
     load = Load(topic, config | dict(setting.split("=", 1) for setting in arguments.settings))
-    with ThreadPoolExecutor() as executor, contextlib.ExitStack() as cleanup:
+    with contextlib.ExitStack() as cleanup:
         cleanup.callback(cluster.kill_restarted_nodes)
+        executor = cleanup.enter_context(ThreadPoolExecutor())
         cleanup.callback(load.stop_event.set)
         tasks = [executor.submit(task) for task in (load.produce_records, load.consume_records)]
         results = measure_steps(cluster, load, arguments.faults.split(","))

@@ -300,6 +300,9 @@ impl<M: StateMachine> Replicas<M> {
                 self.inbound_links.insert(peer, (generation, close));
                 let _ = reply.send((generation, self.witnesses.positions.get(&peer).copied()));
             }
+            LinkEvent::Closed { peer } => {
+                self.replicas.values_mut().for_each(|replica| replica.advance_election(peer));
+            }
             LinkEvent::Frame { peer, generation, frame } => {
                 // A frame of the peer's previous boot may acknowledge entries that it has lost.
                 if self.inbound_links.get(&peer).is_some_and(|(current, _)| *current == generation)

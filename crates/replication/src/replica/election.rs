@@ -41,6 +41,15 @@ impl<M: StateMachine> Replica<M> {
         self.election_deadline = contact_time + self.draw_delay(context, 100 + 25 * rank, 15);
     }
 
+    /// Campaigns as soon as the other followers' promises have ended, if `lost_peer` is the leader.
+    /// Should it be alive, its next message restores the deadline.
+    pub(crate) fn advance_election(&mut self, lost_peer: NodeId) {
+        if self.raft.raft.leader_id == u64::from(lost_peer) {
+            let margin = self.options.election_timeout - self.get_promise_duration();
+            self.election_deadline -= margin * 9 / 10;
+        }
+    }
+
     pub(crate) fn tick(&mut self, context: &mut Context) {
         self.is_poll_required = true;
         self.tick_raft(context);

@@ -39,6 +39,10 @@ pub(crate) enum LinkEvent {
         reply: oneshot::Sender<(u64, Option<DiskPosition>)>,
         close: oneshot::Sender<()>,
     },
+    /// The peer has closed its current inbound connection, as the end of its process does.
+    Closed {
+        peer: NodeId,
+    },
     Frame {
         peer: NodeId,
         generation: u64,
@@ -228,7 +232,7 @@ pub(crate) async fn serve_inbound_link(
                 .send(LinkEvent::Frame { peer, generation, frame: RaftFrame::decode(&frame)? })
                 .await;
         }
-        Ok(())
+        io::Result::Ok(())
     };
     let send_keepalives = async {
         let mut output = OutputBuffer::default();
@@ -238,10 +242,12 @@ pub(crate) async fn serve_inbound_link(
             output.write_to(&mut writer).await?;
         }
     };
-    tokio::select! {
+    let result = tokio::select! {
         biased;
+        _ = closed => return Ok(()),
         result = read_frames => result,
         result = send_keepalives => result,
-        _ = closed => Ok(()),
-    }
+    };
+    let _ = events.send(LinkEvent::Closed { peer }).await;
+    result
 }

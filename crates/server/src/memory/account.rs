@@ -5,7 +5,6 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use forklog_core::catalog::Catalog;
-use forklog_replication::Priority;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::registry::Registry;
@@ -31,13 +30,9 @@ impl Component {
 
 pub(super) async fn measure_metadata(node: Arc<Node>) {
     loop {
-        let mut log_bytes = 0;
-        for &shard_id in node.shards.get_status().keys() {
-            let estimate = node.access_shard(Priority::Low, shard_id, |machine| {
-                machine.shard.estimate_log_bytes()
-            });
-            log_bytes += estimate.await.unwrap_or(0);
-        }
+        let estimates =
+            node.access_local_shards(|machine| machine.shard.estimate_log_bytes()).await;
+        let log_bytes = estimates.iter().map(|(_, byte_count)| byte_count).sum();
         node.memory.record(Component::ShardLogs, log_bytes);
         if let Some(controller) = &node.controller {
             node.memory.record(

@@ -6,7 +6,6 @@ use std::time::Duration;
 
 use forklog_core::catalog::ClusterMap;
 use forklog_core::shard::Shard;
-use forklog_replication::Priority;
 use tokio::time::sleep;
 
 use crate::cluster::DiskReport;
@@ -30,9 +29,21 @@ struct Usage {
 }
 
 impl Usage {
-    fn add_shard(mut self, shard: &Shard, map: &ClusterMap, horizon_ms: i64) -> Self {
-        self.segment_bytes += shard.get_segment_bytes();
-        self.catalog_index = self.catalog_index.max(shard.get_min_catalog_index());
+    fn merge(self, other: Self) -> Self {
+        Self {
+            segment_bytes: self.segment_bytes + other.segment_bytes,
+            retained_bytes: self.retained_bytes + other.retained_bytes,
+            expiring_bytes: self.expiring_bytes + other.expiring_bytes,
+            catalog_index: self.catalog_index.max(other.catalog_index),
+        }
+    }
+
+    fn measure_shard(shard: &Shard, map: &ClusterMap, horizon_ms: i64) -> Self {
+        let mut usage = Self {
+            segment_bytes: shard.get_segment_bytes(),
+            catalog_index: shard.get_min_catalog_index(),
+            ..Self::default()
+        };
         for topic in map.iter_topics() {
             let expiry_ms =
                 match (topic.config.get_retention_bytes(), topic.config.get_retention_ms()) {
@@ -41,26 +52,22 @@ impl Usage {
                     (None, None) => i64::MIN,
                 };
             for (_, log) in shard.get_logs(topic.placement.root_id) {
-                self.retained_bytes += log.count_retained_bytes(i64::MAX);
-                self.expiring_bytes += log.count_retained_bytes(expiry_ms);
+                usage.retained_bytes += log.count_retained_bytes(i64::MAX);
+                usage.expiring_bytes += log.count_retained_bytes(expiry_ms);
             }
         }
-        self
+        usage
     }
 }
 
 async fn create_report(node: &Node) -> Option<DiskReport> {
     let horizon_ms = node.gossip.get_view().clock.get_time_ms() + node.config.max_fork_lease_ms;
-    let mut usage = Usage::default();
-    for &shard_id in node.shards.get_status().keys() {
-        let map = node.map.load_full();
-        usage = node
-            .access_shard(Priority::Low, shard_id, move |machine| {
-                usage.add_shard(&machine.shard, &map, horizon_ms)
-            })
-            .await
-            .ok()?;
-    }
+    let map = node.map.load_full();
+    let measure_shard = move |machine: &mut super::ShardMachine| {
+        Usage::measure_shard(&machine.shard, &map, horizon_ms)
+    };
+    let usages = node.access_local_shards(measure_shard).await.into_iter();
+    let usage = usages.map(|(_, usage)| usage).fold(Usage::default(), Usage::merge);
     node.gossip.shard_catalog_index.fetch_max(usage.catalog_index, Ordering::Relaxed);
     let statistics = node.shards.get_statistics();
     let used_bytes = usage.segment_bytes + statistics.wal_bytes.load(Ordering::Relaxed);

@@ -55,6 +55,24 @@ impl Node {
         })
     }
 
+    /// Runs `access` on each local replica at low priority. The calls are queued together, so a
+    /// periodic task wakes the replication thread once and not once for each shard.
+    pub async fn access_local_shards<T: Send + 'static>(
+        &self,
+        access: impl FnOnce(&mut ShardMachine) -> T + Clone + Send + 'static,
+    ) -> Vec<(ShardId, T)> {
+        let start_call =
+            |&shard_id| (shard_id, self.access_shard(Priority::Low, shard_id, access.clone()));
+        let calls: Vec<_> = self.shards.get_status().keys().map(start_call).collect();
+        let mut results = Vec::with_capacity(calls.len());
+        // They finish in order, so waiting for the last one first saves this task's wake-ups too.
+        for (shard_id, call) in calls.into_iter().rev() {
+            results.extend(call.await.ok().map(|result| (shard_id, result)));
+        }
+        results.reverse();
+        results
+    }
+
     /// Commits `command` in a shard that this node leads.
     pub async fn commit_to_shard(
         &self,

@@ -74,18 +74,15 @@ async fn reconcile_shard(node: Arc<Node>, shard_id: ShardId) {
 pub(super) async fn free_dead_chunks(node: Arc<Node>) {
     loop {
         sleep(PASS_INTERVAL).await;
-        for shard_id in list_local_shards(&node) {
-            let take_work = |machine: &mut ShardMachine| {
-                let seal_indexes: Vec<_> =
-                    std::iter::from_fn(|| machine.shard.pop_shrunk_segment(machine.durable_index))
-                        .collect();
-                (std::mem::take(&mut machine.is_reconciliation_due), seal_indexes)
-            };
-            let Ok((is_reconciliation_due, seal_indexes)) =
-                node.access_shard(Priority::Low, shard_id, take_work).await
-            else {
-                continue;
-            };
+        let take_work = |machine: &mut ShardMachine| {
+            let seal_indexes: Vec<_> =
+                std::iter::from_fn(|| machine.shard.pop_shrunk_segment(machine.durable_index))
+                    .collect();
+            (std::mem::take(&mut machine.is_reconciliation_due), seal_indexes)
+        };
+        for (shard_id, (is_reconciliation_due, seal_indexes)) in
+            node.access_local_shards(take_work).await
+        {
             if is_reconciliation_due {
                 node.environment
                     .spawn(forklog_env::Pool::Background, reconcile_shard(node.clone(), shard_id));
