@@ -29,10 +29,22 @@ pub struct NodeConfig {
     /// The address that clients are told to connect to. Required if `kafka_address` is a wildcard.
     pub advertised_kafka_address: Option<String>,
     pub peer_address: String,
+    /// The address that peers are told to connect to. Required to join if `peer_address` is a wildcard.
+    pub advertised_peer_address: Option<String>,
     pub http_address: String,
-    /// The nodes that form the cluster, the same on all of them. Empty means this node alone.
+    /// The nodes that form the cluster, the same on all of them. Empty means this node alone, unless it
+    /// has `seed_addresses`.
     pub initial_nodes: Vec<InitialNode>,
+    /// Peer addresses of members of the cluster that this node joins.
+    pub seed_addresses: Vec<String>,
     pub rack: Option<String>,
+    /// For how long a node is down before its replicas are rebuilt on others.
+    pub rebuild_timeout_ms: u64,
+    /// MiB a second that a node sends, and that it receives, for replicas that move.
+    pub move_rate_mb: u64,
+    pub balancing_enabled: bool,
+    /// The time over which a shard's append rate is averaged for balancing.
+    pub load_window_ms: u64,
     pub memory_limit_mb: u64,
     pub disk_limit_mb: Option<u64>,
     pub production_threads: usize,
@@ -65,8 +77,14 @@ impl Default for NodeConfig {
             advertised_kafka_address: None,
             peer_address: "127.0.0.1:9094".into(),
             http_address: "127.0.0.1:9093".into(),
+            advertised_peer_address: None,
             initial_nodes: Vec::new(),
+            seed_addresses: Vec::new(),
             rack: None,
+            rebuild_timeout_ms: 300_000,
+            move_rate_mb: 64,
+            balancing_enabled: true,
+            load_window_ms: 600_000,
             memory_limit_mb: 1024,
             disk_limit_mb: None,
             production_threads: 1,
@@ -90,13 +108,19 @@ impl NodeConfig {
         self.advertised_kafka_address.as_deref().unwrap_or(&self.kafka_address)
     }
 
-    /// Returns `initial_nodes` sorted by ID, or this node alone if it is empty.
+    pub fn get_advertised_peer_address(&self) -> &str {
+        let own_entry = self.initial_nodes.iter().find(|node| node.node_id == self.node_id);
+        let address = self.advertised_peer_address.as_ref();
+        address.or(own_entry.map(|node| &node.peer_address)).unwrap_or(&self.peer_address)
+    }
+
+    /// Returns `initial_nodes` sorted by ID, or this node alone if it has neither those nor seeds.
     pub fn get_initial_nodes(&self) -> Vec<InitialNode> {
         let mut nodes = self.initial_nodes.clone();
-        if nodes.is_empty() {
+        if nodes.is_empty() && self.seed_addresses.is_empty() {
             nodes.push(InitialNode {
                 node_id: self.node_id,
-                peer_address: self.peer_address.clone(),
+                peer_address: self.get_advertised_peer_address().into(),
             });
         }
         nodes.sort_by_key(|node| node.node_id);
@@ -118,6 +142,7 @@ impl NodeConfig {
         self.validate_numbers()?;
         self.validate_addresses()?;
         self.validate_initial_nodes()?;
+        self.validate_seeds()?;
         let is_empty_by_key = [
             ("cluster_id", self.cluster_id.is_empty()),
             ("data_dir", self.data_dir.as_os_str().is_empty()),
@@ -147,6 +172,9 @@ impl NodeConfig {
             self.group_consumer_heartbeat_interval_ms,
             10..=session_timeout_ms / 2,
         )?;
+        check_range("rebuild_timeout_ms", self.rebuild_timeout_ms, 1000..=MAX_DURATION_MS)?;
+        check_range("move_rate_mb", self.move_rate_mb, 1..=1 << 20)?;
+        check_range("load_window_ms", self.load_window_ms, 1000..=MAX_DURATION_MS)?;
         check_range("max_fork_lease_ms", self.max_fork_lease_ms, 1..=MAX_DURATION_MS as i64)?;
         check_range("scrub_interval_ms", self.scrub_interval_ms, 1..=MAX_DURATION_MS)
     }
@@ -170,6 +198,19 @@ impl NodeConfig {
                 .map_err(|error| format!("advertised_kafka_address: {error}")),
             None => check_connectable(&self.kafka_address)
                 .map_err(|error| format!("kafka_address: {error}; set advertised_kafka_address")),
+        }
+    }
+
+    fn validate_seeds(&self) -> Result<(), String> {
+        for address in &self.seed_addresses {
+            check_connectable(address).map_err(|error| format!("seed_addresses: {error}"))?;
+        }
+        match &self.advertised_peer_address {
+            Some(address) => check_connectable(address)
+                .map_err(|error| format!("advertised_peer_address: {error}")),
+            None if self.seed_addresses.is_empty() => Ok(()),
+            None => check_connectable(self.get_advertised_peer_address())
+                .map_err(|error| format!("peer_address: {error}; set advertised_peer_address")),
         }
     }
 

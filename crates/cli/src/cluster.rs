@@ -1,9 +1,10 @@
 //! `forklog cluster`.
 
-use forklog_api::{ClusterStatus, Health};
+use forklog_api::{ClusterStatus, Health, NodeState};
 use forklog_client::Client;
 
 use crate::connection::execute_admin;
+use crate::membership::{MembershipCommand, run_membership};
 use crate::output::{Output, format_fields, format_list, format_optional, format_table};
 use crate::values::format_size;
 
@@ -25,6 +26,8 @@ enum ClusterCommand {
         #[arg(long = "check")]
         requires_health: bool,
     },
+    #[command(flatten)]
+    Membership(MembershipCommand),
 }
 
 pub async fn run_cluster(
@@ -32,7 +35,14 @@ pub async fn run_cluster(
     client: &Client,
     output: &mut Output,
 ) -> anyhow::Result<()> {
-    let ClusterCommand::Status { includes_shards, requires_health } = arguments.command;
+    let (includes_shards, requires_health) = match arguments.command {
+        ClusterCommand::Status { includes_shards, requires_health } => {
+            (includes_shards, requires_health)
+        }
+        ClusterCommand::Membership(command) => {
+            return run_membership(command, client, output).await;
+        }
+    };
     let status = execute_admin!(client, ClusterStatus)?;
     output.print_result(&status, || {
         let mut sections = vec![format_summary(&status), format_nodes(&status)];
@@ -59,6 +69,7 @@ fn format_summary(status: &ClusterStatus) -> String {
         ("Controller leader", format_optional(status.controller_leader)),
         ("Nodes", format!("{alive_count} of {} alive", status.nodes.len())),
         ("Shards", format!("{led_count} of {} with a leader", status.shards.len())),
+        ("Moving", format!("{} groups", status.moves.len())),
         ("Topics", status.topic_count.to_string()),
         ("Forks", status.fork_count.to_string()),
     ])
@@ -70,7 +81,10 @@ fn format_nodes(status: &ClusterStatus) -> String {
             node.node_id.to_string(),
             node.kafka_address.clone(),
             format_optional(node.rack.as_ref()),
-            if node.is_alive { "alive" } else { "down" }.into(),
+            match (if node.is_alive { "alive" } else { "down" }, node.state) {
+                (liveness, NodeState::Active) => liveness.into(),
+                (liveness, state) => format!("{liveness}, {state}"),
+            },
             node.release.clone(),
             node.leader_count.to_string(),
             node.replica_count.to_string(),

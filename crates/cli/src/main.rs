@@ -10,6 +10,7 @@ mod fork_diff;
 mod fork_tree;
 mod group;
 mod mcp;
+mod membership;
 mod output;
 mod process;
 mod produce;

@@ -62,6 +62,9 @@ pub struct ServerArguments {
     /// The nodes that form the cluster
     #[arg(long, value_name = "ID@HOST:PORT,...")]
     initial_nodes: Option<String>,
+    /// Peer addresses of a running cluster, which this node joins
+    #[arg(long, value_name = "HOST:PORT,...")]
+    seed_addresses: Option<String>,
     /// The node's memory budget, in MiB
     #[arg(long, value_name = "MIB")]
     memory_limit_mb: Option<String>,
@@ -107,7 +110,7 @@ pub fn run_server(arguments: ServerArguments) -> anyhow::Result<()> {
     })
 }
 
-/// Returns only on failure.
+/// Returns on failure, and once the node has been removed from its cluster.
 async fn run_node(
     environment: Environment,
     config: NodeConfig,
@@ -120,7 +123,7 @@ async fn run_node(
         forklog_http::serve_http(environment.clone(), config.clone(), listener, node.clone());
     let http_task = environment.spawn_with_handle(Pool::Background, http_task);
     let handle = forklog_server::start_node(environment, config.clone()).await?;
-    node.get_or_init(|| handle);
+    let handle = node.get_or_init(|| handle);
     tracing::info!(
         node_id = config.node_id,
         kafka_address = %config.kafka_address,
@@ -129,7 +132,13 @@ async fn run_node(
         "started forklog {}",
         env!("CARGO_PKG_VERSION")
     );
-    match http_task.await {}
+    tokio::select! {
+        never = http_task => match never {},
+        () = handle.wait_until_removed() => {
+            tracing::warn!("this node was removed from the cluster; its data_dir can be deleted");
+        }
+    }
+    Ok(())
 }
 
 fn resolve_config(arguments: &ServerArguments) -> anyhow::Result<NodeConfig> {
@@ -150,6 +159,7 @@ fn resolve_config(arguments: &ServerArguments) -> anyhow::Result<NodeConfig> {
         ("peer_address", &arguments.peer_address),
         ("http_address", &arguments.http_address),
         ("initial_nodes", &arguments.initial_nodes),
+        ("seed_addresses", &arguments.seed_addresses),
         ("memory_limit_mb", &arguments.memory_limit_mb),
         ("disk_limit_mb", &arguments.disk_limit_mb),
     ];

@@ -4,6 +4,7 @@
 pub mod catalog;
 mod changes;
 pub mod fork;
+pub mod membership;
 mod placement;
 pub mod shard;
 

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use forklog_core::membership::Configuration;
 use forklog_env::Environment;
 use forklog_storage::{Change, Checkpoint, CheckpointFile};
 use tokio::sync::{mpsc, oneshot};
@@ -20,6 +21,7 @@ const MAX_COMBINED_WRITES: usize = 8;
 
 pub(crate) struct CheckpointWrite<M: StateMachine> {
     pub position: LogPosition,
+    pub configuration: Configuration,
     pub changes: Vec<Change>,
     pub files: M::Files,
 }
@@ -36,12 +38,13 @@ pub(crate) enum Job<M: StateMachine> {
 
 pub(crate) struct RestoredMachine<M> {
     pub position: LogPosition,
+    pub configuration: Configuration,
     pub machine: M,
 }
 
 impl<M: StateMachine> RestoredMachine<M> {
     pub fn from_checkpoint(group_id: GroupId, checkpoint: Option<Checkpoint>) -> io::Result<Self> {
-        let (position, entries) = match checkpoint {
+        let ((position, configuration), entries) = match checkpoint {
             Some(Checkpoint { metadata, entries }) => {
                 (postcard::from_bytes(&metadata).map_err(io::Error::other)?, entries)
             }
@@ -49,7 +52,7 @@ impl<M: StateMachine> RestoredMachine<M> {
         };
         let (position, mut machine): (LogPosition, _) = (position, M::restore(group_id, entries)?);
         machine.handle_durable_checkpoint(position.index);
-        Ok(Self { position, machine })
+        Ok(Self { position, configuration, machine })
     }
 }
 
@@ -126,10 +129,9 @@ impl<M: StateMachine> Checkpointer<M> {
         }
         futures::future::join_all(file_writes).await;
         let positions: Vec<_> = writes.iter().map(|write| write.position).collect();
+        let last = &writes[writes.len() - 1];
+        let metadata = forklog_core::encode(&(last.position, &last.configuration));
         let changes: Vec<_> = writes.into_iter().flat_map(|write| write.changes).collect();
-        let metadata = Bytes::from(
-            postcard::to_stdvec(&positions[positions.len() - 1]).expect("two integers serialize"),
-        );
         while !self.is_damaged {
             match self.file.append(metadata.clone(), &changes).await {
                 Ok(()) => {

@@ -14,8 +14,8 @@ mod wal_record;
 
 pub use host::{GroupStatus, Host, HostOptions, HostStatistics, Priority, Replicas, StatusTable};
 pub use machine::{GroupFiles, GroupId, NodeId, ReplicaError, StateMachine};
-pub use replica::{Lease, Replica};
+pub use replica::{Lease, Replica, ReplicaSummary};
 pub use transport::{
-    Channel, Dialer, PeerConnection, RpcClient, RpcError, RpcHandler, VersionRange, accept_peer,
-    serve_rpc,
+    ANY_NODE, Channel, Dialer, PeerConnection, RpcClient, RpcError, RpcHandler, VersionRange,
+    accept_peer, serve_rpc,
 };

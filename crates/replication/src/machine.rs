@@ -5,9 +5,9 @@ use std::io;
 
 use async_trait::async_trait;
 use bytes::Bytes;
+pub use forklog_core::NodeId;
 use forklog_storage::Change;
 
-pub type NodeId = u32;
 pub type GroupId = u32;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -68,4 +68,7 @@ pub trait GroupFiles<M: StateMachine>: Send + Sync + 'static {
 
     /// Copies from `source` the files that `machine` refers to and this node lacks.
     async fn fetch_files(&self, source: NodeId, group_id: GroupId, machine: &M) -> io::Result<()>;
+
+    /// Deletes all files of a group of which this node has no replica.
+    async fn remove_files(&self, group_id: GroupId) -> io::Result<()>;
 }

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::io;
 
 use bytes::Bytes;
+use forklog_core::membership::Configuration;
 use raft::eraftpb::Entry;
 use serde::{Deserialize, Serialize};
 
@@ -14,7 +15,8 @@ use crate::{GroupId, NodeId};
 /// The state of a replica other than its entries. Each of its records repeats it.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct DurableState {
-    pub voters: Vec<NodeId>,
+    /// The latest one that this replica knows to be committed.
+    pub configuration: Configuration,
     pub term: u64,
     pub vote: NodeId,
     /// The highest index that this replica has ever known to be committed.
@@ -34,6 +36,8 @@ enum RecordHeader {
     },
     /// Written every second.
     Witnesses { positions: BTreeMap<NodeId, DiskPosition>, wall_time_ms: i64 },
+    /// The replica was deleted, which voids its earlier records.
+    Removal { group_id: GroupId },
 }
 
 fn encode_header(header: &RecordHeader) -> Bytes {
@@ -57,6 +61,10 @@ pub(crate) fn encode_witness_record(
     wall_time_ms: i64,
 ) -> Vec<Bytes> {
     vec![encode_header(&RecordHeader::Witnesses { positions: witnesses.clone(), wall_time_ms })]
+}
+
+pub(crate) fn encode_removal_record(group_id: GroupId) -> Vec<Bytes> {
+    vec![encode_header(&RecordHeader::Removal { group_id })]
 }
 
 /// The WAL records that a replica still needs: (last entry index, WAL sequence), oldest first.
@@ -85,6 +93,7 @@ impl WalContents {
                 (self.witnesses, self.last_wall_time_ms) = (positions, wall_time_ms);
                 self.witness_sequence = Some(sequence);
             }
+            RecordHeader::Removal { group_id } => drop(self.groups.remove(&group_id)),
             RecordHeader::Group { group_id, state, previous, entries } => {
                 let entries = EntryHeader::decode_entries(entries, previous.index, &mut data)?;
                 let group = self.groups.entry(group_id).or_default();

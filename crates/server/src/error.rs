@@ -124,6 +124,7 @@ impl From<CatalogError> for RequestError {
             }
             CatalogError::BelowStart { .. } => ResponseError::InvalidConfig,
             CatalogError::PartitionCountNotHigher { .. } => ResponseError::InvalidPartitions,
+            CatalogError::Topology(_) => ResponseError::PolicyViolation,
             CatalogError::Conflict => ResponseError::NotLeaderOrFollower,
         };
         Self::new(code, error)

@@ -8,6 +8,7 @@ mod error;
 mod forks;
 mod kafka;
 mod lag;
+mod membership;
 mod memory;
 mod metrics;
 mod node;

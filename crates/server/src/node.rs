@@ -1,6 +1,6 @@
 //! The parts of a running node, shared by all of its tasks.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use arc_swap::ArcSwap;
 use forklog_api::NodeConfig;
@@ -53,14 +53,15 @@ impl TrafficClass {
 pub(crate) struct Node {
     pub environment: Environment,
     pub config: NodeConfig,
-    pub map: ArcSwap<ClusterMap>,
+    pub map: Arc<ArcSwap<ClusterMap>>,
     pub gossip: Gossip,
     pub peers: Arc<Peers>,
     pub shards: Host<ShardMachine>,
     pub segments: Arc<SegmentStore>,
     pub files: ShardFiles,
-    /// Present on the controller's voters.
-    pub controller: Option<Controller>,
+    /// Set once this node has had a replica of the controller.
+    pub controller: OnceLock<Controller>,
+    pub membership: crate::membership::Membership,
     pub resolver: Resolver,
     pub admission: ForkAdmission,
     pub scan_permits: crate::records::ScanPermits,

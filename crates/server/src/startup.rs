@@ -1,8 +1,7 @@
 //! Starts a node, and gives its process a handle to it.
 
-use std::collections::BTreeMap;
 use std::io;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use anyhow::{Context, anyhow};
@@ -16,8 +15,9 @@ use tokio::sync::{Notify, mpsc};
 use tokio::time::{Instant, sleep};
 
 use crate::cluster::{self, Gossip, Peers};
-use crate::controller::{self, Controller};
+use crate::controller;
 use crate::forks::{ForkAdmission, Principal, Resolver, WorkPacer};
+use crate::membership::{self, Membership};
 use crate::memory::{self, MIB, Memory, MemoryBudget};
 use crate::metrics::Metrics;
 use crate::node::Node;
@@ -25,6 +25,7 @@ use crate::shards::{self, ShardFiles};
 use crate::{admin, kafka};
 
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
+const REMOVAL_POLL_INTERVAL: Duration = Duration::from_millis(250);
 const HANDOVER_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Recovers the node from its data directory and starts all of its tasks. Call it on
@@ -82,11 +83,9 @@ async fn open_node(environment: Environment, config: NodeConfig) -> io::Result<A
             max: config.get_max_protocol_version(),
         },
     };
-    let peer_addresses: BTreeMap<_, _> = config
-        .get_initial_nodes()
-        .into_iter()
-        .map(|node| (node.node_id, node.peer_address))
-        .collect();
+    let map = Arc::new(ArcSwap::from_pointee(cluster::load_map(&environment, &config).await?));
+    let topology = map.load().topology.clone();
+    let peer_addresses = membership::list_peer_addresses(&config, &topology);
     let peers = Arc::new(Peers::new(dialer.clone(), &peer_addresses));
     let probe_schedule = ProbeSchedule::new(environment.get_wall_time_ms());
     let sync_monitor = Arc::new(SyncMonitor::new(probe_schedule));
@@ -105,6 +104,7 @@ async fn open_node(environment: Environment, config: NodeConfig) -> io::Result<A
         channel,
         pool,
         peer_addresses: peer_addresses.clone(),
+        is_only_node: membership::is_only_node(&config, &topology),
         directory: config.data_dir.join(directory),
         election_timeout: Duration::from_millis(config.election_timeout_ms),
         memory_bytes,
@@ -120,7 +120,7 @@ async fn open_node(environment: Environment, config: NodeConfig) -> io::Result<A
         sync_monitor: Some(sync_monitor.clone()),
         ..create_host_options("shards", Channel::ShardRaft, Pool::Replication, budget.write_cache)
     };
-    let metrics = Metrics::new(sync_monitor);
+    let metrics = Metrics::new(sync_monitor.clone());
     let (suspect_segments, suspect_receiver) = mpsc::unbounded_channel();
     let damaged_segments = metrics.damaged_segments.clone();
     let files = ShardFiles {
@@ -128,6 +128,7 @@ async fn open_node(environment: Environment, config: NodeConfig) -> io::Result<A
         segments: segments.clone(),
         suspect_segments,
         damaged_segments,
+        moves: Arc::new(shards::MoveTransfers::new(&config, map.clone())),
     };
     let shards = Host::open(shard_options, Arc::new(files.clone())).await?;
     let controller_options = HostOptions {
@@ -141,11 +142,10 @@ async fn open_node(environment: Environment, config: NodeConfig) -> io::Result<A
             budget.controller_log,
         )
     };
-    let controller = Controller::open(controller_options, peers.clone()).await?;
 
     let (resolver, resolver_requests) = Resolver::new();
     let node = Arc::new(Node {
-        map: ArcSwap::from_pointee(cluster::load_map(&environment, &config).await?),
+        map,
         gossip: Gossip::new(&environment, status_listener),
         follower_relay: shards::FollowerRelay::spawn(&environment),
         admission: ForkAdmission::new(budget.fork_responses, work_pacer),
@@ -158,11 +158,13 @@ async fn open_node(environment: Environment, config: NodeConfig) -> io::Result<A
         shards,
         segments,
         files,
-        controller,
+        controller: OnceLock::new(),
+        membership: Membership::new(controller_options, sync_monitor),
         resolver,
     });
+    controller::restore_controller(&node).await?;
     cluster::spawn_tasks(&node);
-    controller::spawn_tasks(&node);
+    membership::spawn_tasks(&node);
     memory::spawn_tasks(&node);
     shards::spawn_tasks(&node, suspect_receiver);
     node.environment.spawn(Pool::Fork, resolver_requests.serve(node.clone()));
@@ -191,6 +193,13 @@ impl NodeHandle {
     /// A node is ready when its replicas have caught up and it knows a leader for every shard.
     pub fn check_readiness(&self) -> Result<(), String> {
         admin::check_readiness(&self.0)
+    }
+
+    /// A node that was removed from the cluster holds no replica, and its process should end.
+    pub async fn wait_until_removed(&self) {
+        while !self.0.map.load().topology.is_removed(self.0.config.node_id) {
+            sleep(REMOVAL_POLL_INTERVAL).await;
+        }
     }
 
     /// Returns OpenMetrics text.
@@ -235,7 +244,7 @@ impl NodeHandle {
     pub async fn shut_down(&self) {
         let node = &self.0;
         node.shards.start_shutdown();
-        let controller_host = node.controller.as_ref().map(|controller| &controller.host);
+        let controller_host = node.controller.get().map(|controller| &controller.host);
         controller_host.inspect(|host| host.start_shutdown());
         let deadline = Instant::now() + HANDOVER_TIMEOUT;
         let can_hand_over = || {

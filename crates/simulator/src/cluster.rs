@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use forklog_api::{InitialNode, NodeConfig};
+use forklog_api::{InitialNode, NodeConfig, NodeState};
 use forklog_simenv::{Host, SimulatedNetwork, Simulation};
 use tokio::time::{Instant, sleep};
 
@@ -37,27 +37,35 @@ impl Cluster {
     pub fn start(simulation: Simulation, settings: &ClusterSettings) -> Result<Self> {
         simulation.get_network().set_profile(settings.network_profile);
         simulation.get_network().mark_framed_port(PEER_PORT);
-        let initial_nodes: Vec<_> = (1..=settings.node_count)
+        let all_nodes: Vec<_> = (1..=settings.node_count + settings.spare_node_count)
             .map(|node_id| InitialNode {
                 node_id,
                 peer_address: format!("node-{node_id}:{PEER_PORT}"),
             })
             .collect();
+        let (initial_nodes, spare_nodes) = all_nodes.split_at(settings.node_count as usize);
+        let seeds = all_nodes.iter().filter(|_| !spare_nodes.is_empty());
+        let seed_addresses: Vec<_> = seeds.map(|node| node.peer_address.clone()).collect();
         let create_node = |InitialNode { node_id, peer_address }| {
             let host = simulation.add_host(&format!("node-{node_id}"));
             host.set_scheduling_profile(settings.scheduling_profile);
             host.get_disk().set_latency(settings.disk_latency);
+            let is_initial = node_id <= settings.node_count;
             let config = NodeConfig {
                 node_id,
                 data_dir: "/data".into(),
                 kafka_address: format!("{}:{KAFKA_PORT}", host.get_name()),
                 peer_address,
-                initial_nodes: initial_nodes.clone(),
+                initial_nodes: if is_initial { initial_nodes.to_vec() } else { Vec::new() },
+                seed_addresses: seed_addresses.clone(),
+                rack: node_id.checked_rem(settings.rack_count).map(|rack| format!("rack-{rack}")),
                 ..settings.node_config.clone()
             };
-            Node::new(host, config)
+            let node = Node::new(host, config);
+            node.set_membership(is_initial);
+            node
         };
-        let nodes = initial_nodes.iter().cloned().map(create_node).collect();
+        let nodes = all_nodes.iter().cloned().map(create_node).collect();
         let cluster = Self { simulation, nodes };
         cluster.start_servers()?;
         Ok(cluster)
@@ -69,6 +77,17 @@ impl Cluster {
 
     pub fn get_node(&self, node_id: u32) -> &Node {
         &self.nodes[node_id as usize - 1]
+    }
+
+    pub fn list_members(&self) -> Vec<&Node> {
+        self.nodes.iter().filter(|node| node.is_member()).collect()
+    }
+
+    /// Starts the next node that has never run, and returns before it has joined.
+    pub fn start_spare_node(&self) -> Result<Option<&Node>> {
+        let Some(node) = self.nodes.iter().find(|node| node.is_spare()) else { return Ok(None) };
+        node.set_membership(true);
+        node.start_server().map(|()| Some(node))
     }
 
     pub fn list_other_nodes(&self, node: &Node) -> Vec<&Node> {
@@ -104,9 +123,16 @@ impl Cluster {
     }
 
     async fn check_health(&self) -> Result<()> {
-        self.nodes.iter().try_for_each(Node::check_readiness)?;
-        for node in &self.nodes {
-            for shard in node.get_cluster_status().await?.shards {
+        self.list_members().into_iter().try_for_each(Node::check_readiness)?;
+        for node in self.list_members() {
+            let status = node.get_cluster_status().await?;
+            let is_leaving = status.nodes.iter().any(|node| node.state == NodeState::Removing);
+            ensure!(
+                status.moves.is_empty() && !is_leaving,
+                "node {} reports {status:?}",
+                node.get_id()
+            );
+            for shard in status.shards {
                 ensure!(
                     shard.leader.is_some() && shard.in_sync_replicas.len() == shard.replicas.len(),
                     "node {} reports {shard:?}",
@@ -117,7 +143,7 @@ impl Cluster {
         Ok(())
     }
 
-    /// Waits until every node is ready and reports that all replicas are in sync.
+    /// Waits until every node is ready and reports that all replicas are in sync and none moves.
     pub async fn wait_until_healthy(&self) -> Result<()> {
         (wait_until(RECOVERY_TIMEOUT, async || self.check_health().await).await)
             .context("the cluster is not healthy")
@@ -126,7 +152,7 @@ impl Cluster {
     /// Waits until no node accounts any memory to `components`.
     pub async fn wait_until_memory_is_freed(&self, components: &[&str]) -> Result<()> {
         let check_nodes = async || {
-            for node in &self.nodes {
+            for node in self.list_members() {
                 for component in components {
                     let (node_id, byte_count) = (node.get_id(), node.get_memory_bytes(component)?);
                     ensure!(
@@ -142,7 +168,7 @@ impl Cluster {
 
     pub async fn wait_until_segments_are_deleted(&self) -> Result<()> {
         let check_disks = async || {
-            for node in &self.nodes {
+            for node in self.list_members() {
                 let (node_id, byte_count) = (node.get_id(), node.get_segment_bytes());
                 let paths = node.host.get_disk().list_files(node.get_data_path("segments"));
                 ensure!(byte_count == 0, "node {node_id} has {byte_count} bytes; files: {paths:?}");

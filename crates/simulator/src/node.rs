@@ -14,8 +14,14 @@ use tokio::sync::oneshot;
 
 const CALL_TIMEOUT: Duration = Duration::from_secs(10);
 
+/// Why a node stops once it learns of its removal.
+const REMOVAL_REASON: &str = "was removed";
+
 #[derive(Default)]
 struct NodeState {
+    /// The node has not joined yet, or is gone for good. Nothing starts it.
+    is_outside_cluster: bool,
+
     start_count: u64,
     /// The server of the latest process, once it has recovered.
     server: Option<(Environment, NodeHandle)>,
@@ -30,6 +36,27 @@ pub struct Node {
 impl Node {
     pub(crate) fn new(host: Host, config: NodeConfig) -> Self {
         Self { host, config, state: Arc::default() }
+    }
+
+    /// Whether the node is expected to run, apart from faults.
+    pub fn is_member(&self) -> bool {
+        let is_removed = self.host.get_stop_reason().is_some_and(|r| r.contains(REMOVAL_REASON));
+        !self.state.lock().is_outside_cluster && !is_removed
+    }
+
+    pub(crate) fn is_spare(&self) -> bool {
+        let state = self.state.lock();
+        state.is_outside_cluster && state.start_count == 0
+    }
+
+    pub(crate) fn set_membership(&self, is_member: bool) {
+        self.state.lock().is_outside_cluster = !is_member;
+    }
+
+    /// Loses the machine and its disk for good.
+    pub fn destroy(&self) {
+        self.set_membership(false);
+        self.host.erase_disk();
     }
 
     pub fn get_id(&self) -> u32 {
@@ -50,30 +77,35 @@ impl Node {
         self.host.is_running().then(|| self.state.lock().start_count)
     }
 
-    /// Fails if the latest process stopped itself for any reason but an injected sync failure.
+    /// Fails if the latest process stopped itself for any reason but an injected sync failure or
+    /// its removal.
     pub fn check_stop_reason(&self) -> Result<()> {
         match self.host.get_stop_reason() {
-            Some(reason) if !reason.contains(INJECTED_SYNC_ERROR) => {
+            Some(reason) if !reason.contains(INJECTED_SYNC_ERROR) && self.is_member() => {
                 bail!("node {} stopped: {reason}", self.get_id())
             }
             _ => Ok(()),
         }
     }
 
-    /// Starts the server unless it is running, and returns before it has recovered.
+    /// Starts the server unless it is running or no member, and returns before it has recovered.
     pub fn start_server(&self) -> Result<()> {
-        if self.host.is_running() {
+        if self.host.is_running() || !self.is_member() {
             return Ok(());
         }
         self.check_stop_reason()?;
         tracing::info!(node_id = self.get_id(), "starting node");
         let environment = self.host.start_process();
         let start_count = self.state.lock().start_count + 1;
-        *self.state.lock() = NodeState { start_count, server: None };
+        *self.state.lock() = NodeState { start_count, ..NodeState::default() };
         let (state, config) = (self.state.clone(), self.config.clone());
         environment.clone().spawn(Pool::Background, async move {
             match forklog_server::start_node(environment.clone(), config).await {
-                Ok(handle) => state.lock().server = Some((environment, handle)),
+                Ok(handle) => {
+                    state.lock().server = Some((environment.clone(), handle.clone()));
+                    handle.wait_until_removed().await;
+                    environment.runtime.stop_node(REMOVAL_REASON);
+                }
                 Err(error) => environment.runtime.stop_node(&format!("cannot start: {error:#}")),
             }
         });

@@ -17,6 +17,10 @@ pub(crate) fn choose_value<T: Copy>(random: &mut impl Rng, values: &[T]) -> T {
 #[derive(Clone, Debug)]
 pub struct ClusterSettings {
     pub node_count: u32,
+    /// Nodes with the next IDs, which [`crate::Cluster::start_spare_node`] joins to the cluster.
+    pub spare_node_count: u32,
+    /// Nodes take the racks in turn. With 0, they have none.
+    pub rack_count: u32,
     /// The settings that all nodes share. The cluster sets IDs, addresses and the data directory.
     pub node_config: NodeConfig,
     pub network_profile: NetworkProfile,
@@ -29,6 +33,8 @@ impl Default for ClusterSettings {
     fn default() -> Self {
         Self {
             node_count: 3,
+            spare_node_count: 0,
+            rack_count: 0,
             node_config: NodeConfig {
                 initial_shard_count: Some(1),
                 memory_limit_mb: 32,
@@ -48,6 +54,8 @@ impl ClusterSettings {
     pub fn generate(random: &mut impl Rng) -> Self {
         Self {
             node_count: choose_value(random, &[3, 3, 3, 4, 5]),
+            spare_node_count: 3,
+            rack_count: choose_value(random, &[0, 0, 2, 3]),
             node_config: NodeConfig {
                 initial_shard_count: Some(random.random_range(1..=4)),
                 memory_limit_mb: choose_value(random, &[32, 32, 64]),
@@ -55,6 +63,8 @@ impl ClusterSettings {
                 wal_file_size_kb: Some(choose_value(random, &[16, 64, 256, 1024])),
                 election_timeout_ms: choose_value(random, &[300, 600, 600, 1000]),
                 scrub_interval_ms: choose_value(random, &[2000, 5000, 10_000]),
+                rebuild_timeout_ms: choose_value(random, &[1000, 3000, 300_000]),
+                load_window_ms: 4000,
                 production_threads: random.random_range(1..=2),
                 fork_threads: random.random_range(1..=2),
                 ..NodeConfig::default()

@@ -204,10 +204,11 @@ impl CheckpointFile {
         Ok(())
     }
 
-    /// Removes the file durably.
-    pub async fn remove(self) -> io::Result<()> {
-        if allow_not_found(self.environment.disk.remove_file(&self.path).await)?.is_some() {
-            sync_parent_directory(&self.environment, &self.path).await;
+    /// Removes the file at `path` durably, with what a cancelled write left of its replacement.
+    pub async fn remove(environment: &Environment, path: &std::path::Path) -> io::Result<()> {
+        allow_not_found(environment.disk.remove_file(&TemporaryFile::get_path(path)).await)?;
+        if allow_not_found(environment.disk.remove_file(path).await)?.is_some() {
+            sync_parent_directory(environment, path).await;
         }
         Ok(())
     }

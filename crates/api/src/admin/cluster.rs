@@ -3,6 +3,8 @@
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+use super::{NodeState, ReplicaMove};
+
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct ClusterStatus {
     pub cluster_id: String,
@@ -14,6 +16,8 @@ pub struct ClusterStatus {
     pub controller_leader: Option<u32>,
     pub nodes: Vec<NodeStatus>,
     pub shards: Vec<ShardStatus>,
+    pub controller_replicas: Vec<u32>,
+    pub moves: Vec<ReplicaMove>,
     pub topic_count: u64,
     pub fork_count: u64,
     /// What is wrong, why, and what to do, worst first. Empty in a healthy cluster.
@@ -39,6 +43,7 @@ pub struct NodeStatus {
     pub node_id: u32,
     pub kafka_address: String,
     pub rack: Option<String>,
+    pub state: NodeState,
     pub is_alive: bool,
     /// The version of its binary. Empty if it has not reported.
     pub release: String,

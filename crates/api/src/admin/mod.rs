@@ -8,6 +8,7 @@ mod cluster;
 mod fork_request;
 mod forks;
 mod lag;
+mod membership;
 mod records;
 mod topics;
 mod users;
@@ -18,6 +19,7 @@ pub use self::cluster::*;
 pub use self::fork_request::*;
 pub use self::forks::*;
 pub use self::lag::*;
+pub use self::membership::*;
 pub use self::records::*;
 pub use self::topics::*;
 pub use self::users::*;
@@ -28,6 +30,24 @@ pub const ADMIN_API_KEY: i16 = 10000;
 #[serde(rename_all = "snake_case")]
 pub enum AdminRequest {
     ClusterStatus,
+    /// Starts to move all replicas off a node. The node stays a member.
+    DrainNode {
+        node_id: u32,
+    },
+    /// Ends a drain or an unfinished removal.
+    ResumeNode {
+        node_id: u32,
+    },
+    /// Starts a drain, after which the node leaves the cluster for good.
+    RemoveNode {
+        node_id: u32,
+    },
+    /// Lists the groups that have no majority without `lost_node_ids`. With `accepts_data_loss`, each
+    /// continues from its best remaining replica, and those nodes are removed.
+    RecoverCluster {
+        lost_node_ids: Vec<u32>,
+        accepts_data_loss: bool,
+    },
     /// Lists at most `limit` topics whose names sort after `after_name`, in name order.
     ListTopics {
         after_name: Option<String>,
@@ -91,6 +111,10 @@ pub enum AdminResponse {
     DiffFork(ForkDiff),
     DropFork(()),
     GetGroupLag(Vec<PartitionLag>),
+    DrainNode(NodeState),
+    ResumeNode(NodeState),
+    RemoveNode(NodeState),
+    RecoverCluster(Vec<RecoveredGroup>),
     ListForks(ForkPage),
     DescribeFork(ForkDescription),
     GetForkUsage(Vec<ForkUsage>),

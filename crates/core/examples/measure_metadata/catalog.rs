@@ -6,6 +6,7 @@ use std::time::Instant;
 use anyhow::Result;
 use forklog_core::catalog::{Catalog, CatalogCommand, NewFork, PinTable, TopicConfig};
 use forklog_core::fork::{Prefix, PrefixTable};
+use forklog_core::membership::Topology;
 use forklog_core::{LogId, TopicId, encode};
 use rand::rngs::StdRng;
 use rand::seq::{IndexedRandom, SliceRandom};
@@ -119,8 +120,10 @@ pub async fn measure(
         start_time_ms: 0,
         time_ms: 30 * DAY_MS,
     };
-    generator
-        .apply(CatalogCommand::Bootstrap { cluster_uid: 1, shards: vec![vec![1, 2, 3]; 480] })?;
+    generator.apply(CatalogCommand::Bootstrap {
+        cluster_uid: 1,
+        topology: Topology::new(Default::default(), vec![1, 2, 3], vec![vec![1, 2, 3]; 480]),
+    })?;
     generator.apply(CatalogCommand::CreateTopic {
         name: "shipment-events".to_owned(),
         partition_count: PARTITION_COUNT,

@@ -5,9 +5,9 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{NodeId, Placement, TopicId};
+use crate::membership::Topology;
+use crate::{Placement, TopicId};
 
-const REPLICATION_FACTOR: usize = 3;
 const DEFAULT_RETENTION_MS: i64 = 7 * 24 * 3_600_000;
 
 /// `None` is the default. -1 is no limit.
@@ -47,8 +47,7 @@ pub struct ClusterMap {
     pub cluster_uid: u64,
     /// Every member speaks this version of the peer protocol, so its commands may be committed.
     pub protocol_version: u32,
-    /// The replicas of each shard, by shard ID. The first is the preferred leader.
-    pub shards: Vec<Vec<NodeId>>,
+    pub topology: Topology,
     topics: BTreeMap<TopicId, Arc<Topic>>,
     topic_ids: BTreeMap<String, TopicId>,
     /// Their names stay reserved until their shards have closed them.
@@ -77,36 +76,4 @@ impl ClusterMap {
         self.deleted_topics
             .extend(self.topic_ids.remove(name).and_then(|id| self.topics.remove(&id)));
     }
-}
-
-/// Gives each node an equal share of preferred leaders and of replicas. A node's shards have
-/// different followers, so that its failure spreads its load. Replicas are on different racks as
-/// far as there are racks.
-pub fn assign_replicas(nodes: &[(NodeId, Option<String>)], shard_count: u32) -> Vec<Vec<NodeId>> {
-    let node_count = nodes.len();
-    let mut follower_counts = vec![0; node_count];
-    let mut pair_counts = vec![vec![0; node_count]; node_count];
-    let assign_shard = |shard_index: usize| {
-        let (leader, round) = (shard_index % node_count, shard_index / node_count);
-        let mut chosen = vec![leader];
-        while chosen.len() < REPLICATION_FACTOR.min(node_count) {
-            let rotation = (0..node_count).map(|step| (leader + 1 + 2 * round + step) % node_count);
-            let count_rack_peers = |index: usize| {
-                chosen
-                    .iter()
-                    .filter(|&&other| nodes[index].1.is_some() && nodes[other].1 == nodes[index].1)
-                    .count()
-            };
-            let candidates = rotation.filter(|index| !chosen.contains(index));
-            let best = candidates.min_by_key(|&index| {
-                (count_rack_peers(index), follower_counts[index], pair_counts[leader][index])
-            });
-            let follower = best.expect("there are more nodes than chosen replicas");
-            follower_counts[follower] += 1;
-            pair_counts[leader][follower] += 1;
-            chosen.push(follower);
-        }
-        chosen.into_iter().map(|index| nodes[index].0).collect()
-    };
-    (0..shard_count as usize).map(assign_shard).collect()
 }

@@ -2,9 +2,10 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::TopicConfig;
+use super::{ClusterMap, TopicConfig};
 use crate::fork::PrefixTable;
-use crate::{LogId, NodeId, TopicId};
+use crate::membership::{Topology, TopologyCommand, TopologyError};
+use crate::{LogId, TopicId};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct NewFork {
@@ -29,7 +30,14 @@ pub struct NewFork {
 pub enum CatalogCommand {
     Bootstrap {
         cluster_uid: u64,
-        shards: Vec<Vec<NodeId>>,
+        topology: Topology,
+    },
+    Topology(TopologyCommand),
+    /// Continues after a forced recovery, which may have lost entries that nodes have acted on.
+    /// `seen_index` and `map` are the latest that any node has.
+    SkipLostEntries {
+        seen_index: u64,
+        map: std::sync::Arc<ClusterMap>,
     },
     CreateTopic {
         name: String,
@@ -95,6 +103,8 @@ pub enum CatalogError {
     PartitionCountNotHigher { current_count: u32, partition_count: u32 },
     #[error("the catalog changed concurrently; retry")]
     Conflict,
+    #[error(transparent)]
+    Topology(#[from] TopologyError),
 }
 
 /// The ID of the topic or fork that was created or dropped, and 0 for other commands.

@@ -6,6 +6,7 @@ mod checkpoint;
 mod cluster_map;
 mod command;
 mod forks;
+mod membership;
 mod pins;
 mod usage;
 
@@ -16,7 +17,7 @@ use serde::{Deserialize, Serialize};
 
 use self::baselines::Baselines;
 use self::checkpoint::Key;
-pub use self::cluster_map::{ClusterMap, Topic, TopicConfig, assign_replicas};
+pub use self::cluster_map::{ClusterMap, Topic, TopicConfig};
 pub use self::command::{CatalogCommand, CatalogError, CatalogResult, NewFork};
 pub use self::forks::{ForkEntry, MAX_TICK_MS};
 pub use self::pins::{CatalogSnapshot, PinTable};
@@ -28,8 +29,9 @@ const EPOCH_BUCKET_COUNT: u32 = 4096;
 
 #[derive(Default, Serialize, Deserialize)]
 struct Counters {
-    /// The Raft index of the last command.
+    /// The Raft index of the last command, plus `skipped_entry_count`.
     index: u64,
+    skipped_entry_count: u64,
     last_id: TopicId,
     partition_total: u64,
     /// Time during which the controller had a leader. Leases are measured on it.
@@ -69,13 +71,17 @@ fn get_epoch_bucket(name: &str) -> u32 {
 
 impl Catalog {
     pub fn apply(&mut self, index: u64, command: CatalogCommand) -> CatalogResult {
-        self.counters.index = index;
+        self.counters.index = index + self.counters.skipped_entry_count;
         match command {
-            CatalogCommand::Bootstrap { cluster_uid, shards } => {
-                if self.map.shards.is_empty() {
+            CatalogCommand::Bootstrap { cluster_uid, topology } => {
+                if self.map.topology.shards.is_empty() {
                     let map = self.get_map_mut();
-                    (map.cluster_uid, map.shards) = (cluster_uid, shards);
+                    (map.cluster_uid, map.topology) = (cluster_uid, topology);
                 }
+            }
+            CatalogCommand::Topology(command) => self.change_topology(command)?,
+            CatalogCommand::SkipLostEntries { seen_index, map } => {
+                self.skip_lost_entries(seen_index, map)
             }
             CatalogCommand::CreateTopic { name, partition_count, config, highest_term } => {
                 return self.create_topic(name, partition_count, config, highest_term);
@@ -170,7 +176,7 @@ impl Catalog {
         highest_term: u32,
     ) -> CatalogResult {
         self.check_name_is_free(&name)?;
-        let shard_count = self.map.shards.len() as u32;
+        let shard_count = self.map.topology.active_shard_count;
         if shard_count == 0 {
             return Err(CatalogError::Conflict);
         }
@@ -194,7 +200,7 @@ impl Catalog {
         if partition_count <= current_count {
             return Err(CatalogError::PartitionCountNotHigher { current_count, partition_count });
         }
-        topic.placement.grow(partition_count, self.map.shards.len() as u32);
+        topic.placement.grow(partition_count, self.map.topology.active_shard_count);
         self.counters.partition_total += u64::from(partition_count - current_count);
         self.get_map_mut().insert_topic(topic);
         self.start_offsets.entry(topic_id).or_default().resize(partition_count as usize, 0);

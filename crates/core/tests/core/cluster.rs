@@ -8,6 +8,7 @@ use forklog_core::catalog::{
     Catalog, CatalogCommand, CatalogResult, NewFork, PinTable, TopicConfig,
 };
 use forklog_core::fork::{Prefix, PrefixTable};
+use forklog_core::membership::Topology;
 use forklog_core::shard::{
     AppendCondition, AppendItem, AppendResult, LogSource, ReadError, ShardCommand, ShardOutput,
     encode_with_batches,
@@ -76,7 +77,8 @@ impl Cluster {
         let shards = (0..SHARD_COUNT as u32).map(|id| [id, id].map(Replica::new)).collect();
         let mut cluster = Self { catalog, restarted_catalog, catalog_entries, shards, time_ms: 0 };
         let shards = vec![vec![1, 2, 3]; SHARD_COUNT];
-        cluster.commit(CatalogCommand::Bootstrap { cluster_uid: 1, shards }).unwrap();
+        let topology = Topology::new(Default::default(), vec![1], shards);
+        cluster.commit(CatalogCommand::Bootstrap { cluster_uid: 1, topology }).unwrap();
         cluster
     }
 

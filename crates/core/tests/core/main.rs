@@ -2,10 +2,12 @@
 
 mod cluster;
 mod conditional_appends;
+mod configurations;
 mod idempotency_keys;
 mod leases;
 mod model;
 mod placement;
+mod planner;
 mod prefixes;
 mod producers;
 mod races;

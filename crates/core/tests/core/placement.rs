@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use forklog_core::NodeId;
-use forklog_core::catalog::assign_replicas;
+use forklog_core::membership::assign_replicas;
 
 /// Checks that each node has its share of leaders and, within `tolerance`, of replicas.
 fn assign_and_check(

@@ -9,6 +9,7 @@ use raft::eraftpb::MessageType;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, MissedTickBehavior};
 
+use super::assignment::CheckpointerHandle;
 use super::{Call, Host};
 use crate::checkpointer::{Job, RestoredMachine};
 use crate::identity::{DiskIdentity, DiskPosition};
@@ -52,6 +53,7 @@ impl Witnesses {
 pub struct Replicas<M: StateMachine> {
     pub(super) host: Host<M>,
     pub(super) replicas: BTreeMap<GroupId, Replica<M>>,
+    pub(super) checkpointers: BTreeMap<GroupId, CheckpointerHandle>,
     pub(super) context: Context,
     pub(super) witnesses: Witnesses,
     pub(super) durable_sequence: u64,
@@ -76,7 +78,7 @@ impl<M: StateMachine> Replicas<M> {
         contents: WalContents,
     ) -> Self {
         let (options, now) = (&host.0.options, Instant::now());
-        let context = Context {
+        let mut context = Context {
             environment: options.dialer.environment.clone(),
             wal,
             outbox: Outbox::new(
@@ -94,6 +96,7 @@ impl<M: StateMachine> Replicas<M> {
             has_status_changed: true,
             has_evidence_of_loss: false,
         };
+        context.outbox.set_addresses(options.peer_addresses.clone());
         Self {
             replica_options: ReplicaOptions {
                 node_id: options.dialer.node_id,
@@ -102,6 +105,7 @@ impl<M: StateMachine> Replicas<M> {
             },
             host,
             replicas: BTreeMap::new(),
+            checkpointers: BTreeMap::new(),
             context,
             witnesses: Witnesses {
                 positions: contents.witnesses,
@@ -149,14 +153,8 @@ impl<M: StateMachine> Replicas<M> {
         stored: StoredGroup,
         restored: RestoredMachine<M>,
         jobs: mpsc::UnboundedSender<Job<M>>,
+        checkpointer: CheckpointerHandle,
     ) {
-        let options = &self.host.0.options;
-        for peer in stored.state.voters.iter().filter(|&&voter| voter != options.dialer.node_id) {
-            match options.peer_addresses.get(peer) {
-                Some(address) => self.context.outbox.add_peer(*peer, address),
-                None => tracing::error!(group_id, peer, "initial_nodes lacks a voter's address"),
-            }
-        }
         let replica = Replica::open(
             &mut self.context,
             self.replica_options,
@@ -166,9 +164,15 @@ impl<M: StateMachine> Replicas<M> {
             jobs,
         );
         self.replicas.insert(group_id, replica);
+        self.checkpointers.insert(group_id, checkpointer);
+        self.handle_replica_count_change();
+    }
+
+    pub(super) fn handle_replica_count_change(&mut self) {
+        let options = &self.host.0.options;
         // On average half of each interval is unflushed. The rest of the budget keeps flushed entries
         // for readers and followers that lag.
-        let share = options.memory_bytes / self.replicas.len() as u64 / 2;
+        let share = options.memory_bytes / self.replicas.len().max(1) as u64 / 2;
         self.context.checkpoint_bytes = options.checkpoint_bytes.unwrap_or(share.min(64 << 20));
         self.context.has_status_changed = true;
     }
@@ -295,6 +299,7 @@ impl<M: StateMachine> Replicas<M> {
                 return Some(position.incarnation);
             }
             LinkEvent::Accepted { peer, reply, close } => {
+                self.context.outbox.add_peer(peer);
                 let generation =
                     self.inbound_links.get(&peer).map_or(0, |(generation, _)| generation + 1);
                 self.inbound_links.insert(peer, (generation, close));

@@ -1,5 +1,6 @@
 //! The handle through which other tasks reach a host.
 
+mod assignment;
 mod driver;
 mod reclamation;
 mod startup;
@@ -14,6 +15,7 @@ use std::time::Duration;
 
 use arc_swap::ArcSwap;
 use bytes::Bytes;
+use forklog_core::membership::Configuration;
 use forklog_env::Pool;
 use forklog_storage::SyncMonitor;
 use tokio::sync::{Notify, mpsc, oneshot};
@@ -24,11 +26,15 @@ use crate::{
     Channel, Dialer, GroupFiles, GroupId, NodeId, PeerConnection, ReplicaError, StateMachine,
 };
 
+#[derive(Clone)]
 pub struct HostOptions {
     pub dialer: Dialer,
     pub channel: Channel,
     pub pool: Pool,
+    /// Until [`Host::set_peer_addresses`].
     pub peer_addresses: BTreeMap<NodeId, String>,
+    /// The cluster has no other node, so lost entries cannot be recovered.
+    pub is_only_node: bool,
     pub directory: PathBuf,
     pub election_timeout: Duration,
     /// The budget for the entries of all replicas.
@@ -57,6 +63,8 @@ pub struct GroupStatus {
     /// Known on the leader only.
     pub in_sync_replicas: Vec<NodeId>,
     pub is_recovering: bool,
+    /// The latest one that this replica knows to be committed.
+    pub configuration: Configuration,
 }
 
 pub type StatusTable = BTreeMap<GroupId, GroupStatus>;

@@ -3,17 +3,17 @@
 use std::io;
 use std::sync::Arc;
 
-use forklog_env::Pool;
 use forklog_storage::{CheckpointFile, Wal, WalOptions};
 use futures::{StreamExt, TryStreamExt};
 use tokio::sync::mpsc;
 
+use super::assignment::CheckpointerHandle;
 use super::driver::{Queues, Replicas};
-use super::{Host, HostOptions, Priority, Shared};
+use super::{Host, HostOptions, Shared};
 use crate::checkpointer::{Checkpointer, RestoredMachine};
 use crate::identity::{DiskIdentity, find_last_change_time};
 use crate::wal_record::{StoredGroup, WalContents};
-use crate::{GroupFiles, GroupId, NodeId, StateMachine};
+use crate::{GroupFiles, GroupId, StateMachine};
 
 const LINK_EVENT_CAPACITY: usize = 1024;
 const CONCURRENT_CHECKPOINT_READS: usize = 8;
@@ -42,9 +42,7 @@ impl<M: StateMachine> Host<M> {
         if let Some(error) = replay_error {
             return Err(io::Error::other(format!("cannot decode an intact WAL record: {error}")));
         }
-        if let Some(damage) =
-            recovery.corruption.as_ref().filter(|_| options.peer_addresses.len() == 1)
-        {
+        if let Some(damage) = recovery.corruption.as_ref().filter(|_| options.is_only_node) {
             let message =
                 format!("{damage}; acknowledged entries follow, and no peer has a copy of them");
             return Err(io::Error::new(io::ErrorKind::InvalidData, message));
@@ -88,24 +86,13 @@ impl<M: StateMachine> Host<M> {
         Ok(host)
     }
 
-    /// Creates this node's replica of a group, unless it exists. The first voter is the preferred
-    /// leader. Calls for one group must not overlap.
-    pub async fn add_group(&self, group_id: GroupId, voters: Vec<NodeId>) -> io::Result<()> {
-        if self.call(Priority::High, move |replicas| replicas.get_mut(group_id).is_err()).await {
-            let mut stored = StoredGroup::default();
-            stored.state.voters = voters;
-            self.call(Priority::High, self.open_replica(group_id, stored).await?).await;
-        }
-        Ok(())
-    }
-
-    async fn open_replica(
+    pub(super) async fn open_replica(
         &self,
         group_id: GroupId,
         stored: StoredGroup,
     ) -> io::Result<impl FnOnce(&mut Replicas<M>) + Send + use<M>> {
         let environment = self.0.options.dialer.environment.clone();
-        let path = self.0.options.directory.join("checkpoints").join(group_id.to_string());
+        let path = self.get_checkpoint_path(group_id);
         let (file, recovery) = CheckpointFile::open(&environment, path).await?;
         if let Some(damage) = recovery.damage {
             // Whether anything was lost shows in whether the WAL continues the intact prefix.
@@ -121,7 +108,9 @@ impl<M: StateMachine> Host<M> {
             file,
             is_damaged: false,
         };
-        environment.spawn(Pool::Background, checkpointer.run(receiver));
-        Ok(move |replicas: &mut Replicas<M>| replicas.insert(group_id, stored, restored, jobs))
+        let handle = CheckpointerHandle::spawn(&environment, checkpointer.run(receiver));
+        Ok(move |replicas: &mut Replicas<M>| {
+            replicas.insert(group_id, stored, restored, jobs, handle)
+        })
     }
 }

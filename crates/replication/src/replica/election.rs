@@ -13,7 +13,7 @@ use crate::{NodeId, StateMachine};
 /// The lease at the default election timeout. Nodes with longer timeouts can therefore differ.
 const MAX_LEASE_DURATION: Duration = Duration::from_millis(405);
 /// A follower that is catching up shares its connection with other groups' appends.
-const LAGGING_INFLIGHT_MESSAGES: usize = 8;
+pub(super) const LAGGING_INFLIGHT_MESSAGES: usize = 8;
 /// Election timeouts for which the preferred leader must be in sync before it takes over.
 const PREFERRED_LEADER_DELAY: u32 = 5;
 
@@ -36,8 +36,8 @@ impl<M: StateMachine> Replica<M> {
     /// Voters campaign in their order of preference, which makes split votes rare.
     pub(super) fn schedule_election(&mut self, context: &Context, contact_time: Instant) {
         let leader = self.raft.raft.leader_id as NodeId;
-        let candidates = self.voters.iter().filter(|&&voter| voter != leader);
-        let rank = candidates.take_while(|&&voter| voter != self.options.node_id).count() as u32;
+        let candidates = self.membership.iter_candidates().filter(|&voter| voter != leader);
+        let rank = candidates.take_while(|&voter| voter != self.options.node_id).count() as u32;
         self.election_deadline = contact_time + self.draw_delay(context, 100 + 25 * rank, 15);
     }
 
@@ -58,9 +58,10 @@ impl<M: StateMachine> Replica<M> {
         self.repair_checkpoint(context);
         if self.leadership.is_some() {
             self.update_in_sync_followers(context);
+            self.advance_configuration(context);
             self.hand_over_if_required(context);
             self.propose_checkpoint_if_old(context);
-        } else if context.now >= self.election_deadline && self.is_fit_to_lead(context) {
+        } else if context.now >= self.election_deadline && self.can_campaign(context) {
             self.election_deadline = context.now + self.draw_delay(context, 25, 50);
             context.has_status_changed = true;
             let _ = self.raft.campaign();
@@ -82,11 +83,22 @@ impl<M: StateMachine> Replica<M> {
         }
     }
 
+    fn can_campaign(&self, context: &Context) -> bool {
+        // A sole voter wins at once, and raft-rs requires a new leader's log to be durable.
+        let (log, node_id) = (&self.raft.raft.raft_log, self.options.node_id);
+        let configuration = self.membership.get_latest();
+        self.is_fit_to_lead(context)
+            && configuration.is_voter(node_id)
+            && (log.persisted == log.last_index()
+                || !configuration.has_quorum(|voter| voter == node_id))
+    }
+
     pub(super) fn is_fit_to_lead(&self, context: &Context) -> bool {
         !context.is_unfit_to_lead
             && self.recovery.is_none()
             && !self.is_installing_snapshot()
-            && (!self.is_checkpoint_damaged || self.voters.len() == 1)
+            && (!self.is_checkpoint_damaged
+                || self.membership.get_latest().iter_members().count() == 1)
     }
 
     /// Starts or ends [`Leadership`] to match Raft's role. Call it after each step that can change
@@ -105,13 +117,16 @@ impl<M: StateMachine> Replica<M> {
         }
         if let Some(term) = leader_term {
             tracing::debug!(group_id = self.group_id, term, "became leader");
-            self.leadership =
-                Some(Leadership::new(term, self.iter_peers(), self.get_lease_duration()));
+            let mut leadership =
+                Leadership::new(term, self.options.node_id, self.get_lease_duration());
+            leadership
+                .set_configuration(self.membership.get_latest(), self.get_last_position().index);
+            self.leadership = Some(leadership);
             self.raft.ping();
         }
     }
 
-    pub(super) fn step_down(&mut self, context: &mut Context) {
+    pub(crate) fn step_down(&mut self, context: &mut Context) {
         let term = self.raft.raft.term;
         self.raft.raft.become_follower(term, raft::INVALID_ID);
         self.update_leadership(context);
@@ -125,7 +140,7 @@ impl<M: StateMachine> Replica<M> {
         leadership.commit_samples.push_back((now, raft.raft_log.committed));
         while leadership.commit_samples.pop_front_if(|(time, _)| *time + timeout < now).is_some() {}
         let required_index = leadership.commit_samples[0].1;
-        for &node_id in &self.voters {
+        for node_id in self.membership.get_latest().iter_members() {
             let Some(follower) = leadership.followers.get(&node_id) else { continue };
             let matched_index =
                 raft.prs().get(node_id.into()).map_or(0, |progress| progress.matched);
@@ -145,7 +160,7 @@ impl<M: StateMachine> Replica<M> {
 
     fn hand_over_if_required(&mut self, context: &mut Context) {
         let is_fit = self.is_fit_to_lead(context);
-        let Some(leadership) = &mut self.leadership else { return };
+        let Some(leadership) = &self.leadership else { return };
         if self.raft.raft.lead_transferee.is_some() {
             return;
         }
@@ -159,17 +174,43 @@ impl<M: StateMachine> Replica<M> {
             }
             return;
         }
-        let (candidates, delay) = if is_fit {
-            (&self.voters[..1], self.options.election_timeout * PREFERRED_LEADER_DELAY)
+        let successor = if is_fit {
+            let delay = self.options.election_timeout * PREFERRED_LEADER_DELAY;
+            self.find_successor(context, self.membership.get_preferred_leader(), delay)
         } else {
-            (&self.voters[..], Duration::ZERO)
+            // A follower that has acknowledged every entry takes over without another round trip.
+            let raft = &self.raft.raft;
+            let is_complete = |&node_id: &NodeId| {
+                raft.prs()
+                    .get(node_id.into())
+                    .is_some_and(|p| p.matched == raft.raft_log.last_index())
+            };
+            let candidates = || self.membership.iter_candidates();
+            self.find_successor(
+                context,
+                candidates().filter(is_complete).chain(candidates()),
+                Duration::ZERO,
+            )
         };
-        let is_eligible = |node_id: &&NodeId| {
-            let since =
-                leadership.followers.get(node_id).and_then(|follower| follower.in_sync_since);
+        self.transfer_leadership(successor);
+    }
+
+    /// Returns the first of `candidates` that has been in sync for `delay`.
+    pub(super) fn find_successor(
+        &self,
+        context: &Context,
+        candidates: impl IntoIterator<Item = NodeId>,
+        delay: Duration,
+    ) -> Option<NodeId> {
+        let followers = &self.leadership.as_ref()?.followers;
+        candidates.into_iter().find(|node_id| {
+            let since = followers.get(node_id).and_then(|follower| follower.in_sync_since);
             since.is_some_and(|since| since + delay <= context.now)
-        };
-        if let Some(&target) = candidates.iter().find(is_eligible) {
+        })
+    }
+
+    pub(super) fn transfer_leadership(&mut self, successor: Option<NodeId>) {
+        if let (Some(leadership), Some(target)) = (&mut self.leadership, successor) {
             tracing::debug!(group_id = self.group_id, target, "transferring leadership");
             leadership.revoke_lease();
             self.raft.transfer_leader(target.into());

@@ -8,9 +8,11 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
+use forklog_core::membership::Configuration;
 use tokio::sync::oneshot;
 use tokio::time::Instant;
 
+use super::log::LogPosition;
 use crate::{NodeId, ReplicaError, StateMachine};
 
 pub(super) type ProposalReply<M> =
@@ -26,6 +28,8 @@ pub(super) struct Follower {
     /// Since when it has been healthy, responsive and caught up.
     pub in_sync_since: Option<Instant>,
     pub recovery_nonce: Option<u64>,
+    /// An entry that was appended after the first query of that recovery arrived.
+    pub recovery_barrier: Option<LogPosition>,
 }
 
 /// One term's lease, which other threads can check without a call to the host.
@@ -53,6 +57,12 @@ pub(super) struct Leadership<M: StateMachine> {
     pub lease: Arc<Lease>,
     lease_duration: Duration,
     pub term: u64,
+    node_id: NodeId,
+    /// The latest one in the log.
+    configuration: Configuration,
+    /// A log that reaches this index of this term holds `configuration`.
+    pub configuration_index: u64,
+    pub configuration_time: Instant,
     last_stamp: u64,
     quorum_stamp: u64,
     pub followers: BTreeMap<NodeId, Follower>,
@@ -70,18 +80,19 @@ pub(super) struct Leadership<M: StateMachine> {
 }
 
 impl<M: StateMachine> Leadership<M> {
-    pub fn new(
-        term: u64,
-        follower_ids: impl Iterator<Item = NodeId>,
-        lease_duration: Duration,
-    ) -> Self {
+    /// Call [`Self::set_configuration`] next.
+    pub fn new(term: u64, node_id: NodeId, lease_duration: Duration) -> Self {
         Self {
             term,
+            node_id,
+            configuration: Configuration::default(),
+            configuration_index: 0,
+            configuration_time: Instant::now(),
             lease: Arc::new(Lease { start_time: Instant::now(), expiry_stamp: AtomicU64::new(0) }),
             lease_duration,
             last_stamp: 0,
             quorum_stamp: 0,
-            followers: follower_ids.map(|node_id| (node_id, Follower::default())).collect(),
+            followers: BTreeMap::new(),
             is_established: false,
             is_lease_revoked: false,
             proposals: VecDeque::new(),
@@ -91,11 +102,26 @@ impl<M: StateMachine> Leadership<M> {
         }
     }
 
+    /// The lease stays valid. Other voters can elect only after a joint configuration has committed,
+    /// and a majority of them renewed their promises when they received it.
+    pub fn set_configuration(&mut self, configuration: &Configuration, last_index: u64) {
+        self.followers.retain(|&node_id, _| configuration.is_member(node_id));
+        for node_id in configuration.iter_members().filter(|&member| member != self.node_id) {
+            self.followers.entry(node_id).or_default();
+        }
+        self.configuration = configuration.clone();
+        (self.configuration_index, self.configuration_time) = (last_index, Instant::now());
+    }
+
+    pub fn is_sole_voter(&self) -> bool {
+        self.configuration.has_quorum(|voter| voter == self.node_id)
+    }
+
     /// Returns the nanoseconds since the election, strictly increasing.
     pub fn create_stamp(&mut self, now: Instant) -> u64 {
         self.last_stamp =
             ((now - self.lease.start_time).as_nanos() as u64).max(self.last_stamp + 1);
-        if self.followers.is_empty() {
+        if self.is_sole_voter() {
             self.quorum_stamp = self.last_stamp;
             self.extend_lease();
         }
@@ -113,11 +139,14 @@ impl<M: StateMachine> Leadership<M> {
         }
         follower.echoed_stamp = stamp;
         follower.is_healthy = is_healthy;
-        let required_count = self.followers.len().div_ceil(2);
-        let stamps = || self.followers.values().map(|follower| follower.echoed_stamp);
-        let has_quorum =
-            |stamp: &u64| stamps().filter(|other| other >= stamp).count() >= required_count;
-        self.quorum_stamp = stamps().filter(has_quorum).max().unwrap_or(0);
+        // The only voter that is not a follower is the leader.
+        let has_quorum = |stamp: &u64| {
+            self.configuration.has_quorum(|voter| {
+                self.followers.get(&voter).is_none_or(|follower| follower.echoed_stamp >= *stamp)
+            })
+        };
+        let stamps = self.followers.values().map(|follower| follower.echoed_stamp);
+        self.quorum_stamp = stamps.filter(has_quorum).fold(self.quorum_stamp, u64::max);
         self.extend_lease();
     }
 

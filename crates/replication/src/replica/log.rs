@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::io;
 
 use bytes::Bytes;
+use forklog_core::membership::Configuration;
 use raft::eraftpb::{Entry, Snapshot};
 use raft::{GetEntriesContext, RaftState, StorageError};
 use serde::{Deserialize, Serialize};
@@ -18,13 +19,47 @@ pub(crate) struct LogPosition {
     pub index: u64,
 }
 
-/// Returns an entry at which every replica takes a checkpoint.
-pub(crate) fn create_checkpoint_entry() -> Entry {
-    Entry { context: Bytes::from_static(b"checkpoint"), ..Entry::default() }
+/// raft-rs takes all entries for normal ones. The first byte of their context tells them apart.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum EntryKind {
+    /// A command for the state machine, or an empty entry.
+    Normal,
+    /// Every replica takes a checkpoint.
+    Checkpoint,
+    Configuration,
 }
 
-pub(crate) fn is_checkpoint_entry(entry: &Entry) -> bool {
-    !entry.context.is_empty()
+impl EntryKind {
+    pub fn from_entry(entry: &Entry) -> Self {
+        match entry.context.first() {
+            None => Self::Normal,
+            Some(0) => Self::Checkpoint,
+            Some(_) => Self::Configuration,
+        }
+    }
+
+    fn create_entry(self, data: Bytes) -> Entry {
+        let context = Bytes::from_static(match self {
+            Self::Normal => &[],
+            Self::Checkpoint => &[0],
+            Self::Configuration => &[1],
+        });
+        Entry { context, data, ..Entry::default() }
+    }
+}
+
+pub(crate) fn create_checkpoint_entry() -> Entry {
+    EntryKind::Checkpoint.create_entry(Bytes::new())
+}
+
+pub(crate) fn create_configuration_entry(configuration: &Configuration) -> Entry {
+    EntryKind::Configuration.create_entry(forklog_core::encode(configuration))
+}
+
+/// Returns `None` for another kind of entry, and for an invalid configuration.
+pub(crate) fn decode_configuration(entry: &Entry) -> Option<Configuration> {
+    let data = (EntryKind::from_entry(entry) == EntryKind::Configuration).then_some(&entry.data)?;
+    forklog_core::decode(data).ok().filter(Configuration::is_valid)
 }
 
 pub(crate) fn get_memory_size(entry: &Entry) -> u64 {
@@ -35,14 +70,13 @@ pub(crate) fn get_memory_size(entry: &Entry) -> u64 {
 #[derive(Serialize, Deserialize)]
 pub(crate) struct EntryHeader {
     term: u64,
-    is_checkpoint: bool,
+    kind: EntryKind,
     data_length: usize,
 }
 
 impl EntryHeader {
     pub fn from_entry(entry: &Entry) -> Self {
-        let is_checkpoint = is_checkpoint_entry(entry);
-        Self { term: entry.term, is_checkpoint, data_length: entry.data.len() }
+        Self { term: entry.term, kind: EntryKind::from_entry(entry), data_length: entry.data.len() }
     }
 
     /// Takes each entry's data from the front of `data`. It is copied, so that a cached entry does
@@ -58,8 +92,7 @@ impl EntryHeader {
             Ok(Entry {
                 term: header.term,
                 index: previous_index.checked_add(offset).ok_or(io::ErrorKind::InvalidData)?,
-                data: Bytes::copy_from_slice(entry_data),
-                ..if header.is_checkpoint { create_checkpoint_entry() } else { Entry::default() }
+                ..header.kind.create_entry(Bytes::copy_from_slice(entry_data))
             })
         };
         headers.into_iter().zip(1..).map(decode_entry).collect()

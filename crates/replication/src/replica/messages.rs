@@ -1,11 +1,11 @@
-//! Filters messages on their way into and out of raft-rs, and runs the recovery exchange.
+//! Filters messages on their way into and out of raft-rs.
 
 use bytes::Bytes;
 use raft::SnapshotStatus;
 use raft::eraftpb::{Message, MessageType};
 
 use super::log::LogPosition;
-use super::recovery::{Recovery, RecoveryReport};
+use super::membership::list_configurations;
 use super::{Context, Replica};
 use crate::transport::GroupMessage;
 use crate::{NodeId, StateMachine};
@@ -17,9 +17,7 @@ impl<M: StateMachine> Replica<M> {
         from: NodeId,
         message: GroupMessage,
     ) {
-        if !self.voters.contains(&from) {
-            return;
-        }
+        // The sender can be a member by an entry that this log lacks, so any node is heard.
         self.is_poll_required = true;
         match message {
             GroupMessage::Raft(mut message) => {
@@ -39,7 +37,7 @@ impl<M: StateMachine> Replica<M> {
 
     /// Returns whether Raft may see `message`, which this can rewrite.
     fn admit_raft_message(&mut self, context: &mut Context, message: &mut Message) -> bool {
-        if self.recovery.as_ref().is_some_and(|recovery| !recovery.has_all_reports()) {
+        if self.recovery.as_ref().is_some_and(|recovery| !recovery.is_bounded()) {
             return false;
         }
         let is_current = message.term >= self.raft.raft.term;
@@ -50,7 +48,7 @@ impl<M: StateMachine> Replica<M> {
                 let last = LogPosition { term: message.log_term, index: message.index };
                 (is_transfer || context.now >= promise_end)
                     && self.recovery.as_ref().is_none_or(|recovery| {
-                        recovery.is_vote_required()
+                        recovery.is_vote_required(context.now)
                             && recovery.is_covered_by(last, self.get_commit_index())
                     })
             }
@@ -103,7 +101,9 @@ impl<M: StateMachine> Replica<M> {
         let is_from_leader =
             matches!(message.msg_type, MessageType::MsgAppend | MessageType::MsgHeartbeat);
         let previous = (self.raft.raft.leader_id, self.raft.raft.vote);
+        let configurations = list_configurations(message.entries.iter());
         let _ = self.raft.step(message);
+        self.track_configurations(context, configurations);
         let raft = &self.raft.raft;
         context.has_status_changed |= raft.leader_id != previous.0;
         if is_from_leader && term == raft.term {
@@ -139,85 +139,6 @@ impl<M: StateMachine> Replica<M> {
                 _ => {}
             }
             context.outbox.send_raft_message(self.group_id, &message);
-        }
-    }
-
-    pub(crate) fn start_recovery(&mut self, context: &mut Context) {
-        let nonce = context.environment.generate_random_u64();
-        self.recovery = Some(Recovery::new(nonce, self.voters.len()));
-        self.step_down(context);
-        for write in &mut self.pending_writes {
-            write.messages.clear();
-        }
-        self.raft.raft.msgs.clear();
-        self.is_record_required = true;
-        self.is_poll_required = true;
-        context.has_status_changed = true;
-    }
-
-    pub(super) fn send_recovery_queries(&self, context: &mut Context) {
-        if let Some(recovery) = &self.recovery {
-            for peer in self.iter_peers() {
-                context.outbox.send_recovery_query(peer, self.group_id, recovery.nonce);
-            }
-        }
-    }
-
-    fn answer_recovery_query(&mut self, context: &mut Context, from: NodeId, nonce: u64) {
-        let last = self.get_last_position();
-        let follower = self.leadership.as_mut().and_then(|l| l.followers.get_mut(&from));
-        if let Some(follower) = follower
-            && follower.recovery_nonce.replace(nonce) != Some(nonce)
-            && let Some(progress) = self.raft.raft.mut_prs().get_mut(from.into())
-        {
-            // Raft never probes below what a follower once acknowledged.
-            follower.is_healthy = false;
-            progress.matched = 0;
-            progress.become_probe();
-            progress.next_idx = last.index + 1;
-        }
-        let report = RecoveryReport {
-            term: self.raft.raft.term,
-            last,
-            commit_index: self.get_commit_index(),
-            is_recovering: self.recovery.is_some(),
-        };
-        context.outbox.send_recovery_reply(from, self.group_id, nonce, report);
-    }
-
-    fn add_recovery_report(
-        &mut self,
-        context: &mut Context,
-        from: NodeId,
-        nonce: u64,
-        report: RecoveryReport,
-    ) {
-        let Some(recovery) = self.recovery.as_mut().filter(|recovery| recovery.nonce == nonce)
-        else {
-            return;
-        };
-        let had_all_reports = recovery.has_all_reports();
-        recovery.add_report(from, report);
-        let term = recovery.get_highest_term();
-        if !had_all_reports && recovery.has_all_reports() && term >= self.raft.raft.term {
-            // It may have voted in that term. A vote for itself prevents a second one.
-            self.raft.raft.become_follower(term, raft::INVALID_ID);
-            self.raft.raft.vote = self.options.node_id.into();
-            self.schedule_election(
-                context,
-                self.last_leader_contact.max(context.now - self.options.election_timeout),
-            );
-        }
-    }
-
-    /// The record that marks the replica as trusted follows its entries in the WAL, and precedes
-    /// any vote, so the log need not be durable yet.
-    pub(super) fn finish_recovery(&mut self, context: &mut Context) {
-        let (last, commit_index) = (self.get_last_position(), self.get_commit_index());
-        if self.recovery.take_if(|recovery| recovery.is_covered_by(last, commit_index)).is_some() {
-            tracing::debug!(group_id = self.group_id, last.index, "caught up; the replica votes");
-            self.is_record_required = true;
-            context.has_status_changed = true;
         }
     }
 }

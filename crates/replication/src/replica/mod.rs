@@ -3,9 +3,11 @@
 mod election;
 mod leadership;
 pub(crate) mod log;
+mod membership;
 mod messages;
 mod persistence;
 pub(crate) mod recovery;
+mod recovery_exchange;
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -21,6 +23,8 @@ use tokio::time::Instant;
 pub use self::leadership::Lease;
 use self::leadership::{Leadership, ProposalReply};
 use self::log::{LogPosition, ReplicaLog};
+use self::membership::Membership;
+pub use self::membership::ReplicaSummary;
 use self::recovery::Recovery;
 use crate::checkpointer::{Job, RestoredMachine};
 use crate::host::GroupStatus;
@@ -82,8 +86,7 @@ pub struct Replica<M: StateMachine> {
     options: ReplicaOptions,
     raft: RawNode<ReplicaLog>,
     machine: M,
-    /// The first is the preferred leader.
-    voters: Vec<NodeId>,
+    membership: Membership,
     applied_index: u64,
     known_commit_index: u64,
     leadership: Option<Leadership<M>>,
@@ -102,6 +105,7 @@ pub struct Replica<M: StateMachine> {
     pub(crate) is_poll_required: bool,
 }
 
+/// The result has no members until [`Replica::install_configuration`].
 fn create_raft(node_id: NodeId, state: &DurableState, mut log: ReplicaLog) -> RawNode<ReplicaLog> {
     let (start, last) = (log.get_start(), log.get_last());
     // A checkpoint can be ahead of the WAL, and so of the stored term.
@@ -117,8 +121,7 @@ fn create_raft(node_id: NodeId, state: &DurableState, mut log: ReplicaLog) -> Ra
         },
         ..HardState::default()
     };
-    let voters = state.voters.iter().map(|&voter| u64::from(voter));
-    log.initial_state = RaftState::new(hard_state, ConfState::from((voters, [])));
+    log.initial_state = RaftState::new(hard_state, ConfState::default());
     let config = raft::Config {
         id: node_id.into(),
         applied: start.index,
@@ -165,17 +168,21 @@ impl<M: StateMachine> Replica<M> {
             );
         }
         let log = trim_log(log, restored.position);
+        let mut membership = Membership::new(state.configuration.clone());
+        membership.restore(restored.configuration, &log);
+        // A deleted replica of this node may have made a promise since the boot.
+        let is_new_group = membership.committed.version == 0;
         let mut replica = Self {
             group_id,
             options,
             raft: create_raft(options.node_id, &state, log),
             machine: restored.machine,
-            voters: state.voters,
+            membership,
             applied_index: restored.position.index,
             known_commit_index: state.commit_index,
             leadership: None,
             staged_proposals: Vec::new(),
-            last_leader_contact: options.boot_time,
+            last_leader_contact: if is_new_group { options.boot_time } else { context.now },
             election_deadline: options.boot_time,
             recovery: None,
             is_record_required: true,
@@ -187,7 +194,8 @@ impl<M: StateMachine> Replica<M> {
             checkpoints: persistence::CheckpointProgress::new(restored.position, context.now),
             is_poll_required: true,
         };
-        replica.schedule_election(context, options.boot_time);
+        replica.install_configuration(context);
+        replica.schedule_election(context, replica.last_leader_contact);
         if has_gap || state.trusted_incarnation != context.incarnation {
             replica.start_recovery(context);
         }
@@ -253,11 +261,13 @@ impl<M: StateMachine> Replica<M> {
                     .is_none_or(|follower| follower.in_sync_since.is_some())
             })
         };
+        let voters = &self.membership.committed.voters;
         GroupStatus {
             term: self.raft.raft.term,
             leader: Some(self.raft.raft.leader_id as NodeId).filter(|&leader| leader != 0),
             is_established_leader: self.get_leader_term().is_some(),
-            in_sync_replicas: self.voters.iter().copied().filter(is_in_sync).collect(),
+            in_sync_replicas: voters.iter().copied().filter(is_in_sync).collect(),
+            configuration: self.membership.committed.clone(),
             is_recovering: self.recovery.is_some() || self.is_installing_snapshot(),
         }
     }
@@ -274,10 +284,6 @@ impl<M: StateMachine> Replica<M> {
 
     fn get_commit_index(&self) -> u64 {
         self.known_commit_index.max(self.raft.raft.raft_log.committed)
-    }
-
-    fn iter_peers(&self) -> impl Iterator<Item = NodeId> + '_ {
-        self.voters.iter().copied().filter(|&voter| voter != self.options.node_id)
     }
 
     /// Does all work that is due: proposals, WAL records, messages, apply and confirmed reads.
@@ -324,7 +330,7 @@ impl<M: StateMachine> Replica<M> {
 
     fn run_confirmed_reads(&mut self, context: &Context) {
         let Some(leadership) = &mut self.leadership else { return };
-        if leadership.followers.is_empty() {
+        if leadership.is_sole_voter() {
             leadership.create_stamp(context.now);
         }
         // The leader applies an entry before anyone learns of its commit, so there is no read

@@ -6,7 +6,7 @@ use std::time::Duration;
 use raft::eraftpb::MessageType;
 use tokio::time::Instant;
 
-use super::log::{LogPosition, create_checkpoint_entry, get_memory_size, is_checkpoint_entry};
+use super::log::{EntryKind, LogPosition, create_checkpoint_entry, get_memory_size};
 use super::{Context, Installation, PendingWrite, Replica, create_raft, trim_log};
 use crate::checkpointer::{CheckpointWrite, Job, RestoredMachine};
 use crate::wal_record::{DurableState, encode_group_record};
@@ -35,7 +35,7 @@ impl CheckpointProgress {
 impl<M: StateMachine> Replica<M> {
     fn get_durable_state(&self, context: &Context) -> DurableState {
         DurableState {
-            voters: self.voters.clone(),
+            configuration: self.membership.committed.clone(),
             term: self.raft.raft.term,
             vote: self.raft.raft.vote as NodeId,
             commit_index: self.get_commit_index(),
@@ -134,9 +134,19 @@ impl<M: StateMachine> Replica<M> {
                 .expect("a committed entry is in the log");
             let position = LogPosition { term: entry.term, index: entry.index };
             self.checkpoints.applied_bytes_since += get_memory_size(entry);
-            if is_checkpoint_entry(entry) {
+            let kind = EntryKind::from_entry(entry);
+            if kind == EntryKind::Configuration {
+                self.membership.commit_through(entry.index);
+                context.has_status_changed = true;
+            } else if kind == EntryKind::Checkpoint {
+                let configuration = self.membership.committed.clone();
                 let (changes, files) = self.machine.take_checkpoint(entry.index);
-                let _ = self.jobs.send(Job::Write(CheckpointWrite { position, changes, files }));
+                let _ = self.jobs.send(Job::Write(CheckpointWrite {
+                    position,
+                    configuration,
+                    changes,
+                    files,
+                }));
                 let byte_count = std::mem::take(&mut self.checkpoints.applied_bytes_since);
                 self.checkpoints.bytes_in_progress.push_back(byte_count);
                 self.checkpoints.last_time = context.now;
@@ -289,7 +299,7 @@ impl<M: StateMachine> Replica<M> {
         let leader = self.raft.raft.leader_id as NodeId;
         if self.is_checkpoint_damaged
             && !self.is_installing_snapshot()
-            && self.iter_peers().any(|peer| peer == leader)
+            && ![0, self.options.node_id].contains(&leader)
         {
             self.start_installation(context, leader, self.get_log().get_start().index);
         }
@@ -332,7 +342,9 @@ impl<M: StateMachine> Replica<M> {
         };
         let state = self.get_durable_state(context);
         let log = trim_log(std::mem::take(self.raft.mut_store()), restored.position);
+        self.membership.restore(restored.configuration, &log);
         self.raft = create_raft(self.options.node_id, &state, log);
+        self.install_configuration(context);
         let previous_machine = std::mem::replace(&mut self.machine, restored.machine);
         context
             .environment

@@ -1,64 +1,167 @@
 //! Recovery of a replica that may have forgotten votes or entries. A new replica starts here too.
 //!
-//! It asks every other voter for its term and last log position. Any vote that it cast is known to
-//! the candidate, and any entry that it acknowledged is known to the leader that sent it or was
-//! never committed. So the highest term bounds its votes and the highest position bounds its
-//! acknowledgements. It follows a leader once all have answered, and votes once it has caught up.
+//! It follows a leader once it has a bound for its forgotten terms and acknowledgements, and votes
+//! once its log has reached that bound. Either of two kinds of evidence gives the bound:
+//!
+//! - A leader has committed, without this replica, an entry that it appended after the query. No
+//!   election or commit that counts on something forgotten can succeed after that.
+//! - Every other member has answered. Any vote that this replica cast is known to the candidate, and
+//!   any entry that it acknowledged is known to the leader that sent it or was never committed. The
+//!   members are those of the latest committed configuration that any answer names, and of later ones.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
+use forklog_core::membership::Configuration;
 use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
 
 use super::log::LogPosition;
 use crate::NodeId;
 
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct RecoveryReport {
     pub term: u64,
+    /// The default on a learner, whose log no commit has counted on.
     pub last: LogPosition,
     pub commit_index: u64,
     pub is_recovering: bool,
+    /// A committed entry that the sender, as the leader, appended after the query.
+    pub barrier: Option<LogPosition>,
+    /// The sender's latest committed configuration, and then the later ones in its log.
+    pub configurations: Vec<Configuration>,
+}
+
+struct Bound {
+    term: u64,
+    last: LogPosition,
+    commit_index: u64,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Evidence {
+    Incomplete,
+    AllMembers,
+    Barrier,
 }
 
 pub(super) struct Recovery {
     /// Tells answers to this recovery from delayed answers to an earlier one.
     pub nonce: u64,
-    voter_count: usize,
-    reports: BTreeMap<NodeId, RecoveryReport>,
+    node_id: NodeId,
+    /// A member that has not answered for this long counts as down.
+    answer_timeout: Duration,
+    /// The latest committed configuration, and then all later ones that any replica has.
+    configurations: Vec<Configuration>,
+    bounds: BTreeMap<NodeId, Bound>,
+    evidence: Evidence,
+    /// When each member that is not itself recovering last answered.
+    intact_members: BTreeMap<NodeId, Instant>,
 }
 
 impl Recovery {
-    pub fn new(nonce: u64, voter_count: usize) -> Self {
-        Self { nonce, voter_count, reports: BTreeMap::new() }
+    pub fn new(
+        nonce: u64,
+        node_id: NodeId,
+        configurations: Vec<Configuration>,
+        answer_timeout: Duration,
+    ) -> Self {
+        let (bounds, intact_members) = Default::default();
+        let evidence = Evidence::Incomplete;
+        let mut recovery = Self {
+            nonce,
+            node_id,
+            answer_timeout,
+            configurations,
+            bounds,
+            evidence,
+            intact_members,
+        };
+        recovery.check_completeness();
+        recovery
     }
 
-    /// Any answer since recovery began is a valid bound. Keeping each voter's lowest position fixes
-    /// the target under load, and lowers it if that voter loses an entry that it had not synced.
-    pub fn add_report(&mut self, voter: NodeId, report: RecoveryReport) {
-        let known = self.reports.entry(voter).or_insert(report);
-        known.last = known.last.min(report.last);
-        known.is_recovering = report.is_recovering;
+    pub fn list_peers(&self) -> BTreeSet<NodeId> {
+        let members = self.configurations.iter().flat_map(Configuration::iter_members);
+        members.filter(|&member| member != self.node_id).collect()
     }
 
-    pub fn has_all_reports(&self) -> bool {
-        self.reports.len() + 1 == self.voter_count
+    /// Earlier answers may predate `committed`, and then lack entries that only its former members
+    /// have reported. So an incomplete recovery starts again.
+    pub fn add_committed_configuration(&mut self, committed: &Configuration, new_nonce: u64) {
+        if committed.version <= self.configurations[0].version {
+            return;
+        }
+        self.configurations.retain(|later| later.version > committed.version);
+        self.configurations.insert(0, committed.clone());
+        if !self.is_bounded() {
+            self.nonce = new_nonce;
+            self.bounds.clear();
+        }
+    }
+
+    /// `report` answers a query with the current nonce.
+    pub fn add_report(&mut self, from: NodeId, report: RecoveryReport, new_nonce: u64) {
+        let RecoveryReport { term, last, commit_index, .. } = report;
+        if let Some(last) = report.barrier.filter(|_| !self.is_bounded()) {
+            self.bounds = [(from, Bound { term, last, commit_index: last.index })].into();
+            self.evidence = Evidence::Barrier;
+        }
+        if report.is_recovering {
+            self.intact_members.remove(&from);
+        } else {
+            self.intact_members.insert(from, Instant::now());
+        }
+        let (nonce, mut configurations) = (self.nonce, report.configurations.into_iter());
+        let Some(committed) = configurations.next() else { return };
+        self.add_committed_configuration(&committed, new_nonce);
+        for later in configurations {
+            if later.version > self.configurations[0].version
+                && !self.configurations.contains(&later)
+            {
+                self.configurations.push(later);
+            }
+        }
+        if self.evidence == Evidence::Incomplete && self.nonce == nonce {
+            self.bounds.entry(from).or_insert(Bound { term, last, commit_index });
+            self.check_completeness();
+        }
+        // Any answer to the nonce is a valid bound. Keeping each member's lowest position fixes the
+        // target under load, and lowers it if that member loses an entry that it had not synced.
+        if let Some(bound) = self.bounds.get_mut(&from)
+            && self.evidence != Evidence::Barrier
+        {
+            bound.last = bound.last.min(last);
+        }
+    }
+
+    fn check_completeness(&mut self) {
+        if self.list_peers().iter().all(|peer| self.bounds.contains_key(peer)) {
+            self.evidence = Evidence::AllMembers;
+        }
+    }
+
+    pub fn is_bounded(&self) -> bool {
+        self.evidence != Evidence::Incomplete
     }
 
     pub fn get_highest_term(&self) -> u64 {
-        self.reports.values().map(|report| report.term).max().unwrap_or(0)
+        self.bounds.values().map(|bound| bound.term).max().unwrap_or(0)
     }
 
     /// Whether a log that ends at `last` has all that this replica can have acknowledged.
     pub fn is_covered_by(&self, last: LogPosition, own_commit_index: u64) -> bool {
-        self.has_all_reports()
+        self.is_bounded()
             && last.index >= own_commit_index
-            && self.reports.values().all(|r| last >= r.last && last.index >= r.commit_index)
+            && self.bounds.values().all(|b| last >= b.last && last.index >= b.commit_index)
     }
 
-    /// Whether too few voters are intact to elect a leader from which this one could catch up.
-    pub fn is_vote_required(&self) -> bool {
-        let intact_count = self.reports.values().filter(|report| !report.is_recovering).count();
-        intact_count <= self.voter_count / 2
+    /// Whether too few voters are up and intact to elect a leader from which this one could catch up.
+    pub fn is_vote_required(&self, now: Instant) -> bool {
+        let is_intact = |member| {
+            self.intact_members.get(&member).is_some_and(|time| now < *time + self.answer_timeout)
+        };
+        !self.configurations.iter().all(|configuration| configuration.has_quorum(is_intact))
     }
 }
 
@@ -66,30 +169,89 @@ impl Recovery {
 mod tests {
     use super::*;
 
-    fn create_report(term: u64, index: u64, is_recovering: bool) -> RecoveryReport {
-        RecoveryReport { term, last: LogPosition { term, index }, commit_index: 0, is_recovering }
+    const TIMEOUT: Duration = Duration::from_secs(60);
+
+    fn create_configuration(version: u64, voters: &[NodeId]) -> Configuration {
+        Configuration { version, voters: voters.to_vec(), ..Configuration::default() }
+    }
+
+    fn create_recovery(voters: &[NodeId]) -> Recovery {
+        Recovery::new(1, 1, vec![create_configuration(0, voters)], TIMEOUT)
+    }
+
+    fn create_report(term: u64, index: u64) -> RecoveryReport {
+        RecoveryReport {
+            term,
+            last: LogPosition { term, index },
+            commit_index: 0,
+            is_recovering: false,
+            barrier: None,
+            configurations: vec![create_configuration(0, &[1, 2, 3])],
+        }
     }
 
     #[test]
-    fn requires_every_voter_and_the_most_recent_log() {
-        let mut recovery = Recovery::new(1, 3);
-        recovery.add_report(2, create_report(3, 50, false));
+    fn requires_every_member_and_the_most_recent_log() {
+        let mut recovery = create_recovery(&[1, 2, 3]);
+        recovery.add_report(2, create_report(3, 50), 2);
         assert!(!recovery.is_covered_by(LogPosition { term: 9, index: 99 }, 0));
-        recovery.add_report(3, create_report(4, 40, false));
+        recovery.add_report(3, create_report(4, 40), 2);
         assert_eq!(recovery.get_highest_term(), 4);
         assert!(!recovery.is_covered_by(LogPosition { term: 3, index: 60 }, 0));
         assert!(recovery.is_covered_by(LogPosition { term: 4, index: 40 }, 0));
         assert!(!recovery.is_covered_by(LogPosition { term: 4, index: 40 }, 41));
-        assert!(!recovery.is_vote_required());
+        assert!(!recovery.is_vote_required(Instant::now()));
+        assert!(recovery.is_vote_required(Instant::now() + TIMEOUT), "the members are down");
     }
 
     #[test]
     fn keeps_the_target_while_the_leader_appends() {
-        let mut recovery = Recovery::new(1, 3);
-        recovery.add_report(2, create_report(1, 10, false));
-        recovery.add_report(3, create_report(0, 0, true));
-        recovery.add_report(2, create_report(1, 500, false));
+        let mut recovery = create_recovery(&[1, 2, 3]);
+        recovery.add_report(2, create_report(1, 10), 2);
+        recovery.add_report(3, RecoveryReport { is_recovering: true, ..create_report(0, 0) }, 2);
+        recovery.add_report(2, create_report(1, 500), 2);
         assert!(recovery.is_covered_by(LogPosition { term: 1, index: 10 }, 0));
-        assert!(recovery.is_vote_required());
+        assert!(recovery.is_vote_required(Instant::now()));
+    }
+
+    #[test]
+    fn barrier_replaces_the_answer_of_a_member_that_is_down() {
+        let mut recovery = create_recovery(&[1, 2, 3, 4, 5]);
+        (2..=4).for_each(|member| recovery.add_report(member, create_report(7, 10), 2));
+        assert!(!recovery.is_bounded());
+        let barrier = LogPosition { term: 7, index: 11 };
+        recovery.add_report(
+            2,
+            RecoveryReport { barrier: Some(barrier), ..create_report(7, 12) },
+            2,
+        );
+        assert!(!recovery.is_covered_by(LogPosition { term: 7, index: 10 }, 0));
+        assert!(recovery.is_covered_by(barrier, 0));
+    }
+
+    #[test]
+    fn later_committed_configuration_voids_earlier_answers() {
+        let mut recovery = create_recovery(&[1, 2, 3]);
+        recovery.add_report(3, create_report(1, 10), 2);
+        let configurations = vec![create_configuration(3, &[1, 3, 4])];
+        let report = RecoveryReport { configurations, ..create_report(2, 90) };
+        recovery.add_report(2, report.clone(), 2);
+        assert_eq!((recovery.nonce, recovery.list_peers()), (2, [3, 4].into()));
+        recovery.add_report(4, report.clone(), 3);
+        assert!(!recovery.is_bounded(), "the answer of node 3 predates the configuration");
+        recovery.add_report(3, report, 3);
+        assert!(recovery.is_bounded());
+    }
+
+    #[test]
+    fn asks_the_members_of_an_uncommitted_configuration() {
+        let mut recovery = create_recovery(&[1, 2, 3]);
+        let mut report = create_report(1, 10);
+        report.configurations.push(create_configuration(1, &[1, 2, 4]));
+        recovery.add_report(2, report, 2);
+        recovery.add_report(3, create_report(1, 9), 2);
+        assert!(!recovery.is_bounded());
+        recovery.add_report(4, create_report(1, 10), 2);
+        assert!(recovery.is_bounded());
     }
 }

@@ -1,7 +1,7 @@
 //! The Raft connections between two hosts: each dials the other and sends frames one way.
 //! Delivery is best effort, since Raft repeats what is lost.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -65,6 +65,9 @@ pub(crate) struct Outbox {
     channel: Channel,
     pool: Pool,
     events: mpsc::Sender<LinkEvent>,
+    addresses: BTreeMap<NodeId, String>,
+    /// Each has a link while its address is known.
+    peers: BTreeSet<NodeId>,
     links: BTreeMap<NodeId, OutboundLink>,
 }
 
@@ -75,10 +78,23 @@ impl Outbox {
         pool: Pool,
         events: mpsc::Sender<LinkEvent>,
     ) -> Self {
-        Self { dialer, channel, pool, events, links: BTreeMap::new() }
+        let (addresses, peers, links) = Default::default();
+        Self { dialer, channel, pool, events, addresses, peers, links }
     }
 
-    pub fn add_peer(&mut self, peer: NodeId, address: &str) {
+    /// A node without an address has no link, so it is neither verified nor heard.
+    pub fn set_addresses(&mut self, addresses: BTreeMap<NodeId, String>) {
+        self.links.retain(|peer, _| addresses.get(peer) == self.addresses.get(peer));
+        self.addresses = addresses;
+        self.peers.clone().into_iter().for_each(|peer| self.add_peer(peer));
+    }
+
+    pub fn add_peer(&mut self, peer: NodeId) {
+        if peer == self.dialer.node_id {
+            return;
+        }
+        self.peers.insert(peer);
+        let Some(address) = self.addresses.get(&peer) else { return };
         self.links.entry(peer).or_insert_with(|| {
             let (frames, receiver) = mpsc::unbounded_channel();
             let queued_bytes = Arc::<AtomicUsize>::default();
@@ -175,7 +191,7 @@ struct LinkSender {
 impl LinkSender {
     async fn run(mut self) {
         let peer = self.peer;
-        loop {
+        while !self.frames.is_closed() {
             let connection = self.dialer.connect(peer, &self.address, self.channel).await;
             // Frames that waited for the connection are stale.
             while let Ok(frame) = self.frames.try_recv() {

@@ -28,6 +28,9 @@ const MAX_HANDSHAKE_SIZE: usize = 4096;
 /// Above the largest snapshot, which is that of a catalog with 300,000 forks.
 const MAX_FRAME_SIZE: usize = 1 << 30;
 
+/// The peer of a connection to a seed address, whose node ID the dialer does not know.
+pub const ANY_NODE: NodeId = 0;
+
 const CONTROL_FRAME: u8 = 0;
 /// Its loss, duplication or reordering is harmless.
 const RAFT_FRAME: u8 = 1;
@@ -141,7 +144,7 @@ impl PeerConnection {
 /// Returns the protocol version of the connection.
 fn check_hello(dialer: &Dialer, hello: &Hello) -> io::Result<u32> {
     let expected = (&dialer.cluster_id, dialer.node_id);
-    let actual = (&hello.cluster_id, hello.to);
+    let actual = (&hello.cluster_id, if hello.to == ANY_NODE { dialer.node_id } else { hello.to });
     if actual != expected {
         let message =
             format!("it dialed (cluster_id, node_id) {actual:?} and reached {expected:?}");

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use forklog_api::{ClusterStatus, NodeStatus, ShardStatus};
 
+use super::membership::{convert_state, list_moves};
 use super::problems::find_problems;
 use crate::cluster::ClusterView;
 use crate::controller::ControllerRequest;
@@ -13,22 +14,25 @@ use crate::node::{Node, TrafficClass};
 /// Returns what this node knows without a request to another, and no problems.
 pub(crate) fn describe_cluster(node: &Node, view: &ClusterView) -> ClusterStatus {
     let map = node.map.load_full();
-    let to_status = |(shard_id, replicas): (u32, &Vec<u32>)| {
+    let to_status = |shard_id: u32| {
         let shard = view.get_shard(shard_id);
         let in_sync_replicas = shard.in_sync_replicas.clone();
         ShardStatus {
             shard_id,
             leader: shard.leader,
             term: shard.term,
-            replicas: replicas.clone(),
+            replicas: map.topology.get_replicas(shard_id).to_vec(),
             in_sync_replicas,
         }
     };
-    let shards: Vec<_> = (0..).zip(&map.shards).map(to_status).collect();
+    let shards: Vec<_> = (0..map.topology.shards.len() as u32).map(to_status).collect();
     let mut nodes = Vec::new();
-    for node_id in node.config.get_initial_nodes().iter().map(|node| node.node_id) {
+    for node_id in crate::membership::list_peer_addresses(&node.config, &map.topology).into_keys() {
         let mut status = NodeStatus {
             node_id,
+            state: convert_state(
+                map.topology.nodes.get(&node_id).map(|n| n.state).unwrap_or_default(),
+            ),
             leader_count: shards.iter().filter(|shard| shard.leader == Some(node_id)).count()
                 as u32,
             replica_count: shards.iter().filter(|shard| shard.replicas.contains(&node_id)).count()
@@ -52,6 +56,8 @@ pub(crate) fn describe_cluster(node: &Node, view: &ClusterView) -> ClusterStatus
         controller_leader: view.controller_leader,
         nodes,
         shards,
+        controller_replicas: map.topology.controller.get_replicas().to_vec(),
+        moves: list_moves(&map.topology),
         topic_count: map.iter_topics().len() as u64,
         ..ClusterStatus::default()
     }

@@ -3,6 +3,7 @@
 mod cluster;
 mod fork_lifecycle;
 mod forks;
+mod membership;
 mod problems;
 mod readiness;
 mod topics;
@@ -10,6 +11,7 @@ mod topics;
 use std::sync::Arc;
 
 use forklog_api::{AdminError, AdminErrorKind, AdminRequest, AdminResponse};
+use forklog_core::membership::NodeState;
 use forklog_kafka::protocol::ResponseError;
 use serde::de::DeserializeOwned;
 
@@ -18,6 +20,7 @@ pub(crate) use self::forks::resolve_fork;
 pub(crate) use self::readiness::check_readiness;
 use crate::controller::ControllerRequest;
 use crate::error::{RequestError, Result};
+use crate::membership::recover_groups;
 use crate::node::{Node, TrafficClass};
 use crate::records;
 use crate::security::Principal;
@@ -89,6 +92,19 @@ pub(crate) async fn execute(
     Ok(match request {
         AdminRequest::ClusterStatus => {
             AdminResponse::ClusterStatus(cluster::get_cluster_status(node).await)
+        }
+        AdminRequest::DrainNode { node_id } => AdminResponse::DrainNode(
+            membership::set_node_state(node, node_id, NodeState::Draining).await?,
+        ),
+        AdminRequest::ResumeNode { node_id } => AdminResponse::ResumeNode(
+            membership::set_node_state(node, node_id, NodeState::Active).await?,
+        ),
+        AdminRequest::RemoveNode { node_id } => AdminResponse::RemoveNode(
+            membership::set_node_state(node, node_id, NodeState::Removing).await?,
+        ),
+        AdminRequest::RecoverCluster { lost_node_ids, accepts_data_loss } => {
+            let lost_ids = lost_node_ids.into_iter().collect();
+            AdminResponse::RecoverCluster(recover_groups(node, lost_ids, accepts_data_loss).await?)
         }
         AdminRequest::ListTopics { after_name, limit } => {
             AdminResponse::ListTopics(topics::list_topics(node, principal, after_name, limit))

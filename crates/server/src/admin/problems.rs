@@ -40,7 +40,8 @@ fn explain_leaderless_shards(
     map: &ClusterMap,
 ) -> Vec<Problem> {
     let is_down = |node_id: &NodeId| !view.live_nodes.contains_key(node_id);
-    let leaderless = status.shards.iter().filter(|shard| shard.leader.is_none());
+    let active_shards = status.shards.iter().take(map.topology.active_shard_count as usize);
+    let leaderless = active_shards.filter(|shard| shard.leader.is_none());
     let (without_quorum, with_quorum): (Vec<_>, Vec<_>) = leaderless.partition(|shard| {
         2 * shard.replicas.iter().filter(|node_id| is_down(node_id)).count() >= shard.replicas.len()
     });
@@ -52,7 +53,9 @@ fn explain_leaderless_shards(
             view.live_nodes.get(node_id).is_some_and(|report| report.recovering_replica_count > 0)
         };
         let cause = if !has_quorum {
-            format!("a majority of the replicas is down; start {down_nodes}")
+            format!(
+                "a majority of the replicas is down; start {down_nodes}, or see `forklog cluster recover`"
+            )
         } else if replicas.iter().any(is_down) && replicas.iter().any(is_recovering) {
             format!(
                 "a replica with an empty or old disk must hear from all others; start {down_nodes}"
@@ -154,6 +157,16 @@ pub(super) fn find_problems(
         problems.push((Health::Unavailable, message));
     }
     problems.extend(explain_leaderless_shards(status, view, map));
+    let new_shards = status.shards.iter().skip(map.topology.active_shard_count as usize);
+    let unformed_ids =
+        Vec::from_iter(new_shards.filter(|s| s.leader.is_none()).map(|s| s.shard_id));
+    if !unformed_ids.is_empty() {
+        let message = format!(
+            "the new {} cannot take partitions before all of the first replicas have started",
+            format_items("shard", unformed_ids)
+        );
+        problems.push((Health::Degraded, message));
+    }
     problems.extend(controller_error.map(|error| {
         let effect = "forks, topic changes, retention and repair wait for it";
         (Health::Degraded, format!("the controller is unavailable: {}; {effect}", error.message))

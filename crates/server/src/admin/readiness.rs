@@ -1,15 +1,28 @@
 //! Whether a node can serve its share of production.
 
+use forklog_core::membership::Assignment;
+
 use crate::node::Node;
 
 /// The controller's leader is not required, since production does not need it.
 pub(crate) fn check_readiness(node: &Node) -> Result<(), String> {
     let (map, view, status) = (node.map.load(), node.gossip.get_view(), node.shards.get_status());
-    if map.shards.is_empty() {
-        return Err("the cluster has not formed: it waits for all initial nodes".into());
+    if map.topology.shards.is_empty() {
+        return Err(if node.config.get_initial_nodes().is_empty() {
+            "the node has not joined: it waits for one of seed_addresses".into()
+        } else {
+            "the cluster has not formed: it waits for all initial nodes".into()
+        });
     }
-    for (shard_id, replicas) in (0..).zip(&map.shards) {
-        let shard = view.get_shard(shard_id);
+    // A replica that is moving in or out takes nothing away from the node.
+    let is_lasting_voter = |assignment: &Assignment| {
+        [&assignment.configuration.voters, &assignment.target.voters]
+            .iter()
+            .all(|voters| voters.contains(&node.config.node_id))
+    };
+    for shard_id in 0..map.topology.active_shard_count {
+        let (shard, assignment) =
+            (view.get_shard(shard_id), &map.topology.shards[shard_id as usize]);
         if shard.leader.is_none() {
             return Err(format!("shard {shard_id} has no known leader"));
         }
@@ -17,18 +30,15 @@ pub(crate) fn check_readiness(node: &Node) -> Result<(), String> {
             status.get(&shard_id).is_some_and(|s| !s.is_recovering)
                 && shard.in_sync_replicas.contains(&node.config.node_id)
         };
-        if replicas.contains(&node.config.node_id) && !is_caught_up() {
+        if is_lasting_voter(assignment) && !is_caught_up() {
             return Err(format!("the replica of shard {shard_id} is catching up"));
         }
     }
     if node.metrics.damaged_segments.get() > 0 {
         return Err("segments wait for repair".into());
     }
-    if node
-        .controller
-        .iter()
-        .any(|controller| controller.host.get_status().values().any(|status| status.is_recovering))
-    {
+    let controller = node.controller.get().map(|c| c.host.get_status()).unwrap_or_default();
+    if is_lasting_voter(&map.topology.controller) && controller.values().all(|s| s.is_recovering) {
         return Err("the replica of the controller is catching up".into());
     }
     Ok(())

@@ -18,6 +18,7 @@ use super::clock::ClusterClock;
 use super::liveness::ReceivedReport;
 use super::view::LedShard;
 use super::{ClusterView, DiskReport, NodeReport, Request};
+use crate::membership::is_only_node;
 use crate::node::Node;
 
 const REPORT_INTERVAL: Duration = Duration::from_secs(1);
@@ -65,6 +66,9 @@ impl Gossip {
 }
 
 pub(super) fn handle_report(node: &Node, sender: NodeId, report: NodeReport, wall_time_ms: i64) {
+    if node.map.load().topology.is_removed(sender) {
+        return;
+    }
     // Other figures change with every report, and can wait for this node's own next one.
     let is_urgent = sender == node.config.node_id
         || node.gossip.get_view().live_nodes.get(&sender).is_none_or(|known| {
@@ -100,7 +104,8 @@ fn publish_view(node: &Node) -> Option<Instant> {
             clock_offsets_ms.insert(node_id, received.estimate_wall_time_ms(now) - own_time_ms);
         }
     }
-    let (previous, has_peers) = (node.gossip.get_view(), node.config.initial_nodes.len() > 1);
+    let (previous, has_peers) =
+        (node.gossip.get_view(), !is_only_node(&node.config, &node.map.load().topology));
     let peer_times = clock_offsets_ms.values().map(|offset_ms| own_time_ms + offset_ms);
     let clock = previous.clock.update(own_time_ms, peer_times.collect(), has_peers);
     let mut view = ClusterView::new(Some(&previous), live_nodes, clock);
@@ -129,7 +134,7 @@ pub(super) async fn publish_views(node: Arc<Node>) {
 fn create_report(node: &Node) -> NodeReport {
     let shards = node.shards.get_status();
     let controller =
-        node.controller.as_ref().map(|controller| controller.host.get_status()).unwrap_or_default();
+        node.controller.get().map(|controller| controller.host.get_status()).unwrap_or_default();
     let led_shards = shards.iter().filter(|(_, status)| status.is_established_leader).map(
         |(&shard_id, status)| LedShard {
             shard_id,
@@ -154,7 +159,7 @@ fn create_report(node: &Node) -> NodeReport {
         recovering_replica_count: shards
             .values()
             .chain(controller.values())
-            .filter(|s| s.is_recovering)
+            .filter(|s| s.is_recovering && s.configuration.is_voter(node.config.node_id))
             .count() as u32,
         disk: DiskReport::clone(&node.gossip.disk.load()),
         is_memory_exhausted: node.memory.is_exhausted(),

@@ -43,11 +43,14 @@ pub(crate) async fn check_directory_owner(
     config: &NodeConfig,
 ) -> anyhow::Result<()> {
     let node_ids: Vec<_> = config.get_initial_nodes().iter().map(|node| node.node_id).collect();
+    let is_joining = node_ids.is_empty();
     let (path, expected) =
         (config.data_dir.join("node"), (config.cluster_id.clone(), config.node_id, node_ids));
     match read_replaceable_file::<(String, NodeId, Vec<NodeId>)>(environment, &path).await? {
         Some(owner) => ensure!(
-            owner == expected,
+            // An initial node may switch to `seed_addresses` alone.
+            (&owner.0, owner.1) == (&expected.0, expected.1)
+                && (is_joining || owner.2 == expected.2),
             "the data directory {} belongs to (cluster_id, node_id, IDs of initial_nodes) {owner:?}, not {expected:?}",
             config.data_dir.display()
         ),
@@ -64,6 +67,10 @@ pub(crate) async fn load_map(
     config: &NodeConfig,
 ) -> io::Result<ClusterMap> {
     Ok(read_replaceable_file(environment, &get_map_path(config)).await?.unwrap_or_default())
+}
+
+pub(crate) async fn store_map(node: &Node, map: &ClusterMap) -> io::Result<()> {
+    write_checked_file(&node.environment, &get_map_path(&node.config), &encode(map)).await
 }
 
 /// Adopts `map` if it is newer than this node's.
@@ -91,6 +98,8 @@ pub(super) async fn fetch_newer_maps(node: Arc<Node>) {
             .get_view()
             .live_nodes
             .iter()
+            // A node that joined after this node's map has no known address.
+            .filter(|(id, _)| node.peers.has_address(**id))
             .map(|(id, report)| (report.map_version, *id))
             .max();
         let Some((_, source)) = newest.filter(|(newest_version, _)| *newest_version > version)
@@ -103,30 +112,6 @@ pub(super) async fn fetch_newer_maps(node: Arc<Node>) {
         }
         if node.map.load().version == version {
             sleep(RETRY_DELAY).await;
-        }
-    }
-}
-
-/// Opens this node's replicas, and stores each map.
-pub(super) async fn act_on_maps(node: Arc<Node>) {
-    loop {
-        let map = node.map.load_full();
-        let act = async {
-            let known_shards = node.shards.get_status();
-            for (shard_id, replicas) in (0..).zip(&map.shards) {
-                if replicas.contains(&node.config.node_id) && !known_shards.contains_key(&shard_id)
-                {
-                    node.shards.add_group(shard_id, replicas.clone()).await?;
-                }
-            }
-            write_checked_file(&node.environment, &get_map_path(&node.config), &encode(&map)).await
-        };
-        match act.await {
-            Ok(()) => node.gossip.map_changed.notified().await,
-            Err(error) => {
-                tracing::error!(%error, "cannot act on the cluster map; retrying");
-                sleep(RETRY_DELAY * 5).await;
-            }
         }
     }
 }

@@ -14,7 +14,9 @@ use std::sync::Arc;
 use forklog_env::Pool;
 
 pub(crate) use self::gossip::Gossip;
-pub(crate) use self::map::{check_directory_owner, load_map, publish_map, wait_for_map_everywhere};
+pub(crate) use self::map::{
+    check_directory_owner, load_map, publish_map, store_map, wait_for_map_everywhere,
+};
 pub(crate) use self::rpc::{Peers, Request, serve_peer};
 pub(crate) use self::upgrade::{ADD_PARTITIONS_VERSION, raise_protocol_version};
 pub(crate) use self::view::{ClusterView, DiskReport, NodeReport};
@@ -25,5 +27,4 @@ pub(crate) fn spawn_tasks(node: &Arc<Node>) {
     node.environment.spawn(Pool::Background, gossip::publish_views(node.clone()));
     node.environment.spawn(Pool::Fork, crate::lag::update_lag_metrics(node.clone()));
     node.environment.spawn(Pool::Background, map::fetch_newer_maps(node.clone()));
-    node.environment.spawn(Pool::Background, map::act_on_maps(node.clone()));
 }

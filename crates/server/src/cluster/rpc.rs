@@ -5,11 +5,14 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+use arc_swap::ArcSwap;
 use async_trait::async_trait;
 use bytes::Bytes;
 use forklog_core::{NodeId, ShardId, decode, encode};
 use forklog_env::{Pool, Stream};
-use forklog_replication::{Channel, Dialer, RpcClient, RpcHandler, accept_peer, serve_rpc};
+use forklog_replication::{
+    ANY_NODE, Channel, Dialer, RpcClient, RpcHandler, accept_peer, serve_rpc,
+};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout};
@@ -18,9 +21,10 @@ use super::NodeReport;
 use super::gossip::{handle_disconnection, handle_report};
 use crate::controller::ControllerRequest;
 use crate::error::{RequestError, Result};
+use crate::membership::MembershipRequest;
 use crate::node::{Node, TrafficClass};
 use crate::shards::ShardRequest;
-use crate::{controller, shards};
+use crate::{controller, membership, shards};
 
 const CALL_TIMEOUT: Duration = Duration::from_secs(30);
 /// A leader is looked for during about two elections.
@@ -38,49 +42,80 @@ pub(crate) enum Request {
     GetMap,
     Controller(ControllerRequest),
     Shard(ShardRequest),
+    Membership(MembershipRequest),
 }
 
 fn get_pool(channel: Channel) -> Pool {
     if channel == Channel::ForkRpc { Pool::Fork } else { Pool::Background }
 }
 
+struct PeerClient {
+    address: String,
+    client: RpcClient,
+}
+
 /// Clients for each other node and each RPC channel.
 pub(crate) struct Peers {
     dialer: Dialer,
-    clients: BTreeMap<(Channel, NodeId), RpcClient>,
+    clients: ArcSwap<BTreeMap<(Channel, NodeId), Arc<PeerClient>>>,
 }
 
 impl Peers {
     pub fn new(dialer: Dialer, addresses: &BTreeMap<NodeId, String>) -> Self {
-        let mut clients = BTreeMap::new();
+        let peers = Self { dialer, clients: ArcSwap::default() };
+        peers.set_addresses(addresses);
+        peers
+    }
+
+    fn create_client(&self, peer: NodeId, address: &str, channel: Channel) -> RpcClient {
+        RpcClient::new(self.dialer.clone(), peer, address.into(), channel, get_pool(channel))
+    }
+
+    /// Keeps the connections to peers whose address is unchanged. Calls must not overlap.
+    pub fn set_addresses(&self, addresses: &BTreeMap<NodeId, String>) {
+        let (previous, mut clients) = (self.clients.load(), BTreeMap::new());
         for channel in [Channel::ControlRpc, Channel::ForkRpc, Channel::RepairRpc] {
-            for (&peer, address) in addresses.iter().filter(|(peer, _)| **peer != dialer.node_id) {
-                let client = RpcClient::new(
-                    dialer.clone(),
-                    peer,
-                    address.clone(),
-                    channel,
-                    get_pool(channel),
-                );
-                clients.insert((channel, peer), client);
+            for (&peer, address) in addresses.iter().filter(|(id, _)| **id != self.dialer.node_id) {
+                let known =
+                    previous.get(&(channel, peer)).filter(|known| known.address == *address);
+                let create = || {
+                    Arc::new(PeerClient {
+                        address: address.clone(),
+                        client: self.create_client(peer, address, channel),
+                    })
+                };
+                clients.insert((channel, peer), known.cloned().unwrap_or_else(create));
             }
         }
-        Self { dialer, clients }
+        self.clients.store(Arc::new(clients));
+    }
+
+    pub fn has_address(&self, peer: NodeId) -> bool {
+        self.clients.load().contains_key(&(Channel::ControlRpc, peer))
     }
 
     /// Sends `request` to every peer, and ignores the responses.
     pub fn broadcast(&self, channel: Channel, request: &Bytes) {
-        for (_, client) in self.clients.range((channel, 0)..=(channel, NodeId::MAX)) {
-            client.send(request.clone());
+        for (_, peer) in self.clients.load().range((channel, 0)..=(channel, NodeId::MAX)) {
+            peer.client.send(request.clone());
         }
     }
 
     async fn call_encoded(&self, peer: NodeId, channel: Channel, request: Bytes) -> Result<Bytes> {
-        let client = self.clients.get(&(channel, peer));
-        let client = client.ok_or_else(|| {
-            RequestError::not_leader(format!("node {peer} is not in initial_nodes"))
+        let known = self.clients.load().get(&(channel, peer)).cloned().ok_or_else(|| {
+            RequestError::not_leader(format!("node {peer} is not a known member of the cluster"))
         })?;
-        Ok(client.call(request, CALL_TIMEOUT).await?)
+        Ok(known.client.call(request, CALL_TIMEOUT).await?)
+    }
+
+    /// Calls whichever node listens on `address`, over a connection of its own.
+    pub async fn call_address<T: DeserializeOwned>(
+        &self,
+        address: &str,
+        request: &Request,
+    ) -> Result<T> {
+        let client = self.create_client(ANY_NODE, address, Channel::RepairRpc);
+        decode_response(&client.call(encode(request), CALL_TIMEOUT).await?)
     }
 
     pub async fn call<T: DeserializeOwned>(
@@ -177,6 +212,7 @@ impl RpcHandler for Node {
             Request::GetMap => encode(&Result::<_>::Ok(self.map.load_full())),
             Request::Controller(request) => controller::handle_request(&self, request).await,
             Request::Shard(request) => shards::handle_request(&self, request).await,
+            Request::Membership(request) => membership::handle_request(&self, peer, request).await,
         })
     }
 }
@@ -189,11 +225,11 @@ pub(crate) fn serve_peer(node: &Arc<Node>, stream: Box<dyn Stream>) {
             Ok(connection) => connection,
             Err(error) => return tracing::warn!(%error, "refused a peer connection"),
         };
-        match (connection.channel, &node.controller) {
+        match (connection.channel, node.controller.get()) {
             (Channel::ShardRaft, _) => node.shards.accept_link(connection),
             (Channel::ControllerRaft, Some(controller)) => controller.host.accept_link(connection),
             (Channel::ControllerRaft, None) => {
-                tracing::warn!(connection.peer, "initial_nodes differs on a peer")
+                tracing::debug!(connection.peer, "this node has no replica of the controller yet")
             }
             (channel, _) => node.environment.clone().spawn(get_pool(channel), async move {
                 let peer = connection.peer;

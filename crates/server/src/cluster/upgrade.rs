@@ -32,7 +32,7 @@ pub(crate) async fn raise_protocol_version(node: &Arc<Node>) {
     let (map, view) = (node.map.load_full(), node.gossip.get_view().clone());
     let get_version =
         |node_id| view.live_nodes.get(&node_id).map_or(0, |report| report.max_protocol_version);
-    let members = node.config.get_initial_nodes().into_iter().map(|member| member.node_id);
+    let members = map.topology.iter_members().map(|(node_id, _)| node_id);
     let version = members.map(get_version).min().unwrap_or(0);
     if map.version > 0 && version > map.protocol_version {
         tracing::info!(version, "raising the cluster's protocol version");

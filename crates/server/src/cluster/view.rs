@@ -13,6 +13,8 @@ use super::liveness::Absence;
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct DiskReport {
     pub used_bytes: u64,
+    /// What `used_bytes` can grow to.
+    pub limit_bytes: u64,
     /// The part that only pins and tails hold.
     pub fork_held_bytes: u64,
     pub is_over_fork_budget: bool,

@@ -1,9 +1,11 @@
 //! What the controller's leader does unasked.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use forklog_core::catalog::{Catalog, CatalogCommand, MAX_TICK_MS, PinTable, assign_replicas};
+use forklog_core::catalog::{Catalog, CatalogCommand, MAX_TICK_MS, PinTable};
+use forklog_core::membership::{NodeEntry, NodeState, Topology, assign_replicas};
 use tokio::time::{Instant, sleep};
 
 use super::Controller;
@@ -19,7 +21,7 @@ const MAX_PIN_TABLE_INTERVAL: Duration = Duration::from_secs(10);
 const PIN_ROWS_BETWEEN_YIELDS: u32 = 50_000;
 
 fn get_controller(node: &Node) -> &Controller {
-    node.controller.as_ref().expect("the task runs on voters only")
+    node.controller.get().expect("the task runs on voters only")
 }
 
 /// Forms the cluster, and finishes the deletion of topics.
@@ -32,7 +34,7 @@ pub(super) async fn maintain_catalog(node: Arc<Node>) {
         }
         let map = controller.read_local(|catalog| catalog.get_map().clone()).await;
         publish_map(&node, map.clone());
-        if map.shards.is_empty() {
+        if map.topology.shards.is_empty() {
             bootstrap_cluster(&node).await;
         }
         crate::cluster::raise_protocol_version(&node).await;
@@ -45,15 +47,20 @@ pub(super) async fn maintain_catalog(node: Arc<Node>) {
 /// Waits for all initial nodes, since their racks decide the placement.
 async fn bootstrap_cluster(node: &Node) {
     let view = node.gossip.get_view().clone();
-    let get_rack = |node_id| Some((node_id, view.live_nodes.get(&node_id)?.rack.clone()));
-    let nodes: Option<Vec<_>> =
-        node.config.get_initial_nodes().iter().map(|node| get_rack(node.node_id)).collect();
-    if let Some(nodes) = nodes {
-        let shards = assign_replicas(&nodes, node.config.get_initial_shard_count());
+    let create_entry = |forklog_api::InitialNode { node_id, peer_address }| {
+        let rack = view.live_nodes.get(&node_id)?.rack.clone();
+        Some((node_id, NodeEntry { peer_address, rack, state: NodeState::Active }))
+    };
+    let nodes: Option<BTreeMap<_, _>> =
+        node.config.get_initial_nodes().into_iter().map(create_entry).collect();
+    if let Some(nodes) = nodes.filter(|nodes| !nodes.is_empty()) {
+        let racks: Vec<_> = nodes.iter().map(|(id, entry)| (*id, entry.rack.clone())).collect();
+        let shards = assign_replicas(&racks, node.config.get_initial_shard_count());
+        let topology = Topology::new(nodes, super::list_initial_voters(node), shards);
         // A topic ID on the wire starts with this, and must not be zero.
         let cluster_uid = node.environment.generate_random_u64() | 1;
         let _ = get_controller(node)
-            .commit(node, &CatalogCommand::Bootstrap { cluster_uid, shards })
+            .commit(node, &CatalogCommand::Bootstrap { cluster_uid, topology })
             .await;
     }
 }

@@ -12,11 +12,10 @@ use arc_swap::ArcSwapOption;
 use async_trait::async_trait;
 use bytes::Bytes;
 use forklog_core::catalog::{Catalog, CatalogCommand, CatalogResult, PinTable};
+use forklog_core::membership::{Assignment, get_controller_size};
 use forklog_core::{Change, NodeId, decode, encode};
 use forklog_env::Pool;
-use forklog_replication::{
-    Channel, GroupFiles, GroupId, Host, HostOptions, Priority, StateMachine,
-};
+use forklog_replication::{Channel, GroupFiles, GroupId, Host, Priority, StateMachine};
 use serde::{Deserialize, Serialize};
 use tokio::sync::Semaphore;
 
@@ -25,11 +24,10 @@ pub(crate) use self::requests::{
 };
 use crate::cluster::{Peers, Request};
 use crate::error::{RequestError, Result};
+use crate::membership::{list_peer_addresses, plan_placement};
 use crate::node::{Node, TrafficClass};
 
-const GROUP_ID: GroupId = 0;
-/// From this many nodes, the controller has five voters instead of three.
-const LARGE_CLUSTER_SIZE: usize = 15;
+pub(crate) const GROUP_ID: GroupId = 0;
 /// Bounds the entries that cluster control can find ahead of its own.
 const MAX_FORK_PROPOSALS_IN_FLIGHT: usize = 512;
 const MAX_FORK_COUNT: usize = 500_000;
@@ -90,6 +88,10 @@ impl GroupFiles<CatalogMachine> for CatalogFiles {
     ) -> io::Result<()> {
         Ok(())
     }
+
+    async fn remove_files(&self, _group_id: GroupId) -> io::Result<()> {
+        Ok(())
+    }
 }
 
 pub(crate) struct Controller {
@@ -99,22 +101,6 @@ pub(crate) struct Controller {
 }
 
 impl Controller {
-    /// Returns `None` on a node that is not a voter. The voters are the nodes with the lowest IDs.
-    pub async fn open(options: HostOptions, peers: Arc<Peers>) -> io::Result<Option<Self>> {
-        let voter_count = if options.peer_addresses.len() >= LARGE_CLUSTER_SIZE { 5 } else { 3 };
-        let voters: Vec<_> = options.peer_addresses.keys().copied().take(voter_count).collect();
-        if !voters.contains(&options.dialer.node_id) {
-            return Ok(None);
-        }
-        let host = Host::open(options, Arc::new(CatalogFiles(peers))).await?;
-        host.add_group(GROUP_ID, voters).await?;
-        Ok(Some(Self {
-            host,
-            pin_table: ArcSwapOption::empty(),
-            fork_proposals: Semaphore::new(MAX_FORK_PROPOSALS_IN_FLIGHT),
-        }))
-    }
-
     pub fn is_leader(&self) -> bool {
         self.host.get_status().get(&GROUP_ID).is_some_and(|status| status.is_established_leader)
     }
@@ -128,14 +114,15 @@ impl Controller {
         self.host.read_snapshot(GROUP_ID).await;
     }
 
-    /// Reads the local replica, which may be behind.
+    /// Reads the local replica, which may be behind. A deleted one reads as an empty catalog.
     pub async fn read_local<T: Send + 'static>(
         &self,
         read: impl FnOnce(&Catalog) -> T + Send + 'static,
     ) -> T {
         self.host
-            .call(Priority::High, |replicas| {
-                read(&replicas.get_mut(GROUP_ID).expect("open adds the group").get_machine().0)
+            .call(Priority::High, |replicas| match replicas.get_mut(GROUP_ID) {
+                Ok(replica) => read(&replica.get_machine().0),
+                Err(_) => read(&Catalog::default()),
             })
             .await
     }
@@ -154,7 +141,11 @@ impl Controller {
 
     async fn commit(&self, node: &Node, command: &CatalogCommand) -> Result<Committed> {
         let is_new_fork = matches!(command, CatalogCommand::CreateFork(_));
-        let (command, seen_index) = (encode(command), node.gossip.get_view().highest_catalog_index);
+        let seen_index = match command {
+            CatalogCommand::SkipLostEntries { .. } => 0,
+            _ => node.gossip.get_view().highest_catalog_index,
+        };
+        let command = encode(command);
         let (reply, result) = tokio::sync::oneshot::channel();
         let propose = move |replicas: &mut forklog_replication::Replicas<CatalogMachine>| {
             let replica = replicas.get_mut(GROUP_ID)?;
@@ -205,10 +196,42 @@ pub(crate) async fn commit_command(
     node.call_controller(class, ControllerRequest::Commit { command, is_fork_work }).await
 }
 
-pub(crate) fn spawn_tasks(node: &Arc<Node>) {
-    if node.controller.is_some() {
-        node.environment.spawn(Pool::Background, duties::maintain_catalog(node.clone()));
-        node.environment.spawn(Pool::Background, duties::advance_lease_clock(node.clone()));
-        node.environment.spawn(Pool::Background, duties::maintain_pin_table(node.clone()));
+/// The first voters are the initial nodes with the lowest IDs.
+fn list_initial_voters(node: &Node) -> Vec<NodeId> {
+    let nodes = node.config.get_initial_nodes();
+    nodes.iter().take(get_controller_size(nodes.len())).map(|node| node.node_id).collect()
+}
+
+/// Opens the controller's host if this node has its directory, or helps to form the cluster.
+pub(crate) async fn restore_controller(node: &Arc<Node>) -> io::Result<()> {
+    let voters = list_initial_voters(node);
+    let is_founder = node.map.load().version == 0 && voters.contains(&node.config.node_id);
+    let names = node.environment.disk.list_directory(&node.config.data_dir).await?;
+    if is_founder {
+        open_controller(node).await?.host.assign_group(GROUP_ID, &Assignment::new(voters)).await?;
+    } else if names.iter().any(|name| node.membership.controller_options.directory.ends_with(name))
+    {
+        open_controller(node).await?;
     }
+    Ok(())
+}
+
+/// Opens the controller's host and starts its tasks, unless that is done. Calls must not overlap.
+pub(crate) async fn open_controller(node: &Arc<Node>) -> io::Result<&Controller> {
+    if let Some(controller) = node.controller.get() {
+        return Ok(controller);
+    }
+    let mut options = node.membership.controller_options.clone();
+    options.peer_addresses = list_peer_addresses(&node.config, &node.map.load().topology);
+    let host = Host::open(options, Arc::new(CatalogFiles(node.peers.clone()))).await?;
+    let controller = node.controller.get_or_init(|| Controller {
+        host,
+        pin_table: ArcSwapOption::empty(),
+        fork_proposals: Semaphore::new(MAX_FORK_PROPOSALS_IN_FLIGHT),
+    });
+    node.environment.spawn(Pool::Background, duties::maintain_catalog(node.clone()));
+    node.environment.spawn(Pool::Background, duties::advance_lease_clock(node.clone()));
+    node.environment.spawn(Pool::Background, duties::maintain_pin_table(node.clone()));
+    node.environment.spawn(Pool::Background, plan_placement(node.clone()));
+    Ok(controller)
 }

@@ -86,7 +86,7 @@ pub(crate) struct Pins {
 }
 
 pub(crate) async fn handle_request(node: &Arc<Node>, request: ControllerRequest) -> Bytes {
-    let Some(controller) = &node.controller else {
+    let Some(controller) = node.controller.get() else {
         return encode(&Result::<()>::Err(RequestError::not_leader(
             "this node is not a controller voter",
         )));
@@ -305,7 +305,7 @@ async fn measure(
             ShardRequest::GetHoldings { shard_id },
         )
     };
-    let shard_ids = 0..node.map.load().shards.len() as ShardId;
+    let shard_ids = 0..node.map.load().topology.active_shard_count;
     let holdings = futures::stream::iter(shard_ids)
         .map(get_holdings)
         .buffered(CONCURRENT_HOLDING_QUERIES)

@@ -72,7 +72,7 @@ pub(crate) fn find_group_shard(node: &Node, key: &GroupKey) -> Option<ShardId> {
     let bytes = key.namespace.bytes().chain([0]).chain(key.group_id.bytes());
     let hash =
         bytes.fold(0x811c_9dc5u32, |hash, byte| (hash ^ u32::from(byte)).wrapping_mul(0x0100_0193));
-    hash.checked_rem(node.map.load().shards.len() as u32)
+    hash.checked_rem(node.map.load().topology.initial_shard_count)
 }
 
 impl Backend {

@@ -37,10 +37,7 @@ fn describe_partitions(
     };
     let describe = |partition: u32| {
         let shard_id = placement.get_shard_id(partition);
-        let (shard, replicas) = (
-            view.get_shard(shard_id),
-            map.shards.get(shard_id as usize).map_or(&[][..], Vec::as_slice),
-        );
+        let (shard, replicas) = (view.get_shard(shard_id), map.topology.get_replicas(shard_id));
         MetadataResponsePartition::default()
             .with_partition_index(partition as i32)
             .with_error_code(if shard.leader.is_some() {

@@ -2,7 +2,6 @@
 
 use super::Client;
 use crate::shards::ShardRequest;
-use forklog_core::ShardId;
 use forklog_kafka::protocol::ResponseError;
 use forklog_kafka::protocol::messages::{InitProducerIdRequest, InitProducerIdResponse};
 
@@ -21,7 +20,7 @@ impl Client {
         let mut shard_ids = node.list_led_shards();
         if shard_ids.is_empty() {
             shard_ids.extend(
-                (0..node.map.load().shards.len() as ShardId)
+                (0..node.map.load().topology.active_shard_count)
                     .filter(|&id| view.get_shard(id).leader.is_some()),
             );
         }

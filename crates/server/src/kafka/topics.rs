@@ -31,7 +31,7 @@ pub(super) fn find_parent(topic: &CreatableTopic) -> Option<&str> {
 }
 
 fn get_replication_factor(node: &Node) -> i16 {
-    node.config.get_initial_nodes().len().min(3) as i16
+    node.map.load().topology.iter_members().count().clamp(1, 3) as i16
 }
 
 /// Returns the ID and the partition count.

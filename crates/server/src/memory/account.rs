@@ -34,7 +34,7 @@ pub(super) async fn measure_metadata(node: Arc<Node>) {
             node.access_local_shards(|machine| machine.shard.estimate_log_bytes()).await;
         let log_bytes = estimates.iter().map(|(_, byte_count)| byte_count).sum();
         node.memory.record(Component::ShardLogs, log_bytes);
-        if let Some(controller) = &node.controller {
+        if let Some(controller) = node.controller.get() {
             node.memory.record(
                 Component::Catalog,
                 controller.read_local(Catalog::estimate_fork_bytes).await,
@@ -49,7 +49,7 @@ pub(super) async fn measure_metadata(node: Arc<Node>) {
 fn list_components(node: &Node) -> Vec<(&'static str, u64)> {
     let [catch_up_bytes, replay_bytes] = node.segments.get_cache_bytes();
     let controller_statistics =
-        node.controller.as_ref().map(|controller| controller.host.get_statistics());
+        node.controller.get().map(|controller| controller.host.get_statistics());
     let mut components = vec![
         ("write_cache", node.shards.get_statistics().memory_bytes.load(Relaxed)),
         ("catch_up_cache", catch_up_bytes),

@@ -40,7 +40,7 @@ impl MemoryBudget {
         let disk_share = config.disk_limit_mb.map_or(u64::MAX, |limit_mb| limit_mb * MIB / 16);
         // With a chosen segment size, more than a few segments for each replica are of no use.
         let replica_count = u64::from(config.get_initial_shard_count()) * 3
-            / config.get_initial_nodes().len() as u64;
+            / config.get_initial_nodes().len().max(1) as u64;
         let segment_share = config
             .segment_size_kb
             .map_or(u64::MAX, |size_kb| (size_kb << 10) * 4 * replica_count.max(1));

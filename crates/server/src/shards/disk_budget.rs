@@ -82,6 +82,7 @@ async fn create_report(node: &Node) -> Option<DiskReport> {
         limit_bytes.saturating_sub(used_bytes + statistics.unflushed_bytes.load(Ordering::Relaxed));
     Some(DiskReport {
         used_bytes,
+        limit_bytes,
         fork_held_bytes: usage.segment_bytes - usage.retained_bytes,
         is_over_fork_budget: free_bytes
             <= usage.expiring_bytes + limit_bytes / 100 * FORK_RESERVE_PERCENT,

@@ -11,14 +11,16 @@ use forklog_kafka::protocol::ResponseError;
 use forklog_replication::{Channel, GroupFiles, GroupId};
 use forklog_storage::{ChunkBatch, SegmentId, SegmentManifest, SegmentStore};
 use futures::{StreamExt, TryStreamExt};
+use parking_lot::Mutex;
 use prometheus_client::metrics::gauge::Gauge;
 use serde::de::DeserializeOwned;
 use tokio::sync::mpsc;
 
+use super::moves::{MoveTransfers, Pacing};
 use super::{ShardMachine, ShardRequest};
 use crate::cluster::{Peers, Request};
 
-const CONCURRENT_COPIES: usize = 2;
+const CONCURRENT_COPIES: usize = 3;
 
 #[derive(Clone)]
 pub(crate) struct ShardFiles {
@@ -27,6 +29,7 @@ pub(crate) struct ShardFiles {
     pub damaged_segments: Gauge,
     pub peers: Arc<Peers>,
     pub segments: Arc<SegmentStore>,
+    pub moves: Arc<MoveTransfers>,
 }
 
 impl ShardFiles {
@@ -47,23 +50,51 @@ impl ShardFiles {
 
     /// Copies the chunks that are live on `source`. Any other chunk was deleted by a committed entry,
     /// which this replica applies before it serves the chunk's offsets.
-    pub async fn copy_segment(&self, source: NodeId, segment_id: SegmentId) -> io::Result<()> {
+    pub async fn copy_segment(
+        &self,
+        source: NodeId,
+        segment_id: SegmentId,
+        pacing: Pacing,
+    ) -> io::Result<()> {
         let manifest: Option<SegmentManifest> =
             self.call(source, ShardRequest::DescribeSegment { segment_id }).await?;
         let Some(manifest) = manifest else { return Ok(()) };
-        let read_range = |position, length| {
-            self.call(source, ShardRequest::ReadSegment { segment_id, position, length })
+        let read_range = |position, length| async move {
+            let paced_length = pacing.get_paced_length(length);
+            self.moves.inbound.admit_transfer(paced_length).await;
+            let request = ShardRequest::ReadSegment { segment_id, position, length, paced_length };
+            self.call(source, request).await
         };
         Ok(self.segments.import_segment(segment_id, manifest, read_range).await?)
     }
 
-    /// Leaves a segment that `source` cannot read to repair, so that it does not keep the shard
-    /// without a quorum. After a crash, the source may even need that quorum to learn that it had
+    /// Tries all `sources`, from the one at `turn`. The first of them is the leader. Any other is
+    /// dropped from the list after an error that is not damage, since it may be down.
+    ///
+    /// Leaves a segment that no source can read to repair, so that it does not keep the shard
+    /// without a quorum. After a crash, the leader may even need that quorum to learn that it had
     /// already deleted the unreadable chunks.
-    async fn copy_or_defer_segment(&self, source: NodeId, segment_id: SegmentId) -> io::Result<()> {
-        match self.copy_segment(source, segment_id).await {
+    async fn copy_or_defer_segment(
+        &self,
+        sources: &Mutex<Vec<NodeId>>,
+        turn: usize,
+        segment_id: SegmentId,
+    ) -> io::Result<()> {
+        let mut order = sources.lock().clone();
+        let (leader, rotation) = (order[0], turn % order.len());
+        order.rotate_left(rotation);
+        let (pacing, mut leader_result) = (self.moves.get_pacing(segment_id.shard_id), Ok(()));
+        for source in order {
+            match self.copy_segment(source, segment_id, pacing).await {
+                Ok(()) => return Ok(()),
+                Err(error) if source == leader => leader_result = Err(error),
+                Err(error) if error.kind() == io::ErrorKind::InvalidData => {}
+                Err(_) => sources.lock().retain(|&other| other != source),
+            }
+        }
+        match leader_result {
             Err(error) if error.kind() == io::ErrorKind::InvalidData => {
-                tracing::warn!(?segment_id, source, %error, "a snapshot's segment is left to repair");
+                tracing::warn!(?segment_id, leader, %error, "a snapshot's segment is left to repair");
                 self.damaged_segments.inc();
                 let _ = self.suspect_segments.send(segment_id);
                 Ok(())
@@ -114,12 +145,20 @@ impl GroupFiles<ShardMachine> for ShardFiles {
             .iter_segments(0)
             .filter(|index| present.binary_search(index).is_err())
             .collect();
-        futures::stream::iter(missing)
-            .map(|seal_index| {
-                self.copy_or_defer_segment(source, SegmentId { shard_id, seal_index })
+        let sources = Mutex::new(self.moves.list_sources(shard_id, source));
+        futures::stream::iter(missing.into_iter().enumerate())
+            .map(|(turn, seal_index)| {
+                self.copy_or_defer_segment(&sources, turn, SegmentId { shard_id, seal_index })
             })
             .buffer_unordered(CONCURRENT_COPIES)
-            .try_collect()
-            .await
+            .try_collect::<()>()
+            .await?;
+        self.moves.finish_round(shard_id);
+        Ok(())
+    }
+
+    async fn remove_files(&self, shard_id: GroupId) -> io::Result<()> {
+        self.moves.forget_shard(shard_id);
+        Ok(self.segments.remove_shard(shard_id).await?)
     }
 }

@@ -18,6 +18,8 @@ pub(crate) struct ShardMachine {
     pub durable_index: u64,
     /// The files on disk have not been compared with this state since it was restored.
     pub is_reconciliation_due: bool,
+    /// Since the last sample of the load.
+    pub applied_bytes: u64,
     pub watchers: Watchers,
     pub followers: Followers,
 }
@@ -32,12 +34,14 @@ impl StateMachine for ShardMachine {
             shard,
             durable_index: 0,
             is_reconciliation_due: true,
+            applied_bytes: 0,
             watchers: Watchers::default(),
             followers: Followers::default(),
         })
     }
 
     fn apply(&mut self, _index: u64, term: u64, command: &Bytes) -> ShardOutput {
+        self.applied_bytes += command.len() as u64;
         let output = self.shard.apply(term, command, |(log_id, batch)| {
             self.watchers.notify(log_id, batch, command.len());
             self.followers.notify(log_id);

@@ -7,7 +7,7 @@ use forklog_core::catalog::ShardHoldings;
 use forklog_core::shard::{ShardCommand, ShardOutput};
 use forklog_core::{LogId, ShardId, TopicId, encode};
 use forklog_replication::Priority;
-use forklog_storage::{SegmentId, SegmentManifest};
+use forklog_storage::{MAX_TRANSFER_LENGTH, SegmentId, SegmentManifest};
 use serde::{Deserialize, Serialize};
 
 use crate::error::{RequestError, Result};
@@ -35,8 +35,8 @@ pub(crate) enum ShardRequest {
     GetSnapshot { shard_id: ShardId },
     /// The [`SegmentManifest`], or `None` if all of the segment was deleted.
     DescribeSegment { segment_id: SegmentId },
-    /// The bytes.
-    ReadSegment { segment_id: SegmentId, position: u64, length: u32 },
+    /// The bytes, of which `paced_length` count against `move_rate_mb`.
+    ReadSegment { segment_id: SegmentId, position: u64, length: u32, paced_length: u32 },
     /// See `RecordRequest`.
     Records(crate::records::PartitionRequest),
     /// The `AppendResult`.
@@ -79,7 +79,8 @@ pub(crate) async fn handle_request(node: &Arc<Node>, request: ShardRequest) -> B
         ShardRequest::DescribeSegment { segment_id } => {
             encode(&describe_segment(node, segment_id).await)
         }
-        ShardRequest::ReadSegment { segment_id, position, length } => {
+        ShardRequest::ReadSegment { segment_id, position, length, paced_length } => {
+            node.files.moves.outbound.admit_transfer(paced_length.min(MAX_TRANSFER_LENGTH)).await;
             let result = node.segments.read_segment_range(segment_id, position, length).await;
             encode(&result.map_err(|error| node.report_segment_error(segment_id, error)))
         }

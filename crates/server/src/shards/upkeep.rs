@@ -11,6 +11,7 @@ use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use super::ShardMachine;
+use super::moves::Pacing;
 use crate::error::Result;
 use crate::node::Node;
 
@@ -131,7 +132,7 @@ pub(super) async fn scrub_files(node: Arc<Node>) {
                 node.report_segment_error(segment_id, error);
             }
         }
-        if let Some(controller) = &node.controller {
+        if let Some(controller) = node.controller.get() {
             controller.verify_checkpoint().await;
         }
     }
@@ -144,14 +145,13 @@ async fn repair_segment(node: &Node, segment_id: SegmentId) -> bool {
         // The snapshot that names it is still being installed.
         return false;
     }
-    let replicas =
-        node.map.load().shards.get(segment_id.shard_id as usize).cloned().unwrap_or_default();
+    let replicas = node.map.load().topology.get_replicas(segment_id.shard_id).to_vec();
     let Err(damage) = verify_segment(node, segment_id).await else {
         shrink_segment(node, segment_id).await;
         return true;
     };
     for source in replicas.into_iter().filter(|&replica| replica != node.config.node_id) {
-        let result = node.files.copy_segment(source, segment_id).await;
+        let result = node.files.copy_segment(source, segment_id, Pacing::None).await;
         if result.is_ok() && verify_segment(node, segment_id).await.is_ok() {
             tracing::warn!(?segment_id, source, %damage, "repaired a segment");
             node.metrics.repaired_segments.inc();

@@ -4,6 +4,7 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use forklog_api::AdminRequest;
 use rand::seq::SliceRandom;
 use tokio::sync::RwLockWriteGuard;
 use tokio::time::sleep;
@@ -14,6 +15,7 @@ use crate::{Node, RECOVERY_TIMEOUT, wait_until};
 /// A peer detects an old disk with unchanged file identities only if it has heard from the node
 /// after the snapshot was taken.
 const SNAPSHOT_DETECTION_DELAY: Duration = Duration::from_secs(3);
+const SHARD_CREATION_DELAY: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum DataLossFault {
@@ -30,10 +32,12 @@ pub enum DataLossFault {
     CheckpointBitFlip,
     StateFileBitFlip,
     SegmentBitFlip,
+    /// A spare node joins, and a machine is lost for good and removed.
+    LostMachine,
 }
 
 impl DataLossFault {
-    pub const ALL: [Self; 9] = [
+    pub const ALL: [Self; 10] = [
         Self::EmptyDisk,
         Self::EmptyDiskAtFailover,
         Self::OldFileCopy,
@@ -43,6 +47,7 @@ impl DataLossFault {
         Self::CheckpointBitFlip,
         Self::StateFileBitFlip,
         Self::SegmentBitFlip,
+        Self::LostMachine,
     ];
 }
 
@@ -56,7 +61,7 @@ impl Nemesis<'_> {
                 self.wait_for_fault_duration().await;
                 node.host.erase_disk();
             }
-            DataLossFault::EmptyDiskAtFailover => return self.erase_disk_at_failover(node).await,
+            DataLossFault::EmptyDiskAtFailover => return self.erase_disk_at_failover().await,
             DataLossFault::OldFileCopy => {
                 drop(guard);
                 let image = disk.copy_files().await;
@@ -76,6 +81,7 @@ impl Nemesis<'_> {
                 let entries = ["shards/identity", "controller/identity", "cluster-map"];
                 self.corrupt_file(node, &entries, guard).await;
             }
+            DataLossFault::LostMachine => return self.replace_machine().await,
             DataLossFault::SegmentBitFlip => return self.corrupt_segment(node, guard).await,
         }
         self.wait_for_fault_duration().await;
@@ -90,9 +96,9 @@ impl Nemesis<'_> {
     }
 
     /// Runs without other faults, because they would heal the links and start the nodes.
-    async fn erase_disk_at_failover(&self, observer: &Node) -> Result<()> {
+    async fn erase_disk_at_failover(&self) -> Result<()> {
         let [leader, erased, lagging] =
-            wait_until(RECOVERY_TIMEOUT, async || self.choose_replicas(observer).await).await?;
+            wait_until(RECOVERY_TIMEOUT, async || self.choose_replicas().await).await?;
         self.cluster.isolate_node(lagging);
         sleep(FAILOVER_DURATION).await;
         tracing::warn!(node_id = erased.get_id(), leader_id = leader.get_id(), "erasing the disk");
@@ -104,9 +110,27 @@ impl Nemesis<'_> {
         leader.start_server()
     }
 
+    /// Runs without other faults, because one that makes a second disk suspect needs an operator.
+    async fn replace_machine(&self) -> Result<()> {
+        if self.cluster.start_spare_node()?.is_none() {
+            return Ok(());
+        }
+        // A new shard needs all of its first replicas to form.
+        sleep(SHARD_CREATION_DELAY).await;
+        self.cluster.wait_until_healthy().await?;
+        let node_id = self.choose_node().get_id();
+        tracing::warn!(node_id, "destroying the machine");
+        self.cluster.get_node(node_id).destroy();
+        self.wait_for_fault_duration().await;
+        let request = AdminRequest::RemoveNode { node_id };
+        let remove_node = async || self.choose_node().execute_admin(request.clone()).await;
+        wait_until(RECOVERY_TIMEOUT, remove_node).await?;
+        self.cluster.wait_until_healthy().await
+    }
+
     /// Returns the leader and the followers of a random shard.
-    async fn choose_replicas(&self, observer: &Node) -> Result<[&Node; 3]> {
-        let shards = observer.get_cluster_status().await?.shards;
+    async fn choose_replicas(&self) -> Result<[&Node; 3]> {
+        let shards = self.choose_node().get_cluster_status().await?.shards;
         let shard = self.choose_value(&Vec::from_iter(&shards));
         let leader_id = shard.leader.context("the shard has no leader")?;
         let mut node_ids = shard.replicas.clone();

@@ -1,6 +1,7 @@
 //! Injects faults in concurrent lanes. A lane runs one fault at a time, and ends it before the next.
 
 mod data_loss;
+mod membership;
 mod network;
 mod node;
 
@@ -17,6 +18,7 @@ use tokio::sync::RwLock;
 use tokio::time::{Instant, sleep, sleep_until};
 
 pub use self::data_loss::DataLossFault;
+pub use self::membership::MembershipFault;
 pub use self::network::NetworkFault;
 pub use self::node::NodeFault;
 use crate::settings::choose_value;
@@ -31,6 +33,7 @@ pub enum Fault {
     Network(NetworkFault),
     Node(NodeFault),
     DataLoss(DataLossFault),
+    Membership(MembershipFault),
     ClockJump,
 }
 
@@ -39,6 +42,7 @@ impl Fault {
         (NetworkFault::ALL.map(Self::Network).into_iter())
             .chain(NodeFault::ALL.map(Self::Node))
             .chain(DataLossFault::ALL.map(Self::DataLoss))
+            .chain(MembershipFault::ALL.map(Self::Membership))
             .chain([Self::ClockJump])
     }
 }
@@ -49,6 +53,7 @@ impl fmt::Display for Fault {
             Self::Network(fault) => write!(formatter, "{fault:?}"),
             Self::Node(fault) => write!(formatter, "{fault:?}"),
             Self::DataLoss(fault) => write!(formatter, "{fault:?}"),
+            Self::Membership(fault) => write!(formatter, "{fault:?}"),
             Self::ClockJump => write!(formatter, "{self:?}"),
         }
     }
@@ -118,6 +123,7 @@ impl<'a> Nemesis<'a> {
             Fault::Network(fault) => self.inject_network_fault(fault, node).await?,
             Fault::Node(fault) => self.inject_node_fault(fault, node).await?,
             Fault::DataLoss(fault) => self.inject_data_loss(fault, node).await?,
+            Fault::Membership(fault) => self.change_membership(fault, node).await?,
             Fault::ClockJump => self.inject_clock_jump(node).await,
         }
         tracing::warn!(%fault, node_id = node.get_id(), "fault ends");
@@ -138,7 +144,7 @@ impl<'a> Nemesis<'a> {
     }
 
     fn choose_node(&self) -> &'a Node {
-        self.choose_value(&Vec::from_iter(&self.cluster.nodes))
+        self.choose_value(&self.cluster.list_members())
     }
 
     /// Returns a shard leader that a random node knows, or else that node.

@@ -12,6 +12,7 @@ mod forks;
 mod groups;
 mod lag;
 mod leadership;
+mod membership;
 mod memory;
 mod partitions;
 mod producers;

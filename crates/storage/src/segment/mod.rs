@@ -31,6 +31,7 @@ pub use self::types::{
     AppendMark, ChunkBatch, ChunkId, ClassStatistics, ReadClass, SegmentError, SegmentId,
     SegmentStatistics, SegmentStoreOptions,
 };
+use crate::files::allow_not_found;
 use crate::format::PAGE_SIZE;
 use crate::scheduler::{IoClass, MAX_READ_LENGTH, Requester};
 
@@ -81,6 +82,25 @@ impl SegmentStore {
     /// Returns the seal indexes of a shard's segments, sorted.
     pub async fn list_segments(&self, shard_id: u32) -> io::Result<Vec<u64>> {
         self.directory.list_segments(shard_id).await
+    }
+
+    /// Returns the shards that have a directory, which can be empty.
+    pub async fn list_shards(&self) -> io::Result<Vec<u32>> {
+        let names = self.directory.environment.disk.list_directory(&self.directory.path).await?;
+        Ok(names.iter().filter_map(|name| name.parse().ok()).collect())
+    }
+
+    /// Removes all files of a shard, including those of cancelled writes. None may be in progress.
+    pub async fn remove_shard(&self, shard_id: u32) -> Result<(), SegmentError> {
+        for seal_index in self.list_segments(shard_id).await? {
+            reclaim::remove_segment(&self.directory, SegmentId { shard_id, seal_index }).await?;
+        }
+        let (disk, path) =
+            (&self.directory.environment.disk, self.directory.get_shard_path(shard_id));
+        for name in allow_not_found(disk.list_directory(&path).await)?.unwrap_or_default() {
+            allow_not_found(disk.remove_file(&path.join(name)).await)?;
+        }
+        Ok(())
     }
 
     /// Frees all other chunks, or removes the file if `live_ordinals` is empty. Idempotent.

@@ -138,7 +138,7 @@ fn compacts_when_the_deltas_outgrow_the_base() {
         let (file, states) = write_frames(&host, 200).await;
         assert!(host.get_disk().get_used_bytes("/data") < 150 << 10);
         assert_eq!(file.read().await.unwrap(), states[200]);
-        file.remove().await.unwrap();
+        CheckpointFile::remove(&host.start_process(), PATH.as_ref()).await.unwrap();
         assert_eq!(open_checkpoint(&restart_after_power_loss(&host)).await.1.checkpoint, None);
     });
 }

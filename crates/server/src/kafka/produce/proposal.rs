@@ -28,7 +28,7 @@ type ProposalResult = Result<oneshot::Receiver<Result<ShardOutput, ReplicaError>
 
 fn check_replica_capacity(node: &Node, class: TrafficClass, shard_id: ShardId) -> Result<()> {
     let (map, view) = (node.map.load(), node.gossip.get_view());
-    let replicas = map.shards.get(shard_id as usize).map_or(&[][..], Vec::as_slice);
+    let replicas = map.topology.get_replicas(shard_id);
     if class == TrafficClass::Fork
         && let Some(node_id) = view.find_node_over_fork_budget(replicas.iter().copied())
     {

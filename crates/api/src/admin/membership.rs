@@ -1,0 +1,46 @@
+//! Changes of a cluster's nodes.
+
+use std::fmt::{self, Display};
+
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum NodeState {
+    #[default]
+    Active,
+    /// Its replicas move to other nodes, and it gets no new ones.
+    Draining,
+    /// It is draining, and is removed once it holds no replica.
+    Removing,
+    Removed,
+}
+
+impl Display for NodeState {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(&format!("{self:?}").to_lowercase())
+    }
+}
+
+/// A group that has lost its majority, and the replica from which it continues.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct RecoveredGroup {
+    /// `None` for the controller.
+    pub shard_id: Option<u32>,
+    pub survivor_id: u32,
+    /// The end of the survivor's Raft log. Any later entry is lost.
+    pub last_index: u64,
+    /// The survivor's own disk was erased, restored or corrupt, so it can lack any amount of data.
+    pub is_survivor_suspect: bool,
+}
+
+/// A group whose replicas are moving.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct ReplicaMove {
+    /// `None` for the controller.
+    pub shard_id: Option<u32>,
+    /// The voters and learners.
+    pub members: Vec<u32>,
+    pub target_replicas: Vec<u32>,
+}

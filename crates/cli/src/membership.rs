@@ -1,0 +1,172 @@
+//! `forklog cluster drain`, `resume`, `remove` and `recover`.
+
+use std::time::Duration;
+
+use anyhow::bail;
+use forklog_api::{ClusterStatus, NodeState, RecoveredGroup};
+use forklog_client::Client;
+use serde_json::json;
+
+use crate::connection::execute_admin;
+use crate::output::{Output, format_list, format_table};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(250);
+
+const DATA_LOSS_WARNING: &str = "\
+What may be lost: everything that only the lost nodes had synced, even if it was acknowledged.
+  Of a shard: its last appends and group offsets. New records reuse those offsets.
+  Of the controller: its last changes of forks and leases.
+The lost nodes must never run again with their data directories.";
+
+#[derive(clap::Args)]
+pub struct DepartureArguments {
+    #[arg(value_name = "NODE_ID", required = true)]
+    node_ids: Vec<u32>,
+    /// Return at once, instead of when the replicas have moved
+    #[arg(long)]
+    no_wait: bool,
+}
+
+#[derive(clap::Subcommand)]
+pub enum MembershipCommand {
+    /// Move all replicas off nodes, which stay members
+    #[command(after_help = "Example:\n  forklog cluster drain 4")]
+    Drain(DepartureArguments),
+    /// Let a drained node take replicas again, or cancel its removal
+    #[command(after_help = "Example:\n  forklog cluster resume 4")]
+    Resume { node_id: u32 },
+    /// Drain nodes, running or dead, and remove them for good
+    #[command(after_help = "\
+A node is added by starting it: forklog server --node-id 7 --seed-addresses HOST:PORT
+
+Example:
+  forklog cluster remove 4 5 6")]
+    Remove(DepartureArguments),
+    /// Continue after the majority of a shard or of the controller is lost for good
+    #[command(after_help = format!("{DATA_LOSS_WARNING}
+
+Examples:
+  forklog cluster recover --lost-nodes 2,3
+  forklog cluster recover --lost-nodes 2,3 --accept-data-loss"))]
+    Recover {
+        /// The nodes that will never return
+        #[arg(
+            long = "lost-nodes",
+            value_name = "NODE_ID,...",
+            value_delimiter = ',',
+            required = true
+        )]
+        lost_node_ids: Vec<u32>,
+        /// Recover the groups. Without this flag, they are only listed
+        #[arg(long = "accept-data-loss")]
+        accepts_data_loss: bool,
+    },
+}
+
+pub async fn run_membership(
+    command: MembershipCommand,
+    client: &Client,
+    output: &mut Output,
+) -> anyhow::Result<()> {
+    match command {
+        MembershipCommand::Drain(arguments) => vacate_nodes(arguments, false, client, output).await,
+        MembershipCommand::Remove(arguments) => vacate_nodes(arguments, true, client, output).await,
+        MembershipCommand::Resume { node_id } => {
+            let state = execute_admin!(client, ResumeNode { node_id })?;
+            print_state(node_id, state, 0, output)
+        }
+        MembershipCommand::Recover { lost_node_ids, accepts_data_loss } => {
+            let node_list = format_list(&lost_node_ids);
+            let groups =
+                execute_admin!(client, RecoverCluster { lost_node_ids, accepts_data_loss })?;
+            output.print_result(&groups, || format_recovery(&groups, &node_list, accepts_data_loss))
+        }
+    }
+}
+
+/// Returns the node's state, and the number of replicas that it has or is to get.
+fn inspect_node(status: &ClusterStatus, node_id: u32) -> (NodeState, usize) {
+    let node = status.nodes.iter().find(|node| node.node_id == node_id);
+    let shards = status.shards.iter().map(|shard| (Some(shard.shard_id), &shard.replicas));
+    let groups = shards.chain([(None, &status.controller_replicas)]);
+    let is_held = |(shard_id, replicas): &(Option<u32>, &Vec<u32>)| {
+        let mut moves = status.moves.iter().filter(|moving| moving.shard_id == *shard_id);
+        replicas.contains(&node_id) || moves.any(|moving| moving.members.contains(&node_id))
+    };
+    (node.map_or(NodeState::Removed, |node| node.state), groups.filter(is_held).count())
+}
+
+async fn vacate_nodes(
+    arguments: DepartureArguments,
+    is_removal: bool,
+    client: &Client,
+    output: &mut Output,
+) -> anyhow::Result<()> {
+    for &node_id in &arguments.node_ids {
+        if is_removal {
+            execute_admin!(client, RemoveNode { node_id })?;
+        } else {
+            execute_admin!(client, DrainNode { node_id })?;
+        }
+    }
+    for &node_id in &arguments.node_ids {
+        let mut printed = None;
+        loop {
+            let (state, replica_count) =
+                inspect_node(&execute_admin!(client, ClusterStatus)?, node_id);
+            if printed.replace((state, replica_count)) != Some((state, replica_count)) {
+                print_state(node_id, state, replica_count, output)?;
+            }
+            match (state, replica_count) {
+                _ if arguments.no_wait => break,
+                (NodeState::Removed, _) | (NodeState::Draining, 0) => break,
+                (NodeState::Active, _) => bail!("node {node_id} is active again"),
+                _ => tokio::time::sleep(POLL_INTERVAL).await,
+            }
+        }
+    }
+    Ok(())
+}
+
+fn print_state(
+    node_id: u32,
+    state: NodeState,
+    replica_count: usize,
+    output: &mut Output,
+) -> anyhow::Result<()> {
+    let result = json!({"node_id": node_id, "state": state, "replicas_to_move": replica_count});
+    output.print_result(&result, || match (state, replica_count) {
+        (NodeState::Active, _) => format!("Node {node_id} is active."),
+        (NodeState::Removed, _) => format!("Node {node_id} is removed."),
+        (NodeState::Draining, 0) => format!("Node {node_id} is drained."),
+        _ => format!("Node {node_id} has {replica_count} replicas left to move."),
+    })
+}
+
+fn format_recovery(groups: &[RecoveredGroup], node_list: &str, is_done: bool) -> String {
+    if groups.is_empty() && !is_done {
+        return "Every group has a majority without these nodes, so `forklog cluster remove` \
+                replaces them without loss."
+            .into();
+    }
+    let rows = groups.iter().map(|group| {
+        let extent = if group.is_survivor_suspect {
+            "any amount: it lost data too"
+        } else {
+            "later entries"
+        };
+        [
+            group.shard_id.map_or("controller".into(), |shard_id| format!("shard {shard_id}")),
+            group.survivor_id.to_string(),
+            group.last_index.to_string(),
+            extent.into(),
+        ]
+    });
+    let table = format_table(["GROUP", "SURVIVOR", "LAST INDEX", "MAY BE LOST"], rows);
+    let conclusion = if is_done {
+        format!("Recovered {} groups, and removed the nodes {node_list}.", groups.len())
+    } else {
+        "Nothing was changed. To recover these groups, add --accept-data-loss.".into()
+    };
+    format!("{table}\n{DATA_LOSS_WARNING}\n{conclusion}")
+}

@@ -1,0 +1,152 @@
+//! Evens out replicas and preferred leaders over the nodes.
+//!
+//! Each move lowers one potential, the sum of the squares of the nodes' loads, by more than a margin.
+//! So under a steady load the moves end, and noise within the margin cannot reverse one.
+
+use super::Group;
+use super::layout::{Layout, Load, NodeLayout};
+use super::planner::MAX_OPTIONAL_INCOMING_REPLICAS;
+use crate::NodeId;
+
+/// After a move, its source still exceeds what its destination had by this share of the mean load.
+const MARGIN: f64 = 0.1;
+/// Lower means count as these, so that the differences of a nearly idle cluster move nothing.
+const MIN_MEAN_BYTES_PER_SECOND: f64 = 1e6;
+const MIN_MEAN_DISK_SHARE: f64 = 0.05;
+
+/// The mean load of the nodes, of either their replicas or their leaders.
+pub(super) struct Scale {
+    mean: Load,
+    mean_capacity: f64,
+    get_load: fn(&NodeLayout) -> Load,
+}
+
+fn get_capacity(node: &NodeLayout) -> f64 {
+    node.observation.disk_capacity_bytes.max(1) as f64
+}
+
+impl Scale {
+    pub fn for_replicas(layout: &Layout) -> Self {
+        Self::new(layout, |node| node.replica_load)
+    }
+
+    fn new(layout: &Layout, get_load: fn(&NodeLayout) -> Load) -> Self {
+        let nodes = || layout.nodes.values().filter(|node| node.is_available());
+        let node_count = nodes().count().max(1) as f64;
+        let mean_capacity = (nodes().map(get_capacity).sum::<f64>() / node_count).max(1.0);
+        let floors = [1.0, MIN_MEAN_BYTES_PER_SECOND, mean_capacity * MIN_MEAN_DISK_SHARE];
+        let mean = std::array::from_fn(|dimension| {
+            let total: f64 = nodes().map(|node| get_load(node)[dimension]).sum();
+            (total / node_count).max(floors[dimension])
+        });
+        Self { mean, mean_capacity, get_load }
+    }
+
+    /// Divides `load` by the node's fair share, which for disk bytes follows its capacity.
+    fn normalize(&self, load: Load, node: &NodeLayout) -> Load {
+        let mut shares = self.mean;
+        shares[2] *= get_capacity(node) / self.mean_capacity;
+        std::array::from_fn(|dimension| load[dimension] / shares[dimension])
+    }
+
+    fn get_levels(&self, node: &NodeLayout) -> Load {
+        self.normalize((self.get_load)(node), node)
+    }
+
+    pub fn get_level(&self, node: &NodeLayout) -> f64 {
+        self.get_levels(node).iter().sum()
+    }
+
+    /// Returns by how much more than the margin the potential falls if `load` moves, if it does.
+    /// Unless `is_rate_mature`, the shard counts alone must also call for the move.
+    fn compute_gain(
+        &self,
+        load: Load,
+        is_rate_mature: bool,
+        [source, destination]: [&NodeLayout; 2],
+    ) -> Option<f64> {
+        let (from, to) = (self.get_levels(source), self.get_levels(destination));
+        let (removed, added) = (self.normalize(load, source), self.normalize(load, destination));
+        let gains: Load = std::array::from_fn(|i| {
+            load[i] / self.mean[i] * (from[i] - to[i] - (removed[i] + added[i]) / 2.0 - MARGIN)
+        });
+        Some(gains.iter().sum()).filter(|&gain| gain > 0.0 && (is_rate_mature || gains[0] > 0.0))
+    }
+}
+
+/// The shards that can take a move without risk.
+fn list_movable_shards(layout: &Layout) -> Vec<Group> {
+    let is_movable =
+        |&group: &Group| layout.is_stable(group) && layout.get_observation(group).is_fully_in_sync;
+    layout.targets.keys().copied().filter(is_movable).collect()
+}
+
+pub(super) fn balance_replicas(layout: &mut Layout) {
+    let scale = Scale::for_replicas(layout);
+    let mut groups = list_movable_shards(layout);
+    let candidates = layout.nodes.iter().filter(|(_, node)| node.can_lead());
+    let mut destinations: Vec<_> =
+        candidates.map(|(id, node)| (scale.get_level(node), *id)).collect();
+    destinations.sort_by(|left, right| left.0.total_cmp(&right.0));
+    for (_, to) in destinations {
+        while layout.nodes[&to].incoming_count < MAX_OPTIONAL_INCOMING_REPLICAS
+            && let Some((group, from)) = find_replica_move(layout, &scale, &groups, to)
+        {
+            layout.replace_voter(group, from, to);
+            groups.retain(|&other| other != group);
+        }
+    }
+}
+
+/// Returns the group and the source of the best move to the node `to`.
+fn find_replica_move(
+    layout: &Layout,
+    scale: &Scale,
+    groups: &[Group],
+    to: NodeId,
+) -> Option<(Group, NodeId)> {
+    let destination = &layout.nodes[&to];
+    let levels = scale.get_levels(destination);
+    let exceeds_destination = |source: &NodeLayout| {
+        scale.get_levels(source).into_iter().zip(levels).any(|(from, to)| from - to > MARGIN)
+    };
+    if !layout.nodes.values().any(exceeds_destination) {
+        return None;
+    }
+    let evaluate_move = |(group, from): (Group, NodeId)| {
+        let is_rate_mature = layout.get_observation(group).is_rate_mature;
+        let nodes = [&layout.nodes[&from], destination];
+        let gain = scale.compute_gain(layout.get_load(group), is_rate_mature, nodes)?;
+        let count_rack_peers = |node_id| layout.count_rack_peers(group, node_id, Some(from));
+        (layout.can_hold(group, to) && count_rack_peers(to) <= count_rack_peers(from))
+            .then_some((gain, (group, from)))
+    };
+    let moves =
+        groups.iter().flat_map(|group| layout.targets[group].iter().map(|&from| (*group, from)));
+    let best = moves.filter_map(evaluate_move).max_by(|left, right| left.0.total_cmp(&right.0));
+    best.map(|(_, best)| best)
+}
+
+/// Each node gives up at most one leadership in a plan, since clients notice each transfer.
+pub(super) fn balance_leaders(layout: &mut Layout) {
+    let scale = Scale::new(layout, |node| node.leader_load);
+    let mut groups = list_movable_shards(layout);
+    groups.sort_by_key(|group| layout.targets[group][0]);
+    let chunks = groups.chunk_by(|left, right| layout.targets[left][0] == layout.targets[right][0]);
+    for led_groups in chunks.collect::<Vec<_>>() {
+        let evaluate_move = |(group, to): (Group, NodeId)| {
+            let [shard_count, rate, _] = layout.get_load(group);
+            let is_rate_mature = layout.get_observation(group).is_rate_mature;
+            let nodes = [&layout.nodes[&layout.targets[&group][0]], &layout.nodes[&to]];
+            let gain = scale.compute_gain([shard_count, rate, 0.0], is_rate_mature, nodes)?;
+            nodes[1].can_lead().then_some((gain, group, to))
+        };
+        let moves = led_groups
+            .iter()
+            .flat_map(|group| layout.targets[group][1..].iter().map(|&to| (*group, to)));
+        let best = moves.filter_map(evaluate_move).max_by(|left, right| left.0.total_cmp(&right.0));
+        if let Some((_, group, to)) = best {
+            layout.set_preferred_leader(group, to);
+        }
+    }
+}

@@ -1,0 +1,172 @@
+//! The planner's working copy of all targets, with the load that they put on each node.
+
+use std::collections::BTreeMap;
+
+use super::planner::{Health, NodeObservation, Observation, ShardObservation};
+use super::{Group, NodeState, Plan, Topology};
+use crate::NodeId;
+
+/// No replica moves to a node whose disk it would fill beyond this.
+const MAX_DISK_PERCENT: u64 = 85;
+
+/// A shard count, appended bytes a second, and bytes on disk.
+pub(super) type Load = [f64; 3];
+
+pub(super) struct NodeLayout<'a> {
+    pub state: NodeState,
+    pub observation: NodeObservation,
+    rack: Option<&'a str>,
+    pub replica_load: Load,
+    /// Of the shards that prefer it as their leader. Leadership takes no disk.
+    pub leader_load: Load,
+    /// The replicas that it has yet to copy.
+    pub incoming_count: usize,
+    incoming_bytes: u64,
+}
+
+impl NodeLayout<'_> {
+    pub fn is_available(&self) -> bool {
+        self.state == NodeState::Active && self.observation.health == Health::Up
+    }
+
+    pub fn can_lead(&self) -> bool {
+        self.is_available() && !self.observation.is_slow
+    }
+}
+
+pub(super) struct Layout<'a> {
+    pub topology: &'a Topology,
+    pub observation: &'a Observation,
+    pub nodes: BTreeMap<NodeId, NodeLayout<'a>>,
+    /// Includes the shards that the plan adds.
+    pub targets: BTreeMap<Group, Vec<NodeId>>,
+}
+
+impl<'a> Layout<'a> {
+    pub fn new(topology: &'a Topology, observation: &'a Observation) -> Self {
+        let create_node = |(&node_id, entry): (&NodeId, &'a super::NodeEntry)| {
+            let node = NodeLayout {
+                state: entry.state,
+                observation: observation.nodes.get(&node_id).copied().unwrap_or_default(),
+                rack: entry.rack.as_deref(),
+                replica_load: Load::default(),
+                leader_load: Load::default(),
+                incoming_count: 0,
+                incoming_bytes: 0,
+            };
+            (node_id, node)
+        };
+        let nodes = topology.nodes.iter().map(create_node).collect();
+        let mut layout = Self { topology, observation, nodes, targets: BTreeMap::new() };
+        for (group, assignment) in topology.iter_groups() {
+            // After a forced recovery, a target can name a node that this catalog has not seen join.
+            let voters = assignment.target.voters.iter().copied();
+            layout.set_target(group, voters.filter(|id| topology.nodes.contains_key(id)).collect());
+        }
+        layout
+    }
+
+    pub fn get_observation(&self, group: Group) -> ShardObservation {
+        match group {
+            Group::Controller => ShardObservation { has_leader: true, ..Default::default() },
+            Group::Shard(shard_id) => {
+                self.observation.shards.get(shard_id as usize).copied().unwrap_or_default()
+            }
+        }
+    }
+
+    pub fn get_load(&self, group: Group) -> Load {
+        let ShardObservation { append_bytes_per_second, disk_bytes, .. } =
+            self.get_observation(group);
+        let shard_count = if group == Group::Controller { 0.0 } else { 1.0 };
+        [shard_count, append_bytes_per_second as f64, disk_bytes as f64]
+    }
+
+    /// The voters that hold the group's data now. A new shard has no data to copy.
+    pub fn get_current_voters(&self, group: Group) -> Option<&'a [NodeId]> {
+        Some(&self.topology.get_assignment(group)?.configuration.voters)
+    }
+
+    pub fn is_copy_required(&self, group: Group, node_id: NodeId) -> bool {
+        self.get_current_voters(group).is_some_and(|voters| !voters.contains(&node_id))
+    }
+
+    pub fn set_target(&mut self, group: Group, voters: Vec<NodeId>) {
+        let previous = self.targets.insert(group, voters.clone()).unwrap_or_default();
+        let (load, disk_bytes) = (self.get_load(group), self.get_observation(group).disk_bytes);
+        for (voters, sign) in [(previous, -1), (voters, 1)] {
+            for (rank, node_id) in voters.into_iter().enumerate() {
+                let is_incoming = self.is_copy_required(group, node_id);
+                let node = self.nodes.get_mut(&node_id).expect("a target has known nodes");
+                for (dimension, value) in load.into_iter().enumerate() {
+                    node.replica_load[dimension] += sign as f64 * value;
+                    if rank == 0 && dimension < 2 {
+                        node.leader_load[dimension] += sign as f64 * value;
+                    }
+                }
+                if is_incoming {
+                    node.incoming_count = node.incoming_count.strict_add_signed(sign as isize);
+                    node.incoming_bytes =
+                        node.incoming_bytes.strict_add_signed(sign * disk_bytes as i64);
+                }
+            }
+        }
+    }
+
+    /// The new voter takes the rank of the one that it replaces.
+    pub fn replace_voter(&mut self, group: Group, from: NodeId, to: NodeId) {
+        let voters = self.targets[&group].iter().map(|&id| if id == from { to } else { id });
+        self.set_target(group, voters.collect());
+    }
+
+    pub fn set_preferred_leader(&mut self, group: Group, leader: NodeId) {
+        let mut voters = self.targets[&group].clone();
+        voters.sort_by_key(|&voter| voter != leader);
+        self.set_target(group, voters);
+    }
+
+    /// Whether the group has a leader, and no replica that is moving.
+    pub fn is_stable(&self, group: Group) -> bool {
+        self.get_observation(group).has_leader
+            && self.topology.get_assignment(group).is_some_and(|assignment| {
+                assignment.is_settled() && assignment.target.voters == self.targets[&group]
+            })
+    }
+
+    /// Whether `node_id` could take a replica of `group`, once it has few enough incoming ones.
+    pub fn can_hold(&self, group: Group, node_id: NodeId) -> bool {
+        let node = &self.nodes[&node_id];
+        let NodeObservation { disk_used_bytes, disk_capacity_bytes, .. } = node.observation;
+        let projected_bytes =
+            disk_used_bytes + node.incoming_bytes + self.get_observation(group).disk_bytes;
+        node.is_available()
+            && self.targets.get(&group).is_none_or(|voters| !voters.contains(&node_id))
+            && (!self.is_copy_required(group, node_id)
+                || projected_bytes <= disk_capacity_bytes / 100 * MAX_DISK_PERCENT)
+    }
+
+    /// Counts the voters of `group`, other than `excluded`, that share the rack of `node_id`.
+    pub fn count_rack_peers(
+        &self,
+        group: Group,
+        node_id: NodeId,
+        excluded: Option<NodeId>,
+    ) -> usize {
+        let rack = self.nodes[&node_id].rack;
+        let is_peer =
+            |&&voter: &&NodeId| Some(voter) != excluded && self.nodes[&voter].rack == rack;
+        rack.and(self.targets.get(&group)).map_or(0, |voters| voters.iter().filter(is_peer).count())
+    }
+
+    pub fn into_plan(self) -> Plan {
+        let mut plan = Plan::default();
+        for (group, voters) in self.targets {
+            match self.topology.get_assignment(group) {
+                Some(assignment) if assignment.target.voters == voters || voters.is_empty() => {}
+                Some(_) => plan.targets.push((group, voters)),
+                None => plan.new_shards.push(voters),
+            }
+        }
+        plan
+    }
+}

@@ -1,0 +1,43 @@
+//! The first placement of a cluster's replicas.
+
+use super::REPLICATION_FACTOR;
+use crate::NodeId;
+
+/// From this many nodes, the controller has five voters instead of three.
+const LARGE_CLUSTER_SIZE: usize = 15;
+
+pub fn get_controller_size(node_count: usize) -> usize {
+    if node_count >= LARGE_CLUSTER_SIZE { 5 } else { node_count.min(REPLICATION_FACTOR) }
+}
+
+/// Gives each node an equal share of preferred leaders and of replicas. A node's shards have
+/// different followers, so that its failure spreads its load. Replicas are on different racks as
+/// far as there are racks.
+pub fn assign_replicas(nodes: &[(NodeId, Option<String>)], shard_count: u32) -> Vec<Vec<NodeId>> {
+    let node_count = nodes.len();
+    let mut follower_counts = vec![0; node_count];
+    let mut pair_counts = vec![vec![0; node_count]; node_count];
+    let assign_shard = |shard_index: usize| {
+        let (leader, round) = (shard_index % node_count, shard_index / node_count);
+        let mut chosen = vec![leader];
+        while chosen.len() < REPLICATION_FACTOR.min(node_count) {
+            let rotation = (0..node_count).map(|step| (leader + 1 + 2 * round + step) % node_count);
+            let count_rack_peers = |index: usize| {
+                chosen
+                    .iter()
+                    .filter(|&&other| nodes[index].1.is_some() && nodes[other].1 == nodes[index].1)
+                    .count()
+            };
+            let candidates = rotation.filter(|index| !chosen.contains(index));
+            let best = candidates.min_by_key(|&index| {
+                (count_rack_peers(index), follower_counts[index], pair_counts[leader][index])
+            });
+            let follower = best.expect("there are more nodes than chosen replicas");
+            follower_counts[follower] += 1;
+            pair_counts[leader][follower] += 1;
+            chosen.push(follower);
+        }
+        chosen.into_iter().map(|index| nodes[index].0).collect()
+    };
+    (0..shard_count as usize).map(assign_shard).collect()
+}

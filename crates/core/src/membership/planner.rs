@@ -1,0 +1,242 @@
+//! Decides each group's target from the topology and what the controller observes. A plan starts
+//! only a few moves on each node, so the planner runs again as they finish.
+
+use std::collections::BTreeMap;
+
+use super::balancing::{Scale, balance_leaders, balance_replicas};
+use super::layout::Layout;
+use super::{Group, NodeState, Plan, REPLICATION_FACTOR, Topology, get_controller_size};
+use crate::NodeId;
+
+/// The replicas that one node copies at a time.
+pub const MAX_INCOMING_REPLICAS: usize = 4;
+/// Moves that only improve the placement leave room for repairs.
+pub(super) const MAX_OPTIONAL_INCOMING_REPLICAS: usize = 2;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Health {
+    Up,
+    #[default]
+    Down,
+    /// Down for so long that its replicas are rebuilt elsewhere.
+    Lost,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct NodeObservation {
+    pub health: Health,
+    pub is_slow: bool,
+    pub disk_used_bytes: u64,
+    pub disk_capacity_bytes: u64,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct ShardObservation {
+    pub has_leader: bool,
+    pub is_fully_in_sync: bool,
+    pub disk_bytes: u64,
+    pub append_bytes_per_second: u64,
+    /// The rate covers a long time, so that it alone can justify a move.
+    pub is_rate_mature: bool,
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct Observation {
+    pub nodes: BTreeMap<NodeId, NodeObservation>,
+    /// By shard ID.
+    pub shards: Vec<ShardObservation>,
+}
+
+/// Returns the default plan if nothing is to change. Without `is_balancing`, replicas move only to
+/// leave a node or to gain a rack.
+pub fn create_plan(topology: &Topology, observation: &Observation, is_balancing: bool) -> Plan {
+    let mut layout = Layout::new(topology, observation);
+    let groups: Vec<_> = layout.targets.keys().copied().collect();
+    // A group without a leader cannot change its members.
+    let led_groups = groups.into_iter().filter(|&group| layout.get_observation(group).has_leader);
+    let led_groups: Vec<_> = led_groups.collect();
+    // Groups that lack a replica get the nodes' capacity first.
+    for is_urgent in [true, false] {
+        for &group in &led_groups {
+            replace_departing_voters(&mut layout, group, is_urgent);
+            resize_group(&mut layout, group);
+        }
+    }
+    // A node that is down may return, and until then the groups have no redundancy to spare.
+    let is_quiet = layout
+        .nodes
+        .values()
+        .all(|node| node.state != NodeState::Active || node.observation.health != Health::Down);
+    if is_quiet {
+        add_shards(&mut layout);
+        led_groups.iter().for_each(|&group| spread_over_racks(&mut layout, group));
+    }
+    led_groups.iter().for_each(|&group| replace_unfit_leader(&mut layout, group));
+    if is_quiet && is_balancing {
+        balance_replicas(&mut layout);
+        balance_leaders(&mut layout);
+    }
+    let inactive_shards = observation.shards.iter().skip(topology.active_shard_count as usize);
+    let formed_count = inactive_shards.take_while(|shard| shard.has_leader).count() as u32;
+    let active_shard_count = (formed_count > 0).then(|| topology.active_shard_count + formed_count);
+    Plan { active_shard_count, ..layout.into_plan() }
+}
+
+enum Destination {
+    Node(NodeId),
+    /// The suitable nodes are copying other replicas.
+    Busy,
+    None,
+}
+
+/// Finds the node for a new voter of `group`, or for one that replaces `departing`: of those that
+/// share their rack with the fewest voters, and at most `max_rack_peers`, the least loaded.
+fn find_destination(
+    layout: &Layout,
+    group: Group,
+    departing: Option<NodeId>,
+    max_rack_peers: usize,
+    max_incoming_count: usize,
+) -> Destination {
+    let count_rack_peers = |node_id| layout.count_rack_peers(group, node_id, departing);
+    let candidates = || layout.nodes.keys().copied().filter(|&id| layout.can_hold(group, id));
+    let Some(rack_peer_count) =
+        candidates().map(count_rack_peers).min().filter(|&count| count <= max_rack_peers)
+    else {
+        return Destination::None;
+    };
+    let scale = Scale::for_replicas(layout);
+    let get_cost = |node_id| {
+        let node = &layout.nodes[&node_id];
+        (layout.is_copy_required(group, node_id), node.observation.is_slow, scale.get_level(node))
+    };
+    candidates()
+        .filter(|&node_id| count_rack_peers(node_id) == rack_peer_count)
+        .filter(|&node_id| {
+            !layout.is_copy_required(group, node_id)
+                || layout.nodes[&node_id].incoming_count < max_incoming_count
+        })
+        .min_by(|&left, &right| get_cost(left).partial_cmp(&get_cost(right)).expect("no NaN"))
+        .map_or(Destination::Busy, Destination::Node)
+}
+
+/// With `is_urgent`, replaces the voters that are gone, and otherwise those that are draining.
+fn replace_departing_voters(layout: &mut Layout, group: Group, is_urgent: bool) {
+    for voter in layout.targets[&group].clone() {
+        let (state, health) = (layout.nodes[&voter].state, layout.nodes[&voter].observation.health);
+        let is_departing = state != NodeState::Active || health == Health::Lost;
+        if !is_departing || is_urgent != (state == NodeState::Removed || health != Health::Up) {
+            continue;
+        }
+        // Only an operator gives up a rack. Otherwise, once a lost rack had returned, the failure
+        // of another one could take a majority.
+        let max_rack_peers = match state {
+            NodeState::Active => layout.count_rack_peers(group, voter, Some(voter)),
+            _ => usize::MAX,
+        };
+        match find_destination(layout, group, Some(voter), max_rack_peers, MAX_INCOMING_REPLICAS) {
+            Destination::Node(node_id) => layout.replace_voter(group, voter, node_id),
+            Destination::Busy => {}
+            Destination::None => abandon_voter(layout, group, voter),
+        }
+    }
+}
+
+/// Cancels the move to `voter`, or drops it if it was removed. Any other voter stays.
+fn abandon_voter(layout: &mut Layout, group: Group, voter: NodeId) {
+    let is_incoming = layout.is_copy_required(group, voter);
+    if !is_incoming && layout.nodes[&voter].state != NodeState::Removed {
+        return;
+    }
+    let mut voters = layout.targets[&group].clone();
+    let displaced = layout.get_current_voters(group).into_iter().flatten().find(|node_id| {
+        !voters.contains(node_id)
+            && layout.nodes.get(node_id).is_some_and(|node| node.state != NodeState::Removed)
+    });
+    match displaced {
+        Some(&displaced) => layout.replace_voter(group, voter, displaced),
+        None => {
+            voters.retain(|&node_id| node_id != voter);
+            layout.set_target(group, voters);
+        }
+    }
+}
+
+fn count_active_nodes(layout: &Layout) -> usize {
+    layout.nodes.values().filter(|node| node.state == NodeState::Active).count()
+}
+
+fn resize_group(layout: &mut Layout, group: Group) {
+    let node_count = count_active_nodes(layout);
+    let size = match group {
+        Group::Controller => get_controller_size(node_count),
+        Group::Shard(_) => REPLICATION_FACTOR,
+    };
+    add_voters(layout, group, size);
+    // Five voters stay while five nodes can hold them.
+    let mut voters = layout.targets[&group].clone();
+    if voters.len() > node_count.max(REPLICATION_FACTOR) {
+        voters.sort_by_key(|voter| !layout.nodes[voter].is_available());
+        voters.truncate(REPLICATION_FACTOR);
+        layout.set_target(group, voters);
+    }
+}
+
+fn add_voters(layout: &mut Layout, group: Group, size: usize) {
+    let mut voters = layout.targets.get(&group).cloned().unwrap_or_default();
+    while voters.len() < size
+        && let Destination::Node(node_id) =
+            find_destination(layout, group, None, usize::MAX, MAX_INCOMING_REPLICAS)
+    {
+        voters.push(node_id);
+        layout.set_target(group, voters.clone());
+    }
+}
+
+/// A node that replaces a lost one adds no shard.
+fn add_shards(layout: &mut Layout) {
+    let node_count = layout.nodes.values().filter(|node| node.is_available()).count() as u32;
+    let shard_count = (layout.topology.shards_per_node * node_count).min(super::MAX_SHARD_COUNT);
+    for group in (layout.topology.shards.len() as u32..shard_count).map(Group::Shard) {
+        add_voters(layout, group, REPLICATION_FACTOR);
+        choose_leader(layout, group);
+    }
+}
+
+fn spread_over_racks(layout: &mut Layout, group: Group) {
+    for voter in layout.targets[&group].clone().into_iter().rev() {
+        if layout.is_stable(group)
+            && let Some(max_rack_peers) =
+                layout.count_rack_peers(group, voter, Some(voter)).checked_sub(1)
+            && let Destination::Node(node_id) = find_destination(
+                layout,
+                group,
+                Some(voter),
+                max_rack_peers,
+                MAX_OPTIONAL_INCOMING_REPLICAS,
+            )
+        {
+            layout.replace_voter(group, voter, node_id);
+        }
+    }
+}
+
+/// A node that is down keeps its rank, since elections pass it over and it may return.
+fn replace_unfit_leader(layout: &mut Layout, group: Group) {
+    let leader = layout.targets[&group].first().map(|leader| &layout.nodes[leader]);
+    if leader.is_some_and(|node| node.observation.health == Health::Up && !node.can_lead()) {
+        choose_leader(layout, group);
+    }
+}
+
+fn choose_leader(layout: &mut Layout, group: Group) {
+    let voters = &layout.targets[&group];
+    let get_led_count = |voter: &&NodeId| {
+        layout.nodes[*voter].leader_load[0] as u64
+            - u64::from(group != Group::Controller && **voter == voters[0])
+    };
+    let candidates = voters.iter().filter(|voter| layout.nodes[voter].can_lead());
+    if let Some(&leader) = candidates.min_by_key(get_led_count) {
+        layout.set_preferred_leader(group, leader);
+    }
+}

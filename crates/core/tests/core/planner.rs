@@ -1,0 +1,365 @@
+//! Properties of the placement planner, on random clusters whose moves finish in random order.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use forklog_core::NodeId;
+use forklog_core::membership::*;
+use rand::rngs::SmallRng;
+use rand::seq::IteratorRandom;
+use rand::{Rng, SeedableRng};
+
+const SEED_COUNT: u64 = 100;
+const DISK_CAPACITY_BYTES: u64 = 1 << 40;
+const MAX_ROUND_COUNT: usize = 1000;
+
+struct Model {
+    random: SmallRng,
+    rack_count: u32,
+    topology: Topology,
+    health: BTreeMap<NodeId, Health>,
+    slow_ids: BTreeSet<NodeId>,
+    /// (disk bytes, bytes a second) of the initial shards.
+    loads: Vec<(u64, u64)>,
+    /// The relative error of each observed load.
+    noise: f64,
+    is_rate_mature: bool,
+}
+
+impl Model {
+    fn new(seed: u64, node_count: u32, rack_count: u32) -> Self {
+        let mut random = SmallRng::seed_from_u64(seed);
+        let racks = Vec::from_iter((1..=node_count).map(|id| (id, get_rack(id, rack_count))));
+        let shards = assign_replicas(&racks, 8 * node_count);
+        // A few shards are far busier than the rest, and retention differs between them.
+        let mut generate_load = |_| {
+            let rate = (1e6 / random.random_range(0.03..1.0)) as u64;
+            (rate * random.random_range(1000..3000), rate)
+        };
+        let loads = shards.iter().map(&mut generate_load).collect();
+        let nodes =
+            racks.into_iter().map(|(id, rack)| (id, NodeEntry { rack, ..NodeEntry::default() }));
+        let controller = Vec::from_iter(1..=get_controller_size(node_count as usize) as u32);
+        let topology = Topology::new(nodes.collect(), controller, shards);
+        let (health, slow_ids) = Default::default();
+        Self {
+            random,
+            rack_count,
+            topology,
+            health,
+            slow_ids,
+            loads,
+            noise: 0.0,
+            is_rate_mature: true,
+        }
+    }
+
+    fn generate(seed: u64) -> Self {
+        let mut random = SmallRng::seed_from_u64(!seed);
+        Self::new(seed, random.random_range(4..=18), [0, 2, 3, 4][random.random_range(0..4)])
+    }
+
+    fn add_node(&mut self) {
+        let node_id = self.topology.nodes.len() as u32 + 1;
+        let (peer_address, rack) = (node_id.to_string(), get_rack(node_id, self.rack_count));
+        let command = TopologyCommand::RegisterNode { node_id, peer_address, rack, is_new: true };
+        self.topology.apply(command).unwrap();
+    }
+
+    fn choose_node(&mut self) -> NodeId {
+        self.topology.iter_members().map(|(id, _)| id).choose(&mut self.random).unwrap()
+    }
+
+    fn is_up(&self, node_id: NodeId) -> bool {
+        self.health.get(&node_id).is_none_or(|health| *health == Health::Up)
+    }
+
+    /// Sums `get_value` of the load of each shard, on each of its first `replica_count` replicas.
+    fn sum_by_node(
+        &self,
+        replica_count: usize,
+        get_value: fn((u64, u64)) -> u64,
+    ) -> BTreeMap<NodeId, u64> {
+        let mut sums = BTreeMap::from_iter(self.topology.iter_members().map(|(id, _)| (id, 0)));
+        for (index, shard) in self.topology.shards.iter().enumerate() {
+            for node_id in shard.get_replicas().iter().take(replica_count) {
+                *sums.entry(*node_id).or_default() +=
+                    get_value(self.loads.get(index).copied().unwrap_or_default());
+            }
+        }
+        sums
+    }
+
+    fn observe(&mut self) -> Observation {
+        let observe_node = |(node_id, disk_used_bytes)| {
+            let health = self.health.get(&node_id).copied().unwrap_or(Health::Up);
+            let (is_slow, disk_capacity_bytes) =
+                (self.slow_ids.contains(&node_id), DISK_CAPACITY_BYTES);
+            (node_id, NodeObservation { health, is_slow, disk_used_bytes, disk_capacity_bytes })
+        };
+        let nodes = self.sum_by_node(3, |load| load.0).into_iter().map(observe_node).collect();
+        let mut shards = Vec::new();
+        for (index, Assignment { configuration, .. }) in self.topology.shards.iter().enumerate() {
+            let (disk_bytes, rate) = self.loads.get(index).copied().unwrap_or_default();
+            let factor = 1.0 + self.noise * self.random.random_range(-1.0..1.0);
+            shards.push(ShardObservation {
+                has_leader: configuration.has_quorum(|id| self.is_up(id)),
+                is_fully_in_sync: configuration.voters.iter().all(|&id| self.is_up(id)),
+                disk_bytes,
+                append_bytes_per_second: (rate as f64 * factor) as u64,
+                is_rate_mature: self.is_rate_mature,
+            });
+        }
+        Observation { nodes, shards }
+    }
+
+    fn count_racks(&self, voters: &[NodeId]) -> usize {
+        BTreeSet::from_iter(voters.iter().map(|id| get_rack(*id, self.rack_count).ok_or(id))).len()
+    }
+
+    /// Checks what holds for every plan, and applies it.
+    fn apply_plan(&mut self, plan: Plan) {
+        for (group, voters) in &plan.targets {
+            let Assignment { configuration, target } =
+                self.topology.get_assignment(*group).unwrap();
+            assert_eq!(BTreeSet::from_iter(voters).len(), voters.len());
+            assert!(voters.len() >= 3, "{group} shrinks to {voters:?}");
+            for &voter in voters
+                .iter()
+                .filter(|&&id| !target.voters.contains(&id) && !configuration.is_voter(id))
+            {
+                assert!(
+                    self.is_up(voter) && self.topology.nodes[&voter].state == NodeState::Active
+                );
+            }
+            if self.topology.nodes.values().all(|node| node.state == NodeState::Active) {
+                assert!(self.count_racks(voters) >= self.count_racks(&configuration.voters));
+            }
+        }
+        self.topology.apply(TopologyCommand::ApplyPlan { map_version: 0, plan }).unwrap();
+        for &node_id in self.topology.nodes.keys() {
+            let incoming = self.topology.iter_groups().filter(|(_, assignment)| {
+                assignment.target.voters.contains(&node_id)
+                    && !assignment.configuration.is_voter(node_id)
+            });
+            assert!(incoming.count() <= MAX_INCOMING_REPLICAS);
+        }
+    }
+
+    /// Runs until nothing changes. Returns the number of targets that the planner changed.
+    fn converge(&mut self) -> usize {
+        let mut change_count = 0;
+        for _ in 0..MAX_ROUND_COUNT {
+            let observation = self.observe();
+            let plan = create_plan(&self.topology, &observation, true);
+            let is_idle = plan == Plan::default();
+            change_count += plan.targets.len();
+            self.apply_plan(plan);
+            let plan_step =
+                |(group, Assignment { configuration, target }): (Group, &Assignment)| {
+                    let next = configuration.plan_next(target, |id| self.is_up(id), true)?;
+                    configuration.has_quorum(|id| self.is_up(id)).then_some((group, next))
+                };
+            let mut steps = Vec::from_iter(self.topology.iter_groups().filter_map(plan_step));
+            if is_idle && steps.is_empty() {
+                return change_count;
+            }
+            steps.retain(|_| self.random.random_bool(0.7));
+            self.topology.apply(TopologyCommand::RecordConfigurations(steps)).unwrap();
+        }
+        panic!("the plans do not end: {:?}", self.topology);
+    }
+
+    fn is_vacant(&self, node_id: NodeId) -> bool {
+        self.topology.iter_groups().all(|(_, assignment)| !assignment.includes(node_id))
+    }
+}
+
+fn get_rack(node_id: NodeId, rack_count: u32) -> Option<String> {
+    node_id.checked_rem(rack_count).map(|rack| rack.to_string())
+}
+
+fn compute_peak_over_mean(sums: BTreeMap<NodeId, u64>) -> f64 {
+    *sums.values().max().unwrap() as f64 * sums.len() as f64 / sums.values().sum::<u64>() as f64
+}
+
+#[test]
+fn plans_end_after_any_sequence_of_events() {
+    for seed in 0..SEED_COUNT {
+        let mut model = Model::generate(seed);
+        for _ in 0..8 {
+            let node_id = model.choose_node();
+            match model.random.random_range(0..8) {
+                0 | 1 => model.add_node(),
+                2 => drop(model.health.insert(node_id, Health::Down)),
+                3 => drop(model.health.insert(node_id, Health::Lost)),
+                4 => drop(model.slow_ids.insert(node_id)),
+                5 => model.health.clear(),
+                _ => {
+                    let states = [NodeState::Active, NodeState::Draining, NodeState::Removing];
+                    let state = states[model.random.random_range(0..3)];
+                    let _ = model.topology.apply(TopologyCommand::SetNodeState { node_id, state });
+                }
+            }
+            // The next event meets the moves that this plan starts.
+            let observation = model.observe();
+            model.apply_plan(create_plan(&model.topology, &observation, true));
+            if model.random.random() {
+                model.converge();
+            }
+        }
+        model.health.clear();
+        model.converge();
+        assert!(model.topology.iter_groups().all(|(_, assignment)| assignment.is_settled()));
+        for (node_id, node) in &model.topology.nodes {
+            assert!(node.state == NodeState::Active || model.is_vacant(*node_id), "seed {seed}");
+            assert_ne!(node.state, NodeState::Removing, "seed {seed}");
+        }
+    }
+}
+
+#[test]
+fn balancing_evens_out_rates_and_disks_after_the_cluster_doubles() {
+    for seed in 0..SEED_COUNT / 4 {
+        let mut model = Model::new(seed, 9, [0, 3][seed as usize % 2]);
+        (0..9).for_each(|_| model.add_node());
+        model.converge();
+        assert_eq!(model.topology.active_shard_count, 8 * 18);
+        assert_eq!(model.topology.controller.target.voters.len(), 5);
+        let (disks, rates) =
+            (model.sum_by_node(3, |load| load.0), model.sum_by_node(3, |load| load.1));
+        for sums in [disks, rates, model.sum_by_node(3, |_| 1)] {
+            let ratio = compute_peak_over_mean(sums);
+            assert!(ratio < 1.4, "seed {seed}: the busiest node has {ratio} times the mean");
+        }
+    }
+}
+
+#[test]
+fn noise_in_the_rates_causes_no_oscillation() {
+    for seed in 0..SEED_COUNT / 4 {
+        let mut model = Model::generate(seed);
+        model.add_node();
+        model.noise = 0.05;
+        (0..100).for_each(|_| _ = model.converge());
+        let mut seen =
+            vec![model.topology.shards.iter().map(|s| s.target.voters.clone()).collect::<Vec<_>>()];
+        for _ in 0..100 {
+            if model.converge() > 0 {
+                let targets =
+                    model.topology.shards.iter().map(|s| s.target.voters.clone()).collect();
+                assert!(!seen.contains(&targets), "seed {seed}: an earlier placement returns");
+                seen.push(targets);
+            }
+        }
+        assert!(seen.len() <= 4, "seed {seed}: {} late plans", seen.len() - 1);
+    }
+}
+
+#[test]
+fn rates_of_a_short_time_move_nothing() {
+    let mut model = Model::new(1, 6, 3);
+    model.is_rate_mature = false;
+    assert_eq!(model.converge(), 0);
+    model.is_rate_mature = true;
+    assert_ne!(model.converge(), 0);
+    model.is_rate_mature = false;
+    assert_eq!(model.converge(), 0, "a restart of all nodes undoes no move");
+}
+
+#[test]
+fn node_that_is_down_stops_balancing_and_a_lost_one_is_rebuilt_on_many() {
+    let mut model = Model::new(1, 60, 3);
+    model.is_rate_mature = false;
+    model.converge();
+    model.health.insert(7, Health::Down);
+    model.is_rate_mature = true;
+    assert_eq!(model.converge(), 0);
+
+    model.health.insert(7, Health::Lost);
+    let observation = model.observe();
+    let plan = create_plan(&model.topology, &observation, false);
+    let list_new_voters = |(group, voters): &(Group, Vec<NodeId>)| {
+        let assignment = model.topology.get_assignment(*group).unwrap();
+        Vec::from_iter(voters.iter().copied().filter(|&voter| !assignment.includes(voter)))
+    };
+    let destinations = BTreeSet::from_iter(plan.targets.iter().flat_map(list_new_voters));
+    assert!(
+        destinations.len() >= 8 && destinations.iter().all(|id| id % 3 == 1),
+        "{destinations:?}"
+    );
+    model.converge();
+    assert!(model.is_vacant(7));
+}
+
+#[test]
+fn lost_rack_is_rebuilt_only_if_three_racks_remain() {
+    for rack_count in [3, 4] {
+        let mut model = Model::new(1, 12, rack_count);
+        model.converge();
+        let lost_ids = Vec::from_iter((1..=12).filter(|node_id| node_id % rack_count == 0));
+        model.health.extend(lost_ids.iter().map(|&node_id| (node_id, Health::Lost)));
+        model.converge();
+        for (_, assignment) in model.topology.iter_groups() {
+            assert_eq!(model.count_racks(assignment.get_replicas()), 3);
+        }
+        assert!(lost_ids.iter().all(|&node_id| model.is_vacant(node_id) == (rack_count == 4)));
+    }
+}
+
+#[test]
+fn rebuild_fills_no_disk() {
+    let mut model = Model::new(1, 4, 0);
+    model.loads.fill((DISK_CAPACITY_BYTES / 30, 0));
+    model.health.insert(1, Health::Lost);
+    model.converge();
+    assert!(!model.is_vacant(1));
+    let used_bytes = model.sum_by_node(3, |load| load.0).into_values().max().unwrap();
+    assert_eq!(used_bytes, DISK_CAPACITY_BYTES / 30 * 25, "25 shards fit in 85% of a disk");
+}
+
+#[test]
+fn slow_node_keeps_its_replicas_and_leads_nothing() {
+    for seed in 0..SEED_COUNT / 4 {
+        let mut model = Model::generate(seed);
+        let node_id = model.choose_node();
+        model.slow_ids.insert(node_id);
+        model.converge();
+        assert!(model.topology.iter_groups().all(|(_, a)| a.target.voters[0] != node_id));
+        assert!(!model.is_vacant(node_id));
+    }
+}
+
+#[test]
+fn last_three_nodes_cannot_leave_and_an_id_is_never_reused() {
+    let mut model = Model::new(1, 4, 0);
+    let remove = |node_id| TopologyCommand::SetNodeState { node_id, state: NodeState::Removing };
+    model.topology.apply(remove(4)).unwrap();
+    assert!(matches!(model.topology.apply(remove(3)), Err(TopologyError::TooFewNodes { .. })));
+    model.converge();
+    assert_eq!(
+        model.topology.check_registration(4, "other", true),
+        Err(TopologyError::RemovedNode(4))
+    );
+    let result = model.topology.check_registration(3, "other", true);
+    assert!(matches!(result, Err(TopologyError::NodeIdInUse { .. })));
+}
+
+#[test]
+fn slowness_needs_a_lasting_outlier_and_relapses_cost_longer() {
+    let mut detector = SlownessDetector::default();
+    let mut add_rounds = |round_count, latencies_ms: [u64; 3]| {
+        let latencies = BTreeMap::from_iter((1..).zip(latencies_ms.map(Duration::from_millis)));
+        (0..round_count).for_each(|_| detector.add_round(&latencies));
+        Vec::from_iter((1..=3).filter(|&node_id| detector.is_slow(node_id)))
+    };
+    assert_eq!(add_rounds(20, [400, 300, 200]), [0; 0], "all nodes are slow");
+    assert_eq!(add_rounds(20, [40, 1, 1]), [0; 0], "the outlier is fast enough");
+    assert_eq!(add_rounds(5, [400, 1, 1]), [0; 0]);
+    assert_eq!(add_rounds(1, [400, 1, 1]), [1]);
+    assert_eq!(add_rounds(25, [1, 1, 1]), [1]);
+    assert_eq!(add_rounds(10, [1, 1, 1]), [0; 0]);
+    assert_eq!(add_rounds(6, [400, 1, 1]), [1]);
+    assert_eq!(add_rounds(55, [1, 1, 1]), [1]);
+    assert_eq!(add_rounds(10, [1, 1, 1]), [0; 0]);
+}

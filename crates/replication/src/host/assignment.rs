@@ -1,0 +1,129 @@
+//! Creates and deletes a host's replicas as their [`Assignment`]s require.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::path::PathBuf;
+
+use forklog_core::membership::Assignment;
+use forklog_env::{Environment, Pool};
+use forklog_storage::CheckpointFile;
+use futures::future::{AbortHandle, RemoteHandle, abortable};
+
+use super::{Host, Priority, Replicas};
+use crate::wal_record::{StoredGroup, encode_removal_record};
+use crate::{GroupId, NodeId, ReplicaError, StateMachine};
+
+pub(super) struct CheckpointerHandle {
+    abort: AbortHandle,
+    task: RemoteHandle<()>,
+}
+
+impl CheckpointerHandle {
+    pub fn spawn(
+        environment: &Environment,
+        run: impl Future<Output = ()> + Send + 'static,
+    ) -> Self {
+        let (run, abort) = abortable(run);
+        let task =
+            environment.spawn_with_handle(Pool::Background, async { run.await.unwrap_or(()) });
+        Self { abort, task }
+    }
+
+    /// Afterwards the checkpointer starts no write, and sends nothing to a later replica of its group.
+    async fn stop(self) {
+        self.abort.abort();
+        self.task.await
+    }
+}
+
+/// The replica's log has a configuration that the assignment does not know yet.
+struct StillMember;
+
+impl<M: StateMachine> Replicas<M> {
+    fn remove(
+        &mut self,
+        group_id: GroupId,
+        assignment: &Assignment,
+    ) -> Result<Option<CheckpointerHandle>, StillMember> {
+        let Some(replica) = self.replicas.get_mut(&group_id) else { return Ok(None) };
+        if replica.is_voter_after(assignment.configuration.version) {
+            // As the leader, it has to move itself away.
+            replica.update_assignment(&mut self.context, assignment);
+            return Err(StillMember);
+        }
+        replica.step_down(&mut self.context);
+        let (replica, context) = (self.replicas.remove(&group_id), &mut self.context);
+        context.environment.spawn(Pool::Background, async move { drop(replica) });
+        context.last_appended_sequence = context.wal.append(encode_removal_record(group_id));
+        self.handle_replica_count_change();
+        tracing::info!(group_id, channel = ?self.host.0.options.channel, "deleting a replica");
+        Ok(self.checkpointers.remove(&group_id))
+    }
+}
+
+impl<M: StateMachine> Host<M> {
+    pub(super) fn get_checkpoint_path(&self, group_id: GroupId) -> PathBuf {
+        self.0.options.directory.join("checkpoints").join(group_id.to_string())
+    }
+
+    pub fn set_peer_addresses(&self, addresses: BTreeMap<NodeId, String>) {
+        self.run(Priority::High, |replicas| replicas.context.outbox.set_addresses(addresses));
+    }
+
+    /// Passes `assignment` to this node's replica, which it creates if there is none. Calls of this
+    /// and of [`Self::remove_group`] for one group must not overlap.
+    pub async fn assign_group(&self, group_id: GroupId, assignment: &Assignment) -> io::Result<()> {
+        let update = || {
+            let assignment = assignment.clone();
+            self.call(Priority::High, move |Replicas { replicas, context, .. }| {
+                let replica = replicas.get_mut(&group_id);
+                replica.map(|replica| replica.update_assignment(context, &assignment))
+            })
+        };
+        if update().await.is_none() {
+            let mut stored = StoredGroup::default();
+            stored.state.configuration = assignment.configuration.clone();
+            self.call(Priority::High, self.open_replica(group_id, stored).await?).await;
+            update().await;
+        }
+        Ok(())
+    }
+
+    /// Deletes this node's replica and its files, given an `assignment` that excludes this node.
+    /// It keeps a replica that has been made a voter since.
+    pub async fn remove_group(&self, group_id: GroupId, assignment: Assignment) -> io::Result<()> {
+        let dialer = &self.0.options.dialer;
+        assert!(!assignment.includes(dialer.node_id), "group {group_id} needs this replica");
+        let remove = move |replicas: &mut Replicas<M>| replicas.remove(group_id, &assignment);
+        let Ok(checkpointer) = self.call(Priority::High, remove).await else { return Ok(()) };
+        if let Some(checkpointer) = checkpointer {
+            checkpointer.stop().await;
+        }
+        // The checkpoint goes first, so that none ever refers to a deleted file.
+        CheckpointFile::remove(&dialer.environment, &self.get_checkpoint_path(group_id)).await?;
+        self.0.group_files.remove_files(group_id).await
+    }
+
+    /// Returns the groups that have a checkpoint file, with or without a replica.
+    pub async fn list_stored_groups(&self) -> io::Result<Vec<GroupId>> {
+        let disk = &self.0.options.dialer.environment.disk;
+        let names = disk.list_directory(&self.0.options.directory.join("checkpoints")).await?;
+        Ok(names.iter().filter_map(|name| name.parse().ok()).collect())
+    }
+
+    /// Makes this node's replica the only voter of its group, with at least `version` and `term`.
+    /// Entries that its log lacks are lost, so the other voters must be gone for good.
+    pub async fn force_sole_voter(
+        &self,
+        group_id: GroupId,
+        version: u64,
+        term: u64,
+    ) -> Result<(), ReplicaError> {
+        self.call(Priority::High, move |Replicas { replicas, context, .. }| {
+            let replica = replicas.get_mut(&group_id).ok_or(ReplicaError::NotLeader)?;
+            replica.force_sole_voter(context, version, term);
+            Ok(())
+        })
+        .await
+    }
+}

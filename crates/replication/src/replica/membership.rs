@@ -1,0 +1,273 @@
+//! A replica's configurations, and how a leader changes them.
+//!
+//! As in the Raft paper, a configuration takes effect when it is appended, and voters change through
+//! a joint one. So the configuration in effect depends on the log alone. raft-rs, which would wait
+//! for the entry to be applied, never sees a configuration entry: its tracker is replaced instead.
+
+use std::time::Duration;
+
+use forklog_core::membership::{Assignment, Configuration, Target};
+use raft::eraftpb::{ConfChangeSingle, ConfChangeType, Entry};
+use raft::{Changer, ProgressTracker};
+use serde::{Deserialize, Serialize};
+
+use super::election::LAGGING_INFLIGHT_MESSAGES;
+use super::log::{LogPosition, ReplicaLog, create_configuration_entry, decode_configuration};
+use super::{Context, MAX_INFLIGHT_MESSAGES, Replica};
+use crate::{NodeId, StateMachine};
+
+/// Election timeouts after which a joint configuration whose new voter is not in sync is undone.
+const JOINT_CONFIGURATION_TIMEOUTS: u32 = 5;
+
+type LoggedConfiguration = (LogPosition, Configuration);
+
+pub(super) fn list_configurations<'a>(
+    entries: impl Iterator<Item = &'a Entry>,
+) -> Vec<LoggedConfiguration> {
+    let decode_entry = |entry: &Entry| {
+        Some((LogPosition { term: entry.term, index: entry.index }, decode_configuration(entry)?))
+    };
+    entries.filter_map(decode_entry).collect()
+}
+
+pub(super) struct Membership {
+    /// The latest one known to be committed. A new replica has it from its assignment, before its log.
+    pub committed: Configuration,
+    /// The later ones in the log.
+    pending: Vec<LoggedConfiguration>,
+    target: Option<Target>,
+}
+
+impl Membership {
+    pub fn new(committed: Configuration) -> Self {
+        Self { committed, pending: Vec::new(), target: None }
+    }
+
+    /// Continues from a checkpoint's configuration and the `log` that follows it.
+    pub fn restore(&mut self, checkpointed: Configuration, log: &ReplicaLog) {
+        if checkpointed.version > self.committed.version {
+            self.committed = checkpointed;
+        }
+        self.pending = list_configurations(log.iter_after(log.get_start().index));
+        self.pending.retain(|(_, configuration)| configuration.version > self.committed.version);
+    }
+
+    /// The configuration in effect.
+    pub fn get_latest(&self) -> &Configuration {
+        self.pending.last().map_or(&self.committed, |(_, configuration)| configuration)
+    }
+
+    /// The committed configuration, and then the later ones.
+    pub fn list_all(&self) -> Vec<Configuration> {
+        let pending = self.pending.iter().map(|(_, configuration)| configuration);
+        [&self.committed].into_iter().chain(pending).cloned().collect()
+    }
+
+    pub fn commit_through(&mut self, index: u64) {
+        let committed = self.pending.extract_if(.., |(position, _)| position.index <= index);
+        if let Some((_, configuration)) = committed.last() {
+            self.committed = configuration;
+        }
+    }
+
+    fn get_preferences(&self) -> &[NodeId] {
+        let target = self.target.as_ref();
+        let target = target.filter(|target| target.epoch >= self.get_latest().target_epoch);
+        target.map_or(&[], |target| &target.voters)
+    }
+
+    /// The voters that stay, in their order of preference for leadership.
+    pub fn iter_candidates(&self) -> impl Iterator<Item = NodeId> + '_ {
+        let (preferences, voters) = (self.get_preferences(), &self.get_latest().voters);
+        let preferred = preferences.iter().filter(|node_id| voters.contains(node_id));
+        preferred.chain(voters.iter().filter(|voter| !preferences.contains(voter))).copied()
+    }
+
+    /// A leader keeps its role during a joint configuration, which it may have to undo.
+    pub fn get_preferred_leader(&self) -> Option<NodeId> {
+        let has_preference = !self.get_preferences().is_empty() && !self.get_latest().is_joint();
+        self.iter_candidates().next().filter(|_| has_preference)
+    }
+}
+
+/// What decides from which replica a group without a quorum can continue.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReplicaSummary {
+    pub term: u64,
+    /// (term, index)
+    pub last_position: (u64, u64),
+    /// The configuration in effect.
+    pub configuration: Configuration,
+    /// It may have forgotten entries.
+    pub is_recovering: bool,
+}
+
+/// Members that `previous` also has keep their progress.
+fn create_tracker(
+    configuration: &Configuration,
+    previous: &ProgressTracker,
+    last_index: u64,
+) -> raft::Result<ProgressTracker> {
+    let list_changes = |change_type, node_ids: &[NodeId]| {
+        let create_change = |&node_id: &NodeId| ConfChangeSingle {
+            change_type,
+            node_id: node_id.into(),
+            ..ConfChangeSingle::default()
+        };
+        node_ids.iter().map(create_change).collect::<Vec<_>>()
+    };
+    let Configuration { voters, outgoing_voters, learners, .. } = configuration;
+    let mut tracker = ProgressTracker::new(MAX_INFLIGHT_MESSAGES);
+    let first_voters = if configuration.is_joint() { outgoing_voters } else { voters };
+    let additions = list_changes(ConfChangeType::AddNode, first_voters);
+    for change in
+        additions.into_iter().chain(list_changes(ConfChangeType::AddLearnerNode, learners))
+    {
+        let (result, changes) = Changer::new(&tracker).simple(&[change])?;
+        tracker.apply_conf(result, changes, last_index);
+    }
+    if configuration.is_joint() {
+        let mut changes = list_changes(ConfChangeType::RemoveNode, outgoing_voters);
+        changes.extend(list_changes(ConfChangeType::AddNode, voters));
+        let (result, changes) = Changer::new(&tracker).enter_joint(false, &changes)?;
+        tracker.apply_conf(result, changes, last_index);
+    }
+    for (&node_id, progress) in tracker.iter_mut() {
+        match previous.get(node_id) {
+            Some(known) => *progress = known.clone(),
+            None if learners.contains(&(node_id as NodeId)) => {
+                progress.ins.set_cap(LAGGING_INFLIGHT_MESSAGES)
+            }
+            None => {}
+        }
+    }
+    Ok(tracker)
+}
+
+impl<M: StateMachine> Replica<M> {
+    /// Puts the latest configuration into effect.
+    pub(super) fn install_configuration(&mut self, context: &mut Context) {
+        let (configuration, raft) = (self.membership.get_latest(), &mut self.raft.raft);
+        let last_index = raft.raft_log.last_index();
+        *raft.mut_prs() = create_tracker(configuration, raft.prs(), last_index)
+            .unwrap_or_else(|error| panic!("{configuration:?} is invalid: {error}"));
+        raft.post_conf_change();
+        if let Some(leadership) = &mut self.leadership {
+            leadership.set_configuration(configuration, last_index);
+        }
+        configuration.iter_members().for_each(|member| context.outbox.add_peer(member));
+    }
+
+    /// Call it after each change of the log, with the configurations that may have been appended.
+    pub(super) fn track_configurations(
+        &mut self,
+        context: &mut Context,
+        candidates: Vec<LoggedConfiguration>,
+    ) {
+        let (membership, log) = (&mut self.membership, &self.raft.raft.raft_log);
+        let is_in_log = |position: &LogPosition| log.match_term(position.index, position.term);
+        let previous_count = membership.pending.len();
+        membership.pending.retain(|(position, _)| is_in_log(position));
+        let mut has_changed = membership.pending.len() != previous_count;
+        for (position, configuration) in candidates {
+            if is_in_log(&position) && configuration.version > membership.get_latest().version {
+                membership.pending.push((position, configuration));
+                has_changed = true;
+            }
+        }
+        if has_changed {
+            self.install_configuration(context);
+        }
+    }
+
+    pub(crate) fn update_assignment(&mut self, context: &mut Context, assignment: &Assignment) {
+        self.membership.target = Some(assignment.target.clone());
+        if let Some(recovery) = &mut self.recovery {
+            let nonce = context.environment.generate_random_u64();
+            recovery.add_committed_configuration(&assignment.configuration, nonce);
+        }
+    }
+
+    /// Whether a configuration above `version` may count on this replica's log.
+    pub(crate) fn is_voter_after(&self, version: u64) -> bool {
+        self.membership.list_all().iter().any(|configuration| {
+            configuration.version > version && configuration.is_voter(self.options.node_id)
+        })
+    }
+
+    /// A leader takes the next step to its target. It must have committed an entry of its term, so
+    /// that no configuration of an earlier leader that it lacks can still commit.
+    pub(super) fn advance_configuration(&mut self, context: &mut Context) {
+        let (Some(leadership), Some(target)) = (&self.leadership, &self.membership.target) else {
+            return;
+        };
+        let (raft, node_id) = (&self.raft.raft, self.options.node_id);
+        if !leadership.is_established
+            || leadership.is_lease_revoked
+            || !self.membership.pending.is_empty()
+            || !self.is_fit_to_lead(context)
+        {
+            return;
+        }
+        let is_caught_up = |member: NodeId| {
+            let matched_index = raft.prs().get(member.into()).map_or(0, |p| p.matched);
+            member == node_id
+                || (matched_index >= leadership.configuration_index
+                    && leadership.followers.get(&member).is_some_and(|f| f.in_sync_since.is_some()))
+        };
+        let timeout = self.options.election_timeout * JOINT_CONFIGURATION_TIMEOUTS;
+        let is_overdue = context.now >= leadership.configuration_time + timeout;
+        let Some(next) = self.membership.committed.plan_next(target, is_caught_up, is_overdue)
+        else {
+            return;
+        };
+        if !next.is_voter(node_id) {
+            // A leader never appends its own removal, so it always has a vote.
+            let preferred = target.voters.iter().filter(|voter| next.voters.contains(voter));
+            let candidates = preferred.chain(&next.voters).copied();
+            let successor = self.find_successor(context, candidates, Duration::ZERO);
+            return self.transfer_leadership(successor);
+        }
+        tracing::info!(group_id = self.group_id, ?next, "changing the configuration");
+        let position = self.append_internal_entry(create_configuration_entry(&next));
+        self.track_configurations(context, vec![(position, next)]);
+        self.raft.raft.bcast_append();
+    }
+
+    /// Appends an entry that has no reply. The replica must be the leader.
+    pub(super) fn append_internal_entry(&mut self, entry: Entry) -> LogPosition {
+        assert!(self.raft.raft.append_entry(&mut [entry]), "uncommitted entries have no limit");
+        self.get_last_position()
+    }
+
+    pub fn get_summary(&self) -> ReplicaSummary {
+        let last = self.get_last_position();
+        ReplicaSummary {
+            term: self.raft.raft.term,
+            last_position: (last.term, last.index),
+            configuration: self.membership.get_latest().clone(),
+            is_recovering: self.recovery.is_some(),
+        }
+    }
+
+    pub(crate) fn force_sole_voter(&mut self, context: &mut Context, version: u64, term: u64) {
+        let latest = self.membership.get_latest();
+        let configuration = Configuration {
+            version: version.max(latest.version + 1),
+            target_epoch: latest.target_epoch,
+            voters: vec![self.options.node_id],
+            ..Configuration::default()
+        };
+        tracing::warn!(group_id = self.group_id, ?latest, "forced to be the only voter");
+        self.raft.raft.become_follower(term.max(self.raft.raft.term), raft::INVALID_ID);
+        self.update_leadership(context);
+        self.membership.pending.clear();
+        self.membership.committed = configuration;
+        self.install_configuration(context);
+        (self.recovery, self.known_commit_index) = (None, 0);
+        self.election_deadline = context.now;
+        self.is_record_required = true;
+        self.is_poll_required = true;
+        context.has_status_changed = true;
+    }
+}

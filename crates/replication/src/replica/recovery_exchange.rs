@@ -1,0 +1,116 @@
+//! Sends and answers the queries of [`Recovery`].
+
+use raft::eraftpb::Entry;
+
+use super::log::LogPosition;
+use super::recovery::{Recovery, RecoveryReport};
+use super::{Context, Replica};
+use crate::{NodeId, StateMachine};
+
+/// Election timeouts without an answer after which a member counts as down.
+const ANSWER_TIMEOUTS: u32 = 2;
+
+impl<M: StateMachine> Replica<M> {
+    pub(crate) fn start_recovery(&mut self, context: &mut Context) {
+        self.recovery = Some(Recovery::new(
+            context.environment.generate_random_u64(),
+            self.options.node_id,
+            self.membership.list_all(),
+            self.options.election_timeout * ANSWER_TIMEOUTS,
+        ));
+        self.step_down(context);
+        for write in &mut self.pending_writes {
+            write.messages.clear();
+        }
+        self.raft.raft.msgs.clear();
+        self.is_record_required = true;
+        self.is_poll_required = true;
+        context.has_status_changed = true;
+    }
+
+    pub(super) fn send_recovery_queries(&self, context: &mut Context) {
+        if let Some(recovery) = &self.recovery {
+            for peer in recovery.list_peers() {
+                context.outbox.add_peer(peer);
+                context.outbox.send_recovery_query(peer, self.group_id, recovery.nonce);
+            }
+        }
+    }
+
+    /// A leader forgets what the follower `from` has acknowledged, and appends a barrier, once for
+    /// each `nonce`. Returns the barrier if it has committed.
+    fn prepare_recovery_of(&mut self, from: NodeId, nonce: u64) -> Option<LogPosition> {
+        let raft = &mut self.raft.raft;
+        let follower = self.leadership.as_mut()?.followers.get_mut(&from)?;
+        if follower.recovery_nonce.replace(nonce) != Some(nonce) {
+            (follower.is_healthy, follower.recovery_barrier) = (false, None);
+            // Raft never probes below what a follower once acknowledged.
+            let next_index = raft.raft_log.last_index() + 1;
+            let progress = raft.mut_prs().get_mut(from.into())?;
+            progress.matched = 0;
+            progress.become_probe();
+            progress.next_idx = next_index;
+        }
+        if follower.recovery_barrier.is_some() || raft.lead_transferee.is_some() {
+            return follower.recovery_barrier.filter(|b| b.index <= raft.raft_log.committed);
+        }
+        let barrier = self.append_internal_entry(Entry::default());
+        self.raft.raft.bcast_append();
+        self.leadership.as_mut()?.followers.get_mut(&from)?.recovery_barrier = Some(barrier);
+        None
+    }
+
+    pub(super) fn answer_recovery_query(
+        &mut self,
+        context: &mut Context,
+        from: NodeId,
+        nonce: u64,
+    ) {
+        let is_voter = self.membership.get_latest().is_voter(self.options.node_id);
+        let report = RecoveryReport {
+            term: self.raft.raft.term,
+            last: if is_voter { self.get_last_position() } else { LogPosition::default() },
+            commit_index: self.get_commit_index(),
+            is_recovering: self.recovery.is_some(),
+            barrier: self.prepare_recovery_of(from, nonce),
+            configurations: self.membership.list_all(),
+        };
+        context.outbox.send_recovery_reply(from, self.group_id, nonce, report);
+    }
+
+    pub(super) fn add_recovery_report(
+        &mut self,
+        context: &mut Context,
+        from: NodeId,
+        nonce: u64,
+        report: RecoveryReport,
+    ) {
+        let Some(recovery) = self.recovery.as_mut().filter(|recovery| recovery.nonce == nonce)
+        else {
+            return;
+        };
+        let was_bounded = recovery.is_bounded();
+        recovery.add_report(from, report, context.environment.generate_random_u64());
+        let term = recovery.get_highest_term();
+        if !was_bounded && recovery.is_bounded() && term >= self.raft.raft.term {
+            // It may have voted in that term. A vote for itself prevents a second one.
+            self.raft.raft.become_follower(term, raft::INVALID_ID);
+            self.raft.raft.vote = self.options.node_id.into();
+            self.schedule_election(
+                context,
+                self.last_leader_contact.max(context.now - self.options.election_timeout),
+            );
+        }
+    }
+
+    /// The record that marks the replica as trusted follows its entries in the WAL, and precedes
+    /// any vote, so the log need not be durable yet.
+    pub(super) fn finish_recovery(&mut self, context: &mut Context) {
+        let (last, commit_index) = (self.get_last_position(), self.get_commit_index());
+        if self.recovery.take_if(|recovery| recovery.is_covered_by(last, commit_index)).is_some() {
+            tracing::debug!(group_id = self.group_id, last.index, "caught up; the replica votes");
+            self.is_record_required = true;
+            context.has_status_changed = true;
+        }
+    }
+}

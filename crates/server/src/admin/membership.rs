@@ -1,0 +1,42 @@
+//! An operator's changes of the cluster's nodes.
+
+use std::sync::Arc;
+
+use forklog_api::{NodeState, ReplicaMove};
+use forklog_core::membership::{self, Assignment, Group, Topology, TopologyCommand};
+
+use crate::cluster::wait_for_map_everywhere;
+use crate::error::Result;
+use crate::membership::change_topology;
+use crate::node::Node;
+
+pub(super) fn convert_state(state: membership::NodeState) -> NodeState {
+    match state {
+        membership::NodeState::Active => NodeState::Active,
+        membership::NodeState::Draining => NodeState::Draining,
+        membership::NodeState::Removing => NodeState::Removing,
+        membership::NodeState::Removed => NodeState::Removed,
+    }
+}
+
+pub(super) fn list_moves(topology: &Topology) -> Vec<ReplicaMove> {
+    let moving = topology.iter_groups().filter(|(_, assignment)| !assignment.is_settled());
+    let describe_move = |(group, assignment): (Group, &Assignment)| ReplicaMove {
+        shard_id: group.get_shard_id(),
+        members: assignment.configuration.iter_members().collect(),
+        target_replicas: assignment.target.voters.clone(),
+    };
+    moving.map(describe_move).collect()
+}
+
+/// Returns the resulting state, since a node that holds no replica is removed at once.
+pub(super) async fn set_node_state(
+    node: &Arc<Node>,
+    node_id: u32,
+    state: membership::NodeState,
+) -> Result<NodeState> {
+    let version = change_topology(node, TopologyCommand::SetNodeState { node_id, state }).await?;
+    wait_for_map_everywhere(node, version).await;
+    let is_removed = node.map.load().topology.is_removed(node_id);
+    Ok(if is_removed { NodeState::Removed } else { convert_state(state) })
+}

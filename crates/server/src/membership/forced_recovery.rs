@@ -1,0 +1,163 @@
+//! The operator's last resort for groups that have lost their majority for good. The surviving
+//! replica with the most recent log becomes the only voter, and the planner then adds others.
+//! It needs no controller, since the controller can be one of those groups.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use forklog_api::RecoveredGroup;
+use forklog_core::NodeId;
+use forklog_core::catalog::{CatalogCommand, CatalogError, ClusterMap};
+use forklog_core::membership::{Group, NodeState, TopologyCommand, TopologyError};
+use forklog_kafka::protocol::ResponseError;
+use forklog_replication::{GroupId, Host, Priority, ReplicaSummary, StateMachine};
+
+use super::{MembershipRequest, change_topology};
+use crate::cluster::{Request, wait_for_map_everywhere};
+use crate::controller::{self, commit_command};
+use crate::error::{RequestError, Result};
+use crate::node::{Node, TrafficClass};
+
+/// The lost replicas can have reached terms and versions that no survivor has seen. Leader epochs
+/// follow the term, and clients ignore a leader whose epoch is below one that they know.
+const TERM_AND_VERSION_STEP: u64 = 1000;
+
+type Survivors = Vec<(NodeId, ReplicaSummary)>;
+
+async fn summarize_host<M: StateMachine>(host: &Host<M>) -> Vec<(GroupId, ReplicaSummary)> {
+    let group_ids: Vec<_> = host.get_status().keys().copied().collect();
+    host.call(Priority::High, |replicas| {
+        let summarize = |id| Some((id, replicas.get_mut(id).ok()?.get_summary()));
+        group_ids.into_iter().filter_map(summarize).collect()
+    })
+    .await
+}
+
+pub(super) async fn summarize_replicas(node: &Node) -> Vec<(Group, ReplicaSummary)> {
+    let shards = summarize_host(&node.shards).await.into_iter();
+    let mut summaries: Vec<_> = shards.map(|(id, summary)| (Group::Shard(id), summary)).collect();
+    if let Some(controller) = node.controller.get() {
+        let replicas = summarize_host(&controller.host).await.into_iter();
+        summaries.extend(replicas.map(|(_, summary)| (Group::Controller, summary)));
+    }
+    summaries
+}
+
+pub(super) async fn force_sole_voter(
+    node: &Node,
+    group: Group,
+    version: u64,
+    term: u64,
+) -> Result<()> {
+    Ok(match (group, node.controller.get()) {
+        (Group::Shard(shard_id), _) => node.shards.force_sole_voter(shard_id, version, term).await,
+        (Group::Controller, Some(controller)) => {
+            controller.host.force_sole_voter(controller::GROUP_ID, version, term).await
+        }
+        (Group::Controller, None) => Err(forklog_replication::ReplicaError::NotLeader),
+    }?)
+}
+
+fn create_refusal(message: String) -> RequestError {
+    RequestError::new(ResponseError::PolicyViolation, message)
+}
+
+/// Every other node must answer, since any of them can hold the most recent log of a group.
+async fn list_survivors(
+    node: &Arc<Node>,
+    map: &ClusterMap,
+    lost_ids: &BTreeSet<NodeId>,
+) -> Result<BTreeMap<Group, Survivors>> {
+    let request = Request::Membership(MembershipRequest::GetReplicaSummaries);
+    let ask_node = async |(node_id, _)| {
+        let summaries = node.call::<Vec<(Group, _)>>(node_id, TrafficClass::Production, &request);
+        (node_id, summaries.await)
+    };
+    let mut survivors = BTreeMap::<_, Survivors>::new();
+    for (node_id, summaries) in
+        futures::future::join_all(map.topology.iter_members().map(ask_node)).await
+    {
+        match (summaries, lost_ids.contains(&node_id)) {
+            (Ok(summaries), false) => summaries.into_iter().for_each(|(group, summary)| {
+                survivors.entry(group).or_default().push((node_id, summary))
+            }),
+            (Ok(_), true) => {
+                return Err(create_refusal(format!("node {node_id} is up, so it is not lost")));
+            }
+            (Err(_), false) => {
+                let message = format!("node {node_id} is down; start it, or declare it lost too");
+                return Err(create_refusal(message));
+            }
+            (Err(_), true) => {}
+        }
+    }
+    Ok(survivors)
+}
+
+/// Returns the replica to continue from, or `None` if the group can recover by itself.
+fn choose_survivor(
+    survivors: &Survivors,
+    is_lost: impl Fn(NodeId) -> bool,
+) -> Option<&(NodeId, ReplicaSummary)> {
+    let best = survivors.iter().max_by_key(|(_, summary)| {
+        (summary.last_position, summary.configuration.version, !summary.is_recovering)
+    })?;
+    let configuration = &best.1.configuration;
+    let is_intact = |id| survivors.iter().any(|(other, s)| *other == id && !s.is_recovering);
+    (configuration.iter_members().any(is_lost) && !configuration.has_quorum(is_intact))
+        .then_some(best)
+}
+
+/// Returns the groups that cannot continue without `lost_ids`. With `accepts_data_loss`, it forces
+/// them to, and removes those nodes. It can be repeated after a failure.
+pub(crate) async fn recover_groups(
+    node: &Arc<Node>,
+    lost_ids: BTreeSet<NodeId>,
+    accepts_data_loss: bool,
+) -> Result<Vec<RecoveredGroup>> {
+    let map = node.map.load_full();
+    if let Some(&node_id) = lost_ids.iter().find(|id| !map.topology.nodes.contains_key(id)) {
+        return Err(CatalogError::from(TopologyError::UnknownNode(node_id)).into());
+    }
+    let is_lost = |node_id| lost_ids.contains(&node_id) || map.topology.is_removed(node_id);
+    let mut survivors = list_survivors(node, &map, &lost_ids).await?;
+    let (mut groups, mut requests) = (Vec::new(), Vec::new());
+    for (group, assignment) in map.topology.iter_groups() {
+        let survivors = survivors.remove(&group).unwrap_or_default();
+        if survivors.is_empty() {
+            let replicas = &assignment.configuration.voters;
+            return Err(create_refusal(format!(
+                "no replica of {group} survives; start one of the nodes {replicas:?}, with an \
+                 empty data directory if its disk is lost"
+            )));
+        }
+        let Some((survivor_id, summary)) = choose_survivor(&survivors, is_lost) else { continue };
+        let shard_id = group.get_shard_id();
+        let known_term = shard_id.map_or(0, |id| node.gossip.get_view().get_shard(id).term);
+        groups.push(RecoveredGroup {
+            shard_id,
+            survivor_id: *survivor_id,
+            last_index: summary.last_position.1,
+            is_survivor_suspect: summary.is_recovering,
+        });
+        let version = assignment.configuration.version.max(summary.configuration.version);
+        let term = survivors.iter().map(|(_, summary)| summary.term).fold(known_term, u64::max);
+        let (version, term) = (version + TERM_AND_VERSION_STEP, term + TERM_AND_VERSION_STEP);
+        requests.push((*survivor_id, MembershipRequest::ForceSoleVoter { group, version, term }));
+    }
+    if !accepts_data_loss {
+        return Ok(groups);
+    }
+    for (survivor_id, request) in requests {
+        let request = Request::Membership(request);
+        node.call::<()>(survivor_id, TrafficClass::Production, &request).await?;
+    }
+    let seen_index = node.gossip.get_view().highest_catalog_index;
+    let command = CatalogCommand::SkipLostEntries { seen_index, map: node.map.load_full() };
+    commit_command(node, TrafficClass::Production, command).await?.result?;
+    for node_id in lost_ids {
+        let command = TopologyCommand::SetNodeState { node_id, state: NodeState::Removed };
+        wait_for_map_everywhere(node, change_topology(node, command).await?).await;
+    }
+    Ok(groups)
+}

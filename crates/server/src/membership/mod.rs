@@ -1,0 +1,111 @@
+//! Joins this node to the cluster, keeps its replicas equal to the cluster map, and on the
+//! controller's leader plans where replicas and leaders go.
+
+mod forced_recovery;
+mod join;
+mod load;
+mod planning;
+mod replicas;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use forklog_api::NodeConfig;
+use forklog_core::catalog::CatalogCommand;
+use forklog_core::membership::{Group, Topology, TopologyCommand};
+use forklog_core::{NodeId, encode};
+use forklog_env::Pool;
+use forklog_replication::HostOptions;
+use forklog_storage::SyncMonitor;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+
+pub(crate) use self::forced_recovery::recover_groups;
+pub(crate) use self::planning::plan_placement;
+use crate::controller::commit_command;
+use crate::error::Result;
+use crate::node::{Node, TrafficClass};
+
+pub(crate) struct Membership {
+    /// For a node that becomes a voter of the controller.
+    pub controller_options: HostOptions,
+    sync_monitor: Arc<SyncMonitor>,
+    load: Mutex<load::LoadReport>,
+}
+
+impl Membership {
+    pub fn new(controller_options: HostOptions, sync_monitor: Arc<SyncMonitor>) -> Self {
+        Self { controller_options, sync_monitor, load: Mutex::default() }
+    }
+}
+
+/// Each variant's comment names the response.
+#[derive(Serialize, Deserialize)]
+pub(crate) enum MembershipRequest {
+    /// The cluster map, if it is newer than `map_version`. `is_new` is for a node without one.
+    Join { peer_address: String, rack: Option<String>, is_new: bool, map_version: u64 },
+    /// [`load::LoadReport`]
+    GetLoad,
+    /// The [`forklog_replication::ReplicaSummary`] of each replica, by [`Group`].
+    GetReplicaSummaries,
+    /// `()`
+    ForceSoleVoter { group: Group, version: u64, term: u64 },
+}
+
+pub(crate) async fn handle_request(
+    node: &Arc<Node>,
+    peer: NodeId,
+    request: MembershipRequest,
+) -> Bytes {
+    match request {
+        MembershipRequest::Join { peer_address, rack, is_new, map_version } => {
+            let result = join::admit_node(node, peer, peer_address, rack, is_new).await;
+            encode(
+                &result
+                    .map(|()| Some(node.map.load_full()).filter(|map| map.version > map_version)),
+            )
+        }
+        MembershipRequest::GetLoad => encode(&Result::<_>::Ok(load::create_report(node).await)),
+        MembershipRequest::GetReplicaSummaries => {
+            encode(&Result::<_>::Ok(forced_recovery::summarize_replicas(node).await))
+        }
+        MembershipRequest::ForceSoleVoter { group, version, term } => {
+            encode(&forced_recovery::force_sole_voter(node, group, version, term).await)
+        }
+    }
+}
+
+/// Returns the version of the resulting cluster map.
+pub(crate) async fn change_topology(node: &Arc<Node>, command: TopologyCommand) -> Result<u64> {
+    let command = CatalogCommand::Topology(command);
+    let committed = commit_command(node, TrafficClass::Production, command).await?;
+    committed.result?;
+    Ok(committed.map_version)
+}
+
+/// Returns each member's address. `initial_nodes` overrides the map, so that a node can have its
+/// own route to a peer.
+pub(crate) fn list_peer_addresses(
+    config: &NodeConfig,
+    topology: &Topology,
+) -> BTreeMap<NodeId, String> {
+    let registered = topology.iter_members().map(|(id, entry)| (id, entry.peer_address.clone()));
+    let configured = config.get_initial_nodes().into_iter().map(|n| (n.node_id, n.peer_address));
+    registered.chain(configured).filter(|(node_id, _)| !topology.is_removed(*node_id)).collect()
+}
+
+pub(crate) fn is_only_node(config: &NodeConfig, topology: &Topology) -> bool {
+    match topology.iter_members().take(2).count() {
+        0 => config.get_initial_nodes().len() == 1,
+        member_count => member_count == 1,
+    }
+}
+
+pub(crate) fn spawn_tasks(node: &Arc<Node>) {
+    let environment = &node.environment;
+    environment.spawn(Pool::Background, join::maintain_registration(node.clone()));
+    environment.spawn(Pool::Background, replicas::follow_maps(node.clone()));
+    environment.spawn(Pool::Background, replicas::record_configurations(node.clone()));
+    environment.spawn(Pool::Background, load::measure_load(node.clone()));
+}

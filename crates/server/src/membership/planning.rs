@@ -1,0 +1,132 @@
+//! On the controller's leader: observes the nodes, runs the planner, and commits its plans.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use forklog_core::NodeId;
+use forklog_core::membership::{
+    Health, NodeObservation, Observation, Plan, ShardObservation, SlownessDetector, Topology,
+    TopologyCommand, create_plan,
+};
+use tokio::time::{Instant, sleep, timeout};
+
+use super::load::{LoadReport, SAMPLE_INTERVAL, ShardLoad};
+use super::{MembershipRequest, change_topology};
+use crate::cluster::Request;
+use crate::node::{Node, TrafficClass};
+
+const CHECK_INTERVAL: Duration = Duration::from_millis(250);
+const LOAD_TIMEOUT: Duration = Duration::from_secs(1);
+/// A node whose WAL sync has taken this long counts as down.
+const HUNG_SYNC_DURATION: Duration = Duration::from_secs(10);
+
+/// What one leader has seen since its election. So no node is lost before it has been down for a
+/// whole timeout during which the controller had a quorum.
+#[derive(Default)]
+struct Observer {
+    /// When each node was last up, or first known.
+    up_times: BTreeMap<NodeId, Instant>,
+    reports: BTreeMap<NodeId, LoadReport>,
+    slowness: SlownessDetector,
+    last_poll_time: Option<Instant>,
+}
+
+impl Observer {
+    async fn poll_nodes(&mut self, node: &Arc<Node>) {
+        let request = Request::Membership(MembershipRequest::GetLoad);
+        let poll_node = async |node_id| {
+            let start_time = Instant::now();
+            let call = node.call::<LoadReport>(node_id, TrafficClass::Production, &request);
+            let report = timeout(LOAD_TIMEOUT, call).await.ok().and_then(Result::ok);
+            (node_id, start_time.elapsed(), report)
+        };
+        self.last_poll_time = Some(Instant::now());
+        let node_ids: Vec<_> = node.gossip.get_view().live_nodes.keys().copied().collect();
+        self.reports.retain(|node_id, _| node_ids.contains(node_id));
+        let mut latencies = BTreeMap::new();
+        for (node_id, round_trip, report) in
+            futures::future::join_all(node_ids.into_iter().map(poll_node)).await
+        {
+            let sync_latency = report.as_ref().map_or(Duration::ZERO, |r| r.sync_latency);
+            latencies.insert(node_id, round_trip + sync_latency);
+            self.reports.extend(report.map(|report| (node_id, report)));
+        }
+        self.slowness.add_round(&latencies);
+    }
+
+    fn observe(&mut self, node: &Node, topology: &Topology) -> Observation {
+        let (view, now) = (node.gossip.get_view(), Instant::now());
+        let rebuild_timeout = Duration::from_millis(node.config.rebuild_timeout_ms);
+        let mut observation = Observation::default();
+        for (node_id, _) in topology.iter_members() {
+            let up_time = self.up_times.entry(node_id).or_insert(now);
+            let report = self.reports.get(&node_id).filter(|report| {
+                view.live_nodes.contains_key(&node_id) && report.sync_latency < HUNG_SYNC_DURATION
+            });
+            let observed = match report {
+                Some(report) => {
+                    *up_time = now;
+                    NodeObservation {
+                        health: Health::Up,
+                        is_slow: self.slowness.is_slow(node_id),
+                        disk_used_bytes: report.disk_used_bytes,
+                        disk_capacity_bytes: report.disk_capacity_bytes,
+                    }
+                }
+                None if now >= *up_time + rebuild_timeout => {
+                    NodeObservation { health: Health::Lost, ..NodeObservation::default() }
+                }
+                None => NodeObservation::default(),
+            };
+            observation.nodes.insert(node_id, observed);
+        }
+        let window = Duration::from_millis(node.config.load_window_ms);
+        for (shard_id, assignment) in (0..).zip(&topology.shards) {
+            let (shard, voters) = (view.get_shard(shard_id), &assignment.configuration.voters);
+            let loads =
+                || voters.iter().filter_map(|id| self.reports.get(id)?.shards.get(&shard_id));
+            let load: ShardLoad =
+                loads().max_by_key(|load| load.measured_time).copied().unwrap_or_default();
+            observation.shards.push(ShardObservation {
+                has_leader: shard.leader.is_some(),
+                is_fully_in_sync: voters.iter().all(|voter| shard.in_sync_replicas.contains(voter)),
+                disk_bytes: loads().map(|load| load.disk_bytes).max().unwrap_or(0),
+                append_bytes_per_second: load.append_bytes_per_second as u64,
+                is_rate_mature: load.measured_time >= window,
+            });
+        }
+        observation
+    }
+}
+
+pub(crate) async fn plan_placement(node: Arc<Node>) {
+    let controller = node.controller.get().expect("the task starts with the controller");
+    let (mut observer, mut planned_version) = (Observer::default(), 0);
+    loop {
+        sleep(CHECK_INTERVAL).await;
+        let map = node.map.load_full();
+        if !controller.is_leader() || map.version == 0 {
+            observer = Observer::default();
+            continue;
+        }
+        if observer.last_poll_time.is_none_or(|time| time.elapsed() >= SAMPLE_INTERVAL) {
+            observer.poll_nodes(&node).await;
+        } else if map.version == planned_version {
+            continue;
+        }
+        let map = node.map.load_full();
+        let observation = observer.observe(&node, &map.topology);
+        // A new leader would otherwise give a slow node its leaderships back.
+        let is_balancing = node.config.balancing_enabled && observer.slowness.is_conclusive();
+        let plan = create_plan(&map.topology, &observation, is_balancing);
+        planned_version = map.version;
+        if plan != Plan::default() {
+            tracing::info!(?plan, "changing the placement");
+            let command = TopologyCommand::ApplyPlan { map_version: map.version, plan };
+            if let Err(error) = change_topology(&node, command).await {
+                tracing::debug!(error.message, "cannot commit a plan");
+            }
+        }
+    }
+}

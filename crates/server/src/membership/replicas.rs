@@ -1,0 +1,139 @@
+//! Keeps this node's replicas equal to the cluster map, and the map equal to what groups commit.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use forklog_core::catalog::ClusterMap;
+use forklog_core::membership::{Assignment, Group, TopologyCommand};
+use forklog_env::Pool;
+use forklog_replication::{GroupId, Host, StateMachine};
+use futures::FutureExt;
+use futures::future::RemoteHandle;
+use tokio::time::{Instant, sleep, timeout};
+
+use super::{change_topology, list_peer_addresses};
+use crate::cluster::store_map;
+use crate::controller;
+use crate::node::Node;
+
+const RETRY_DELAY: Duration = Duration::from_secs(1);
+/// How often the disk is searched for files that a crash or a late repair left of a deleted replica.
+const SWEEP_INTERVAL: Duration = Duration::from_secs(30);
+const RECORD_INTERVAL: Duration = Duration::from_millis(100);
+
+#[derive(Default)]
+struct Reconciler {
+    /// What each replica was last given.
+    assignments: BTreeMap<Group, Assignment>,
+    /// Deletions run apart, since that of a large replica takes minutes.
+    removals: BTreeMap<Group, RemoteHandle<()>>,
+    stored_version: u64,
+    last_sweep_time: Option<Instant>,
+}
+
+impl Reconciler {
+    async fn reconcile_group<M: StateMachine>(
+        &mut self,
+        node: &Node,
+        (host, group_id): (&Host<M>, GroupId),
+        (group, assignment): (Group, &Assignment),
+        has_files: bool,
+    ) -> io::Result<()> {
+        if self.removals.contains_key(&group) {
+            return Ok(());
+        }
+        if assignment.includes(node.config.node_id) {
+            if self.assignments.get(&group) != Some(assignment) {
+                host.assign_group(group_id, assignment).await?;
+                self.assignments.insert(group, assignment.clone());
+            }
+        } else if has_files || host.get_status().contains_key(&group_id) {
+            self.assignments.remove(&group);
+            let (host, assignment) = (host.clone(), assignment.clone());
+            let remove = async move {
+                if let Err(error) = host.remove_group(group_id, assignment).await {
+                    tracing::error!(%group, %error, "cannot delete the files of a replica");
+                }
+            };
+            self.removals
+                .insert(group, node.environment.spawn_with_handle(Pool::Background, remove));
+        }
+        Ok(())
+    }
+
+    async fn reconcile(&mut self, node: &Arc<Node>, map: &ClusterMap) -> io::Result<()> {
+        self.removals.retain(|_, removal| removal.now_or_never().is_none());
+        let is_sweep_due = self.last_sweep_time.is_none_or(|time| time.elapsed() >= SWEEP_INTERVAL);
+        let mut stored_shards = BTreeSet::new();
+        if is_sweep_due {
+            stored_shards.extend(node.shards.list_stored_groups().await?);
+            stored_shards.extend(node.segments.list_shards().await?);
+            self.last_sweep_time = Some(Instant::now());
+        }
+        for (shard_id, assignment) in (0..).zip(&map.topology.shards) {
+            let (group, has_files) = (Group::Shard(shard_id), stored_shards.contains(&shard_id));
+            self.reconcile_group(node, (&node.shards, shard_id), (group, assignment), has_files)
+                .await?;
+        }
+        let assignment = &map.topology.controller;
+        if assignment.includes(node.config.node_id) {
+            controller::open_controller(node).await?;
+        }
+        if let Some(controller) = node.controller.get() {
+            let replica = (&controller.host, controller::GROUP_ID);
+            self.reconcile_group(node, replica, (Group::Controller, assignment), is_sweep_due)
+                .await?;
+        }
+        if self.stored_version < map.version {
+            store_map(node, map).await?;
+            self.stored_version = map.version;
+        }
+        Ok(())
+    }
+}
+
+pub(super) async fn follow_maps(node: Arc<Node>) {
+    let mut reconciler = Reconciler::default();
+    loop {
+        let map = node.map.load_full();
+        if map.version > 0 {
+            let addresses = list_peer_addresses(&node.config, &map.topology);
+            node.peers.set_addresses(&addresses);
+            if let Some(controller) = node.controller.get() {
+                controller.host.set_peer_addresses(addresses.clone());
+            }
+            node.shards.set_peer_addresses(addresses);
+            if let Err(error) = reconciler.reconcile(&node, &map).await {
+                tracing::error!(%error, "cannot act on the cluster map; retrying");
+            }
+        }
+        let _ = timeout(RETRY_DELAY, node.gossip.map_changed.notified()).await;
+    }
+}
+
+/// Tells the catalog each configuration that a group led by this node has committed.
+pub(super) async fn record_configurations(node: Arc<Node>) {
+    loop {
+        sleep(RECORD_INTERVAL).await;
+        let (map, shards) = (node.map.load_full(), node.shards.get_status());
+        let controller = node.controller.get().map(|c| c.host.get_status()).unwrap_or_default();
+        let statuses = (shards.iter().map(|(&shard_id, status)| (Group::Shard(shard_id), status)))
+            .chain(controller.values().map(|status| (Group::Controller, status)));
+        let unrecorded = statuses.filter(|(group, status)| {
+            status.is_established_leader
+                && map.topology.get_assignment(*group).is_some_and(|assignment| {
+                    assignment.configuration.version < status.configuration.version
+                })
+        });
+        let configurations: Vec<_> =
+            unrecorded.map(|(group, status)| (group, status.configuration.clone())).collect();
+        if !configurations.is_empty() {
+            let command = TopologyCommand::RecordConfigurations(configurations);
+            if let Err(error) = change_topology(&node, command).await {
+                tracing::debug!(error.message, "cannot record configurations; retrying");
+            }
+        }
+    }
+}

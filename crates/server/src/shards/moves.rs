@@ -1,0 +1,71 @@
+//! Where a replica that catches up copies its segments from, and how fast.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use arc_swap::ArcSwap;
+use forklog_api::NodeConfig;
+use forklog_core::catalog::ClusterMap;
+use forklog_core::{NodeId, ShardId};
+use parking_lot::Mutex;
+
+use super::pacer::Pacer;
+
+#[derive(Clone, Copy)]
+pub(crate) enum Pacing {
+    /// A voter's copy restores redundancy, and must outrun the appends of all of its node's shards.
+    None,
+    /// A learner's. The rate doubles with each round, so that a shard whose appends exceed
+    /// `move_rate_mb` still finishes its move.
+    Move { round: u32 },
+}
+
+impl Pacing {
+    pub fn get_paced_length(self, length: u32) -> u32 {
+        match self {
+            Self::None => 0,
+            Self::Move { round } => length.checked_shr(round).unwrap_or(0),
+        }
+    }
+}
+
+pub(crate) struct MoveTransfers {
+    node_id: NodeId,
+    map: Arc<ArcSwap<ClusterMap>>,
+    pub inbound: Pacer,
+    pub outbound: Pacer,
+    /// The snapshots that each learner has copied in full.
+    rounds: Mutex<BTreeMap<ShardId, u32>>,
+}
+
+impl MoveTransfers {
+    pub fn new(config: &NodeConfig, map: Arc<ArcSwap<ClusterMap>>) -> Self {
+        let [inbound, outbound] = [(); 2].map(|()| Pacer::new(config.move_rate_mb << 20));
+        Self { node_id: config.node_id, map, inbound, outbound, rounds: Mutex::default() }
+    }
+
+    /// Returns `leader`, and then the shard's other voters.
+    pub fn list_sources(&self, shard_id: ShardId, leader: NodeId) -> Vec<NodeId> {
+        let map = self.map.load();
+        let others = map.topology.get_replicas(shard_id).iter().copied();
+        [leader]
+            .into_iter()
+            .chain(others.filter(|&id| id != leader && id != self.node_id))
+            .collect()
+    }
+
+    pub fn get_pacing(&self, shard_id: ShardId) -> Pacing {
+        if self.map.load().topology.get_replicas(shard_id).contains(&self.node_id) {
+            return Pacing::None;
+        }
+        Pacing::Move { round: self.rounds.lock().get(&shard_id).copied().unwrap_or(0) }
+    }
+
+    pub fn finish_round(&self, shard_id: ShardId) {
+        *self.rounds.lock().entry(shard_id).or_default() += 1;
+    }
+
+    pub fn forget_shard(&self, shard_id: ShardId) {
+        self.rounds.lock().remove(&shard_id);
+    }
+}

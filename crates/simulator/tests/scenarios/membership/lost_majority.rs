@@ -1,0 +1,106 @@
+//! The operator's recovery of groups that have lost two replicas.
+
+use forklog_api::{AdminResponse, RecoveredGroup};
+
+use super::*;
+
+async fn recover_cluster(
+    node: &Node,
+    lost_node_ids: &[u32],
+    accepts_data_loss: bool,
+) -> Result<Vec<RecoveredGroup>> {
+    let request =
+        AdminRequest::RecoverCluster { lost_node_ids: lost_node_ids.into(), accepts_data_loss };
+    match node.execute_admin(request).await? {
+        AdminResponse::RecoverCluster(groups) => Ok(groups),
+        response => anyhow::bail!("expected recovered groups, but got {response:?}"),
+    }
+}
+
+#[test]
+fn recovery_from_a_lagging_survivor_loses_only_what_it_lacks() {
+    run_scenario_with(&create_settings(4, 1, 1), async |scenario| {
+        let (cluster, survivor) = (&scenario.cluster, scenario.cluster.get_node(3));
+        scenario.append_records(TOPIC, 0..500).await?;
+        scenario.create_fork(FORK, TOPIC).await?;
+        sleep(Duration::from_secs(1)).await;
+        cluster.isolate_node(survivor);
+        scenario.append_records(TOPIC, 500..510).await?;
+        scenario.client.create_topic("late", 1, &[]).await?;
+        scenario.create_fork("lost", TOPIC).await?;
+        scenario.append_records("lost", 7000..7010).await?;
+        [1, 2].iter().for_each(|&node_id| cluster.get_node(node_id).destroy());
+        cluster.get_network().heal_links(1.0);
+        sleep(3 * REBUILD_TIMEOUT).await;
+
+        for (lost_node_ids, expected) in
+            [(&[1][..], "node 2 is down"), (&[1, 2, 4], "node 4 is up")]
+        {
+            let error = recover_cluster(survivor, lost_node_ids, true).await.unwrap_err();
+            assert!(error.to_string().contains(expected), "{error}");
+        }
+        let groups = recover_cluster(survivor, &[1, 2], false).await?;
+        let summaries = groups.iter().map(|g| (g.shard_id, g.survivor_id, g.is_survivor_suspect));
+        assert_eq!(Vec::from_iter(summaries), [(None, 3, false), (Some(0), 3, false)]);
+        sleep(Duration::from_secs(5)).await;
+        assert_eq!(survivor.get_cluster_status().await?.shards[0].leader, None);
+
+        assert_eq!(recover_cluster(survivor, &[1, 2], true).await?, groups);
+        scenario.append_records(TOPIC, 600..610).await?;
+        scenario.join_spare_nodes().await?;
+        scenario.wait_until_vacant(survivor, 1).await?;
+        wait_until(TIMEOUT, async || {
+            let status = survivor.get_cluster_status().await?;
+            ensure!(count_replicas(&status, 5) == 2 && status.moves.is_empty(), "{status:?}");
+            Ok(())
+        })
+        .await?;
+
+        survivor.destroy();
+        scenario.check_records(TOPIC, (0..500).chain(600..610)).await?;
+        scenario.check_records(FORK, 0..500).await?;
+        // The topic comes back from the cluster map of node 4. The fork's name is free again.
+        scenario.append_records("late", 0..10).await?;
+        scenario.create_fork("lost", "late").await?;
+        scenario.check_records("lost", 0..10).await
+    });
+}
+
+/// The intact replica cannot know whether the other two committed more without it.
+#[test]
+fn dead_node_and_wiped_replica_wait_for_the_operator() {
+    run_scenario_with(&create_settings(4, 0, 1), async |scenario| {
+        let (cluster, intact) = (&scenario.cluster, scenario.cluster.get_node(1));
+        scenario.append_records(TOPIC, 0..500).await?;
+        cluster.get_node(2).destroy();
+        cluster.get_node(3).host.erase_disk();
+        cluster.start_servers()?;
+        sleep(3 * REBUILD_TIMEOUT).await;
+        assert_eq!(intact.get_cluster_status().await?.shards[0].leader, None);
+
+        let groups = recover_cluster(cluster.get_node(4), &[2], true).await?;
+        assert!(
+            groups.len() == 2 && groups.iter().all(|group| group.survivor_id == 1),
+            "{groups:?}"
+        );
+        scenario.wait_until_vacant(intact, 2).await?;
+        cluster.wait_until_healthy().await?;
+        intact.destroy();
+        scenario.check_records(TOPIC, 0..500).await
+    });
+}
+
+#[test]
+fn dead_node_that_was_replaced_is_not_needed_to_recover_a_wiped_replica() {
+    run_scenario_with(&create_settings(4, 0, 1), async |scenario| {
+        let cluster = &scenario.cluster;
+        scenario.append_records(TOPIC, 0..500).await?;
+        cluster.get_node(2).destroy();
+        scenario.wait_until_vacant(cluster.get_node(1), 2).await?;
+        cluster.get_node(3).host.erase_disk();
+        cluster.start_servers()?;
+        cluster.wait_until_healthy().await?;
+        cluster.get_node(1).destroy();
+        scenario.check_records(TOPIC, 0..500).await
+    });
+}
