@@ -10,6 +10,7 @@ use forklog_client::Client;
 use serde_json::json;
 
 use crate::connection::execute_admin;
+use crate::fork_promotion::{PromoteArguments, promote_fork};
 use crate::fork_tree::{build_tree, format_tree};
 use crate::output::{Output, format_fields, format_table};
 use crate::topic::{TopicKind, drop_topics};
@@ -72,6 +73,8 @@ Sizes are those of one replica.
         #[arg(value_parser = parse_duration_limit_ms)]
         lease_ms: Option<i64>,
     },
+    /// Append a fork's own records to its parent
+    Promote(PromoteArguments),
     /// Drop forks; their children stay whole
     #[command(alias = "delete")]
     Drop {
@@ -157,6 +160,7 @@ pub async fn run_fork(
                 )
             })
         }
+        ForkCommand::Promote(arguments) => promote_fork(client, arguments, output).await,
         ForkCommand::Drop { names } => drop_topics(client, names, TopicKind::Fork, output).await,
     }
 }

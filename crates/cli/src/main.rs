@@ -7,6 +7,7 @@ mod consume;
 mod dev;
 mod fork;
 mod fork_diff;
+mod fork_promotion;
 mod fork_tree;
 mod group;
 mod mcp;

@@ -12,6 +12,7 @@ mod membership;
 mod memory;
 mod metrics;
 mod node;
+mod promotion;
 mod records;
 mod security;
 mod shards;

@@ -66,6 +66,7 @@ pub(crate) struct Node {
     pub admission: ForkAdmission,
     pub scan_permits: crate::records::ScanPermits,
     pub memory: Memory,
+    pub promotions: crate::promotion::PromotionResources,
     pub follower_relay: FollowerRelay,
     pub metrics: Metrics,
 }

@@ -147,6 +147,7 @@ async fn open_node(environment: Environment, config: NodeConfig) -> io::Result<A
     let node = Arc::new(Node {
         map,
         gossip: Gossip::new(&environment, status_listener),
+        promotions: Default::default(),
         follower_relay: shards::FollowerRelay::spawn(&environment),
         admission: ForkAdmission::new(budget.fork_responses, work_pacer),
         scan_permits: Default::default(),

@@ -9,6 +9,7 @@ mod fork_request;
 mod forks;
 mod lag;
 mod membership;
+mod promotion;
 mod records;
 mod topics;
 mod users;
@@ -20,6 +21,7 @@ pub use self::fork_request::*;
 pub use self::forks::*;
 pub use self::lag::*;
 pub use self::membership::*;
+pub use self::promotion::*;
 pub use self::records::*;
 pub use self::topics::*;
 pub use self::users::*;
@@ -69,6 +71,7 @@ pub enum AdminRequest {
     AppendRecords(AppendRequest),
     CreateFork(ForkRequest),
     DiffFork(DiffRequest),
+    PromoteFork(PromotionRequest),
     DropFork {
         name: String,
     },
@@ -109,6 +112,7 @@ pub enum AdminResponse {
     AppendRecords(AppendReceipt),
     CreateFork(CreatedFork),
     DiffFork(ForkDiff),
+    PromoteFork(PromotionReport),
     DropFork(()),
     GetGroupLag(Vec<PartitionLag>),
     DrainNode(NodeState),

@@ -210,4 +210,41 @@ impl Client {
         self.retry_on_any_node(|connection| async move { connection.execute_admin(request).await })
             .await
     }
+
+    /// Repeats the request while the promotion is incomplete, until `operation_timeout`.
+    pub async fn promote_fork(
+        &self,
+        request: &api::PromotionRequest,
+    ) -> Result<api::PromotionReport> {
+        let deadline = tokio::time::Instant::now() + self.get_config().operation_timeout;
+        let mut last_report: Option<api::PromotionReport> = None;
+        loop {
+            let report = match (
+                self.execute_admin(AdminRequest::PromoteFork(request.clone())).await,
+                last_report,
+            ) {
+                (Ok(AdminResponse::PromoteFork(report)), _) => report,
+                (Ok(_), _) => return Err(ClientError::from_missing_entry(&request.name)),
+                (Err(error), None) => return Err(error),
+                // What is known to be promoted matters more to the caller than the last error.
+                (Err(error), Some(mut report)) => {
+                    let unfinished =
+                        report.partitions.iter_mut().filter(|p| p.pending_record_count > 0);
+                    for partition in unfinished.filter(|_| error.is_outcome_unknown()) {
+                        partition.state = api::PartitionState::Unknown;
+                    }
+                    report.message =
+                        format!("{}; the next attempt failed: {error}", report.message);
+                    return Ok(report);
+                }
+            };
+            if report.status != api::PromotionStatus::Incomplete
+                || tokio::time::Instant::now() >= deadline
+            {
+                return Ok(report);
+            }
+            last_report = Some(report);
+            tokio::time::sleep(self.compute_backoff(0)).await;
+        }
+    }
 }

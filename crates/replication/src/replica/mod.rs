@@ -1,5 +1,6 @@
 //! One replica: raft-rs, its log and its state machine. It performs no I/O itself.
 
+mod commands;
 mod election;
 mod leadership;
 pub(crate) mod log;

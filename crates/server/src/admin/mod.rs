@@ -72,6 +72,7 @@ fn is_open_to_all_roles(request: &AdminRequest) -> bool {
             | AdminRequest::AppendRecords(_)
             | AdminRequest::CreateFork(_)
             | AdminRequest::DiffFork(_)
+            | AdminRequest::PromoteFork(_)
             | AdminRequest::DropFork { .. }
             | AdminRequest::GetGroupLag { .. }
             | AdminRequest::ListForks { .. }
@@ -133,6 +134,9 @@ pub(crate) async fn execute(
         AdminRequest::DiffFork(request) => {
             AdminResponse::DiffFork(records::diff_fork(node, principal, request).await?)
         }
+        AdminRequest::PromoteFork(request) => AdminResponse::PromoteFork(
+            crate::promotion::promote_fork(node, principal, request).await?,
+        ),
         AdminRequest::DropFork { name } => {
             AdminResponse::DropFork(fork_lifecycle::drop_fork(node, principal, &name).await?)
         }

@@ -30,7 +30,10 @@ use uuid::Uuid;
 use self::connection::Connection;
 use self::groups::Coordinators;
 pub(crate) use self::groups::{find_group_shard, get_namespace};
-pub(crate) use self::produce::{DirectAppend, handle_direct_append};
+pub(crate) use self::produce::{
+    DirectAppend, PendingOutput, check_replica_capacity, handle_direct_append, propose_entry,
+    wait_for_results,
+};
 use crate::controller::TopicKey;
 use crate::error::{RequestError, Result};
 use crate::forks::{Access, Principal, Target};

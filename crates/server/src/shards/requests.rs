@@ -14,6 +14,7 @@ use crate::error::{RequestError, Result};
 use crate::forks::{PointQuery, answer_point_query};
 use crate::kafka::{DirectAppend, handle_direct_append};
 use crate::node::{Node, TrafficClass};
+use crate::promotion::{PromotionQuery, answer_promotion_query};
 
 /// About 100 microseconds on the replication thread.
 const LOGS_PER_CALL: usize = 2000;
@@ -39,6 +40,8 @@ pub(crate) enum ShardRequest {
     ReadSegment { segment_id: SegmentId, position: u64, length: u32, paced_length: u32 },
     /// See `RecordRequest`.
     Records(crate::records::PartitionRequest),
+    /// An answer for each partition.
+    Promote(PromotionQuery),
     /// The `AppendResult`.
     Append(DirectAppend),
 }
@@ -47,6 +50,7 @@ pub(crate) async fn handle_request(node: &Arc<Node>, request: ShardRequest) -> B
     match request {
         ShardRequest::QueryPoints(query) => encode(&answer_point_query(node, query).await),
         ShardRequest::Records(request) => crate::records::handle_request(node, request).await,
+        ShardRequest::Promote(query) => encode(&answer_promotion_query(node, query).await),
         ShardRequest::Append(append) => encode(&handle_direct_append(node, append).await),
         ShardRequest::AllocateProducerId { shard_id, class } => {
             let command = ShardCommand::AllocateProducerId {

@@ -16,6 +16,7 @@ mod membership;
 mod memory;
 mod partitions;
 mod producers;
+mod promotion;
 mod requests;
 mod retention;
 mod scenario;

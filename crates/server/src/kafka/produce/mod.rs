@@ -23,6 +23,9 @@ use uuid::Uuid;
 
 pub(crate) use self::direct::{DirectAppend, handle_direct_append};
 use self::proposal::propose_append;
+pub(crate) use self::proposal::{
+    PendingOutput, check_replica_capacity, propose_entry, wait_for_results,
+};
 use self::sources::ResolvedSources;
 use super::Client;
 use super::connection::{Connection, Outcome, decode_supported};

@@ -24,9 +24,13 @@ const MAX_UNFLUSHED_PERCENT: [u64; 2] = [120, 70];
 
 pub(super) const MAX_VALIDATION_AGE: std::time::Duration = std::time::Duration::from_millis(200);
 
-type ProposalResult = Result<oneshot::Receiver<Result<ShardOutput, ReplicaError>>>;
+pub(crate) type PendingOutput = oneshot::Receiver<Result<ShardOutput, ReplicaError>>;
 
-fn check_replica_capacity(node: &Node, class: TrafficClass, shard_id: ShardId) -> Result<()> {
+pub(crate) fn check_replica_capacity(
+    node: &Node,
+    class: TrafficClass,
+    shard_id: ShardId,
+) -> Result<()> {
     let (map, view) = (node.map.load(), node.gossip.get_view());
     let replicas = map.topology.get_replicas(shard_id);
     if class == TrafficClass::Fork
@@ -51,6 +55,33 @@ fn check_replica_capacity(node: &Node, class: TrafficClass, shard_id: ShardId) -
             format!("the disk of node {node_id} is full"),
         )),
         None => Ok(()),
+    }
+}
+
+/// Runs on the replication thread. The entry is one that appends.
+pub(crate) fn propose_entry(
+    replicas: &mut Replicas<ShardMachine>,
+    class: TrafficClass,
+    shard_id: ShardId,
+    entry: bytes::Bytes,
+) -> Result<PendingOutput> {
+    if replicas.is_backlogged(shard_id, MAX_UNFLUSHED_PERCENT[class as usize]) {
+        return Err(RequestError::new(
+            ResponseError::NotEnoughReplicas,
+            "the replicas cannot keep up with appends; retry",
+        ));
+    }
+    let (reply, output) = oneshot::channel();
+    replicas.get_mut(shard_id)?.propose(entry, reply);
+    Ok(output)
+}
+
+pub(crate) async fn wait_for_results(
+    output: PendingOutput,
+) -> Result<SmallVec<[forklog_core::shard::AppendResult; 2]>> {
+    match output.await.unwrap_or(Err(ReplicaError::OutcomeUnknown))? {
+        ShardOutput::Appended(results) => Ok(results),
+        output => unreachable!("an append returned {output:?}"),
     }
 }
 
@@ -113,26 +144,9 @@ pub(super) async fn propose_append(
         }
     };
     let entry = encode_with_batches(&command, &append.batches);
-    let proposal = node.shards.call(
-        class.get_priority(),
-        move |replicas: &mut Replicas<ShardMachine>| -> ProposalResult {
-            if replicas.is_backlogged(shard_id, MAX_UNFLUSHED_PERCENT[class as usize]) {
-                return Err(RequestError::new(
-                    ResponseError::NotEnoughReplicas,
-                    "the replicas cannot keep up with appends; retry",
-                ));
-            }
-            let (reply, output) = oneshot::channel();
-            replicas.get_mut(shard_id)?.propose(entry, reply);
-            Ok(output)
-        },
-    );
-    let results = async move {
-        match proposal.await?.await.unwrap_or(Err(ReplicaError::OutcomeUnknown))? {
-            ShardOutput::Appended(results) => Ok(results),
-            output => unreachable!("an append returned {output:?}"),
-        }
-    };
+    let propose = move |replicas: &mut _| propose_entry(replicas, class, shard_id, entry);
+    let proposal = node.shards.call(class.get_priority(), propose);
+    let results = async move { wait_for_results(proposal.await?).await };
     let Some(permit) = permit else {
         return Ok(Either::Left(results));
     };

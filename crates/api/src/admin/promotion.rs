@@ -1,0 +1,126 @@
+//! The request to append a fork's own records to its parent, and its report.
+
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use crate::Blob;
+
+/// These two limit what one promotion appends to one partition. Sizes are before compression.
+pub const MAX_PROMOTED_PARTITION_BYTES: u64 = 8 << 20;
+pub const MAX_PROMOTED_PARTITION_RECORDS: i64 = 100_000;
+/// The limit for all partitions together.
+pub const MAX_PROMOTED_BYTES: u64 = 256 << 20;
+pub const MAX_LISTED_CONFLICTS: usize = 1000;
+pub const MAX_LISTED_KEY_BYTES: usize = 256;
+
+/// What the parent must not have received, in each partition that has records to promote.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum ConflictCheck {
+    /// A record with a key that the fork wrote, unless the fork had that record when it last wrote
+    /// the key.
+    #[default]
+    Keys,
+    /// Any record that the fork did not have when it wrote the first of these records.
+    Unchanged,
+    /// Nothing is checked.
+    None,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct PromotionRequest {
+    /// The fork.
+    pub name: String,
+    #[serde(default)]
+    pub check: ConflictCheck,
+    /// Check and report, but append nothing.
+    #[serde(default, rename = "dry_run")]
+    pub is_dry_run: bool,
+    /// Refuse unless the fork has exactly this many own records, promoted ones included. It keeps
+    /// out records that were written after a review.
+    #[schema(minimum = 0)]
+    pub expected_record_count: Option<i64>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum PromotionStatus {
+    /// Every record that the fork had when the request began is in the parent.
+    Promoted,
+    /// The dry run found no obstacle.
+    Ready,
+    /// A conflict or a limit stops at least one partition.
+    Refused,
+    /// Time ran out, or a leader was unavailable. The same request resumes the promotion.
+    #[default]
+    Incomplete,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct PromotionReport {
+    pub name: String,
+    pub parent_name: String,
+    pub status: PromotionStatus,
+    /// One sentence on the outcome.
+    pub message: String,
+    /// The fork's own records that are known to be in the parent, by this or an earlier request.
+    pub promoted_record_count: i64,
+    pub pending_record_count: i64,
+    /// The keys in conflict. The partitions list the first 1,000.
+    pub conflict_count: u64,
+    /// Each partition in which the fork has own records.
+    pub partitions: Vec<PartitionPromotion>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum PartitionState {
+    Promoted,
+    /// It passed the check. This request did not append its pending records.
+    Ready,
+    /// Its check has not finished. This request did not append its pending records.
+    #[default]
+    Unchecked,
+    /// `reason` says why. This request did not append its pending records.
+    Refused,
+    /// Its leader did not answer: all or none of its pending records are in the parent.
+    Unknown,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct PartitionPromotion {
+    pub partition: u32,
+    pub state: PartitionState,
+    pub reason: Option<String>,
+    /// Where the parent has the fork's records: one range for each promotion, oldest first.
+    pub promoted_ranges: Vec<OffsetRange>,
+    pub pending_record_count: i64,
+    /// Before compression. It is 0 until the records were read.
+    pub pending_bytes: u64,
+    pub conflict_count: u64,
+    pub conflicts: Vec<Conflict>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct OffsetRange {
+    pub start_offset: i64,
+    /// The offset after the last record.
+    pub end_offset: i64,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Conflict {
+    /// Its first 256 bytes.
+    pub key: Blob,
+    /// The fork's last record with the key.
+    pub fork_offset: i64,
+    /// The parent's first record with the key that the fork did not have.
+    pub parent_offset: i64,
+}
+
+impl PartitionPromotion {
+    pub fn count_promoted_records(&self) -> i64 {
+        self.promoted_ranges.iter().map(|range| range.end_offset - range.start_offset).sum()
+    }
+}

@@ -1,0 +1,335 @@
+//! Checks or promotes the partitions of a fork that this node leads.
+
+use std::ops::Range;
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use bytes::Bytes;
+use forklog_api::{ConflictCheck, OffsetRange, PartitionPromotion, PartitionState};
+use forklog_core::fork::Prefix;
+use forklog_core::shard::{
+    AppendError, AppendItem, LogSource, Promotion, PromotionCommand, Shard, ShardCommand,
+    encode_with_batches,
+};
+use forklog_core::{LogId, ShardId, TopicId};
+use forklog_env::HashMap;
+use forklog_kafka::protocol::ResponseError;
+use futures::future::join_all;
+use serde::{Deserialize, Serialize};
+use tokio::sync::Semaphore;
+use tokio::time::{Instant, timeout_at};
+
+use super::own_records::OwnRecords;
+use super::report::truncate_conflicts;
+use super::scan::ParentScan;
+use crate::error::{RequestError, Result};
+use crate::kafka::{check_replica_capacity, propose_entry, wait_for_results};
+use crate::node::{Node, TrafficClass};
+use crate::shards::{LogReader, ShardMachine};
+
+/// Each can hold twice the size limit of a partition in memory.
+const CONCURRENT_PARTITION_COUNT: usize = 8;
+const MAX_REMEMBERED_SCAN_COUNT: usize = 32_768;
+
+pub(crate) struct PromotionResources {
+    partition_permits: Semaphore,
+    /// By a fork's log and own offsets: the parent's offset below which they have no conflict. A
+    /// scan resumes there. Only the fork threads take this lock.
+    scanned_offsets: Mutex<HashMap<(LogId, Range<i64>), i64>>,
+}
+
+impl Default for PromotionResources {
+    fn default() -> Self {
+        let partition_permits = Semaphore::new(CONCURRENT_PARTITION_COUNT);
+        Self { partition_permits, scanned_offsets: Mutex::default() }
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct PartitionTask {
+    pub parent: LogSource,
+    pub is_continuous: bool,
+    /// Promote the records below this own offset. Without it, only check all.
+    pub own_end: Option<i64>,
+}
+
+/// The response has one [`PartitionAnswer`] for each task, in order.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct PromotionQuery {
+    pub(super) fork_id: TopicId,
+    pub(super) fork_catalog_index: u64,
+    pub(super) parent_catalog_index: u64,
+    pub(super) principal_key: u64,
+    pub(super) check: ConflictCheck,
+    pub(super) timeout: Duration,
+    pub(super) shards: Vec<(ShardId, Vec<PartitionTask>)>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct PartitionResult {
+    pub report: PartitionPromotion,
+    /// The own offset after the records that the report is about.
+    pub own_end: i64,
+}
+
+/// `None` if the fork has no own record there. Only REQUEST_TIMED_OUT leaves the outcome unknown.
+pub(super) type PartitionAnswer = Result<Option<PartitionResult>>;
+
+/// A fork's tail at one moment.
+#[derive(Clone)]
+struct TailState {
+    pending_offsets: Range<i64>,
+    promotions: Vec<Promotion>,
+}
+
+struct PartitionWork<'a> {
+    node: &'a Arc<Node>,
+    query: &'a PromotionQuery,
+    shard_id: ShardId,
+    task: &'a PartitionTask,
+    deadline: Instant,
+}
+
+fn get_own_source(fork_id: TopicId, parent: &LogSource) -> LogSource {
+    let log_id = LogId { owner_id: fork_id, ..parent.log_id };
+    LogSource { log_id, root_id: parent.root_id, prefix: Prefix::default() }
+}
+
+fn read_tail(shard: &Shard, source: &LogSource, catalog_index: u64) -> Result<Option<TailState>> {
+    // It tells a deleted tail from one that was never written.
+    shard.get_offsets(source, catalog_index)?;
+    let promotions = shard.get_promotions(source.log_id).to_vec();
+    let tail = shard.get_unpromoted_offsets(source.log_id);
+    let tail = tail.filter(|offsets| !offsets.is_empty() || !promotions.is_empty());
+    Ok(tail.map(|pending_offsets| TailState { pending_offsets, promotions }))
+}
+
+fn create_refusal(reason: String) -> RequestError {
+    RequestError::new(ResponseError::PolicyViolation, reason)
+}
+
+fn convert_offsets(offsets: &Range<i64>) -> OffsetRange {
+    OffsetRange { start_offset: offsets.start, end_offset: offsets.end }
+}
+
+pub(crate) async fn answer_promotion_query(
+    node: &Arc<Node>,
+    query: PromotionQuery,
+) -> Result<Vec<PartitionAnswer>> {
+    let (query, deadline) = (&query, Instant::now() + query.timeout);
+    let answer_shard = |(shard_id, tasks): (ShardId, &'_ Vec<PartitionTask>)| {
+        let sources =
+            Vec::from_iter(tasks.iter().map(|task| get_own_source(query.fork_id, &task.parent)));
+        let catalog_index = query.fork_catalog_index;
+        let read_tails = move |machine: &mut ShardMachine, _| {
+            Vec::from_iter(sources.iter().map(|s| read_tail(&machine.shard, s, catalog_index)))
+        };
+        node.shards.read_confirmed(TrafficClass::Fork.get_priority(), shard_id, read_tails)
+    };
+    let mut answers = Vec::new();
+    let reads =
+        join_all(query.shards.iter().map(|(shard_id, tasks)| answer_shard((*shard_id, tasks))));
+    for ((shard_id, tasks), tails) in query.shards.iter().zip(reads.await) {
+        let tails = tails.unwrap_or_else(|error| vec![Err(error.into()); tasks.len()]);
+        answers.extend(tasks.iter().zip(tails).map(|(task, tail)| async move {
+            let work = PartitionWork { node, query, shard_id: *shard_id, task, deadline };
+            let Some(tail) = tail? else { return Ok(None) };
+            Box::pin(work.run(tail)).await.map(Some)
+        }));
+    }
+    let mut answers = join_all(answers).await;
+    truncate_conflicts(answers.iter_mut().flatten().flatten().map(|result| &mut result.report));
+    Ok(answers)
+}
+
+impl<'a> PartitionWork<'a> {
+    fn create_reader(&self, source: LogSource) -> LogReader<'a> {
+        let (node, shard_id, principal_key) = (self.node, self.shard_id, self.query.principal_key);
+        LogReader {
+            node,
+            class: TrafficClass::Fork,
+            principal_key,
+            shard_id,
+            source: Arc::new(source),
+        }
+    }
+
+    async fn run(&self, tail: TailState) -> Result<PartitionResult> {
+        let Range { start, end } = tail.pending_offsets;
+        let own_offsets = start..self.task.own_end.unwrap_or(end).max(start);
+        let mut report = PartitionPromotion {
+            partition: self.task.parent.log_id.partition,
+            promoted_ranges: tail
+                .promotions
+                .iter()
+                .map(|p| convert_offsets(&p.parent_offsets))
+                .collect(),
+            pending_record_count: own_offsets.end - start,
+            ..PartitionPromotion::default()
+        };
+        let permits = &self.node.promotions.partition_permits;
+        if own_offsets.is_empty() {
+            report.state = PartitionState::Promoted;
+        } else if let Ok(_permit) = timeout_at(self.deadline, permits.acquire()).await {
+            report.state = match self.examine(&tail, own_offsets.clone(), &mut report).await {
+                Err(error) if error.is(ResponseError::PolicyViolation) => {
+                    self.check_not_promoted_since(start).await?;
+                    report.reason = Some(error.message);
+                    PartitionState::Refused
+                }
+                state => state?,
+            };
+        }
+        Ok(PartitionResult { report, own_end: own_offsets.end })
+    }
+
+    /// Another request's promotion of the same records looks like a conflict.
+    async fn check_not_promoted_since(&self, own_offset: i64) -> Result<()> {
+        let log_id = get_own_source(self.query.fork_id, &self.task.parent).log_id;
+        let get_pending =
+            move |machine: &mut ShardMachine| machine.shard.get_unpromoted_offsets(log_id);
+        let pending =
+            self.node.access_shard(TrafficClass::Fork.get_priority(), self.shard_id, get_pending);
+        match pending.await? {
+            Some(offsets) if offsets.start == own_offset => Ok(()),
+            Some(_) => Err(AppendError::AlreadyPromoted.into()),
+            None => Err(AppendError::Dropped.into()),
+        }
+    }
+
+    /// A refusal is the error POLICY_VIOLATION.
+    async fn examine(
+        &self,
+        tail: &TailState,
+        own_offsets: Range<i64>,
+        report: &mut PartitionPromotion,
+    ) -> Result<PartitionState> {
+        let fork = self.create_reader(get_own_source(self.query.fork_id, &self.task.parent));
+        let mut records = OwnRecords::read(&fork, own_offsets.clone()).await?;
+        report.pending_bytes = records.get_byte_count();
+        let mut parent = self.create_reader(self.task.parent.clone());
+        if !parent.source.prefix.is_resolved() {
+            parent.source = Arc::new(parent.resolve_source().await?);
+        }
+        records.finder.promoted_offsets =
+            tail.promotions.iter().map(|p| p.parent_offsets.clone()).collect();
+        let command = PromotionCommand {
+            append_time_ms: self.node.gossip.get_view().clock.get_append_time_ms(),
+            fork_log_id: fork.source.log_id,
+            own_offsets,
+            parent: AppendItem::new(&parent.source, self.query.parent_catalog_index, &Bytes::new()),
+            expected_offset: self.check_unchanged(&parent, &records).await?,
+        };
+        let first_offset = records.finder.get_first_offset();
+        let Some(first_offset) = first_offset.filter(|_| self.query.check == ConflictCheck::Keys)
+        else {
+            return self.promote(command, records, None, report).await;
+        };
+
+        let scanned_offsets = &self.node.promotions.scanned_offsets;
+        let lock_offsets = || scanned_offsets.lock().expect("no holder panics");
+        let scan_key = (command.fork_log_id, command.own_offsets.clone());
+        let mut scan = ParentScan {
+            reader: parent,
+            catalog_index: self.query.parent_catalog_index,
+            is_pinned: self.task.is_continuous,
+            finder: std::mem::take(&mut records.finder),
+            offset: lock_offsets().get(&scan_key).copied().unwrap_or(first_offset),
+            deadline: self.deadline,
+        };
+        let state = match scan.check_committed().await {
+            Ok(true) if scan.finder.conflict_count == 0 => {
+                self.promote(command, records, Some(&mut scan), report).await
+            }
+            result => result.map(|_| PartitionState::Unchecked),
+        };
+        if scan.finder.conflict_count > 0 {
+            (report.conflict_count, report.conflicts) =
+                (scan.finder.conflict_count, scan.finder.conflicts);
+            return Err(create_refusal(format!(
+                "the parent has since received records with {} of the fork's keys",
+                report.conflict_count
+            )));
+        }
+        let mut scanned_offsets = lock_offsets();
+        if scanned_offsets.len() >= MAX_REMEMBERED_SCAN_COUNT {
+            scanned_offsets.clear();
+        }
+        scanned_offsets.insert(scan_key, scan.offset);
+        state
+    }
+
+    /// Returns the offset at which the parent must end, if the check is for an unchanged one.
+    async fn check_unchanged(
+        &self,
+        parent: &LogReader<'_>,
+        records: &OwnRecords,
+    ) -> Result<Option<i64>> {
+        let Some(seen_offset) =
+            records.parent_offset.filter(|_| self.query.check == ConflictCheck::Unchanged)
+        else {
+            return Ok(None);
+        };
+        let promoted =
+            records.finder.promoted_offsets.iter().filter(|range| range.start >= seen_offset);
+        let expected_offset =
+            seen_offset + promoted.map(|range| range.end - range.start).sum::<i64>();
+        let (source, catalog_index) = (parent.source.clone(), self.query.parent_catalog_index);
+        let get_offsets =
+            move |machine: &mut ShardMachine| machine.shard.get_offsets(&source, catalog_index);
+        let offsets = self
+            .node
+            .access_shard(parent.class.get_priority(), self.shard_id, get_offsets)
+            .await??;
+        if offsets.end != expected_offset {
+            return Err(create_change_refusal(expected_offset, offsets.end));
+        }
+        Ok(Some(expected_offset))
+    }
+
+    /// Commits the records if the task asks for that. With `scan`, it goes on until the proposal.
+    async fn promote(
+        &self,
+        command: PromotionCommand,
+        mut records: OwnRecords,
+        scan: Option<&mut ParentScan<'_>>,
+        report: &mut PartitionPromotion,
+    ) -> Result<PartitionState> {
+        if self.task.own_end.is_none() {
+            return Ok(PartitionState::Ready);
+        }
+        let (node, class, shard_id) = (self.node, TrafficClass::Fork, self.shard_id);
+        let entry =
+            encode_with_batches(&ShardCommand::Promote(Box::new(command)), &records.take_batches());
+        node.check_cluster_time()?;
+        check_replica_capacity(node, class, shard_id)?;
+        let admission = node.admission.admit_append(self.query.principal_key, 1, entry.len());
+        let Ok(_permit) = timeout_at(self.deadline, admission).await else {
+            return Ok(PartitionState::Unchecked);
+        };
+        let output = match scan {
+            Some(scan) => scan.propose_checked(&entry).await?,
+            None => {
+                let propose =
+                    move |replicas: &mut _| propose_entry(replicas, class, shard_id, entry);
+                Some(node.shards.call(class.get_priority(), propose).await?)
+            }
+        };
+        let Some(output) = output else { return Ok(PartitionState::Unchecked) };
+        let start_offset = match wait_for_results(output).await?[0] {
+            Err(AppendError::UnexpectedOffset { expected_offset, end_offset }) => {
+                return Err(create_change_refusal(expected_offset, end_offset));
+            }
+            result => result?.base_offset,
+        };
+        let end_offset = start_offset + std::mem::take(&mut report.pending_record_count);
+        report.promoted_ranges.push(OffsetRange { start_offset, end_offset });
+        report.pending_bytes = 0;
+        Ok(PartitionState::Promoted)
+    }
+}
+
+fn create_change_refusal(expected_offset: i64, end_offset: i64) -> RequestError {
+    let record_count = end_offset - expected_offset;
+    create_refusal(format!("the parent has since received {record_count} records"))
+}

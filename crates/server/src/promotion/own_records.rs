@@ -1,0 +1,109 @@
+//! Reads the records that a promotion would append.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use forklog_api::{MAX_PROMOTED_PARTITION_BYTES, MAX_PROMOTED_PARTITION_RECORDS};
+use forklog_core::shard::{OwnRun, ReadError};
+use forklog_kafka::protocol::ResponseError;
+use forklog_kafka::records::{BatchBuilder, Compression, ProducerStamp, Record, StoredBatch};
+
+use super::conflicts::{ConflictFinder, KeyWrite};
+use crate::error::{RequestError, Result};
+use crate::forks::ForkWork;
+use crate::shards::{LogReader, ReadPlan, ShardMachine, convert_batch_error};
+
+/// A promoted batch ends after this many bytes before compression. With the fork's own batches,
+/// apply would do work for each of up to 100,000.
+const BATCH_BYTES: usize = 128 << 10;
+pub(super) const READ_BYTES: usize = 256 << 10;
+const RUNS_PER_READ: usize = 1024;
+
+#[derive(Default)]
+pub(super) struct OwnRecords {
+    /// Each with the codec of the fork's batch that had its first record.
+    builders: Vec<(BatchBuilder, Compression)>,
+    pub finder: ConflictFinder,
+    /// The fork had the parent's records below this offset when it wrote the first record.
+    pub parent_offset: Option<i64>,
+}
+
+pub(super) async fn read_paced(reader: &LogReader<'_>, plan: ReadPlan) -> Result<Vec<StoredBatch>> {
+    if plan.byte_count > 0 {
+        let work = ForkWork::Response { byte_count: plan.byte_count };
+        reader.node.admission.pacer.admit_work(reader.principal_key, work).await;
+    }
+    reader.read_batches(plan).await
+}
+
+fn create_size_error(size: String) -> RequestError {
+    let message = format!(
+        "the fork has {size} to promote; the limits for a partition are {MAX_PROMOTED_PARTITION_RECORDS} records and {MAX_PROMOTED_PARTITION_BYTES} bytes before compression"
+    );
+    RequestError::new(ResponseError::PolicyViolation, message)
+}
+
+impl OwnRecords {
+    /// The source of `reader` has no prefix, so it reads the tail at its own offsets.
+    pub async fn read(reader: &LogReader<'_>, mut offsets: Range<i64>) -> Result<Self> {
+        if offsets.end - offsets.start > MAX_PROMOTED_PARTITION_RECORDS {
+            return Err(create_size_error(format!("{} records", offsets.end - offsets.start)));
+        }
+        let mut records = Self::default();
+        while !offsets.is_empty() {
+            let (source, Range { start, end }) = (reader.source.clone(), offsets.clone());
+            let plan_read = move |machine: &mut ShardMachine| {
+                let runs = machine.shard.iter_own_runs(source.log_id, start).take(RUNS_PER_READ);
+                let runs = Vec::from_iter(runs);
+                let end = runs.last().ok_or(ReadError::Unavailable)?.own_offsets.end.min(end);
+                ReadPlan::new(&machine.shard, &source, start..end, READ_BYTES)
+                    .map(|plan| (runs, plan, end))
+            };
+            let priority = reader.class.get_priority();
+            let (runs, plan, end) =
+                reader.node.access_shard(priority, reader.shard_id, plan_read).await??;
+            for batch in read_paced(reader, plan).await?.iter().take_while(|b| b.base_offset < end)
+            {
+                let index = runs.partition_point(|run| run.own_offsets.end <= batch.base_offset);
+                records.add_batch(batch, &runs[index])?;
+                offsets.start = batch.get_end_offset();
+            }
+        }
+        Ok(records)
+    }
+
+    fn add_batch(&mut self, batch: &StoredBatch, run: &OwnRun) -> Result<()> {
+        // A new CRC must not hide corruption of the source.
+        batch.check_crc().map_err(convert_batch_error)?;
+        let decoded = batch.decode().map_err(convert_batch_error)?;
+        let parent_offset = run.parent_offset;
+        self.parent_offset.get_or_insert(parent_offset);
+        for record in decoded.iter() {
+            let Record { offset, timestamp, key, value, headers } =
+                record.map_err(convert_batch_error)?;
+            if self.builders.last().is_none_or(|(builder, _)| builder.get_size() >= BATCH_BYTES) {
+                self.builders.push((BatchBuilder::new(), decoded.header.compression));
+            }
+            let (builder, _) = self.builders.last_mut().expect("a builder was just added");
+            builder.append_record(timestamp, key, value, &Vec::from_iter(headers));
+            if let Some(key) = key {
+                let fork_offset = run.fork_offset + (offset - run.own_offsets.start);
+                self.finder.writes.insert(key.into(), KeyWrite { fork_offset, parent_offset });
+            }
+            if self.get_byte_count() > MAX_PROMOTED_PARTITION_BYTES {
+                return Err(create_size_error(format!("at least {} bytes", self.get_byte_count())));
+            }
+        }
+        Ok(())
+    }
+
+    pub fn get_byte_count(&self) -> u64 {
+        self.builders.iter().map(|(builder, _)| builder.get_size() as u64).sum()
+    }
+
+    /// The batches have no producer ID: the fork's producers can also write to the parent.
+    pub fn take_batches(&mut self) -> Vec<Bytes> {
+        let builders = self.builders.drain(..);
+        builders.map(|(builder, codec)| builder.finish(codec, ProducerStamp::NONE)).collect()
+    }
+}

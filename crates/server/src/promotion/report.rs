@@ -1,0 +1,87 @@
+//! Judges a promotion from the results of its partitions.
+
+use std::collections::BTreeMap;
+
+use forklog_api::{
+    MAX_LISTED_CONFLICTS, MAX_PROMOTED_BYTES, PartitionPromotion, PartitionState, PromotionReport,
+    PromotionRequest, PromotionStatus,
+};
+
+use super::PartitionResult;
+use crate::error::RequestError;
+
+/// Returns what forbids the promotion although no single partition does.
+pub(super) fn find_obstacle(
+    request: &PromotionRequest,
+    results: &BTreeMap<u32, PartitionResult>,
+) -> Option<String> {
+    let partitions = results.values().map(|result| &result.report);
+    let count_records =
+        |p: &PartitionPromotion| p.count_promoted_records() + p.pending_record_count;
+    let record_count: i64 = partitions.clone().map(count_records).sum();
+    if let Some(expected) = request.expected_record_count.filter(|&count| count != record_count) {
+        return Some(format!(
+            "expected_record_count is {expected}, but the fork has {record_count} own records"
+        ));
+    }
+    let byte_count: u64 = partitions.map(|partition| partition.pending_bytes).sum();
+    (byte_count > MAX_PROMOTED_BYTES).then(|| {
+        format!("the records have {byte_count} bytes, above the limit of {MAX_PROMOTED_BYTES}")
+    })
+}
+
+/// Keeps the first [`MAX_LISTED_CONFLICTS`] of all partitions.
+pub(super) fn truncate_conflicts<'a>(partitions: impl Iterator<Item = &'a mut PartitionPromotion>) {
+    let mut remaining_count = MAX_LISTED_CONFLICTS;
+    for partition in partitions {
+        partition.conflicts.truncate(remaining_count);
+        remaining_count -= partition.conflicts.len();
+    }
+}
+
+/// `interruption` is why some partition has no answer to the order to promote it.
+pub(super) fn create_report(
+    request: PromotionRequest,
+    parent_name: String,
+    results: BTreeMap<u32, PartitionResult>,
+    obstacle: Option<String>,
+    interruption: Option<RequestError>,
+) -> PromotionReport {
+    let mut partitions = Vec::from_iter(results.into_values().map(|result| result.report));
+    truncate_conflicts(partitions.iter_mut());
+    let count_partitions = |state| partitions.iter().filter(|p| p.state == state).count();
+    let (done_count, total_count) = (count_partitions(PartitionState::Promoted), partitions.len());
+    let promoted_record_count = partitions.iter().map(|p| p.count_promoted_records()).sum();
+    let pending_record_count = partitions.iter().map(|p| p.pending_record_count).sum();
+    let progress = format!("{done_count} of {total_count} partitions are promoted");
+    let describe_refusal = |p: &PartitionPromotion| {
+        Some(format!("in partition {}, {}", p.partition, p.reason.as_ref()?))
+    };
+    let (status, message) = match obstacle.or_else(|| partitions.iter().find_map(describe_refusal))
+    {
+        Some(cause) => (PromotionStatus::Refused, format!("{cause}; {progress}")),
+        None if done_count == total_count => (
+            PromotionStatus::Promoted,
+            format!("all {promoted_record_count} own records of the fork are in {parent_name}"),
+        ),
+        None if request.is_dry_run && count_partitions(PartitionState::Unchecked) == 0 => (
+            PromotionStatus::Ready,
+            format!("{pending_record_count} records can be promoted to {parent_name}"),
+        ),
+        None => {
+            let cause = interruption.map_or("time ran out".into(), |error| error.message);
+            let message = format!("{progress}, and the same request resumes the others: {cause}");
+            (PromotionStatus::Incomplete, message)
+        }
+    };
+    PromotionReport {
+        name: request.name,
+        parent_name,
+        status,
+        message,
+        promoted_record_count,
+        pending_record_count,
+        conflict_count: partitions.iter().map(|partition| partition.conflict_count).sum(),
+        partitions,
+    }
+}
