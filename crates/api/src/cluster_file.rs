@@ -13,6 +13,12 @@ pub struct ClusterFile {
     /// The nodes' Kafka addresses, separated by commas.
     pub bootstrap_servers: String,
     pub nodes: Vec<ClusterFileNode>,
+    /// Present in a cluster with TLS: the certificate authority.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub ca_file: Option<PathBuf>,
+    /// Present in a cluster that requires authentication: a file with the administrator's token.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub admin_token_file: Option<PathBuf>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

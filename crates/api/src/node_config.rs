@@ -65,6 +65,21 @@ pub struct NodeConfig {
     /// The default of the topic config `producer.idempotence.required`.
     #[serde(alias = "producer.idempotence.required")]
     pub producer_idempotence_required: bool,
+    /// Allows a listener off loopback without TLS and authentication.
+    pub insecure: bool,
+    pub tls_certificate_file: Option<PathBuf>,
+    pub tls_key_file: Option<PathBuf>,
+    pub tls_ca_file: Option<PathBuf>,
+    /// Defines the user `admin`, and makes every client authenticate.
+    pub admin_password_hash: Option<crate::Secret>,
+    pub max_connections: u64,
+    pub connection_idle_timeout_ms: u64,
+    pub quota_live_forks: u64,
+    pub quota_forks_per_minute: u64,
+    pub quota_tails: u64,
+    pub quota_tail_mb: u64,
+    pub quota_replay_mb_per_second: u64,
+    pub quota_connections: u64,
 }
 
 impl Default for NodeConfig {
@@ -99,6 +114,19 @@ impl Default for NodeConfig {
             group_consumer_heartbeat_interval_ms: 3_000,
             group_consumer_session_timeout_ms: 45_000,
             producer_idempotence_required: true,
+            insecure: false,
+            tls_certificate_file: None,
+            tls_key_file: None,
+            tls_ca_file: None,
+            admin_password_hash: None,
+            max_connections: 50_000,
+            connection_idle_timeout_ms: 600_000,
+            quota_live_forks: 100_000,
+            quota_forks_per_minute: 120_000,
+            quota_tails: 5_000_000,
+            quota_tail_mb: 64 << 10,
+            quota_replay_mb_per_second: 4096,
+            quota_connections: 10_000,
         }
     }
 }
@@ -143,6 +171,7 @@ impl NodeConfig {
         self.validate_addresses()?;
         self.validate_initial_nodes()?;
         self.validate_seeds()?;
+        self.validate_security()?;
         let is_empty_by_key = [
             ("cluster_id", self.cluster_id.is_empty()),
             ("data_dir", self.data_dir.as_os_str().is_empty()),
@@ -175,16 +204,27 @@ impl NodeConfig {
         check_range("rebuild_timeout_ms", self.rebuild_timeout_ms, 1000..=MAX_DURATION_MS)?;
         check_range("move_rate_mb", self.move_rate_mb, 1..=1 << 20)?;
         check_range("load_window_ms", self.load_window_ms, 1000..=MAX_DURATION_MS)?;
+        check_range("max_connections", self.max_connections, 16..=1 << 30)?;
+        check_range(
+            "connection_idle_timeout_ms",
+            self.connection_idle_timeout_ms,
+            1000..=MAX_DURATION_MS,
+        )?;
         check_range("max_fork_lease_ms", self.max_fork_lease_ms, 1..=MAX_DURATION_MS as i64)?;
         check_range("scrub_interval_ms", self.scrub_interval_ms, 1..=MAX_DURATION_MS)
     }
 
-    fn validate_addresses(&self) -> Result<(), String> {
-        let listeners = [
+    /// Each listener's setting and address.
+    pub(crate) fn list_listeners(&self) -> [(&'static str, &String); 3] {
+        [
             ("kafka_address", &self.kafka_address),
             ("peer_address", &self.peer_address),
             ("http_address", &self.http_address),
-        ];
+        ]
+    }
+
+    fn validate_addresses(&self) -> Result<(), String> {
+        let listeners = self.list_listeners();
         for (index, (key, address)) in listeners.iter().enumerate() {
             parse_address(address).map_err(|error| format!("{key}: {error}"))?;
             if let Some((other_key, _)) =

@@ -6,6 +6,7 @@ use anyhow::ensure;
 use forklog_client::Client;
 use futures::future::try_join_all;
 
+use crate::credentials::{RunCredentials, SETUP_CLIENT_ID};
 use crate::measurements::Counter;
 use crate::operations::create_client;
 use crate::plan::{Plan, Share};
@@ -70,7 +71,7 @@ pub async fn run_workload(target: &Target, options: &RunOptions) -> anyhow::Resu
         supports_forks: false,
         needs_cleanup: !target.is_local(),
     };
-    let client = create_client(&plan.bootstrap_servers, "bench-setup");
+    let client = create_client(&plan.bootstrap_servers, SETUP_CLIENT_ID);
     let node_count = setup::create_topic(&client, &plan).await?;
     let result = async {
         plan.supports_forks = setup::detect_fork_support(&client, &plan, options.share).await?;
@@ -100,8 +101,14 @@ async fn run_workers(
     let start_workers = |role| {
         let process_count = count_processes(options, role, node_count as u64);
         let shares = options.share.split(process_count);
-        shares
-            .map(move |share| WorkerProcess::start(Assignment { plan: plan.clone(), role, share }))
+        shares.map(move |share| {
+            WorkerProcess::start(Assignment {
+                plan: plan.clone(),
+                role,
+                share,
+                credentials: RunCredentials::get_installed().cloned(),
+            })
+        })
     };
     // Agents come first, so that the groups do not idle through the creation of the forks.
     let mut workers = try_join_all(start_workers(Role::Agents)).await?;

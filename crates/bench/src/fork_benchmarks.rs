@@ -9,6 +9,7 @@ use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 
 use crate::checker::{ExpectedLog, ReplayChecker};
+use crate::credentials::{AgentUsers, SETUP_CLIENT_ID, run_with_users};
 use crate::histogram::LatencyHistogram;
 use crate::operations::{
     LogEnd, check_records, create_client, create_fork, fetch_first_batch, read_and_check,
@@ -91,13 +92,13 @@ pub fn run_fork_benchmarks(arguments: &ForkArguments) -> anyhow::Result<()> {
     let data_mb = (history_mb + DEPTH_HISTORY_MB + 3 * WIDE_HISTORY_MB) as f64;
     let requirements =
         LocalRequirements { node_count: arguments.nodes, memory_limit_mb: None, data_mb };
-    run_with_target(&arguments.target, &requirements, async |target| {
+    let run_benchmarks = async |target: &Target| {
         let create_agent =
             |index| create_client(&target.bootstrap_servers, &format!("agent-{index}"));
         let mut runner = Runner {
             arguments,
             target,
-            administrator: create_client(&target.bootstrap_servers, "bench-setup"),
+            administrator: create_client(&target.bootstrap_servers, SETUP_CLIENT_ID),
             agents: (0..CLIENT_COUNT).map(create_agent).collect(),
             prefix: format!("bench-{}", get_unix_time_ms()),
             name_count: 0,
@@ -110,6 +111,9 @@ pub fn run_fork_benchmarks(arguments: &ForkArguments) -> anyhow::Result<()> {
         }
         runner.print_figures();
         result
+    };
+    run_with_target(&arguments.target, &requirements, async |target| {
+        run_with_users(target, AgentUsers::Shared, run_benchmarks(target)).await
     })
 }
 

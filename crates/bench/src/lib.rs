@@ -8,6 +8,7 @@
 mod agents;
 mod checker;
 mod coordinator;
+mod credentials;
 mod demo;
 mod fork_benchmarks;
 mod histogram;
@@ -116,7 +117,14 @@ fn run_profile(arguments: &BenchArguments) -> anyhow::Result<()> {
     let options = RunOptions { workload, share, start_at, process_count: processes };
     let requirements = get_local_requirements(&options.workload);
     run_with_target(&arguments.target, &requirements, async |target| {
-        let report = Report::new(run_workload(target, &options).await?);
+        ensure!(
+            options.workload.behavior != workload::Behavior::Stall || !target.is_secure(),
+            "--behavior stall uses bare sockets, so it cannot run with TLS or authentication"
+        );
+        let agents =
+            credentials::AgentUsers::OneEach(share.select_items(options.workload.agents).collect());
+        let run = credentials::run_with_users(target, agents, run_workload(target, &options));
+        let report = Report::new(run.await?);
         report.print(arguments.json)?;
         report.check_correctness()
     })

@@ -18,7 +18,7 @@ const RETRY_DELAY: Duration = Duration::from_millis(5);
 
 pub fn create_client(bootstrap_servers: &str, client_id: &str) -> Client {
     let defaults = ClientConfig::new(bootstrap_servers, client_id);
-    let config = ClientConfig {
+    let mut config = ClientConfig {
         // An agent's requests are late whenever it is throttled, and the checks would add load.
         liveness_check_interval: defaults
             .liveness_check_interval
@@ -29,6 +29,7 @@ pub fn create_client(bootstrap_servers: &str, client_id: &str) -> Client {
         unknown_topic_timeout: Duration::from_secs(10),
         ..defaults
     };
+    crate::credentials::apply_credentials(&mut config);
     Client::new(forklog_env::system::create_client_environment(), config)
 }
 

@@ -6,6 +6,7 @@ use std::path::PathBuf;
 use anyhow::{Context, bail, ensure};
 use clap::Args;
 use forklog_api::ClusterFile;
+use forklog_client::{CredentialArguments, Credentials};
 use forklog_launcher::{ClusterOptions, LocalCluster, PortSelection};
 use tempfile::TempDir;
 use tokio::signal::unix::{SignalKind, signal};
@@ -41,6 +42,12 @@ pub struct TargetArguments {
     #[arg(long = "set", value_name = "KEY=VALUE",
         conflicts_with_all = ["bootstrap_server", "cluster_file"])]
     pub settings: Vec<String>,
+    /// Give the local cluster TLS and authentication, with a user for each agent
+    #[arg(long = "secure", conflicts_with_all = ["bootstrap_server", "cluster_file"])]
+    pub is_secure: bool,
+    // An administrator's, for --bootstrap-server.
+    #[command(flatten)]
+    pub credentials: CredentialArguments,
 }
 
 /// What a local cluster must provide.
@@ -54,6 +61,8 @@ pub struct LocalRequirements {
 
 pub struct Target {
     pub bootstrap_servers: String,
+    /// An administrator's, if the cluster requires authentication.
+    pub credentials: Credentials,
     pub server_processes: Vec<ProcessSource>,
     pub metrics_endpoints: Vec<MetricsEndpoint>,
     /// The cluster is declared first, so that it ends before its directory is removed.
@@ -69,12 +78,13 @@ impl Target {
                 pids.chain(metrics_endpoints.iter().cloned().map(ProcessSource::Metrics)).collect();
             Self {
                 bootstrap_servers: address.clone(),
+                credentials: arguments.credentials.read_credentials()?,
                 server_processes,
                 metrics_endpoints,
                 local: None,
             }
         } else if let Some(path) = &arguments.cluster_file {
-            Self::from_description(&crate::read_json_file(path)?)
+            Self::from_description(&crate::read_json_file(path)?)?
         } else {
             Self::start_local(arguments, requirements)?
         };
@@ -82,19 +92,25 @@ impl Target {
         Ok(target)
     }
 
-    fn from_description(description: &ClusterFile) -> Self {
+    fn from_description(description: &ClusterFile) -> anyhow::Result<Self> {
+        let files = CredentialArguments {
+            token_file: description.admin_token_file.clone(),
+            ca_file: description.ca_file.clone(),
+        };
         let pids = description.nodes.iter().map(|node| ProcessSource::Pid(node.pid));
         let bootstrap_servers = description.bootstrap_servers.clone();
         let endpoints = description.nodes.iter().map(|node| MetricsEndpoint {
             address: node.http_address.to_string(),
             path: "/metrics".into(),
         });
-        Self {
+        Ok(Self {
             bootstrap_servers,
+            credentials: files.read_files()?,
             server_processes: pids.collect(),
-            metrics_endpoints: endpoints.collect(),
+            // The sampler speaks plain HTTP.
+            metrics_endpoints: endpoints.filter(|_| files.ca_file.is_none()).collect(),
             local: None,
-        }
+        })
     }
 
     fn start_local(
@@ -117,13 +133,18 @@ impl Target {
         );
 
         let mut options = ClusterOptions::new(directory.path(), node_count);
+        options.is_secure = arguments.is_secure;
         options.ports = arguments.base_port.map(PortSelection::Fixed).unwrap_or_default();
         let memory_setting = requirements.memory_limit_mb.map(|mb| format!("memory_limit_mb={mb}"));
         options.settings = memory_setting.into_iter().chain(arguments.settings.clone()).collect();
         eprintln!("Starting {node_count} nodes in {}", directory.path().display());
         let cluster = LocalCluster::start(&options)?;
-        let target = Self::from_description(cluster.get_description());
+        let target = Self::from_description(cluster.get_description())?;
         Ok(Self { local: Some((cluster, directory)), ..target })
+    }
+
+    pub fn is_secure(&self) -> bool {
+        self.credentials.token.is_some() || self.credentials.authorities_pem.is_some()
     }
 
     pub fn is_local(&self) -> bool {

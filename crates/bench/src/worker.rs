@@ -15,6 +15,7 @@ use tokio::process::{Child, ChildStdin, ChildStdout, Command};
 use tokio::sync::oneshot;
 
 use crate::agents::AgentLoad;
+use crate::credentials::RunCredentials;
 use crate::measurements::{Measurements, Recorder};
 use crate::plan::{Plan, Share};
 use crate::production::ProductionLoad;
@@ -33,6 +34,7 @@ pub struct Assignment {
     pub plan: Plan,
     pub role: Role,
     pub share: Share,
+    pub credentials: Option<RunCredentials>,
 }
 
 /// The parent's side. Dropping it kills the process.
@@ -83,7 +85,8 @@ impl WorkerProcess {
 
 /// The child's side.
 pub fn run_worker() -> anyhow::Result<()> {
-    let Assignment { plan, role, share } = read_message()?;
+    let Assignment { plan, role, share, credentials } = read_message()?;
+    credentials.map_or(Ok(()), RunCredentials::install_credentials)?;
     let (start_sender, start_receiver) = oneshot::channel();
     std::thread::spawn(move || {
         if let Ok(start_unix_ms) = read_message() {

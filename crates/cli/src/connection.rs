@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use anyhow::{anyhow, ensure};
-use forklog_client::{Client, ClientConfig};
+use forklog_client::protocol::messages::DescribeClusterRequest;
+use forklog_client::{Client, ClientConfig, ClientError, CredentialArguments};
 use forklog_env::system::create_client_environment;
 use futures::future::select_ok;
 use tokio::time::{Instant, sleep};
@@ -56,6 +57,8 @@ struct ClientOptions {
     #[arg(long, global = true, value_name = "DURATION", default_value = "30s")]
     #[arg(value_parser = parse_duration)]
     timeout: Duration,
+    #[command(flatten)]
+    credentials: CredentialArguments,
 }
 
 impl<T: clap::Args> ClientCommand<T> {
@@ -83,7 +86,8 @@ async fn connect_client(options: &ClientOptions) -> anyhow::Result<Client> {
         !timeout.is_zero() && timeout <= MAX_TIMEOUT,
         "--timeout must be above 0 and at most 24h"
     );
-    let mut config = ClientConfig::new(&options.bootstrap_server, &options.client_id);
+    let mut config = ClientConfig::new(&options.bootstrap_server, &options.client_id)
+        .with_credentials(&options.credentials.read_credentials()?)?;
     config.operation_timeout = timeout;
     config.request_timeout = config.request_timeout.min(timeout);
     config.connect_timeout = config.connect_timeout.min(timeout);
@@ -96,7 +100,13 @@ async fn connect_client(options: &ClientOptions) -> anyhow::Result<Client> {
     let client = Client::new(create_client_environment(), config);
     let deadline = Instant::now() + FIRST_CONNECTION_TIMEOUT.min(timeout);
     while let Err(error) = connect_to_any_server(&client).await {
-        ensure!(Instant::now() < deadline, "{error}; is --bootstrap-server a running node?");
+        ensure!(error.is_retriable(), error);
+        let hint = match (&error, &client.get_config().tls) {
+            (ClientError::Disconnected { .. }, _) => "does the cluster require --token-file?",
+            (_, None) => "is --bootstrap-server a running node, and does it require --ca-file?",
+            _ => "is --bootstrap-server a running node?",
+        };
+        ensure!(Instant::now() < deadline, "{error}; {hint}");
         sleep(client.get_config().max_backoff).await;
     }
     Ok(client)
@@ -104,5 +114,7 @@ async fn connect_client(options: &ClientOptions) -> anyhow::Result<Client> {
 
 async fn connect_to_any_server(client: &Client) -> forklog_client::Result<()> {
     let addresses = client.get_config().bootstrap_servers.iter();
-    select_ok(addresses.map(|address| Box::pin(client.get_connection_to(address)))).await.map(drop)
+    let connections = addresses.map(|address| Box::pin(client.get_connection_to(address)));
+    // A node that requires authentication closes the connection at the first request without it.
+    select_ok(connections).await?.0.send(&DescribeClusterRequest::default()).await.map(drop)
 }

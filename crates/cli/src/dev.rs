@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use forklog_api::CLUSTER_FILE_NAME;
+use forklog_api::{CLUSTER_FILE_NAME, ClusterFile};
 use forklog_launcher::{ClusterOptions, LocalCluster, PortSelection, read_node_count};
 use signal_hook::consts::{SIGINT, SIGTERM};
 
@@ -31,6 +31,9 @@ pub struct DevArguments {
     /// A setting for every node; repeatable
     #[arg(long = "set", value_name = "KEY=VALUE")]
     settings: Vec<String>,
+    /// Require TLS and authentication, with generated certificates and an administrator
+    #[arg(long = "secure")]
+    is_secure: bool,
 }
 
 pub fn run_dev(arguments: DevArguments) -> anyhow::Result<()> {
@@ -47,6 +50,7 @@ pub fn run_dev(arguments: DevArguments) -> anyhow::Result<()> {
     let mut cluster = LocalCluster::spawn(&ClusterOptions {
         ports: PortSelection::Fixed(arguments.base_port),
         settings: arguments.settings,
+        is_secure: arguments.is_secure,
         ..ClusterOptions::new(arguments.data_dir, node_count)
     })?;
     cluster.wait_until_ready_or_cancelled(is_terminated)?;
@@ -72,18 +76,29 @@ pub fn run_dev(arguments: DevArguments) -> anyhow::Result<()> {
 fn format_instructions(cluster: &LocalCluster) -> String {
     let nodes = &cluster.get_description().nodes;
     let (kafka_address, http_address) = (&nodes[0].kafka_address, &nodes[0].http_address);
+    let (scheme, variables) = match cluster.get_description() {
+        ClusterFile { ca_file: Some(ca_file), admin_token_file: Some(token_file), .. } => (
+            "https",
+            format!(
+                "\n  export FORKLOG_CA_FILE={} FORKLOG_TOKEN_FILE={}",
+                ca_file.display(),
+                token_file.display()
+            ),
+        ),
+        _ => ("http", String::new()),
+    };
     let directory = cluster.get_directory().display();
     format!(
         "\
 The {}-node cluster is ready. Ctrl-C stops it.
 
   Bootstrap servers  {}
-  Metrics of node 1  http://{http_address}/metrics
+  Metrics of node 1  {scheme}://{http_address}/metrics
   Data and logs      {directory}
 
 Kafka producers must set enable.idempotence=true. To try it:
 
-  export FORKLOG_BOOTSTRAP_SERVER={kafka_address}
+  export FORKLOG_BOOTSTRAP_SERVER={kafka_address}{variables}
   forklog topic create shipments
   printf 'loaded\\nin transit\\n' | forklog produce shipments
   forklog fork create what-if --parent shipments --offsets 0:1

@@ -12,7 +12,7 @@ use serde_json::json;
 use crate::connection::execute_admin;
 use crate::fork_promotion::{PromoteArguments, promote_fork};
 use crate::fork_tree::{build_tree, format_tree};
-use crate::output::{Output, format_fields, format_table};
+use crate::output::{Output, format_fields, format_list, format_table};
 use crate::topic::{TopicKind, drop_topics};
 use crate::values::{
     format_duration_ms, format_expiry, format_size, format_time_ms, parse_duration_limit_ms,
@@ -75,6 +75,19 @@ Sizes are those of one replica.
     },
     /// Append a fork's own records to its parent
     Promote(PromoteArguments),
+    /// Let other users see, read, write, fork and drop a fork
+    #[command(
+        after_help = "Example:\n  forklog fork share what-if --with reviewer --without planner"
+    )]
+    Share {
+        name: String,
+        /// Users to add
+        #[arg(long = "with", value_name = "USER,...", value_delimiter = ',')]
+        added_users: Vec<String>,
+        /// Users to remove
+        #[arg(long = "without", value_name = "USER,...", value_delimiter = ',')]
+        removed_users: Vec<String>,
+    },
     /// Drop forks; their children stay whole
     #[command(alias = "delete")]
     Drop {
@@ -149,6 +162,12 @@ pub async fn run_fork(
         ForkCommand::Usage { limit } => {
             let usages = execute_admin!(client, GetForkUsage { limit })?;
             output.print_result(&usages, || format_usages(&usages))
+        }
+        ForkCommand::Share { name, added_users, removed_users } => {
+            let fork = execute_admin!(client, ShareFork { name, added_users, removed_users })?;
+            output.print_result(&fork, || {
+                format!("Fork {} is shared with: {}", fork.name, format_list(&fork.shared_with))
+            })
         }
         ForkCommand::Renew { name, lease_ms } => {
             let fork = execute_admin!(client, RenewFork { name, lease_ms })?;

@@ -1,6 +1,8 @@
 //! The `forklog` binary: the server, a local cluster, and the client commands.
 
 mod allocator;
+mod audit;
+mod branch;
 mod cluster;
 mod connection;
 mod consume;
@@ -15,8 +17,10 @@ mod membership;
 mod output;
 mod process;
 mod produce;
+mod security;
 mod server;
 mod topic;
+mod user;
 mod values;
 
 use std::io::{self, Write};
@@ -59,6 +63,8 @@ enum Command {
     Fork(ClientCommand<fork::ForkArguments>),
     /// Inspect consumer groups, and change their offsets
     Group(ClientCommand<group::GroupArguments>),
+    /// Run an application on private forks of several topics
+    Branch(ClientCommand<branch::BranchArguments>),
     /// Append the lines of standard input to a topic or fork
     Produce(ClientCommand<produce::ProduceArguments>),
     /// Print the records of a topic or fork
@@ -67,6 +73,13 @@ enum Command {
     Cluster(ClientCommand<cluster::ClusterArguments>),
     /// Serve the Model Context Protocol on standard input and output
     Mcp(ClientCommand<mcp::McpArguments>),
+    /// Create, inspect, change and drop users
+    User(ClientCommand<user::UserArguments>),
+    /// Print the log of changes to forks, branches, topics and users
+    Audit(ClientCommand<audit::AuditArguments>),
+    /// Generate certificates and the first administrator
+    #[command(subcommand)]
+    Security(security::SecurityCommand),
     /// Measure a cluster under production traffic and agents
     Bench(Box<forklog_bench::BenchArguments>),
     /// Run a workload while nodes fail, and check the recorded history
@@ -106,6 +119,10 @@ fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Mcp(command) => command
             .with_default_client_id(forklog_http::DEFAULT_MCP_CLIENT_ID)
             .run_with(mcp::run_mcp),
+        Command::Branch(command) => command.run_with(branch::run_branch),
+        Command::User(command) => command.run_with(user::run_user),
+        Command::Audit(command) => command.run_with(audit::run_audit),
+        Command::Security(command) => security::run_security(command),
         Command::Bench(arguments) => forklog_bench::run_bench(*arguments),
         Command::Verify(arguments) => forklog_verify::run_verify(arguments),
     }

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use anyhow::{Context, anyhow, ensure};
 use forklog_api::{NodeConfig, VARIABLE_PREFIX};
+use forklog_client::{CA_FILE_VARIABLE, TOKEN_FILE_VARIABLE, TOKEN_VARIABLE};
 use forklog_env::system::{ThreadCounts, create_node_environment};
 use forklog_env::{Environment, Pool};
 use forklog_http::SharedNode;
@@ -116,11 +117,12 @@ async fn run_node(
     config: NodeConfig,
     node: SharedNode,
 ) -> anyhow::Result<()> {
+    let tls = forklog_server::load_tls(&config)?;
     let listener = TcpListener::bind(&config.http_address)
         .await
         .with_context(|| format!("cannot listen on http_address {}", config.http_address))?;
     let http_task =
-        forklog_http::serve_http(environment.clone(), config.clone(), listener, node.clone());
+        forklog_http::serve_http(environment.clone(), config.clone(), listener, tls, node.clone());
     let http_task = environment.spawn_with_handle(Pool::Background, http_task);
     let handle = forklog_server::start_node(environment, config.clone()).await?;
     let handle = node.get_or_init(|| handle);
@@ -187,6 +189,7 @@ fn warn_about_unknown_variables() {
     let mut known_names = NodeConfig::list_variable_names();
     known_names
         .extend([CONFIG_VARIABLE, LOG_VARIABLE, BOOTSTRAP_SERVER_VARIABLE].map(String::from));
+    known_names.extend([TOKEN_VARIABLE, TOKEN_FILE_VARIABLE, CA_FILE_VARIABLE].map(String::from));
     for (name, _) in std::env::vars_os() {
         let name = name.to_string_lossy().into_owned();
         if name.starts_with(VARIABLE_PREFIX) && !known_names.contains(&name) {

@@ -7,6 +7,10 @@ pub struct ClientConfig {
     /// `HOST:PORT` addresses.
     pub bootstrap_servers: Vec<String>,
     pub client_id: String,
+    /// Default: no TLS.
+    pub tls: Option<crate::ClientTls>,
+    /// Authenticates with SCRAM-SHA-256. Default: no SASL.
+    pub login: Option<crate::ClientLogin>,
     /// Limit on connecting and negotiating versions. Default: 5 s.
     pub connect_timeout: Duration,
     /// Limit on one attempt, not counting a fetch's `max_wait` or a rebalance. A timeout closes the
@@ -37,6 +41,8 @@ impl ClientConfig {
         Self {
             bootstrap_servers: addresses.filter(|text| !text.is_empty()).map(Into::into).collect(),
             client_id: client_id.into(),
+            tls: None,
+            login: None,
             connect_timeout: Duration::from_secs(5),
             request_timeout: Duration::from_secs(10),
             liveness_check_interval: Some(Duration::from_millis(200)),

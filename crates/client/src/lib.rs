@@ -31,12 +31,13 @@
 //! # }
 //! ```
 //!
-//! It has no transactions, TLS or SASL, and does not notice partitions added to a topic.
+//! It has no transactions, and does not notice partitions added to a topic.
 
 mod client;
 mod config;
 mod connection;
 mod consumer;
+mod credentials;
 mod error;
 mod group;
 mod producer;
@@ -51,11 +52,16 @@ pub use connection::{
     Connection, FetchOptions, FetchedRecords, ListedOffset, OffsetQuery, ProducerIdentity,
 };
 pub use consumer::{Assignment, Consumer, ConsumerConfig, ConsumerError, StartOffset};
+pub use credentials::{
+    CA_FILE_VARIABLE, CredentialArguments, Credentials, TOKEN_FILE_VARIABLE, TOKEN_VARIABLE,
+};
 pub use error::{ClientError, Result, check_error_code};
 pub use forklog_kafka::protocol::{self, ResponseError};
 pub use forklog_kafka::records::{
     BatchBuilder, Compression, ProducerStamp, Record, RecordHeader, StoredBatch,
 };
+pub use forklog_security::sasl::ClientLogin;
+pub use forklog_security::{ClientTls, generate_password};
 pub use group::{GroupConfig, GroupConsumer};
 pub use producer::{
     BatchReport, Delivery, DeliveryCallback, Producer, ProducerConfig, ProducerRecord,

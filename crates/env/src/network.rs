@@ -22,3 +22,55 @@ pub trait Stream: AsyncRead + AsyncWrite + Send + Unpin {
     /// wake the pool that accepted it. On the fork pool, its packets get a low priority.
     fn move_to_current_pool(self: Box<Self>) -> io::Result<Box<dyn Stream>>;
 }
+
+/// Implements [`AsyncWrite`] for a wrapper of a stream. `$get_stream` may return early with `?`.
+#[macro_export]
+macro_rules! forward_writes {
+    ($wrapper:ty, |$this:ident, $context:ident| $get_stream:expr) => {
+        const _: () = {
+            use std::io::{IoSlice, Result};
+            use std::pin::Pin;
+            use std::task::{Context, Poll};
+
+            impl tokio::io::AsyncWrite for $wrapper {
+                fn poll_write(
+                    self: Pin<&mut Self>,
+                    $context: &mut Context<'_>,
+                    bytes: &[u8],
+                ) -> Poll<Result<usize>> {
+                    let $this = self.get_mut();
+                    Pin::new($get_stream).poll_write($context, bytes)
+                }
+
+                fn poll_write_vectored(
+                    self: Pin<&mut Self>,
+                    $context: &mut Context<'_>,
+                    slices: &[IoSlice<'_>],
+                ) -> Poll<Result<usize>> {
+                    let $this = self.get_mut();
+                    Pin::new($get_stream).poll_write_vectored($context, slices)
+                }
+
+                fn is_write_vectored(&self) -> bool {
+                    true
+                }
+
+                fn poll_flush(
+                    self: Pin<&mut Self>,
+                    $context: &mut Context<'_>,
+                ) -> Poll<Result<()>> {
+                    let $this = self.get_mut();
+                    Pin::new($get_stream).poll_flush($context)
+                }
+
+                fn poll_shutdown(
+                    self: Pin<&mut Self>,
+                    $context: &mut Context<'_>,
+                ) -> Poll<Result<()>> {
+                    let $this = self.get_mut();
+                    Pin::new($get_stream).poll_shutdown($context)
+                }
+            }
+        };
+    };
+}

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use uuid::Uuid;
 
 use crate::limits::MAX_CLIENT_ID_BYTES;
-use crate::{GroupCommand, GroupKey, GroupStore};
+use crate::{GroupCommand, GroupKey, GroupStore, PartitionId};
 
 const LEADERSHIP_POLL_INTERVAL: Duration = Duration::from_millis(500);
 
@@ -102,6 +102,28 @@ pub trait GroupBackend: Send + Sync + 'static {
 
     /// The production topics whose names pass `filter`.
     fn list_topic_names(&self, filter: impl Fn(&str) -> bool) -> Vec<String>;
+
+    /// Whether the sender may use the group in its namespace.
+    fn can_use_group(&self, _principal: &Self::Principal, _group_id: &str) -> bool {
+        true
+    }
+
+    /// The topics that a pattern can match instead of production's, if the sender is on a branch.
+    async fn list_branch_topics(
+        &self,
+        _principal: &Self::Principal,
+    ) -> Result<Vec<String>, BackendError> {
+        Ok(Vec::new())
+    }
+
+    /// The offsets that the group has in partitions for which it has committed none.
+    async fn get_initial_offsets(
+        &self,
+        _principal: &Self::Principal,
+        _group_id: &str,
+    ) -> Result<Vec<(PartitionId, i64)>, BackendError> {
+        Ok(Vec::new())
+    }
 
     /// The topic ID that clients see. Its lower half is `topic_id`.
     fn encode_topic_id(&self, topic_id: u64) -> Uuid;

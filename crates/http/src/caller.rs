@@ -1,6 +1,5 @@
 //! Who sent a request, and on which threads it runs.
 
-use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -11,7 +10,7 @@ use axum::http::{HeaderMap, header};
 use axum::middleware::Next;
 use axum::response::Response;
 use bytes::Bytes;
-use forklog_api::{AdminError, AdminErrorKind, AdminRequest, AdminResponse};
+use forklog_api::{AdminError, AdminErrorKind, AdminRequest, AdminResponse, is_loopback_host};
 use forklog_server::{NodeHandle, Principal};
 use http_body_util::{BodyExt, LengthLimitError, Limited};
 use tokio::time::timeout;
@@ -72,11 +71,8 @@ fn check_browser_origin(headers: &HeaderMap, is_loopback: bool) -> Result<(), Ad
     {
         return refuse("a request from a page of another origin needs a bearer token");
     }
-    let is_local = |authority: Authority| {
-        let name = authority.host().trim_matches(['[', ']']);
-        name.eq_ignore_ascii_case("localhost")
-            || name.parse().is_ok_and(|ip: IpAddr| ip.is_loopback())
-    };
+    let is_local =
+        |authority: Authority| is_loopback_host(authority.host().trim_matches(['[', ']']));
     if is_loopback && host.is_some_and(|host| !host.parse().is_ok_and(is_local)) {
         return refuse("without a bearer token, the Host header must name the loopback address");
     }

@@ -10,6 +10,7 @@ use std::time::Duration;
 use axum::Router;
 use axum::extract::Request;
 use forklog_env::{Environment, Pool};
+use forklog_security::NodeTls;
 use futures::FutureExt;
 use futures::future::{BoxFuture, poll_fn};
 use hyper::server::conn::http1;
@@ -17,10 +18,15 @@ use hyper::service::service_fn;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpListener;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::time::timeout;
 use tokio_io_timeout::TimeoutStream;
 use tower_service::Service;
 
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
+const TLS_HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
+/// HTTP has this fraction of `max_connections`, in addition to the Kafka connections.
+const CONNECTION_SHARE_DIVISOR: u64 = 4;
 /// It also ends an idle connection. Clients' pools and load balancers give up earlier.
 const HEADER_TIMEOUT: Duration = Duration::from_secs(120);
 /// A client that accepts no byte for this long gives back the memory of its response.
@@ -69,13 +75,30 @@ impl ConnectionUse {
 pub(crate) async fn accept_connections(
     environment: Environment,
     listener: TcpListener,
+    tls: Option<NodeTls>,
+    max_connections: u64,
     router: Router,
 ) -> Infallible {
+    // Further connections wait in the listener's backlog.
+    let slots = Arc::new(Semaphore::new((max_connections / CONNECTION_SHARE_DIVISOR) as usize));
     loop {
+        let slot = slots.clone().acquire_owned().await.expect("the semaphore is never closed");
         match listener.accept().await {
             Ok((stream, _)) => {
                 let _ = stream.set_nodelay(true);
-                serve_connection(environment.clone(), stream, router.clone());
+                let (tls, router, task_environment) =
+                    (tls.clone(), router.clone(), environment.clone());
+                environment.spawn(Pool::Background, async move {
+                    let Some(tls) = tls else {
+                        return serve_connection(task_environment, stream, slot, router);
+                    };
+                    match timeout(TLS_HANDSHAKE_TIMEOUT, tls.accept_client(Box::new(stream))).await
+                    {
+                        Ok(Ok(stream)) => serve_connection(task_environment, stream, slot, router),
+                        Ok(Err(error)) => tracing::debug!(%error, "TLS for HTTP failed"),
+                        Err(_) => {}
+                    }
+                });
             }
             Err(error) => {
                 tracing::warn!(%error, "cannot accept an HTTP connection");
@@ -88,6 +111,7 @@ pub(crate) async fn accept_connections(
 fn serve_connection(
     environment: Environment,
     stream: impl AsyncRead + AsyncWrite + Send + 'static,
+    slot: OwnedSemaphorePermit,
     router: Router,
 ) {
     let mut stream = TimeoutStream::new(stream);
@@ -104,7 +128,10 @@ fn serve_connection(
         .header_read_timeout(HEADER_TIMEOUT)
         .max_buf_size(MAX_BUFFER_SIZE)
         .serve_connection(TokioIo::new(stream), service)
-        .map(|result| drop(result.inspect_err(|error| tracing::debug!(%error, "HTTP failed"))));
+        .map(move |result| {
+            drop(slot);
+            drop(result.inspect_err(|error| tracing::debug!(%error, "HTTP failed")));
+        });
     drive_connection(environment, connection_use, connection.boxed());
 }
 

@@ -43,11 +43,12 @@ pub async fn serve_http(
     environment: Environment,
     config: NodeConfig,
     listener: TcpListener,
+    tls: Option<forklog_security::NodeTls>,
     node: SharedNode,
 ) -> Infallible {
     let server = Arc::new(Server {
         environment: environment.clone(),
-        node: node.clone(),
+        node,
         budgets: Budgets::new(config.memory_limit_mb),
         is_loopback: listener.local_addr().is_ok_and(|address| address.ip().is_loopback()),
     });
@@ -55,13 +56,13 @@ pub async fn serve_http(
     let router = Router::new()
         .route("/mcp", post(mcp::handle_request).route_layer(from_fn(caller::run_as_fork_work)))
         .merge(api_routes)
-        .route_layer(from_fn_with_state(server, caller::authenticate))
+        .route_layer(from_fn_with_state(server.clone(), caller::authenticate))
         .route("/openapi.json", get(document))
-        .merge(probes::create_routes(node))
+        .merge(probes::create_routes(server, config.is_authentication_required()))
         .fallback(error::refuse_path)
         .method_not_allowed_fallback(error::refuse_method)
         .layer(map_response(add_security_headers));
-    connection::accept_connections(environment, listener, router).await
+    connection::accept_connections(environment, listener, tls, config.max_connections, router).await
 }
 
 /// Records are users' text, which a browser must never take for a page.

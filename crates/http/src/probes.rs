@@ -1,19 +1,31 @@
-//! Liveness, readiness and metrics. They need no credential, and never run on the fork pool.
+//! Liveness, readiness and metrics. They never run on the fork pool. Only metrics need a credential,
+//! where clients must authenticate.
+
+use std::sync::Arc;
 
 use axum::Router;
-use axum::extract::{Request, State};
+use axum::extract::{Extension, Request, State};
 use axum::http::{StatusCode, header};
-use axum::middleware::map_request;
-use axum::response::IntoResponse;
+use axum::middleware::{Next, from_fn, from_fn_with_state, map_request};
+use axum::response::{IntoResponse, Response};
 use axum::routing::get;
+use forklog_api::{AdminError, AdminErrorKind};
 use forklog_server::NodeHandle;
 
+use crate::caller::{Caller, authenticate};
 use crate::connection::{ConnectionUse, WorkClass};
-use crate::{SharedNode, process_metrics};
+use crate::error::ApiResult;
+use crate::{Server, SharedNode, process_metrics};
 
 const OPENMETRICS_CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
-pub(crate) fn create_routes(node: SharedNode) -> Router {
+pub(crate) fn create_routes(server: Arc<Server>, is_authentication_required: bool) -> Router {
+    let mut metrics = get(encode_metrics);
+    if is_authentication_required {
+        metrics = metrics
+            .route_layer(from_fn(refuse_agent))
+            .route_layer(from_fn_with_state(server.clone(), authenticate));
+    }
     let keep_off_fork_pool = async |request: Request| {
         ConnectionUse::from_request(&request).record_use(WorkClass::Production);
         request
@@ -21,9 +33,21 @@ pub(crate) fn create_routes(node: SharedNode) -> Router {
     Router::new()
         .route("/healthz", get(async || "ok\n"))
         .route("/readyz", get(check_readiness))
-        .route("/metrics", get(encode_metrics))
+        .route("/metrics", metrics)
         .route_layer(map_request(keep_off_fork_pool))
-        .with_state(node)
+        .with_state(server.node.clone())
+}
+
+async fn refuse_agent(
+    Extension(caller): Extension<Caller>,
+    request: Request,
+    next: Next,
+) -> ApiResult<Response> {
+    if caller.principal.is_agent() {
+        let message = "the metrics take a service or an administrator";
+        return Err(AdminError::new(AdminErrorKind::Forbidden, message).into());
+    }
+    Ok(next.run(request).await)
 }
 
 async fn check_readiness(State(node): State<SharedNode>) -> (StatusCode, String) {

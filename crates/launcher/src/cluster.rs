@@ -8,13 +8,15 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, bail, ensure};
 use forklog_api::{ClusterFile, ClusterFileNode};
 use rustix::process::Signal;
+use ureq::tls::{Certificate, TlsConfig};
 
 use crate::directory::ClusterDirectory;
 use crate::options::PORTS_PER_NODE;
 use crate::process::NodeProcess;
-use crate::{ClusterOptions, PortRange};
+use crate::{ClusterOptions, PortRange, SecurityFiles};
 
 const MAX_NODE_COUNT: u16 = 1000;
+const CERTIFICATE_VALIDITY_DAYS: u32 = 825;
 const POLL_INTERVAL: Duration = Duration::from_millis(25);
 const HTTP_TIMEOUT: Duration = Duration::from_secs(3);
 /// How long a node has between SIGTERM and SIGKILL.
@@ -72,9 +74,22 @@ impl LocalCluster {
             Some(binary) => std::path::absolute(binary)?,
             None => std::env::current_exe().context("cannot find the current executable")?,
         };
-        let shared_config = options.resolve_shared_config()?;
+        let mut shared_config = options.resolve_shared_config()?;
         let directory = ClusterDirectory::open(&options.directory, node_count)?;
         let ports = PortRange::select(&options.ports, node_count * PORTS_PER_NODE)?;
+
+        let security_path = directory.path.join("security");
+        let is_secure = options.is_secure || security_path.exists();
+        let security = is_secure.then(|| SecurityFiles::open(&security_path)).transpose()?;
+        if let Some(security) = &security {
+            let hosts = ["127.0.0.1", "localhost"].map(String::from);
+            security.issue_node_files(
+                "local",
+                &hosts,
+                CERTIFICATE_VALIDITY_DAYS,
+                &mut shared_config,
+            )?;
+        }
 
         let mut nodes = Vec::new();
         for config in options.create_node_configs(&shared_config, &directory.path, ports.base_port)
@@ -93,7 +108,12 @@ impl LocalCluster {
         let addresses: Vec<_> = nodes.iter().map(|node| node.kafka_address.as_str()).collect();
         let mut cluster = Self {
             processes: nodes.iter().map(|_| None).collect(),
-            description: ClusterFile { bootstrap_servers: addresses.join(","), nodes },
+            description: ClusterFile {
+                bootstrap_servers: addresses.join(","),
+                nodes,
+                ca_file: shared_config.tls_ca_file,
+                admin_token_file: security.as_ref().map(SecurityFiles::get_admin_token_path),
+            },
             ready_timeout: options.ready_timeout,
             directory,
             _ports: ports,
@@ -147,7 +167,9 @@ impl LocalCluster {
                 return self.directory.write_cluster_file(&self.description);
             };
             let is_running = self.processes[index].is_some();
-            match is_running.then(|| fetch_http(&node.http_address, "/readyz")) {
+            match is_running.then(|| {
+                send_get_request(&node.http_address, "/readyz", self.description.ca_file.as_deref())
+            }) {
                 None | Some(Ok(_)) => index += 1,
                 Some(Err(error)) if Instant::now() >= deadline => bail!(
                     "node {} is not ready after {:?}: {error:#}; see {}",
@@ -229,7 +251,20 @@ impl Drop for LocalCluster {
 
 /// Returns the body of a successful GET request, such as for `/metrics`, to a node.
 pub fn fetch_http(http_address: &str, path: &str) -> anyhow::Result<String> {
-    let request = ureq::get(format!("http://{http_address}{path}")).config();
+    send_get_request(http_address, path, None)
+}
+
+fn send_get_request(
+    http_address: &str,
+    path: &str,
+    ca_file: Option<&Path>,
+) -> anyhow::Result<String> {
+    let scheme = if ca_file.is_some() { "https" } else { "http" };
+    let mut request = ureq::get(format!("{scheme}://{http_address}{path}")).config();
+    if let Some(ca_file) = ca_file {
+        let authority = Certificate::from_pem(&std::fs::read(ca_file)?)?;
+        request = request.tls_config(TlsConfig::builder().root_certs([authority].into()).build());
+    }
     let request =
         request.proxy(None).http_status_as_error(false).timeout_global(Some(HTTP_TIMEOUT));
     let mut response = request.build().call()?;

@@ -19,9 +19,11 @@ mod directory;
 mod options;
 mod ports;
 mod process;
+mod security_files;
 
 pub use cluster::{LocalCluster, NodeExit, fetch_http};
 pub use directory::read_node_count;
 pub use options::{ClusterOptions, NodeCustomizer};
 pub use ports::{PortRange, PortSelection};
 pub use rustix::process::Signal;
+pub use security_files::SecurityFiles;

@@ -29,6 +29,8 @@ pub struct ClusterOptions {
     /// Changes each node's configuration last, for example to route its peers through a proxy.
     pub customize_node: Option<NodeCustomizer>,
     pub ready_timeout: Duration,
+    /// Requires TLS and authentication, with files in `security/`. A directory that has them stays so.
+    pub is_secure: bool,
 }
 
 impl ClusterOptions {
@@ -41,6 +43,7 @@ impl ClusterOptions {
             binary: None,
             settings: Vec::new(),
             customize_node: None,
+            is_secure: false,
             ready_timeout: Duration::from_secs(120 + 2 * u64::from(node_count)),
         }
     }

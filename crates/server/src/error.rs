@@ -116,15 +116,20 @@ impl From<AppendError> for RequestError {
 impl From<CatalogError> for RequestError {
     fn from(error: CatalogError) -> Self {
         let code = match error {
-            CatalogError::AlreadyExists | CatalogError::BeingDeleted => {
-                ResponseError::TopicAlreadyExists
-            }
-            CatalogError::NotFound | CatalogError::ParentNotFound => {
-                ResponseError::UnknownTopicOrPartition
-            }
+            CatalogError::AlreadyExists
+            | CatalogError::BeingDeleted
+            | CatalogError::BranchExists
+            | CatalogError::UserExists => ResponseError::TopicAlreadyExists,
+            CatalogError::NotFound
+            | CatalogError::ParentNotFound
+            | CatalogError::BranchNotFound
+            | CatalogError::UserNotFound => ResponseError::UnknownTopicOrPartition,
             CatalogError::BelowStart { .. } => ResponseError::InvalidConfig,
             CatalogError::PartitionCountNotHigher { .. } => ResponseError::InvalidPartitions,
             CatalogError::Topology(_) => ResponseError::PolicyViolation,
+            CatalogError::LimitExceeded(_) | CatalogError::UserChanged => {
+                ResponseError::PolicyViolation
+            }
             CatalogError::Conflict => ResponseError::NotLeaderOrFollower,
         };
         Self::new(code, error)

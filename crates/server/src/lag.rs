@@ -15,7 +15,7 @@ use tokio::time::sleep;
 use crate::controller::TopicKey;
 use crate::error::{RequestError, Result};
 use crate::forks::{Access, PointRequest, Target, query_points};
-use crate::kafka::{find_group_shard, get_namespace};
+use crate::kafka::find_group_shard;
 use crate::node::{Node, TrafficClass};
 use crate::security::Principal;
 use crate::shards::{ShardMachine, ShardRequest};
@@ -66,7 +66,8 @@ pub(crate) async fn get_group_lag(
     principal: &Principal,
     group_id: String,
 ) -> Result<Vec<PartitionLag>> {
-    let key = GroupKey { namespace: get_namespace(principal), group_id };
+    principal.authorize_group(&group_id)?;
+    let key = GroupKey { namespace: principal.get_group_namespace(), group_id };
     let shard_id = find_group_shard(node, &key)
         .ok_or_else(|| RequestError::not_leader("the cluster has not formed"))?;
     let request = ShardRequest::GetGroupOffsets { shard_id, key };

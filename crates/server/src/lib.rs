@@ -2,6 +2,7 @@
 //! protocol. All of its I/O goes through [`forklog_env::Environment`].
 
 mod admin;
+mod branches;
 mod cluster;
 mod controller;
 mod error;
@@ -19,5 +20,5 @@ mod shards;
 mod startup;
 mod topics;
 
-pub use security::Principal;
+pub use security::{Principal, load_tls};
 pub use startup::{NodeHandle, start_node};

@@ -68,6 +68,7 @@ pub(crate) struct Node {
     pub memory: Memory,
     pub promotions: crate::promotion::PromotionResources,
     pub follower_relay: FollowerRelay,
+    pub security: crate::security::Security,
     pub metrics: Metrics,
 }
 

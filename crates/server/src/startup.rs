@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context, anyhow};
 use arc_swap::ArcSwap;
-use forklog_api::{AdminError, AdminErrorKind, AdminRequest, AdminResponse, NodeConfig};
+use forklog_api::{AdminError, AdminRequest, AdminResponse, NodeConfig};
 use forklog_env::{Environment, Listener, Pool, Stream};
 use forklog_isolation::ProbeSchedule;
 use forklog_replication::{Channel, Dialer, Host, HostOptions};
@@ -21,6 +21,7 @@ use crate::membership::{self, Membership};
 use crate::memory::{self, MIB, Memory, MemoryBudget};
 use crate::metrics::Metrics;
 use crate::node::Node;
+use crate::security::Security;
 use crate::shards::{self, ShardFiles};
 use crate::{admin, kafka};
 
@@ -35,6 +36,7 @@ pub async fn start_node(
     config: NodeConfig,
 ) -> anyhow::Result<NodeHandle> {
     config.validate().map_err(|message| anyhow!(message))?;
+    let (security, security_tasks) = Security::open(&config)?;
     let data_directory = config.data_dir.display();
     environment.disk.create_directory(&config.data_dir).await.context("cannot create data_dir")?;
     let directory_lock =
@@ -56,9 +58,10 @@ pub async fn start_node(
     let kafka_listener = listen("kafka_address", &config.kafka_address).await?;
     let peer_listener = listen("peer_address", &config.peer_address).await?;
     cluster::check_directory_owner(&environment, &config).await?;
-    let node = open_node(environment.clone(), config.clone())
+    let node = open_node(environment.clone(), config.clone(), security)
         .await
         .with_context(|| format!("cannot open the data directory {data_directory}"))?;
+    security_tasks.spawn_tasks(&node);
 
     let peer_node = node.clone();
     let accept_peer = move |stream, _| cluster::serve_peer(&peer_node, stream);
@@ -72,9 +75,14 @@ pub async fn start_node(
     Ok(NodeHandle(node))
 }
 
-async fn open_node(environment: Environment, config: NodeConfig) -> io::Result<Arc<Node>> {
+async fn open_node(
+    environment: Environment,
+    config: NodeConfig,
+    security: Security,
+) -> io::Result<Arc<Node>> {
     let budget = MemoryBudget::new(&config);
     let dialer = Dialer {
+        tls: security.tls.clone(),
         environment: environment.clone(),
         cluster_id: config.cluster_id.clone(),
         node_id: config.node_id,
@@ -162,6 +170,7 @@ async fn open_node(environment: Environment, config: NodeConfig) -> io::Result<A
         controller: OnceLock::new(),
         membership: Membership::new(controller_options, sync_monitor),
         resolver,
+        security,
     });
     controller::restore_controller(&node).await?;
     cluster::spawn_tasks(&node);
@@ -215,12 +224,7 @@ impl NodeHandle {
         bearer_token: Option<&str>,
         client_name: &str,
     ) -> Result<Principal, AdminError> {
-        match bearer_token {
-            Some(_) => {
-                Err(AdminError::new(AdminErrorKind::Unauthenticated, "the token is unknown"))
-            }
-            None => Ok(Principal::from_client_id(client_name)),
-        }
+        Ok(self.0.authenticate_token(bearer_token, client_name).await?)
     }
 
     /// Whether an append to `name`, or an unfiltered read of it, is in the production class.

@@ -18,6 +18,7 @@ use crate::controller::{TopicKey, commit_command};
 use crate::error::{RequestError, Result};
 use crate::forks::{Access, Principal, Target};
 use crate::node::{Node, TrafficClass};
+use crate::security::AuditedAction;
 
 const MAX_NAME_LENGTH: usize = 249;
 const MAX_PARTITION_COUNT: u32 = 100_000;
@@ -48,6 +49,11 @@ pub(crate) fn check_name(name: &str) -> Result<()> {
         return Err(RequestError::new(ResponseError::InvalidTopicException, message));
     }
     Ok(())
+}
+
+/// Also accepts `BRANCH:TOPIC`, which names an existing fork but never a new one.
+pub(crate) fn check_reference(name: &str) -> Result<()> {
+    name.splitn(2, forklog_api::BRANCH_SEPARATOR).try_for_each(check_name)
 }
 
 pub(crate) fn parse_integer(name: &str, value: &str, minimum: i64) -> Result<i64> {
@@ -127,7 +133,7 @@ fn check_partition_count(partition_count: u32) -> Result<()> {
     Ok(())
 }
 
-async fn change_map(node: &Arc<Node>, command: CatalogCommand) -> Result<TopicId> {
+pub(crate) async fn change_map(node: &Arc<Node>, command: CatalogCommand) -> Result<TopicId> {
     let committed = commit_command(node, TrafficClass::Production, command).await?;
     wait_for_map_everywhere(node, committed.map_version).await;
     Ok(committed.result?)
@@ -142,24 +148,35 @@ pub(crate) async fn create_topic(
     configs: &BTreeMap<String, String>,
     is_dry_run: bool,
 ) -> Result<TopicId> {
-    principal.authorize_topic(Access::Manage, name)?;
+    if principal.get_branch().is_none() {
+        principal.authorize_topic(Access::Manage, name)?;
+    }
     check_partition_count(partition_count)?;
     let mut config = TopicConfig::default();
     configs.iter().try_for_each(|(name, value)| set_config(&mut config, name, Some(value)))?;
     if is_dry_run {
         return Ok(0);
     }
-    let highest_term = node.gossip.get_view().get_highest_term();
-    change_map(
-        node,
-        CatalogCommand::CreateTopic {
-            name: name.to_owned(),
+    if principal.get_branch().is_some() {
+        return crate::branches::create_private_topic(
+            node,
+            principal,
+            name,
             partition_count,
-            config,
-            highest_term,
-        },
-    )
-    .await
+            config.requires_idempotence,
+        )
+        .await;
+    }
+    let highest_term = node.gossip.get_view().get_highest_term();
+    let action = AuditedAction::new("topic.create", name)
+        .with_detail(format!("partitions={partition_count}"));
+    let command = CatalogCommand::CreateTopic {
+        name: name.to_owned(),
+        partition_count,
+        config,
+        highest_term,
+    };
+    change_map(node, node.audit_command(principal, action, command)).await
 }
 
 /// With `is_incremental`, configs that are not named keep their values.
@@ -180,7 +197,9 @@ pub(crate) async fn alter_topic(
     changes.iter().try_for_each(|(name, value)| set_config(&mut config, name, *value))?;
     if !is_dry_run {
         let (topic_id, expected) = (topic.placement.root_id, topic.config.clone());
-        change_map(node, CatalogCommand::AlterTopic { topic_id, expected, config }).await?;
+        let action = AuditedAction::new("topic.alter", name).with_detail(format!("{config:?}"));
+        let command = CatalogCommand::AlterTopic { topic_id, expected, config };
+        change_map(node, node.audit_command(principal, action, command)).await?;
     }
     Ok(())
 }
@@ -205,7 +224,10 @@ pub(crate) async fn add_partitions(
         return Err(CatalogError::PartitionCountNotHigher { current_count, partition_count }.into());
     }
     if !is_dry_run {
-        change_map(node, CatalogCommand::AddPartitions { topic_id, partition_count }).await?;
+        let action = AuditedAction::new("topic.alter", name)
+            .with_detail(format!("partitions={partition_count}"));
+        let command = CatalogCommand::AddPartitions { topic_id, partition_count };
+        change_map(node, node.audit_command(principal, action, command)).await?;
     }
     Ok(())
 }
@@ -221,6 +243,9 @@ pub(crate) async fn drop_topic_or_fork(
         name: target.get_name().to_owned(),
         expected_id: Some(target.get_id()),
     };
+    let action = if target.is_fork() { "fork.drop" } else { "topic.drop" };
+    let command =
+        node.audit_command(principal, AuditedAction::new(action, target.get_name()), command);
     if target.is_fork() {
         commit_command(node, TrafficClass::Fork, command).await?.result?;
         return Ok(target);

@@ -56,6 +56,7 @@ impl Cluster {
                 data_dir: "/data".into(),
                 kafka_address: format!("{}:{KAFKA_PORT}", host.get_name()),
                 peer_address,
+                insecure: true,
                 initial_nodes: if is_initial { initial_nodes.to_vec() } else { Vec::new() },
                 seed_addresses: seed_addresses.clone(),
                 rack: node_id.checked_rem(settings.rack_count).map(|rack| format!("rack-{rack}")),

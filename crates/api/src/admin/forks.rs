@@ -51,6 +51,8 @@ pub struct ForkSummary {
     /// The principal that created the fork.
     pub owner: String,
     pub mode: ForkMode,
+    /// The users who can reach the fork like its owner.
+    pub shared_with: Vec<String>,
     /// 1 for a fork of a topic.
     pub depth: u32,
     pub partition_count: u32,

@@ -1,6 +1,7 @@
 //! One connection to one broker.
 
 mod attempts;
+mod security;
 mod transport;
 
 use std::sync::Arc;
@@ -14,6 +15,7 @@ use forklog_kafka::protocol::protocol::{Decodable, HeaderVersion, Request, Versi
 
 pub(crate) use attempts::build_produce_request;
 pub use attempts::{FetchOptions, FetchedRecords, ListedOffset, OffsetQuery, ProducerIdentity};
+use security::open_stream;
 use transport::RequestKind;
 pub(crate) use transport::Transport;
 
@@ -33,7 +35,7 @@ pub struct Connection {
 }
 
 impl Connection {
-    /// Connects to `address` and negotiates API versions.
+    /// Connects to `address`, negotiates API versions and authenticates.
     pub async fn open(
         environment: &Environment,
         address: &str,
@@ -41,16 +43,24 @@ impl Connection {
     ) -> Result<Self> {
         let timeout = config.connect_timeout;
         let connect = async {
-            let stream =
-                environment.network.connect(address).await.map_err(|error| error.to_string())?;
+            let stream = open_stream(environment, address, &config).await.map_err(|error| {
+                ClientError::Unreachable { address: address.into(), reason: error.to_string() }
+            })?;
             let transport = Arc::new(Transport::start(environment, stream, address, &config));
             let connection = Self { transport, config, broker_versions: Arc::default() };
-            connection.negotiate_versions().await.map_err(|error| error.to_string())
+            let connection = connection.negotiate_versions().await?;
+            connection.authenticate().await.map(|()| connection)
         };
-        tokio::time::timeout(timeout, connect)
-            .await
-            .unwrap_or_else(|_| Err(format!("no connection within {timeout:?}")))
-            .map_err(|reason| ClientError::Unreachable { address: address.into(), reason })
+        let reason = match tokio::time::timeout(timeout, connect).await {
+            Ok(Err(
+                error @ (ClientError::Disconnected { .. }
+                | ClientError::TimedOut { .. }
+                | ClientError::MalformedResponse(_)),
+            )) => error.to_string(),
+            Ok(result) => return result,
+            Err(_) => format!("no connection within {timeout:?}"),
+        };
+        Err(ClientError::Unreachable { address: address.into(), reason })
     }
 
     async fn negotiate_versions(mut self) -> Result<Self> {

@@ -149,6 +149,8 @@ pub async fn measure(
             .collect();
         let fork = NewFork {
             expected_partition_count: None,
+            max_live_forks: None,
+            branch_id: None,
             name: format!("what-if-{index:016x}"),
             parent_id,
             owner: format!("agent-{}", index % 3000),

@@ -7,6 +7,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::Catalog;
+use super::audit::AuditPageKey;
 use super::baselines::{BaselineKey, get_columns_mut};
 use crate::changes::ChangeList;
 use crate::fork::ForkDescriptor;
@@ -21,8 +22,11 @@ pub(super) enum Key {
     /// Apart from the descriptor, so that a renewal does not write that again.
     Lease(TopicId),
     Baseline(BaselineKey),
+    Branch(TopicId),
     /// The descriptor without its baselines, and their IDs.
     Fork(TopicId),
+    TailUsage(TopicId),
+    AuditPage(AuditPageKey),
 }
 
 fn encode_fork(descriptor: &ForkDescriptor) -> Bytes {
@@ -41,7 +45,16 @@ impl Catalog {
                 Key::Map => Some(encode(&self.map)),
                 Key::StartOffsets(topic_id) => self.start_offsets.get(topic_id).map(encode),
                 Key::EpochFloor(bucket) => self.epoch_floors.get(bucket).map(encode),
-                Key::Lease(fork_id) => self.forks.get(fork_id).map(|fork| encode(&fork.lease)),
+                Key::Lease(id) => {
+                    let fork_lease = self.forks.get(id).map(|fork| &fork.lease);
+                    fork_lease.or_else(|| Some(&self.branches.get(id)?.lease)).map(encode)
+                }
+                Key::Branch(id) => self
+                    .branches
+                    .get(id)
+                    .map(|entry| encode(&(&entry.branch, &entry.copied_offsets))),
+                Key::TailUsage(id) => self.forks.get(id).map(|fork| encode(&fork.tail_usage)),
+                Key::AuditPage(key) => self.audit_pages.get(key).map(encode),
                 Key::Baseline(key) => self.baselines.get(key).map(|(baseline, _)| encode(baseline)),
                 Key::Fork(fork_id) => {
                     self.forks.get(fork_id).map(|fork| encode_fork(&fork.descriptor))
@@ -53,7 +66,7 @@ impl Catalog {
     }
 
     pub fn restore(entries: BTreeMap<Bytes, Bytes>) -> io::Result<Self> {
-        // A key starts with its variant's index, so leases and baselines come before forks.
+        // A key starts with its variant's index, so leases, baselines and branches come before forks.
         let (mut catalog, mut leases) = (Self::default(), BTreeMap::new());
         for (key, value) in entries {
             match decode(&key)? {
@@ -65,6 +78,15 @@ impl Catalog {
                 Key::EpochFloor(bucket) => catalog.epoch_floors.extend([(bucket, decode(&value)?)]),
                 Key::Lease(fork_id) => leases.extend([(fork_id, decode(&value)?)]),
                 Key::Baseline(key) => catalog.baselines.extend([(key, (decode(&value)?, 0))]),
+                Key::Branch(id) => {
+                    let (branch, copied_offsets) = decode(&value)?;
+                    let lease = leases.remove(&id).ok_or_else(|| {
+                        io::Error::other(format!("the checkpoint lacks the lease of branch {id}"))
+                    })?;
+                    catalog.insert_branch(branch, copied_offsets, lease);
+                }
+                Key::TailUsage(fork_id) => catalog.charge_tails(fork_id, decode(&value)?),
+                Key::AuditPage(key) => catalog.audit_pages.extend([(key, decode(&value)?)]),
                 Key::Fork(fork_id) => {
                     let create_error = |part| {
                         io::Error::other(format!("the checkpoint lacks {part} of fork {fork_id}"))
@@ -84,6 +106,7 @@ impl Catalog {
                 }
             }
         }
+        catalog.dirty_keys.clear();
         catalog.invalidation_floor_index = catalog.counters.index;
         catalog.release_index = catalog.counters.index;
         Ok(catalog)

@@ -52,6 +52,8 @@ pub struct ClusterMap {
     topic_ids: BTreeMap<String, TopicId>,
     /// Their names stay reserved until their shards have closed them.
     pub deleted_topics: Vec<Arc<Topic>>,
+    /// By name.
+    pub users: Arc<BTreeMap<String, Arc<super::User>>>,
 }
 
 impl ClusterMap {

@@ -1,8 +1,9 @@
 //! The entries of the controller's Raft log, and their results.
 
+use forklog_api::{AuditEvent, Secret, UserSettings};
 use serde::{Deserialize, Serialize};
 
-use super::{ClusterMap, TopicConfig};
+use super::{ClusterMap, NewBranch, TailUsage, TopicConfig};
 use crate::fork::PrefixTable;
 use crate::membership::{Topology, TopologyCommand, TopologyError};
 use crate::{LogId, TopicId};
@@ -14,6 +15,10 @@ pub struct NewFork {
     /// If present, the fork is refused unless its parent topic still has this many partitions.
     pub expected_partition_count: Option<u32>,
     pub owner: String,
+    /// The quota of `owner`.
+    pub max_live_forks: Option<u64>,
+    /// A fork in a branch has the branch's lease instead of `lease_ms`.
+    pub branch_id: Option<TopicId>,
     pub created_at_ms: i64,
     /// -1 for no expiry.
     pub lease_ms: i64,
@@ -72,7 +77,7 @@ pub enum CatalogCommand {
         starts: Vec<(LogId, i64)>,
     },
     CreateFork(Box<NewFork>),
-    /// Restarts the leases, and changes their length if `lease_ms` is given.
+    /// Restarts the leases of forks or branches, and changes their length if `lease_ms` is given.
     RenewForks {
         fork_ids: Vec<TopicId>,
         lease_ms: Option<i64>,
@@ -80,7 +85,68 @@ pub enum CatalogCommand {
     /// Advances the catalog's clock, and drops the forks whose leases have ended.
     Tick {
         elapsed_ms: u64,
+        /// The wall time, for the audit log.
+        time_ms: i64,
     },
+    ShareFork {
+        fork_id: TopicId,
+        added_users: Vec<String>,
+        removed_users: Vec<String>,
+    },
+    /// Adds to the usage of the forks that still exist.
+    ChargeTails(Vec<(TopicId, TailUsage)>),
+    CreateBranch(Box<NewBranch>),
+    /// Creates a branch's private topic: a fork that inherits nothing. `fork.parent_id` is unused.
+    CreatePrivateTopic {
+        fork: Box<NewFork>,
+        partition_count: u32,
+    },
+    DropBranch {
+        branch_id: TopicId,
+    },
+    CreateUser {
+        settings: UserSettings,
+        password_hash: Secret,
+    },
+    AlterUser {
+        settings: UserSettings,
+        expected_version: Option<u64>,
+    },
+    SetPassword {
+        name: String,
+        password_hash: Secret,
+    },
+    DropUser {
+        name: String,
+    },
+    /// Applies `command`, and appends `event` to the audit log if that succeeds.
+    Audited {
+        event: AuditEvent,
+        command: Box<CatalogCommand>,
+    },
+}
+
+impl CatalogCommand {
+    /// The forks that the command creates.
+    pub fn list_new_forks(&self) -> &[NewFork] {
+        match self {
+            Self::CreateFork(fork) | Self::CreatePrivateTopic { fork, .. } => {
+                std::slice::from_ref(fork)
+            }
+            Self::CreateBranch(branch) => &branch.forks,
+            Self::Audited { command, .. } => command.list_new_forks(),
+            _ => &[],
+        }
+    }
+
+    /// Whether the command can keep data from being deleted for longer.
+    pub fn is_pinning(&self) -> bool {
+        match self {
+            Self::Audited { command, .. } => command.is_pinning(),
+            Self::RenewForks { .. } => true,
+            _ => !self.list_new_forks().is_empty(),
+        }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
@@ -105,7 +171,19 @@ pub enum CatalogError {
     Conflict,
     #[error(transparent)]
     Topology(#[from] TopologyError),
+    #[error("a branch of that name exists")]
+    BranchExists,
+    #[error("no branch has that name")]
+    BranchNotFound,
+    #[error("a user of that name exists")]
+    UserExists,
+    #[error("no user has that name")]
+    UserNotFound,
+    #[error("the user was changed after expected_version")]
+    UserChanged,
+    #[error("{0}")]
+    LimitExceeded(String),
 }
 
-/// The ID of the topic or fork that was created or dropped, and 0 for other commands.
+/// The ID of the topic, fork, branch or user that was created, changed or dropped, and 0 for other commands.
 pub type CatalogResult = Result<TopicId, CatalogError>;

@@ -3,12 +3,13 @@
 use std::ops::Bound;
 use std::sync::Arc;
 
+use forklog_api::AuditEvent;
 use serde::{Deserialize, Serialize};
 
 use super::checkpoint::Key;
-use super::{Catalog, CatalogError, CatalogResult, NewFork};
-use crate::TopicId;
+use super::{Catalog, CatalogError, CatalogResult, NewFork, TailUsage};
 use crate::fork::{ForkDescriptor, PrefixTable};
+use crate::{Placement, TopicId};
 
 /// The most that one tick adds to the clock, so that a pause of the cluster uses up no lease.
 pub const MAX_TICK_MS: u64 = 500;
@@ -28,14 +29,14 @@ pub(super) struct Lease {
 }
 
 impl Lease {
-    fn start(length_ms: i64, clock_ms: u64) -> Self {
+    pub fn start(length_ms: i64, clock_ms: u64) -> Self {
         Self {
             length_ms,
             covered_until_ms: clock_ms + (length_ms.max(0) as u64 / 10).max(MAX_TICK_MS),
         }
     }
 
-    fn get_expiry_ms(&self) -> Option<u64> {
+    pub fn get_expiry_ms(&self) -> Option<u64> {
         Some(
             self.covered_until_ms
                 .saturating_add(self.length_ms.try_into().ok()?)
@@ -46,12 +47,25 @@ impl Lease {
 
 pub struct ForkEntry {
     pub descriptor: Arc<ForkDescriptor>,
+    /// Without expiry for a fork in a branch.
     pub(super) lease: Lease,
+    pub(super) tail_usage: TailUsage,
 }
 
-impl ForkEntry {
-    pub fn get_lease_ms(&self) -> i64 {
-        self.lease.length_ms
+/// What a new fork takes from its parent.
+struct Parent {
+    name: String,
+    root_name: String,
+    depth: u32,
+    placement: Placement,
+    epoch_base: u32,
+    requires_idempotence: Option<bool>,
+}
+
+impl Parent {
+    fn create_empty(placement: Placement) -> Self {
+        let (name, root_name) = Default::default();
+        Self { name, root_name, depth: 0, placement, epoch_base: 0, requires_idempotence: None }
     }
 }
 
@@ -78,24 +92,41 @@ impl Catalog {
         fork_ids.map(|(_, fork_id)| &self.forks[fork_id])
     }
 
-    pub fn iter_forks_of(&self, owner: &str) -> impl Iterator<Item = &ForkEntry> {
-        let keys = (owner.to_owned(), 0)..=(owner.to_owned(), TopicId::MAX);
-        self.owned_forks.range(keys).map(|(_, fork_id)| &self.forks[fork_id])
+    /// The forks that `user_name` owns or that are shared with it, also under an earlier user of that name.
+    pub fn iter_forks_of(&self, user_name: &str) -> impl Iterator<Item = &ForkEntry> + use<'_> {
+        let keys = (user_name.to_owned(), 0)..=(user_name.to_owned(), TopicId::MAX);
+        self.user_forks.range(keys).map(|(_, fork_id)| &self.forks[fork_id])
     }
 
     pub fn has_leases(&self) -> bool {
         !self.expirations.is_empty()
     }
 
-    /// The time until the fork expires if it is not used.
-    pub fn get_remaining_lease_ms(&self, fork: &ForkEntry) -> Option<u64> {
-        Some(fork.lease.get_expiry_ms()?.saturating_sub(self.counters.clock_ms))
+    /// Returns the ID of the fork or branch whose lease keeps `id` alive, and that lease.
+    fn find_lease(&self, id: TopicId) -> Option<(TopicId, Lease)> {
+        match self.forks.get(&id) {
+            Some(fork) => {
+                fork.descriptor.branch_id.map_or(Some((id, fork.lease)), |id| self.find_lease(id))
+            }
+            None => Some((id, self.branches.get(&id)?.lease)),
+        }
+    }
+
+    /// The length of the lease of a fork or branch, or -1 for no expiry.
+    pub fn get_lease_ms(&self, id: TopicId) -> i64 {
+        self.find_lease(id).map_or(-1, |(_, lease)| lease.length_ms)
+    }
+
+    /// The time until the fork or branch expires if it is not used.
+    pub fn get_remaining_lease_ms(&self, id: TopicId) -> Option<u64> {
+        Some(self.find_lease(id)?.1.get_expiry_ms()?.saturating_sub(self.counters.clock_ms))
     }
 
     /// The time for which the fork can be used without a renewal.
-    pub fn get_covered_ms(&self, fork: &ForkEntry) -> Option<u64> {
-        fork.lease.get_expiry_ms()?;
-        Some(fork.lease.covered_until_ms.saturating_sub(self.counters.clock_ms))
+    pub fn get_covered_ms(&self, fork_id: TopicId) -> Option<u64> {
+        let (_, lease) = self.find_lease(fork_id)?;
+        lease.get_expiry_ms()?;
+        Some(lease.covered_until_ms.saturating_sub(self.counters.clock_ms))
     }
 
     /// Best effort, for error messages.
@@ -110,93 +141,134 @@ impl Catalog {
             .then(|| self.invalidations.range(first..).map(|(_, id)| *id).collect())
     }
 
-    pub(super) fn create_fork(&mut self, fork: NewFork) -> CatalogResult {
-        self.check_name_is_free(&fork.name)?;
-        let mut prefixes = fork.prefixes;
+    pub(super) fn create_fork(&mut self, mut fork: NewFork) -> CatalogResult {
+        self.check_new_fork(&fork)?;
         let parent_fork = self.forks.get(&fork.parent_id).map(|entry| &entry.descriptor);
-        let (
-            parent_name,
-            root_name,
-            parent_depth,
-            placement,
-            parent_epoch_base,
-            requires_idempotence,
-        ) = match (parent_fork, self.map.get_topic_by_id(fork.parent_id)) {
+        let parent = match (parent_fork, self.map.get_topic_by_id(fork.parent_id)) {
             // The child reads a part of what its parent pins or holds.
-            (Some(p), _) => {
-                (&p.name, &p.root_name, p.depth, p.placement, p.epoch_base, p.requires_idempotence)
-            }
+            (Some(parent), _) => Parent {
+                name: parent.name.clone(),
+                root_name: parent.root_name.clone(),
+                depth: parent.depth,
+                placement: parent.placement,
+                epoch_base: parent.epoch_base,
+                requires_idempotence: parent.requires_idempotence,
+            },
             (_, Some(topic)) => {
                 // The added partitions can have acknowledged records, which the fork would lack.
                 let partition_count = topic.placement.partition_count;
                 if fork.expected_partition_count.is_some_and(|count| count != partition_count) {
                     return Err(CatalogError::Conflict);
                 }
-                prefixes = apply_start_offsets(prefixes, &self.start_offsets[&fork.parent_id])?;
-                (
-                    &topic.name,
-                    &topic.name,
-                    0,
-                    topic.placement,
-                    topic.epoch_base,
-                    topic.config.requires_idempotence,
-                )
+                fork.prefixes =
+                    apply_start_offsets(fork.prefixes, &self.start_offsets[&fork.parent_id])?;
+                Parent {
+                    name: topic.name.clone(),
+                    root_name: topic.name.clone(),
+                    epoch_base: topic.epoch_base,
+                    requires_idempotence: topic.config.requires_idempotence,
+                    ..Parent::create_empty(topic.placement)
+                }
             }
             (None, None) => return Err(CatalogError::ParentNotFound),
         };
+        Ok(self.add_child(parent, fork))
+    }
+
+    /// Its root is an ID that no topic has, like that of a fork whose topic was deleted.
+    pub(super) fn create_private_topic(
+        &mut self,
+        fork: NewFork,
+        partition_count: u32,
+    ) -> CatalogResult {
+        self.check_new_fork(&fork)?;
+        let placement = self.allocate_placement(partition_count)?;
+        Ok(self.add_child(
+            Parent::create_empty(placement),
+            NewFork { parent_id: placement.root_id, ..fork },
+        ))
+    }
+
+    fn check_new_fork(&self, fork: &NewFork) -> Result<(), CatalogError> {
+        fork.branch_id.map_or(Ok(()), |branch_id| self.check_branch_capacity(branch_id))?;
+        self.check_name_is_free(&fork.name)?;
+        self.check_fork_quota(&fork.owner, fork.max_live_forks)
+    }
+
+    fn add_child(&mut self, parent: Parent, fork: NewFork) -> TopicId {
+        let (placement, lease_ms) =
+            (parent.placement, if fork.branch_id.is_some() { -1 } else { fork.lease_ms });
         let mut descriptor = ForkDescriptor {
-            id: self.counters.last_id + 1,
+            id: self.allocate_id(),
             parent_id: fork.parent_id,
-            parent_name: parent_name.clone(),
-            root_name: root_name.clone(),
+            parent_name: parent.name,
+            root_name: parent.root_name,
             owner: fork.owner,
-            depth: parent_depth + 1,
+            shared_with: Vec::new(),
+            branch_id: fork.branch_id,
+            depth: parent.depth + 1,
             created_at_ms: fork.created_at_ms,
             placement,
-            epoch_base: parent_epoch_base.max(self.get_epoch_base(
+            epoch_base: parent.epoch_base.max(self.get_epoch_base(
                 &fork.name,
                 placement.root_id,
                 fork.highest_term,
             )),
-            requires_idempotence: fork.requires_idempotence.or(requires_idempotence),
             request_digest: fork.request_digest,
+            requires_idempotence: fork.requires_idempotence.or(parent.requires_idempotence),
             configs: fork.configs,
-            prefixes,
+            prefixes: fork.prefixes,
             name: fork.name,
         };
         self.compress_offsets(&mut descriptor);
         let fork_id = descriptor.id;
-        self.counters.last_id = fork_id;
         self.dirty_keys.extend([Key::Fork(fork_id), Key::Lease(fork_id)]);
-        self.insert_fork(descriptor, Lease::start(fork.lease_ms, self.counters.clock_ms));
-        Ok(fork_id)
+        self.insert_fork(descriptor, Lease::start(lease_ms, self.counters.clock_ms));
+        fork_id
     }
 
     pub(super) fn insert_fork(&mut self, descriptor: ForkDescriptor, lease: Lease) {
         self.retain_baselines(&descriptor);
         self.fork_bytes += descriptor.estimate_memory_bytes();
         self.expirations.extend(lease.get_expiry_ms().map(|expiry_ms| (expiry_ms, descriptor.id)));
-        self.owned_forks.insert((descriptor.owner.clone(), descriptor.id));
+        self.add_to_user_index(&descriptor);
+        self.charge_fork(&descriptor.owner);
+        if let Some(branch) = descriptor.branch_id.and_then(|id| self.branches.get_mut(&id)) {
+            branch.fork_ids.insert(descriptor.id);
+        }
         self.fork_ids.insert(descriptor.name.clone(), descriptor.id);
-        self.forks.insert(descriptor.id, ForkEntry { descriptor: Arc::new(descriptor), lease });
+        self.forks.insert(
+            descriptor.id,
+            ForkEntry { descriptor: Arc::new(descriptor), lease, tail_usage: TailUsage::default() },
+        );
     }
 
-    pub(super) fn renew_fork(&mut self, fork_id: TopicId, length_ms: Option<i64>) {
-        let Some(fork) = self.forks.get_mut(&fork_id) else { return };
-        if let Some(expiry_ms) = fork.lease.get_expiry_ms() {
-            self.expirations.remove(&(expiry_ms, fork_id));
+    /// `id` is that of a fork or a branch.
+    pub(super) fn renew_fork(&mut self, id: TopicId, length_ms: Option<i64>) {
+        let Some((id, previous)) = self.find_lease(id) else { return };
+        if let Some(expiry_ms) = previous.get_expiry_ms() {
+            self.expirations.remove(&(expiry_ms, id));
         }
-        fork.lease =
-            Lease::start(length_ms.unwrap_or(fork.lease.length_ms), self.counters.clock_ms);
-        self.expirations.extend(fork.lease.get_expiry_ms().map(|expiry_ms| (expiry_ms, fork_id)));
-        self.dirty_keys.insert(Key::Lease(fork_id));
+        let lease = Lease::start(length_ms.unwrap_or(previous.length_ms), self.counters.clock_ms);
+        self.expirations.extend(lease.get_expiry_ms().map(|expiry_ms| (expiry_ms, id)));
+        self.dirty_keys.insert(Key::Lease(id));
+        let fork_ids = match self.branches.get_mut(&id) {
+            Some(branch) => {
+                branch.lease = lease;
+                branch.fork_ids.iter().copied().collect()
+            }
+            None => {
+                self.forks.get_mut(&id).expect("the lease was found").lease = lease;
+                vec![id]
+            }
+        };
         if length_ms.is_some() {
             // Nodes must not rely on the coverage of the earlier lease.
-            self.invalidate_cached_fork(fork_id);
+            fork_ids.into_iter().for_each(|fork_id| self.invalidate_cached_fork(fork_id));
         }
     }
 
-    fn invalidate_cached_fork(&mut self, fork_id: TopicId) {
+    pub(super) fn invalidate_cached_fork(&mut self, fork_id: TopicId) {
         self.invalidations.push_back((self.counters.index, fork_id));
         if self.invalidations.len() > MAX_INVALIDATIONS {
             self.invalidation_floor_index =
@@ -205,13 +277,18 @@ impl Catalog {
     }
 
     pub(super) fn drop_fork(&mut self, fork_id: TopicId) -> String {
-        let ForkEntry { descriptor, lease } = self.forks.remove(&fork_id).expect("the fork exists");
+        let ForkEntry { descriptor, lease, tail_usage } =
+            self.forks.remove(&fork_id).expect("the fork exists");
         if let Some(expiry_ms) = lease.get_expiry_ms() {
             self.expirations.remove(&(expiry_ms, fork_id));
         }
         self.release_baselines(&descriptor);
         self.fork_bytes -= descriptor.estimate_memory_bytes();
-        self.owned_forks.remove(&(descriptor.owner.clone(), fork_id));
+        self.remove_from_user_index(&descriptor);
+        self.release_fork(fork_id, &descriptor.owner, tail_usage);
+        if let Some(branch) = descriptor.branch_id.and_then(|id| self.branches.get_mut(&id)) {
+            branch.fork_ids.remove(&fork_id);
+        }
         self.raise_epoch_floor(
             &descriptor.name,
             descriptor.placement.root_id,
@@ -223,17 +300,32 @@ impl Catalog {
         self.fork_ids.remove_entry(&descriptor.name).expect("a fork has its name").0
     }
 
-    pub(super) fn advance_clock(&mut self, elapsed_ms: u64) {
+    pub(super) fn advance_clock(&mut self, elapsed_ms: u64, time_ms: i64) {
         self.counters.clock_ms += elapsed_ms.min(MAX_TICK_MS);
         let expired = self
             .expirations
             .iter()
             .take_while(|(expiry_ms, _)| *expiry_ms <= self.counters.clock_ms);
-        for fork_id in expired.take(MAX_EXPIRATIONS_PER_TICK).map(|(_, id)| *id).collect::<Vec<_>>()
-        {
-            let name = self.drop_fork(fork_id);
-            self.recently_expired_names.truncate(MAX_RECENTLY_EXPIRED_NAMES - 1);
-            self.recently_expired_names.push_front(name);
+        for id in expired.take(MAX_EXPIRATIONS_PER_TICK).map(|(_, id)| *id).collect::<Vec<_>>() {
+            let (action, resource) = match self.branches.get(&id) {
+                Some(entry) => {
+                    let name = entry.branch.name.clone();
+                    self.drop_branch(id).expect("the branch exists");
+                    ("branch.expire", name)
+                }
+                None => {
+                    let name = self.drop_fork(id);
+                    self.recently_expired_names.truncate(MAX_RECENTLY_EXPIRED_NAMES - 1);
+                    self.recently_expired_names.push_front(name.clone());
+                    ("fork.expire", name)
+                }
+            };
+            self.append_audit_event(AuditEvent {
+                time_ms,
+                action: action.into(),
+                resource,
+                ..AuditEvent::default()
+            });
         }
     }
 }

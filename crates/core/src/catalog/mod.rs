@@ -1,14 +1,18 @@
 //! The controller's state machine: the cluster's shards, and one namespace of topics and forks with
 //! their leases. Its order decides every race between creation, retention, expiry and drops.
 
+mod audit;
 mod baselines;
+mod branches;
 mod checkpoint;
 mod cluster_map;
 mod command;
 mod forks;
 mod membership;
 mod pins;
+mod quotas;
 mod usage;
+mod users;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -16,12 +20,15 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use self::baselines::Baselines;
+pub use self::branches::{Branch, BranchEntry, CopiedOffsets, MAX_FORKS_PER_BRANCH, NewBranch};
 use self::checkpoint::Key;
 pub use self::cluster_map::{ClusterMap, Topic, TopicConfig};
 pub use self::command::{CatalogCommand, CatalogError, CatalogResult, NewFork};
 pub use self::forks::{ForkEntry, MAX_TICK_MS};
 pub use self::pins::{CatalogSnapshot, PinTable};
+pub use self::quotas::TailUsage;
 pub use self::usage::{ForkBytes, ShardHoldings, measure_forks};
+pub use self::users::{ForkScope, User, UserReference};
 use crate::{LogId, Placement, TopicId};
 
 /// Names that share a bucket share a floor for their leader epochs.
@@ -36,6 +43,8 @@ struct Counters {
     partition_total: u64,
     /// Time during which the controller had a leader. Leases are measured on it.
     clock_ms: u64,
+    /// The sequence of the last audit event.
+    audit_sequence: u64,
 }
 
 #[derive(Default)]
@@ -46,9 +55,14 @@ pub struct Catalog {
     start_offsets: BTreeMap<TopicId, Vec<i64>>,
     forks: BTreeMap<TopicId, ForkEntry>,
     fork_ids: BTreeMap<String, TopicId>,
-    /// (owner, fork)
-    owned_forks: BTreeSet<(String, TopicId)>,
-    /// (expiry on the catalog's clock, fork)
+    /// (its owner or a user that it is shared with, fork)
+    user_forks: BTreeSet<(String, TopicId)>,
+    /// By owner.
+    quota_usages: BTreeMap<String, forklog_api::QuotaUsage>,
+    branches: BTreeMap<TopicId, BranchEntry>,
+    branch_ids: BTreeMap<String, TopicId>,
+    audit_pages: audit::AuditPages,
+    /// (expiry on the catalog's clock, fork or branch)
     expirations: BTreeSet<(u64, TopicId)>,
     /// By bucket of names: the root and the epoch base of the last topic or fork dropped there.
     epoch_floors: BTreeMap<u32, (TopicId, u32)>,
@@ -118,7 +132,31 @@ impl Catalog {
             CatalogCommand::RenewForks { fork_ids, lease_ms } => {
                 fork_ids.into_iter().for_each(|fork_id| self.renew_fork(fork_id, lease_ms));
             }
-            CatalogCommand::Tick { elapsed_ms } => self.advance_clock(elapsed_ms),
+            CatalogCommand::Tick { elapsed_ms, time_ms } => self.advance_clock(elapsed_ms, time_ms),
+            CatalogCommand::ShareFork { fork_id, added_users, removed_users } => {
+                return self.share_fork(fork_id, &added_users, &removed_users);
+            }
+            CatalogCommand::ChargeTails(usages) => {
+                usages.into_iter().for_each(|(fork_id, usage)| self.charge_tails(fork_id, usage));
+            }
+            CatalogCommand::CreateBranch(branch) => return self.create_branch(*branch),
+            CatalogCommand::CreatePrivateTopic { fork, partition_count } => {
+                return self.create_private_topic(*fork, partition_count);
+            }
+            CatalogCommand::DropBranch { branch_id } => return self.drop_branch(branch_id),
+            CatalogCommand::CreateUser { settings, password_hash } => {
+                return self.create_user(settings, password_hash);
+            }
+            CatalogCommand::AlterUser { settings, expected_version } => {
+                return self.alter_user(settings, expected_version);
+            }
+            CatalogCommand::SetPassword { name, password_hash } => {
+                return self.set_password(&name, password_hash);
+            }
+            CatalogCommand::DropUser { name } => return self.drop_user(&name),
+            CatalogCommand::Audited { event, command } => {
+                return self.apply(index, *command).inspect(|_| self.append_audit_event(event));
+            }
         }
         Ok(0)
     }
@@ -136,6 +174,23 @@ impl Catalog {
         let map = Arc::make_mut(&mut self.map);
         map.version = self.counters.index;
         map
+    }
+
+    fn allocate_id(&mut self) -> TopicId {
+        self.counters.last_id += 1;
+        self.counters.last_id
+    }
+
+    /// Allocates a root ID, and spreads its partitions over the shards.
+    fn allocate_placement(&mut self, partition_count: u32) -> Result<Placement, CatalogError> {
+        let shard_count = self.map.topology.active_shard_count;
+        if shard_count == 0 {
+            return Err(CatalogError::Conflict);
+        }
+        let root_id = self.allocate_id();
+        let first_shard_id = (self.counters.partition_total % u64::from(shard_count)) as u32;
+        self.counters.partition_total += u64::from(partition_count);
+        Ok(Placement::new(root_id, partition_count, first_shard_id, shard_count))
     }
 
     pub fn check_name_is_free(&self, name: &str) -> Result<(), CatalogError> {
@@ -176,15 +231,8 @@ impl Catalog {
         highest_term: u32,
     ) -> CatalogResult {
         self.check_name_is_free(&name)?;
-        let shard_count = self.map.topology.active_shard_count;
-        if shard_count == 0 {
-            return Err(CatalogError::Conflict);
-        }
-        self.counters.last_id += 1;
-        let root_id = self.counters.last_id;
-        let first_shard_id = (self.counters.partition_total % u64::from(shard_count)) as u32;
-        self.counters.partition_total += u64::from(partition_count);
-        let placement = Placement::new(root_id, partition_count, first_shard_id, shard_count);
+        let placement = self.allocate_placement(partition_count)?;
+        let root_id = placement.root_id;
         let epoch_base = self.get_epoch_base(&name, root_id, highest_term);
         self.get_map_mut().insert_topic(Topic { name, placement, epoch_base, config });
         self.start_offsets.insert(root_id, vec![0; partition_count as usize]);

@@ -12,7 +12,7 @@ pub use self::merges::{MAX_CONTINUOUS_DEPTH, Merge};
 pub use self::prefix::{Extent, Prefix, PrefixTable};
 use crate::{Placement, TopicId};
 
-/// Everything about a fork that never changes.
+/// A fork, apart from its lease. Only `shared_with` ever changes.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ForkDescriptor {
     pub id: TopicId,
@@ -21,6 +21,8 @@ pub struct ForkDescriptor {
     pub parent_name: String,
     pub root_name: String,
     pub owner: String,
+    pub shared_with: Vec<crate::catalog::UserReference>,
+    pub branch_id: Option<TopicId>,
     pub depth: u32,
     pub created_at_ms: i64,
     pub placement: Placement,

@@ -28,6 +28,8 @@ pub fn build_batch(timestamps: &[i64], stamp: ProducerStamp) -> Bytes {
 
 pub fn describe_fork(name: &str, parent_id: TopicId, rows: &[(u32, Prefix)]) -> NewFork {
     NewFork {
+        max_live_forks: None,
+        branch_id: None,
         name: name.to_owned(),
         parent_id,
         expected_partition_count: None,

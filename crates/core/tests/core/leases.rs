@@ -14,7 +14,7 @@ fn create_with_lease(lease_ms: i64) -> (Cluster, TopicId) {
 
 /// Returns whether the fork still exists.
 fn advance_clock(cluster: &mut Cluster, elapsed_ms: u64) -> bool {
-    cluster.commit(CatalogCommand::Tick { elapsed_ms }).unwrap();
+    cluster.commit(CatalogCommand::Tick { elapsed_ms, time_ms: 0 }).unwrap();
     cluster.restart_catalog();
     cluster.catalog.get_fork("fork").is_some()
 }
@@ -29,7 +29,10 @@ fn lease_never_ends_before_its_length_has_passed_since_the_last_use() {
         let (mut cluster, fork_id) = create_with_lease(10_000);
         for _ in 0..use_count {
             assert!(advance_clock(&mut cluster, 130));
-            if cluster.catalog.get_covered_ms(cluster.catalog.get_fork("fork").unwrap()) == Some(0)
+            if cluster
+                .catalog
+                .get_covered_ms(cluster.catalog.get_fork("fork").unwrap().descriptor.id)
+                == Some(0)
             {
                 let renewal =
                     CatalogCommand::RenewForks { fork_ids: vec![fork_id], lease_ms: None };

@@ -335,7 +335,9 @@ impl Simulation {
                     self.drop_owner(target.id);
                 }
             }
-            184..190 => drop(self.cluster.commit(CatalogCommand::Tick { elapsed_ms: 500 })),
+            184..190 => {
+                drop(self.cluster.commit(CatalogCommand::Tick { elapsed_ms: 500, time_ms: 0 }))
+            }
             190..192 => self.finish_topic_deletions(),
             192 if self.cluster.catalog.get_map().iter_topics().len() < 2 => self.create_topic(),
             193 => self.check_live_reads(),

@@ -32,7 +32,8 @@ impl<B: GroupBackend> Coordinator<B> {
             return ListGroupsResponse::default().with_error_code(error.code());
         };
         let groups = listings.into_iter().flatten().filter(|group| {
-            matches_filter(&request.states_filter, &group.group_state)
+            self.dependencies.backend.can_use_group(&context.principal, &group.group_id)
+                && matches_filter(&request.states_filter, &group.group_state)
                 && matches_filter(&request.types_filter, &group.group_type)
         });
         ListGroupsResponse::default().with_groups(groups.collect())

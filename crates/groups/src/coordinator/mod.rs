@@ -116,6 +116,9 @@ impl<B: GroupBackend> Coordinator<B> {
         if group_id.len() > MAX_IDENTIFIER_BYTES {
             return Err(ResponseError::InvalidGroupId);
         }
+        if !self.dependencies.backend.can_use_group(&context.principal, group_id) {
+            return Err(ResponseError::GroupAuthorizationFailed);
+        }
         let key = GroupKey { namespace: context.namespace.clone(), group_id: group_id.to_owned() };
         let shard_id = self.dependencies.backend.get_shard_id(&key);
         let shard =

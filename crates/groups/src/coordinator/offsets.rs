@@ -166,11 +166,16 @@ impl<B: GroupBackend> Coordinator<B> {
         let topics: Result<Vec<_>, _> =
             self.resolve_topics(context, &names).await.into_iter().collect();
         let topics = requested.clone().into_iter().zip(topics.map_err(|_| CATALOG_ERROR)?);
+        let initial_offsets = self.get_initial_offsets(context, group_id).await?;
         let read = shard.read_store(move |store| {
             let group = store.get_group(&key);
             let offsets = topics.map(|((name, indexes), topic)| {
-                let find_offset =
-                    |index| group?.offsets.get(&require_partition(topic?, index).ok()?);
+                let find_offset = |index| {
+                    let partition = require_partition(topic?, index).ok()?;
+                    group
+                        .and_then(|group| group.offsets.get(&partition))
+                        .or(initial_offsets.get(&partition))
+                };
                 let offsets = (indexes.into_iter())
                     .map(|index| (index, find_offset(index).cloned().unwrap_or(NO_OFFSET)));
                 (name, offsets.collect())
@@ -180,17 +185,34 @@ impl<B: GroupBackend> Coordinator<B> {
         read.await
     }
 
+    async fn get_initial_offsets(
+        &self,
+        context: &RequestContext<B::Principal>,
+        group_id: &str,
+    ) -> KafkaResult<BTreeMap<PartitionId, CommittedOffset>> {
+        let offsets = self.dependencies.backend.get_initial_offsets(&context.principal, group_id);
+        let Ok(Ok(offsets)) = timeout(CATALOG_TIMEOUT, offsets).await else {
+            return Err(CATALOG_ERROR);
+        };
+        Ok(offsets
+            .into_iter()
+            .map(|(partition, offset)| (partition, CommittedOffset { offset, ..NO_OFFSET }))
+            .collect())
+    }
+
     async fn read_all_offsets(
         &self,
         context: &RequestContext<B::Principal>,
         key: GroupKey,
         shard: &Shard<B>,
     ) -> KafkaResult<FetchedOffsets> {
-        let offsets = shard
+        let mut offsets = self.get_initial_offsets(context, &key.group_id).await?;
+        let committed = shard
             .read_store(move |store| store.get_group(&key).map(|group| group.offsets.clone()))
             .await?;
+        offsets.extend(committed.into_iter().flatten());
         let mut offsets_by_topic: BTreeMap<u64, Vec<_>> = BTreeMap::new();
-        for (partition, offset) in offsets.unwrap_or_default() {
+        for (partition, offset) in offsets {
             let topic_offsets = offsets_by_topic.entry(partition.topic_id).or_default();
             topic_offsets.push((partition.index.cast_signed(), offset));
         }

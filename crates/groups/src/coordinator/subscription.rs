@@ -37,7 +37,7 @@ impl ResolvedSubscription {
 }
 
 impl<B: GroupBackend> Coordinator<B> {
-    /// A pattern matches only the names of production topics. With `is_production_only`, other
+    /// A pattern matches only the names of production topics, or of a branch's. With `is_production_only`, other
     /// names are left out too, so that the controller is not needed.
     pub(super) async fn resolve_subscription(
         &self,
@@ -57,6 +57,12 @@ impl<B: GroupBackend> Coordinator<B> {
                 profile.topic_names.contains(name)
                     || pattern.as_ref().is_some_and(|pattern| pattern.is_match(name))
             }));
+        }
+        if let Some(pattern) = &pattern {
+            let branch_topics = backend.list_branch_topics(&context.principal).await;
+            let branch_topics =
+                branch_topics.map_err(|_| ResponseError::CoordinatorLoadInProgress)?;
+            names.extend(branch_topics.into_iter().filter(|name| pattern.is_match(name)));
         }
         let borrowed_names = Vec::from_iter(names.iter().map(String::as_str));
         let resolutions = self.resolve_topics(context, &borrowed_names).await;

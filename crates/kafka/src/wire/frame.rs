@@ -36,6 +36,11 @@ impl FrameReader {
         Self { max_frame_size, unparsed: Bytes::new(), frame_size: None, partial: Vec::new() }
     }
 
+    /// Applies to the frames whose prefix has not been read.
+    pub fn set_max_frame_size(&mut self, max_frame_size: usize) {
+        self.max_frame_size = max_frame_size;
+    }
+
     /// Returns the next frame without its prefix, or `None` if the stream ends between frames.
     /// Cancel-safe.
     pub async fn read_frame(

@@ -27,6 +27,8 @@ pub struct OutputBuffer {
     shared_size: usize,
     /// Largest size of `copied` since it was allocated.
     peak_copied_size: usize,
+    /// The stream may still buffer written bytes, as TLS does.
+    is_flush_pending: bool,
 }
 
 #[derive(Debug)]
@@ -41,8 +43,9 @@ impl OutputBuffer {
         self.copied.len() + self.shared_size
     }
 
+    /// Returns whether [`write_to`](Self::write_to) has nothing to write or to flush.
     pub fn is_empty(&self) -> bool {
-        self.len() == 0
+        self.len() == 0 && !self.is_flush_pending
     }
 
     /// Returns the buffer of copied bytes, for encoders that need a `BytesMut`. The caller may
@@ -105,12 +108,16 @@ impl OutputBuffer {
             }
             self.consume_bytes(byte_count);
         }
+        self.is_flush_pending = false;
         if self.is_empty()
             && (self.peak_copied_size > MAX_IDLE_CAPACITY || self.shared.capacity() > 0)
         {
             *self = Self::default();
         }
-        stream.flush().await
+        self.is_flush_pending = true;
+        stream.flush().await?;
+        self.is_flush_pending = false;
+        Ok(())
     }
 
     fn collect_slices<'a>(&'a self, mut max_size: usize) -> Vec<IoSlice<'a>> {

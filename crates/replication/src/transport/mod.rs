@@ -99,9 +99,23 @@ pub struct Dialer {
     pub node_id: NodeId,
     /// The protocol versions that this node speaks.
     pub versions: VersionRange,
+    pub tls: Option<forklog_security::NodeTls>,
 }
 
 impl Dialer {
+    /// A TLS handshake runs on the background pool, since the caller can be the replication thread.
+    async fn open_stream(&self, address: &str) -> io::Result<Box<dyn Stream>> {
+        let Some(tls) = self.tls.clone() else {
+            return self.environment.network.connect(address).await;
+        };
+        let (network, address) = (self.environment.network.clone(), address.to_owned());
+        let connect = async move { tls.connect_peer(network.connect(&address).await?).await };
+        self.environment
+            .spawn_with_handle(forklog_env::Pool::Background, connect)
+            .await?
+            .move_to_current_pool()
+    }
+
     /// Returns the stream and the greeting with which the peer accepted it.
     async fn connect<T: DeserializeOwned>(
         &self,
@@ -112,7 +126,7 @@ impl Dialer {
         let cluster_id = self.cluster_id.clone();
         let hello = Hello { versions: self.versions, cluster_id, from: self.node_id, to, channel };
         let handshake = async {
-            let mut stream = self.environment.network.connect(address).await?;
+            let mut stream = self.open_stream(address).await?;
             write_frame(&mut stream, &hello).await?;
             let answer: Result<(u32, T), String> = read_handshake(&mut stream).await?;
             let (version, greeting) = answer.map_err(io::Error::other)?;
@@ -159,6 +173,9 @@ pub async fn accept_peer(
     dialer: &Dialer,
     mut stream: Box<dyn Stream>,
 ) -> io::Result<PeerConnection> {
+    if let Some(tls) = &dialer.tls {
+        stream = tokio::time::timeout(HANDSHAKE_TIMEOUT, tls.accept_peer(stream)).await??;
+    }
     let hello: Hello =
         tokio::time::timeout(HANDSHAKE_TIMEOUT, read_handshake(&mut stream)).await??;
     match check_hello(dialer, &hello) {

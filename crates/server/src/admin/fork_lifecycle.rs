@@ -5,8 +5,8 @@ use std::sync::Arc;
 use forklog_api::{CreatedFork, ForkRequest};
 use forklog_kafka::protocol::ResponseError;
 
-use super::{ask_controller, resolve_fork};
-use crate::controller::{ControllerRequest, TopicKey};
+use super::forks::{resolve_fork, summarize_fork};
+use crate::controller::TopicKey;
 use crate::error::{RequestError, Result};
 use crate::forks::{Access, Principal, Target, compute_request_digest};
 use crate::node::Node;
@@ -40,7 +40,7 @@ pub(super) async fn create_fork(
             _ => return Err(error),
         },
     };
-    let summary = ask_controller(node, ControllerRequest::GetForkSummary { fork_id }).await?;
+    let summary = summarize_fork(node, principal, fork_id).await?;
     Ok(CreatedFork { summary, is_new })
 }
 

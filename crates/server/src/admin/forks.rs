@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use forklog_api::{ForkDescription, ForkPage, ForkPartition, ForkSummary, ForkUsage};
+use forklog_api::{ForkDescription, ForkMode, ForkPage, ForkPartition, ForkSummary, ForkUsage};
 use forklog_core::catalog::CatalogCommand;
 use forklog_kafka::protocol::ResponseError;
 
@@ -11,15 +11,59 @@ use crate::controller::{ControllerRequest, commit_command};
 use crate::error::{RequestError, Result};
 use crate::forks::{Access, PointRequest, Principal, Target, check_lease, get_mode, query_points};
 use crate::node::{Node, TrafficClass};
+use crate::security::AuditedAction;
 
 pub(super) async fn list_forks(
     node: &Arc<Node>,
+    principal: &Principal,
     root_topic: Option<String>,
     after_name: Option<String>,
     limit: u32,
 ) -> Result<ForkPage> {
-    let after_name = after_name.unwrap_or_default();
-    ask_controller(node, ControllerRequest::ListForks { root_topic, after_name, limit }).await
+    let after_name = after_name.map(|name| principal.get_stored_name(name)).unwrap_or_default();
+    let request = ControllerRequest::ListForks {
+        scope: principal.get_fork_scope(),
+        root_topic,
+        after_name,
+        limit,
+    };
+    let mut page: ForkPage = ask_controller(node, request).await?;
+    page.forks.iter_mut().for_each(|fork| rename_for_principal(principal, fork));
+    page.next_name = page.next_name.map(|name| principal.strip_branch_name(&name).into());
+    Ok(page)
+}
+
+fn rename_for_principal(principal: &Principal, fork: &mut ForkSummary) {
+    for name in [&mut fork.name, &mut fork.parent_name] {
+        *name = principal.strip_branch_name(name).into();
+    }
+}
+
+pub(crate) async fn summarize_fork(
+    node: &Arc<Node>,
+    principal: &Principal,
+    fork_id: u64,
+) -> Result<ForkSummary> {
+    let mut summary = ask_controller(node, ControllerRequest::GetForkSummary { fork_id }).await?;
+    rename_for_principal(principal, &mut summary);
+    Ok(summary)
+}
+
+/// Measures one fork, or the `limit` largest that the principal can see.
+pub(super) async fn measure_forks(
+    node: &Arc<Node>,
+    principal: &Principal,
+    fork_id: Option<u64>,
+    limit: u32,
+) -> Result<Vec<ForkUsage>> {
+    let request =
+        ControllerRequest::MeasureForks { scope: principal.get_fork_scope(), fork_id, limit };
+    let usages: Vec<ForkUsage> = ask_controller(node, request).await?;
+    let rename = |usage: ForkUsage| ForkUsage {
+        name: principal.strip_branch_name(&usage.name).into(),
+        ..usage
+    };
+    Ok(usages.into_iter().map(rename).collect())
 }
 
 pub(super) async fn renew_fork(
@@ -30,11 +74,14 @@ pub(super) async fn renew_fork(
 ) -> Result<ForkSummary> {
     let fork = resolve_fork(node, principal, name, Access::Manage).await?;
     let Target::Fork { descriptor, .. } = &fork else { unreachable!("the target is a fork") };
-    let (fork_id, mode) = (descriptor.id, get_mode(descriptor));
-    lease_ms.map(|lease_ms| check_lease(&node.config, principal, mode, lease_ms)).transpose()?;
-    let command = CatalogCommand::RenewForks { fork_ids: vec![fork_id], lease_ms };
-    commit_command(node, TrafficClass::Fork, command).await?;
-    ask_controller(node, ControllerRequest::GetForkSummary { fork_id }).await
+    if descriptor.branch_id.is_some() && lease_ms.is_some() {
+        let message =
+            format!("{name} has the lease of its branch, which `forklog branch renew` sets");
+        return Err(RequestError::invalid_config(message));
+    }
+    let action = AuditedAction::new("fork.renew", &descriptor.name);
+    renew_lease(node, principal, action, (descriptor.id, get_mode(descriptor)), lease_ms).await?;
+    summarize_fork(node, principal, descriptor.id).await
 }
 
 pub(crate) async fn resolve_fork(
@@ -83,13 +130,31 @@ pub(super) async fn describe_fork(
             _ => contents.end - prefix.end,
         },
     });
-    let mut usages: Vec<ForkUsage> =
-        ask_controller(node, ControllerRequest::MeasureForks { fork_id: Some(fork_id), limit: 1 })
-            .await?;
+    let mut usages = measure_forks(node, principal, Some(fork_id), 1).await?;
     Ok(ForkDescription {
-        summary: ask_controller(node, ControllerRequest::GetForkSummary { fork_id }).await?,
+        summary: summarize_fork(node, principal, fork_id).await?,
         partitions: partitions.collect(),
         usage: usages.pop().unwrap_or_default(),
         throttle: Default::default(),
     })
+}
+
+/// Restarts the lease of the fork or branch `id`. Only a change of its length is audited.
+pub(crate) async fn renew_lease(
+    node: &Arc<Node>,
+    principal: &Principal,
+    action: AuditedAction<'_>,
+    (id, mode): (u64, ForkMode),
+    lease_ms: Option<i64>,
+) -> Result<()> {
+    let mut command = CatalogCommand::RenewForks { fork_ids: vec![id], lease_ms };
+    if let Some(lease_ms) = lease_ms {
+        check_lease(&node.config, principal, mode, lease_ms)?;
+        command = node.audit_command(
+            principal,
+            action.with_detail(format!("lease_ms={lease_ms}")),
+            command,
+        );
+    }
+    commit_command(node, TrafficClass::Fork, command).await.map(drop)
 }

@@ -7,6 +7,7 @@ mod membership;
 mod problems;
 mod readiness;
 mod topics;
+mod users;
 
 use std::sync::Arc;
 
@@ -16,14 +17,15 @@ use forklog_kafka::protocol::ResponseError;
 use serde::de::DeserializeOwned;
 
 pub(crate) use self::cluster::describe_cluster;
-pub(crate) use self::forks::resolve_fork;
+pub(crate) use self::forks::{renew_lease, resolve_fork};
 pub(crate) use self::readiness::check_readiness;
-use crate::controller::ControllerRequest;
+pub(crate) use self::users::check_patterns;
+use crate::controller::{ControllerRequest, SecurityRequest};
 use crate::error::{RequestError, Result};
 use crate::membership::recover_groups;
 use crate::node::{Node, TrafficClass};
-use crate::records;
 use crate::security::Principal;
+use crate::{branches, records};
 
 impl From<RequestError> for AdminError {
     fn from(error: RequestError) -> Self {
@@ -79,6 +81,13 @@ fn is_open_to_all_roles(request: &AdminRequest) -> bool {
             | AdminRequest::DescribeFork { .. }
             | AdminRequest::GetForkUsage { .. }
             | AdminRequest::RenewFork { .. }
+            | AdminRequest::ShareFork { .. }
+            | AdminRequest::CreateBranch(_)
+            | AdminRequest::ListBranches { .. }
+            | AdminRequest::DescribeBranch { .. }
+            | AdminRequest::RenewBranch { .. }
+            | AdminRequest::DropBranch { .. }
+            | AdminRequest::DescribeUser { .. }
     )
 }
 
@@ -107,9 +116,9 @@ pub(crate) async fn execute(
             let lost_ids = lost_node_ids.into_iter().collect();
             AdminResponse::RecoverCluster(recover_groups(node, lost_ids, accepts_data_loss).await?)
         }
-        AdminRequest::ListTopics { after_name, limit } => {
-            AdminResponse::ListTopics(topics::list_topics(node, principal, after_name, limit))
-        }
+        AdminRequest::ListTopics { after_name, limit } => AdminResponse::ListTopics(
+            topics::list_topics(node, principal, after_name, limit).await?,
+        ),
         AdminRequest::DescribeTopic { name } => {
             AdminResponse::DescribeTopic(topics::describe_topic(node, principal, name).await?)
         }
@@ -143,17 +152,54 @@ pub(crate) async fn execute(
         AdminRequest::GetGroupLag { group_id } => {
             AdminResponse::GetGroupLag(crate::lag::get_group_lag(node, principal, group_id).await?)
         }
-        AdminRequest::ListForks { root_topic, after_name, limit } => {
-            AdminResponse::ListForks(forks::list_forks(node, root_topic, after_name, limit).await?)
-        }
+        AdminRequest::ListForks { root_topic, after_name, limit } => AdminResponse::ListForks(
+            forks::list_forks(node, principal, root_topic, after_name, limit).await?,
+        ),
         AdminRequest::DescribeFork { name } => {
             AdminResponse::DescribeFork(forks::describe_fork(node, principal, &name).await?)
         }
-        AdminRequest::GetForkUsage { limit } => AdminResponse::GetForkUsage(
-            ask_controller(node, ControllerRequest::MeasureForks { fork_id: None, limit }).await?,
-        ),
+        AdminRequest::GetForkUsage { limit } => {
+            AdminResponse::GetForkUsage(forks::measure_forks(node, principal, None, limit).await?)
+        }
         AdminRequest::RenewFork { name, lease_ms } => {
             AdminResponse::RenewFork(forks::renew_fork(node, principal, &name, lease_ms).await?)
         }
+        AdminRequest::ShareFork { name, added_users, removed_users } => AdminResponse::ShareFork(
+            users::share_fork(node, principal, &name, added_users, removed_users).await?,
+        ),
+        AdminRequest::CreateBranch(options) => {
+            AdminResponse::CreateBranch(branches::create_branch(node, principal, options).await?)
+        }
+        AdminRequest::ListBranches { after_name, limit } => AdminResponse::ListBranches(
+            branches::list_branches(node, principal, after_name, limit).await?,
+        ),
+        AdminRequest::DescribeBranch { name } => {
+            AdminResponse::DescribeBranch(branches::describe_branch(node, principal, &name).await?)
+        }
+        AdminRequest::RenewBranch { name, lease_ms } => AdminResponse::RenewBranch(
+            branches::renew_branch(node, principal, &name, lease_ms).await?,
+        ),
+        AdminRequest::DropBranch { name } => {
+            AdminResponse::DropBranch(branches::drop_branch(node, principal, &name).await?)
+        }
+        AdminRequest::CreateUser { settings, password } => AdminResponse::CreateUser(
+            users::create_user(node, principal, settings, password).await?,
+        ),
+        AdminRequest::ListUsers => AdminResponse::ListUsers(users::list_users(node)),
+        AdminRequest::DescribeUser { name } => {
+            AdminResponse::DescribeUser(users::describe_user(node, principal, name).await?)
+        }
+        AdminRequest::AlterUser { settings, expected_version } => AdminResponse::AlterUser(
+            users::alter_user(node, principal, settings, expected_version).await?,
+        ),
+        AdminRequest::ResetPassword { name, password } => AdminResponse::ResetPassword(
+            users::reset_password(node, principal, name, password).await?,
+        ),
+        AdminRequest::DropUser { name } => {
+            AdminResponse::DropUser(users::drop_user(node, principal, name).await?)
+        }
+        AdminRequest::ListAuditEvents { after_sequence, limit } => AdminResponse::ListAuditEvents(
+            node.ask_catalog(SecurityRequest::ListAuditEvents { after_sequence, limit }).await?,
+        ),
     })
 }

@@ -11,28 +11,32 @@ use crate::records::query_offsets;
 
 const MAX_PAGE_SIZE: usize = 10_000;
 
-pub(super) fn list_topics(
-    node: &Node,
+/// A branch's topics are its forks.
+pub(super) async fn list_topics(
+    node: &Arc<Node>,
     principal: &Principal,
     after_name: Option<String>,
     limit: u32,
-) -> TopicPage {
-    let (map, limit) = (node.map.load_full(), (limit as usize).clamp(1, MAX_PAGE_SIZE));
-    let mut topics: Vec<_> = map
-        .iter_topics()
-        .filter(|topic| after_name.as_ref().is_none_or(|name| topic.name > *name))
-        .filter(|&topic| {
-            principal.authorize(Access::Inspect, &Target::Topic(topic.clone())).is_ok()
-        })
-        .collect();
-    topics.sort_unstable_by_key(|topic| &topic.name);
+) -> Result<TopicPage> {
+    let limit = (limit as usize).clamp(1, MAX_PAGE_SIZE);
+    let targets = match principal.get_branch() {
+        Some(_) => node.list_own_forks(principal).await?,
+        None => node.list_visible_topics(principal),
+    };
+    let summarize = |target: &Target| TopicSummary {
+        name: principal.get_visible_name(target).into(),
+        partition_count: target.get_placement().partition_count,
+        retention_ms: match target {
+            Target::Topic(topic) => topic.config.get_retention_ms(),
+            Target::Fork { .. } => None,
+        },
+    };
+    let mut topics: Vec<_> = targets.iter().map(summarize).collect();
+    topics.retain(|topic| after_name.as_ref().is_none_or(|name| topic.name > *name));
+    topics.sort_unstable_by(|left, right| left.name.cmp(&right.name));
     let next_cursor = (topics.len() > limit).then(|| topics[limit - 1].name.clone());
-    let topics = topics.into_iter().take(limit).map(|topic| TopicSummary {
-        name: topic.name.clone(),
-        partition_count: topic.placement.partition_count,
-        retention_ms: topic.config.get_retention_ms(),
-    });
-    TopicPage { topics: topics.collect(), next_cursor }
+    topics.truncate(limit);
+    Ok(TopicPage { topics, next_cursor })
 }
 
 pub(super) async fn describe_topic(

@@ -20,7 +20,7 @@ const MAX_PIN_TABLE_INTERVAL: Duration = Duration::from_secs(10);
 /// About a millisecond of work.
 const PIN_ROWS_BETWEEN_YIELDS: u32 = 50_000;
 
-fn get_controller(node: &Node) -> &Controller {
+pub(super) fn get_controller(node: &Node) -> &Controller {
     node.controller.get().expect("the task runs on voters only")
 }
 
@@ -94,7 +94,9 @@ pub(super) async fn advance_lease_clock(node: Arc<Node>) {
         let elapsed_ms =
             std::mem::replace(&mut last_tick, Instant::now()).elapsed().as_millis() as u64;
         if std::mem::replace(&mut was_counting, is_counting) && is_counting {
-            let result = controller.commit(&node, &CatalogCommand::Tick { elapsed_ms }).await;
+            let time_ms = node.gossip.get_view().clock.get_time_ms();
+            let result =
+                controller.commit(&node, &CatalogCommand::Tick { elapsed_ms, time_ms }).await;
             // Another leader may have counted the time since.
             let current_term =
                 controller.host.get_status().get(&super::GROUP_ID).map(|status| status.term);

@@ -3,6 +3,7 @@
 
 mod duties;
 mod requests;
+mod security;
 
 use std::collections::BTreeMap;
 use std::io;
@@ -22,6 +23,7 @@ use tokio::sync::Semaphore;
 pub(crate) use self::requests::{
     ControllerRequest, Lookup, Pins, Resolution, TopicKey, handle_request,
 };
+pub(crate) use self::security::{GroupOffsets, SecurityRequest};
 use crate::cluster::{Peers, Request};
 use crate::error::{RequestError, Result};
 use crate::membership::{list_peer_addresses, plan_placement};
@@ -98,6 +100,7 @@ pub(crate) struct Controller {
     pub host: Host<CatalogMachine>,
     pin_table: ArcSwapOption<PinTable>,
     fork_proposals: Semaphore,
+    quotas: security::ClusterQuotas,
 }
 
 impl Controller {
@@ -140,7 +143,7 @@ impl Controller {
     }
 
     async fn commit(&self, node: &Node, command: &CatalogCommand) -> Result<Committed> {
-        let is_new_fork = matches!(command, CatalogCommand::CreateFork(_));
+        let is_new_fork = !command.list_new_forks().is_empty();
         let seen_index = match command {
             CatalogCommand::SkipLostEntries { .. } => 0,
             _ => node.gossip.get_view().highest_catalog_index,
@@ -228,10 +231,12 @@ pub(crate) async fn open_controller(node: &Arc<Node>) -> io::Result<&Controller>
         host,
         pin_table: ArcSwapOption::empty(),
         fork_proposals: Semaphore::new(MAX_FORK_PROPOSALS_IN_FLIGHT),
+        quotas: Default::default(),
     });
     node.environment.spawn(Pool::Background, duties::maintain_catalog(node.clone()));
     node.environment.spawn(Pool::Background, duties::advance_lease_clock(node.clone()));
     node.environment.spawn(Pool::Background, duties::maintain_pin_table(node.clone()));
+    node.environment.spawn(Pool::Background, security::maintain_quotas(node.clone()));
     node.environment.spawn(Pool::Background, plan_placement(node.clone()));
     Ok(controller)
 }

@@ -3,9 +3,10 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use either::Either;
 use forklog_api::{ForkPage, ForkSummary, ForkUsage};
 use forklog_core::catalog::{
-    Catalog, CatalogCommand, ForkEntry, ShardHoldings, Topic, measure_forks,
+    Catalog, CatalogCommand, ForkEntry, ForkScope, ShardHoldings, Topic, measure_forks,
 };
 use forklog_core::fork::ForkDescriptor;
 use forklog_core::shard::PinnedRanges;
@@ -31,6 +32,21 @@ pub(crate) enum TopicKey {
     Id(TopicId),
 }
 
+impl TopicKey {
+    /// The error for a key that denotes nothing that the principal can see.
+    pub fn create_missing_error(&self) -> RequestError {
+        match self {
+            Self::Name(name) => RequestError::new(
+                ResponseError::UnknownTopicOrPartition,
+                format!("no topic or fork is named {name}"),
+            ),
+            Self::Id(_) => {
+                RequestError::new(ResponseError::UnknownTopicId, "no topic or fork has that ID")
+            }
+        }
+    }
+}
+
 /// Each variant's comment names the response.
 #[derive(Serialize, Deserialize)]
 pub(crate) enum ControllerRequest {
@@ -43,15 +59,17 @@ pub(crate) enum ControllerRequest {
     /// [`Pins`] of the logs in `shard_id`.
     GetPins { shard_id: ShardId, topic_logs: Vec<LogId>, owner_ids: Vec<TopicId> },
     /// [`ForkPage`]
-    ListForks { root_topic: Option<String>, after_name: String, limit: u32 },
-    /// The fork names.
-    ListForksOf { owner: String },
+    ListForks { scope: ForkScope, root_topic: Option<String>, after_name: String, limit: u32 },
+    /// The IDs of a branch's forks, or else of those of `owner` outside branches, shared ones included.
+    ListForksOf { owner: String, scope: ForkScope },
+    /// See its variants.
+    Security(super::SecurityRequest),
     /// [`ForkSummary`]
     GetForkSummary { fork_id: TopicId },
     /// The number of forks.
     CountForks,
     /// [`ForkUsage`] of the fork, or of the `limit` largest.
-    MeasureForks { fork_id: Option<TopicId>, limit: u32 },
+    MeasureForks { scope: ForkScope, fork_id: Option<TopicId>, limit: u32 },
     /// The checkpoint, from any replica.
     GetSnapshot,
 }
@@ -75,6 +93,7 @@ pub(crate) struct Resolution {
     /// The cached forks that are no longer valid, or `None` for all.
     pub invalidations: Option<Vec<TopicId>>,
     pub lookups: Vec<Lookup>,
+    pub owners_over_quota: crate::security::QuotaViolations,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -124,21 +143,30 @@ pub(crate) async fn handle_request(node: &Arc<Node>, request: ControllerRequest)
                 }
             }))
         }
-        ControllerRequest::ListForks { root_topic, after_name, limit } => {
+        ControllerRequest::ListForks { scope, root_topic, after_name, limit } => {
             let list = move |catalog: &Catalog| {
-                list_forks(catalog, root_topic, &after_name, limit, now_ms)
+                list_forks(catalog, &scope, root_topic, &after_name, limit, now_ms)
             };
             encode(&controller.read_confirmed(node, list).await)
         }
-        ControllerRequest::ListForksOf { owner } => {
+        ControllerRequest::ListForksOf { owner, scope } => {
             let list = move |catalog: &Catalog| {
-                catalog
-                    .iter_forks_of(&owner)
-                    .take(MAX_PAGE_SIZE)
-                    .map(|fork| fork.descriptor.name.clone())
-                    .collect::<Vec<_>>()
+                let forks = match &scope {
+                    ForkScope::Branch(branch_id) => {
+                        Either::Left(catalog.iter_branch_forks(*branch_id))
+                    }
+                    _ => Either::Right(
+                        catalog
+                            .iter_forks_of(&owner)
+                            .filter(|fork| fork.descriptor.branch_id.is_none()),
+                    ),
+                };
+                forks.take(MAX_PAGE_SIZE).map(|fork| fork.descriptor.id).collect::<Vec<_>>()
             };
             encode(&controller.read_confirmed(node, list).await)
+        }
+        ControllerRequest::Security(request) => {
+            super::security::handle_request(node, controller, request).await
         }
         ControllerRequest::GetForkSummary { fork_id } => {
             let summarize = move |catalog: &Catalog| {
@@ -157,8 +185,8 @@ pub(crate) async fn handle_request(node: &Arc<Node>, request: ControllerRequest)
         ControllerRequest::CountForks => {
             encode(&controller.read_confirmed(node, Catalog::get_fork_count).await)
         }
-        ControllerRequest::MeasureForks { fork_id, limit } => {
-            encode(&measure(node, controller, fork_id, limit).await)
+        ControllerRequest::MeasureForks { scope, fork_id, limit } => {
+            encode(&measure(node, controller, scope, fork_id, limit).await)
         }
         ControllerRequest::GetSnapshot => encode(
             &controller
@@ -186,8 +214,9 @@ async fn commit(
     command: CatalogCommand,
     is_fork_work: bool,
 ) -> Result<Committed> {
-    if matches!(command, CatalogCommand::CreateFork(_) | CatalogCommand::RenewForks { .. }) {
+    if command.is_pinning() {
         check_pin_budget(node)?;
+        controller.quotas.admit_creation(node, command.list_new_forks())?;
     }
     if matches!(command, CatalogCommand::CreateFork(_)) {
         let view = node.gossip.get_view();
@@ -206,7 +235,7 @@ fn look_up(catalog: &Catalog, key: &TopicKey) -> Lookup {
         (Some(topic), _) => Lookup::Topic(topic.clone()),
         (_, Some(fork)) => Lookup::Fork {
             descriptor: fork.descriptor.clone(),
-            covered_ms: catalog.get_covered_ms(fork),
+            covered_ms: catalog.get_covered_ms(fork.descriptor.id),
         },
         _ => Lookup::Missing {
             has_expired: matches!(key, TopicKey::Name(name) if catalog.has_recently_expired(name)),
@@ -223,11 +252,13 @@ async fn resolve(
 ) -> Result<Resolution> {
     let keys = Arc::new(keys);
     let read = || {
-        let keys = keys.clone();
+        let (keys, owners_over_quota) =
+            (keys.clone(), controller.quotas.owners_over_quota.load_full());
         controller.read_confirmed(node, move |catalog| Resolution {
             catalog_index: catalog.get_index(),
             invalidations: catalog.list_invalidations_after(validated_index),
             lookups: keys.iter().map(|(key, _)| look_up(catalog, key)).collect(),
+            owners_over_quota,
         })
     };
     let mut resolution = read().await?;
@@ -264,28 +295,44 @@ fn summarize_fork(catalog: &Catalog, entry: &ForkEntry, now_ms: i64) -> ForkSumm
         root_topic: fork.root_name.clone(),
         owner: fork.owner.clone(),
         mode: crate::forks::get_mode(fork),
+        shared_with: fork.shared_with.iter().map(|user| user.name.clone()).collect(),
         depth: fork.depth,
         partition_count: fork.placement.partition_count,
         inherited_partition_count: crate::forks::list_inherited_partitions(fork).len() as u32,
         created_at_ms: fork.created_at_ms,
-        lease_ms: entry.get_lease_ms(),
+        lease_ms: catalog.get_lease_ms(fork.id),
         expires_at_ms: catalog
-            .get_remaining_lease_ms(entry)
+            .get_remaining_lease_ms(fork.id)
             .map(|ms| now_ms.saturating_add_unsigned(ms)),
     }
 }
 
-fn list_forks(
-    catalog: &Catalog,
+fn list_forks<'a>(
+    catalog: &'a Catalog,
+    scope: &ForkScope,
     root_topic: Option<String>,
     after_name: &str,
     limit: u32,
     now_ms: i64,
 ) -> ForkPage {
     let is_selected = |fork: &&ForkEntry| {
-        root_topic.as_ref().is_none_or(|root| *root == fork.descriptor.root_name)
+        scope.contains_fork(&fork.descriptor)
+            && root_topic.as_ref().is_none_or(|root| *root == fork.descriptor.root_name)
     };
-    let mut selected = catalog.iter_forks_after(after_name).filter(is_selected);
+    // A principal's own forks are few among all.
+    let sort_by_name = |mut forks: Vec<&'a ForkEntry>| {
+        forks.retain(|fork| *fork.descriptor.name > *after_name);
+        forks.sort_unstable_by_key(|fork| &fork.descriptor.name);
+        Either::Left(forks.into_iter())
+    };
+    let candidates = match scope {
+        ForkScope::All => Either::Right(catalog.iter_forks_after(after_name)),
+        ForkScope::User(user) => sort_by_name(catalog.iter_forks_of(&user.name).collect()),
+        ForkScope::Branch(branch_id) => {
+            sort_by_name(catalog.iter_branch_forks(*branch_id).collect())
+        }
+    };
+    let mut selected = candidates.filter(is_selected);
     let page = selected.by_ref().take((limit as usize).clamp(1, MAX_PAGE_SIZE));
     let forks: Vec<_> = page.map(|fork| summarize_fork(catalog, fork, now_ms)).collect();
     ForkPage { next_name: selected.next().and(forks.last()).map(|fork| fork.name.clone()), forks }
@@ -294,6 +341,7 @@ fn list_forks(
 async fn measure(
     node: &Arc<Node>,
     controller: &Controller,
+    scope: ForkScope,
     fork_id: Option<TopicId>,
     limit: u32,
 ) -> Result<Vec<ForkUsage>> {
@@ -312,7 +360,7 @@ async fn measure(
         .try_collect()
         .await?;
     let mut usages: Vec<_> = forks.iter().zip(measure_forks(&forks, holdings)).collect();
-    usages.retain(|(fork, _)| fork_id.is_none_or(|id| id == fork.id));
+    usages.retain(|(fork, _)| scope.contains_fork(fork) && fork_id.is_none_or(|id| id == fork.id));
     usages.sort_by_key(|(_, bytes)| {
         std::cmp::Reverse((bytes.exclusive_bytes, bytes.pinned_bytes + bytes.tail_bytes))
     });

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use forklog_api::{FORK_PARENT, ForkMode};
+use forklog_api::{FORK_LEASE_MS, FORK_PARENT, ForkMode};
 use forklog_core::TopicId;
 use forklog_core::catalog::{CatalogCommand, CatalogError, NewFork};
 use forklog_core::fork::{MAX_CONTINUOUS_DEPTH, Prefix, PrefixTable};
@@ -12,10 +12,11 @@ use forklog_kafka::protocol::ResponseError;
 use tokio::time::{Instant, sleep};
 
 use super::options::ForkOptions;
-use super::{Access, PointRequest, Principal, query_points};
+use super::{Access, PointRequest, Principal, Target, query_points};
 use crate::controller::commit_command;
 use crate::error::{RequestError, Result};
 use crate::node::{Node, TrafficClass};
+use crate::security::AuditedAction;
 
 /// A descriptor grows with the partitions in which ancestors have records that the fork reads.
 const MAX_DESCRIPTOR_BYTES: usize = 1 << 20;
@@ -59,6 +60,58 @@ pub(crate) async fn create_fork(
         );
         return Err(RequestError::new(ResponseError::InvalidPartitions, message));
     }
+    if principal.get_branch().is_some() && configs.contains_key(FORK_LEASE_MS) {
+        let message = format!("{FORK_LEASE_MS}: a fork in a branch has the lease of the branch");
+        return Err(RequestError::invalid_config(message));
+    }
+    let name = principal.get_stored_name(name.into());
+    let prepare_command = || async {
+        let fork = prepare_fork(node, principal, name.clone(), &parent, configs).await?;
+        let action = AuditedAction::new("fork.create", &name)
+            .with_detail(format!("parent={}", parent.get_name()));
+        Ok(node.audit_command(principal, action, CatalogCommand::CreateFork(Box::new(fork))))
+    };
+    let fork_id = match is_dry_run {
+        true => prepare_command().await.map(|_| 0)?,
+        false => commit_creation(node, prepare_command).await?,
+    };
+    Ok((fork_id, parent_partition_count))
+}
+
+/// Returns a fork of `principal` with the stored name `name`, without a parent or configs.
+pub(crate) fn create_new_fork(
+    node: &Node,
+    principal: &Principal,
+    name: String,
+    prefixes: PrefixTable,
+) -> NewFork {
+    let (view, owner) = (node.gossip.get_view(), principal.get_owner_name());
+    NewFork {
+        name,
+        parent_id: 0,
+        expected_partition_count: None,
+        owner: owner.into(),
+        max_live_forks: node.get_quotas(owner).live_forks,
+        branch_id: principal.get_branch().map(|branch| branch.id),
+        created_at_ms: view.clock.get_append_time_ms(),
+        lease_ms: -1,
+        requires_idempotence: None,
+        configs: Vec::new(),
+        request_digest: 0,
+        prefixes,
+        highest_term: view.get_highest_term(),
+    }
+}
+
+/// Confirms the fork points that `configs` select in `parent`.
+pub(crate) async fn prepare_fork(
+    node: &Arc<Node>,
+    principal: &Principal,
+    name: String,
+    parent: &Target,
+    configs: &BTreeMap<String, String>,
+) -> Result<NewFork> {
+    let parent_partition_count = parent.get_placement().partition_count;
     let options = ForkOptions::parse(node, principal, configs, parent_partition_count)?;
     let default_point = match options.mode {
         ForkMode::Severed => options.timestamp.map_or(PointRequest::End, PointRequest::Timestamp),
@@ -69,46 +122,41 @@ pub(crate) async fn create_fork(
     };
     let points: Vec<_> =
         options.partitions.iter().map(|partition| (*partition, get_point(partition))).collect();
+    let rows = query_points(node, principal, parent, &points, options.history_ms).await?;
+    check_continuous_depth(&rows)?;
+    let prefixes = PrefixTable::new(&rows);
+    if prefixes.get_heap_size() > MAX_DESCRIPTOR_BYTES {
+        let tail_count: usize =
+            rows.iter().map(|(_, prefix)| prefix.tails.len() + prefix.merges.len()).sum();
+        let message = format!(
+            "the fork would inherit {tail_count} tails of its ancestors, above the limit of {MAX_DESCRIPTOR_BYTES} bytes of metadata; select fewer partitions"
+        );
+        return Err(RequestError::new(ResponseError::PolicyViolation, message));
+    }
+    Ok(NewFork {
+        parent_id: parent.get_id(),
+        expected_partition_count: Some(parent_partition_count),
+        lease_ms: options.lease_ms,
+        requires_idempotence: options.requires_idempotence,
+        configs: options.stored_configs,
+        request_digest: compute_request_digest(principal, configs),
+        ..create_new_fork(node, principal, name, prefixes)
+    })
+}
+
+/// Commits the creation of a fork or branch, and returns its ID.
+pub(crate) async fn commit_creation<F: Future<Output = Result<CatalogCommand>>>(
+    node: &Arc<Node>,
+    prepare_command: impl Fn() -> F,
+) -> Result<TopicId> {
     let deadline = Instant::now() + RETENTION_RACE_TIMEOUT;
     loop {
-        let rows = query_points(node, principal, &parent, &points, options.history_ms).await?;
-        check_continuous_depth(&rows)?;
-        let prefixes = PrefixTable::new(&rows);
-        if prefixes.get_heap_size() > MAX_DESCRIPTOR_BYTES {
-            let tail_count: usize =
-                rows.iter().map(|(_, prefix)| prefix.tails.len() + prefix.merges.len()).sum();
-            let message = format!(
-                "the fork would inherit {tail_count} tails of its ancestors, above the limit of {MAX_DESCRIPTOR_BYTES} bytes of metadata; select fewer partitions"
-            );
-            return Err(RequestError::new(ResponseError::PolicyViolation, message));
-        }
-        if is_dry_run {
-            return Ok((0, parent_partition_count));
-        }
-        let view = node.gossip.get_view().clone();
-        let fork = NewFork {
-            name: name.to_owned(),
-            parent_id: parent.get_id(),
-            expected_partition_count: Some(parent_partition_count),
-            owner: principal.name.to_string(),
-            created_at_ms: view.clock.get_append_time_ms(),
-            lease_ms: options.lease_ms,
-            requires_idempotence: options.requires_idempotence,
-            configs: options.stored_configs.clone(),
-            request_digest: compute_request_digest(principal, configs),
-            prefixes,
-            highest_term: view.get_highest_term(),
-        };
-        match commit_command(node, TrafficClass::Fork, CatalogCommand::CreateFork(Box::new(fork)))
-            .await?
-            .result
-        {
-            Ok(fork_id) => return Ok((fork_id, parent_partition_count)),
+        match commit_command(node, TrafficClass::Fork, prepare_command().await?).await?.result {
             // The next query sees the new start, and refuses an explicit offset with the new range.
             Err(CatalogError::BelowStart { .. }) if Instant::now() < deadline => {
                 sleep(RETENTION_RACE_DELAY).await
             }
-            Err(error) => return Err(error.into()),
+            result => return Ok(result?),
         }
     }
 }

@@ -10,7 +10,9 @@ mod target;
 mod work_pacer;
 
 pub(crate) use self::admission::{ForkAdmission, ResponsePermit, create_pin_budget_error};
-pub(crate) use self::creation::{compute_request_digest, create_fork};
+pub(crate) use self::creation::{
+    commit_creation, compute_request_digest, create_fork, create_new_fork, prepare_fork,
+};
 pub(crate) use self::options::{check_lease, get_mode, list_inherited_partitions};
 pub(crate) use self::points::{
     PointQuery, PointRequest, answer_point_query, query_points, retry_on_target,

@@ -46,7 +46,7 @@ pub(crate) fn check_lease(
         );
         return Err(RequestError::new(ResponseError::PolicyViolation, message));
     }
-    if principal.is_agent() && !(1..=max_lease_ms).contains(&lease_ms) {
+    if principal.role != forklog_api::Role::Admin && !(1..=max_lease_ms).contains(&lease_ms) {
         let message = format!(
             "{FORK_LEASE_MS}={lease_ms} takes an administrator; the maximum is {max_lease_ms}"
         );

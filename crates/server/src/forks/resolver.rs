@@ -9,11 +9,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use forklog_core::TopicId;
+use forklog_core::catalog::ForkScope;
 use forklog_kafka::protocol::ResponseError;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, timeout};
 
-use super::descriptor_cache::DescriptorCache;
+use super::descriptor_cache::{CachedFork, DescriptorCache};
 use super::{Access, Principal, Target};
 use crate::controller::{ControllerRequest, Lookup, Resolution, TopicKey};
 use crate::error::{RequestError, Result};
@@ -26,7 +27,8 @@ const MAX_KEYS_PER_ROUND: usize = 4096;
 
 struct Query {
     key: TopicKey,
-    access: Access,
+    /// The query renews the lease of a fork that is in this scope.
+    use_scope: Option<ForkScope>,
     reply: oneshot::Sender<Result<Target>>,
 }
 
@@ -58,26 +60,41 @@ impl Node {
         key: TopicKey,
         access: Access,
     ) -> impl Future<Output = Result<Target>> + use<> {
-        let (principal, lookup) = (principal.clone(), self.look_up(key, access));
+        let is_id = matches!(key, TopicKey::Id(_));
+        let key = match key {
+            TopicKey::Name(name) => TopicKey::Name(principal.get_stored_name(name)),
+            key => key,
+        };
+        let (principal, lookup) = (
+            principal.clone(),
+            self.look_up(key, access.is_use().then(|| principal.get_fork_scope())),
+        );
+        let owners_over_quota =
+            (access == Access::Write).then(|| self.security.owners_over_quota.clone());
         async move {
             let target = lookup.await?;
-            principal.authorize(access, &target).map(|()| target)
+            // An ID must not reveal a name.
+            if is_id && principal.authorize(Access::Inspect, &target).is_err() {
+                return Err(TopicKey::Id(target.get_id()).create_missing_error());
+            }
+            principal.authorize(access, &target)?;
+            owners_over_quota.map_or(Ok(()), |owners| owners.check_append(&target)).map(|()| target)
         }
     }
 
     /// Confirms again that a topic or fork exists. Only for an ID that was already authorized.
     pub fn revalidate(&self, id: TopicId) -> impl Future<Output = Result<Target>> + use<> {
-        self.look_up(TopicKey::Id(id), Access::Inspect)
+        self.look_up(TopicKey::Id(id), None)
     }
 
     fn look_up(
         &self,
         key: TopicKey,
-        access: Access,
+        use_scope: Option<ForkScope>,
     ) -> impl Future<Output = Result<Target>> + use<> {
         let pending = self.find_topic(&key).ok_or_else(|| {
             let (reply, result) = oneshot::channel();
-            let _ = self.resolver.0.send(Query { key, access, reply });
+            let _ = self.resolver.0.send(Query { key, use_scope, reply });
             result
         });
         async move {
@@ -90,6 +107,27 @@ impl Node {
         }
     }
 
+    pub fn list_visible_topics(&self, principal: &Principal) -> Vec<Target> {
+        let map = self.map.load();
+        let topics = map.iter_topics().cloned().map(Target::Topic);
+        topics.filter(|topic| principal.authorize(Access::Inspect, topic).is_ok()).collect()
+    }
+
+    /// A branch's forks, or those outside branches that the principal owns or that are shared with it.
+    pub async fn list_own_forks(self: &Arc<Self>, principal: &Principal) -> Result<Vec<Target>> {
+        let request = ControllerRequest::ListForksOf {
+            owner: principal.name.to_string(),
+            scope: principal.get_fork_scope(),
+        };
+        let fork_ids: Vec<TopicId> = self.call_controller(TrafficClass::Fork, request).await?;
+        let resolve = |fork_id| self.resolve(principal, TopicKey::Id(fork_id), Access::Inspect);
+        let results = futures::future::join_all(fork_ids.into_iter().map(resolve)).await;
+        results
+            .into_iter()
+            .filter(|result| !result.as_ref().is_err_and(RequestError::is_not_found))
+            .collect()
+    }
+
     pub async fn resolve_name(
         &self,
         principal: &Principal,
@@ -97,6 +135,13 @@ impl Node {
         access: Access,
     ) -> Result<Target> {
         self.resolve(principal, TopicKey::Name(name.to_owned()), access).await
+    }
+}
+
+impl CachedFork {
+    fn needs_renewal(&self, query: &Query, now: Instant) -> bool {
+        self.covered_until.is_some_and(|time| time <= now)
+            && query.use_scope.as_ref().is_some_and(|scope| scope.contains_fork(&self.descriptor))
     }
 }
 
@@ -125,28 +170,23 @@ impl ForkCache {
                     ResponseError::UnknownTopicOrPartition,
                     format!("the fork {name} expired: its lease ended without use"),
                 ),
-                TopicKey::Name(name) => RequestError::new(
-                    ResponseError::UnknownTopicOrPartition,
-                    format!("no topic or fork is named {name}"),
-                ),
-                TopicKey::Id(_) => {
-                    RequestError::new(ResponseError::UnknownTopicId, "no topic or fork has that ID")
-                }
+                _ => key.create_missing_error(),
             }),
         }
     }
 
-    /// Answers `queries`, except those whose cached fork this round invalidates.
+    /// Answers `queries`, except those whose cached fork this round invalidates, and those that
+    /// turn out to be entitled to a renewal.
     async fn run_round(&mut self, node: &Arc<Node>, queries: Vec<Query>) -> Vec<Query> {
         let request_time = Instant::now();
         let mut keys = BTreeMap::<TopicKey, bool>::new();
-        for Query { key, access, .. } in &queries {
-            let is_use = access.is_use();
-            if self.descriptors.find(key).is_none_or(|fork| {
-                is_use && fork.covered_until.is_some_and(|time| time <= request_time)
-            }) {
-                *keys.entry(key.clone()).or_default() |= is_use;
-            }
+        for query in &queries {
+            let is_use = match self.descriptors.find(&query.key) {
+                Some(fork) if !fork.needs_renewal(query, request_time) => continue,
+                Some(_) => true,
+                None => matches!(query.use_scope, Some(ForkScope::All)),
+            };
+            *keys.entry(query.key.clone()).or_default() |= is_use;
         }
         let request = ControllerRequest::Resolve {
             validated_index: self.validated_index,
@@ -166,9 +206,10 @@ impl ForkCache {
         };
         self.validated_index = resolution.catalog_index;
         self.descriptors.invalidate(resolution.invalidations);
+        node.security.owners_over_quota.replace_owners(resolution.owners_over_quota);
         let mut results = BTreeMap::new();
-        for (key, lookup) in keys.into_keys().zip(resolution.lookups) {
-            let result = self.accept_lookup(&key, lookup, request_time);
+        for (key, lookup) in keys.keys().zip(resolution.lookups) {
+            let result = self.accept_lookup(key, lookup, request_time);
             results.insert(key, result);
         }
         let (mut unanswered, catalog_index) = (Vec::new(), self.validated_index);
@@ -177,7 +218,12 @@ impl ForkCache {
                 let fork = self.descriptors.find(&query.key)?;
                 Some(Ok(Target::Fork { descriptor: fork.descriptor.clone(), catalog_index }))
             });
-            match result {
+            let is_renewal_due = keys.get(&query.key) == Some(&false)
+                && self
+                    .descriptors
+                    .find(&query.key)
+                    .is_some_and(|fork| fork.needs_renewal(&query, request_time));
+            match result.filter(|_| !is_renewal_due) {
                 Some(result) => drop(query.reply.send(result)),
                 None => unanswered.push(query),
             }

@@ -5,7 +5,6 @@
 use std::collections::VecDeque;
 use std::io;
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
 use forklog_env::{HashSet, Pool, Stream};
@@ -23,16 +22,15 @@ use super::paced_output::FORK_WRITE_TIMEOUT;
 use super::produce::{ProduceOutcome, ProduceState};
 use super::topic_pipeline::TopicOutcome;
 use super::{Broker, Client};
-use crate::forks::Principal;
 use crate::forks::{ForkWork, ResponsePermit};
 use crate::node::TrafficClass;
+use crate::security::ConnectionSlot;
 
-const MAX_REQUEST_SIZE: usize = 64 << 20;
+pub(super) const MAX_REQUEST_SIZE: usize = 64 << 20;
 /// librdkafka sends one partition in each request.
 const MAX_PIPELINED_REQUESTS: usize = 1024;
 const MAX_PIPELINED_BYTES: usize = 16 << 20;
 const MAX_BUFFERED_OUTPUT: usize = 64 << 10;
-const FIRST_REQUEST_TIMEOUT: Duration = Duration::from_secs(600);
 
 pub(super) enum Outcome {
     Produce(ProduceOutcome),
@@ -47,7 +45,7 @@ pub(super) struct Connection {
     pub produce_state: ProduceState,
     /// Fork memory that `output` holds.
     pub response_permit: Option<ResponsePermit>,
-    frames: FrameReader,
+    pub frames: FrameReader,
     /// Requests of one API key, whose commits overlap.
     pipeline: FuturesOrdered<BoxFuture<'static, Outcome>>,
     /// The size of each request in `pipeline`.
@@ -57,7 +55,7 @@ pub(super) struct Connection {
     pub pipelined_names: HashSet<String>,
     pipelined_bytes: usize,
     /// A request that was read on another pool.
-    next_request: Option<(RequestHeader, Bytes)>,
+    pub next_request: Option<(RequestHeader, Bytes)>,
 }
 
 impl Connection {
@@ -79,14 +77,9 @@ impl Connection {
         }
     }
 
-    pub async fn start(mut self, mut stream: Box<dyn Stream>) {
-        let read_first_request = async {
-            let frame =
-                timeout(FIRST_REQUEST_TIMEOUT, self.frames.read_frame(&mut stream)).await??;
-            self.accept_frame(frame)
-        };
-        match read_first_request.await {
-            Ok(()) => self.move_to_pool(stream),
+    pub async fn start(mut self, stream: Box<dyn Stream>, slot: ConnectionSlot) {
+        match Box::pin(self.perform_handshake(stream, slot)).await {
+            Ok(stream) => self.move_to_pool(stream),
             Err(error) => self.log_end(&error),
         }
     }
@@ -111,17 +104,28 @@ impl Connection {
         if error.kind() == io::ErrorKind::InvalidData {
             self.client.node.metrics.malformed_requests.inc();
         }
-        tracing::debug!(client_id = &*self.client.principal.name, self.client.remote_address, %error, "a connection ended");
+        tracing::debug!(client_id = &*self.client.client_id, self.client.remote_address, %error, "a connection ended");
+    }
+
+    pub(super) fn decode_frame(
+        &mut self,
+        frame: Option<Bytes>,
+    ) -> io::Result<(RequestHeader, Bytes)> {
+        let mut frame = frame.ok_or(io::ErrorKind::UnexpectedEof)?;
+        let header = decode_request_header(&mut frame).map_err(create_protocol_error)?;
+        let (client, client_id) =
+            (&mut self.client, header.client_id.as_deref().unwrap_or_default());
+        if client_id != &*client.client_id {
+            client.client_id = client_id.into();
+            if !client.principal.is_authenticated() {
+                client.principal = client.node.identify_client(client_id);
+            }
+        }
+        Ok((header, frame))
     }
 
     fn accept_frame(&mut self, frame: Option<Bytes>) -> io::Result<()> {
-        let mut frame = frame.ok_or(io::ErrorKind::UnexpectedEof)?;
-        let header = decode_request_header(&mut frame).map_err(create_protocol_error)?;
-        let client_id = header.client_id.as_deref().unwrap_or_default();
-        if client_id != &*self.client.principal.name {
-            self.client.principal = Principal::from_client_id(client_id);
-        }
-        self.next_request = Some((header, frame));
+        self.next_request = Some(self.decode_frame(frame)?);
         Ok(())
     }
 

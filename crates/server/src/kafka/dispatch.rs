@@ -6,7 +6,9 @@ use bytes::{BufMut, Bytes};
 use forklog_api::{ADMIN_API_KEY, AdminError, AdminErrorKind};
 use forklog_groups::RequestContext;
 use forklog_kafka::protocol::ResponseError;
-use forklog_kafka::protocol::messages::{ApiKey, RequestHeader};
+use forklog_kafka::protocol::messages::{
+    ApiKey, RequestHeader, SaslAuthenticateResponse, SaslHandshakeResponse,
+};
 use forklog_kafka::wire::{decode_request, encode_response};
 
 use super::connection::{Connection, create_protocol_error};
@@ -86,6 +88,15 @@ impl Connection {
         match key {
             ApiKey::Fetch => self.handle_fetch(correlation_id, version, decode!()).await,
             ApiKey::ApiVersions => respond!(list_versions()),
+            // The handshake has ended, and a connection keeps its principal.
+            ApiKey::SaslHandshake => respond!(
+                SaslHandshakeResponse::default()
+                    .with_error_code(ResponseError::IllegalSaslState.code())
+            ),
+            ApiKey::SaslAuthenticate => respond!(
+                SaslAuthenticateResponse::default()
+                    .with_error_code(ResponseError::IllegalSaslState.code())
+            ),
             ApiKey::Metadata => {
                 let response =
                     Box::pin(client.describe_metadata(correlation_id, version, decode!())).await?;
@@ -136,8 +147,8 @@ impl Connection {
         let client = &self.client;
         let host = client.remote_address.rsplit_once(':').map_or("", |(host, _)| host);
         RequestContext {
-            namespace: super::groups::get_namespace(&client.principal),
-            client_id: client.principal.name.to_string(),
+            namespace: client.principal.get_group_namespace(),
+            client_id: client.client_id.to_string(),
             client_host: format!("/{host}"),
             version,
             principal: client.principal.clone(),

@@ -9,7 +9,7 @@ use forklog_core::{ShardId, encode};
 use forklog_env::Pool;
 use forklog_groups::{
     BackendError, ConsumerSettings, Coordinator, GroupBackend, GroupCommand, GroupKey, GroupStore,
-    TopicReference,
+    PartitionId, TopicReference,
 };
 use forklog_kafka::protocol::ResponseError;
 use forklog_kafka::protocol::messages::{
@@ -20,6 +20,7 @@ use futures::future::BoxFuture;
 use uuid::Uuid;
 
 use super::Client;
+use crate::branches::get_initial_offsets;
 use crate::controller::TopicKey;
 use crate::forks::{Access, Principal, Target};
 use crate::node::{Node, TrafficClass};
@@ -61,10 +62,6 @@ impl Coordinators {
     pub fn select(&self, principal: &Principal) -> &Coordinator<Backend> {
         if principal.is_agent() { &self.agents } else { &self.production }
     }
-}
-
-pub(crate) fn get_namespace(principal: &Principal) -> String {
-    if principal.is_agent() { principal.name.to_string() } else { String::new() }
 }
 
 /// Part of the stored format: groups are found by this hash, which is FNV-1a.
@@ -175,6 +172,30 @@ impl GroupBackend for Backend {
         map.iter_topics().map(|topic| &topic.name).filter(|name| filter(name)).cloned().collect()
     }
 
+    fn can_use_group(&self, principal: &Principal, group_id: &str) -> bool {
+        principal.can_use_group(group_id)
+    }
+
+    async fn list_branch_topics(&self, principal: &Principal) -> Result<Vec<String>, BackendError> {
+        if principal.get_branch().is_none() {
+            return Ok(Vec::new());
+        }
+        let forks =
+            self.node.list_own_forks(principal).await.map_err(|_| BackendError::Unavailable)?;
+        Ok(forks.iter().map(|fork| principal.get_visible_name(fork).into()).collect())
+    }
+
+    async fn get_initial_offsets(
+        &self,
+        principal: &Principal,
+        group_id: &str,
+    ) -> Result<Vec<(PartitionId, i64)>, BackendError> {
+        let Some(branch) = principal.get_branch() else { return Ok(Vec::new()) };
+        let groups =
+            get_initial_offsets(&self.node, principal, branch.id, Some(group_id.into())).await;
+        Ok(groups.map_err(|_| BackendError::Unavailable)?.into_values().flatten().collect())
+    }
+
     fn encode_topic_id(&self, topic_id: u64) -> Uuid {
         self.node.encode_topic_id(topic_id)
     }
@@ -219,8 +240,10 @@ impl Client {
         key_type: i8,
         group_id: StrBytes,
     ) -> find_coordinator_response::Coordinator {
-        let key =
-            GroupKey { namespace: get_namespace(&self.principal), group_id: group_id.to_string() };
+        let key = GroupKey {
+            namespace: self.principal.get_group_namespace(),
+            group_id: group_id.to_string(),
+        };
         let entry = find_coordinator_response::Coordinator::default()
             .with_key(group_id)
             .with_node_id(BrokerId(-1))
@@ -231,6 +254,11 @@ impl Client {
             return entry
                 .with_error_code(error.code())
                 .with_error_message(Some("transactions are not supported".into()));
+        }
+        if let Err(error) = self.principal.authorize_group(&key.group_id) {
+            return entry
+                .with_error_code(error.code)
+                .with_error_message(Some(error.message.into()));
         }
         let leader = find_group_shard(&self.node, &key)
             .and_then(|shard_id| self.node.gossip.get_view().get_shard(shard_id).leader);

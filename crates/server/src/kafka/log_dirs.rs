@@ -63,7 +63,7 @@ impl Client {
                 selection.push((target.clone(), partitions.collect()));
             }
         } else {
-            for target in self.list_visible_targets().await {
+            for target in self.node.list_visible_topics(&self.principal) {
                 let partitions = Vec::from_iter(0..target.get_placement().partition_count);
                 selection.push((target, partitions));
             }

@@ -17,7 +17,6 @@ use forklog_kafka::wire::{OutputBuffer, encode_response};
 use super::authorized_operations::{get_cluster_operations, get_topic_operations};
 use super::{Client, finish_fork_work};
 use crate::cluster::ClusterView;
-use crate::controller::{ControllerRequest, TopicKey};
 use crate::forks::{Access, Target};
 use crate::node::TrafficClass;
 
@@ -57,22 +56,22 @@ fn describe_partitions(
 }
 
 impl Client {
-    /// All topics, and an agent's own forks. Other forks are left out, so that a pattern
-    /// subscription never picks one up.
-    pub(super) async fn list_visible_targets(&mut self) -> Vec<Target> {
-        let mut targets: Vec<_> =
-            self.node.map.load().iter_topics().cloned().map(Target::Topic).collect();
+    /// The topics that the principal has a grant for, and an agent's own forks. Other forks are left
+    /// out, so that a pattern subscription never picks one up.
+    ///
+    /// Fails only for a branch, whose application would take an empty list for deleted topics.
+    async fn list_visible_targets(&mut self) -> io::Result<Vec<Target>> {
+        let mut targets = self.node.list_visible_topics(&self.principal);
         if self.principal.is_agent() {
-            let request = ControllerRequest::ListForksOf { owner: self.principal.name.to_string() };
-            let names = finish_fork_work(
-                self.get_fork_deadline(),
-                self.node.call_controller::<Vec<String>>(TrafficClass::Fork, request),
-            )
-            .await;
-            let keys = names.unwrap_or_default().into_iter().map(|name| Ok(TopicKey::Name(name)));
-            targets.extend(self.resolve_all(keys, Access::Inspect).await.into_iter().flatten());
+            let forks = self.node.list_own_forks(&self.principal);
+            match finish_fork_work(self.get_fork_deadline(), forks).await {
+                Err(error) if self.principal.get_branch().is_some() => {
+                    return Err(io::Error::other(error.message));
+                }
+                forks => targets.extend(forks.into_iter().flatten()),
+            }
         }
-        targets
+        Ok(targets)
     }
 
     pub(super) async fn describe_metadata(
@@ -83,7 +82,7 @@ impl Client {
     ) -> io::Result<OutputBuffer> {
         let (mut targets, mut topics) = (Vec::new(), Vec::new());
         match request.topics.filter(|topics| version > 0 || !topics.is_empty()) {
-            None => targets.extend(self.list_visible_targets().await.into_iter().enumerate()),
+            None => targets.extend(self.list_visible_targets().await?.into_iter().enumerate()),
             Some(mut requested) => {
                 let mut seen = forklog_env::HashSet::default();
                 requested.retain(|topic| seen.insert((topic.name.clone(), topic.topic_id)));

@@ -6,6 +6,7 @@ mod connection;
 mod dispatch;
 mod fetch;
 mod groups;
+mod handshake;
 mod log_dirs;
 mod metadata;
 mod offsets;
@@ -29,7 +30,7 @@ use uuid::Uuid;
 
 use self::connection::Connection;
 use self::groups::Coordinators;
-pub(crate) use self::groups::{find_group_shard, get_namespace};
+pub(crate) use self::groups::find_group_shard;
 pub(crate) use self::produce::{
     DirectAppend, PendingOutput, check_replica_capacity, handle_direct_append, propose_entry,
     wait_for_results,
@@ -38,6 +39,7 @@ use crate::controller::TopicKey;
 use crate::error::{RequestError, Result};
 use crate::forks::{Access, Principal, Target};
 use crate::node::{Node, TrafficClass};
+use crate::security::ConnectionSlot;
 
 /// Kafka answers in order, so production waits this long at most for fork work on its connection.
 const SHARED_CONNECTION_TIMEOUT: Duration = Duration::from_millis(25);
@@ -57,9 +59,11 @@ impl Broker {
     }
 
     pub fn serve_client(self: &Arc<Self>, stream: Box<dyn Stream>, remote_address: String) {
+        let Some(slot) = ConnectionSlot::reserve(&self.node) else { return };
         let client = Client {
             node: self.node.clone(),
-            principal: Principal::from_client_id(""),
+            principal: self.node.identify_client(""),
+            client_id: "".into(),
             remote_address,
             has_production_traffic: false,
             has_fork_traffic: false,
@@ -67,7 +71,7 @@ impl Broker {
         // The first request decides the pool, so that a storm of agents never reaches production.
         self.node
             .environment
-            .spawn(Pool::Background, Connection::new(self.clone(), client).start(stream));
+            .spawn(Pool::Background, Connection::new(self.clone(), client).start(stream, slot));
     }
 }
 
@@ -75,7 +79,9 @@ impl Broker {
 #[derive(Clone)]
 struct Client {
     node: Arc<Node>,
+    /// Until the handshake has ended, it is that of `client_id`, and must not be used.
     principal: Principal,
+    client_id: Arc<str>,
     remote_address: String,
     has_production_traffic: bool,
     has_fork_traffic: bool,
@@ -144,7 +150,7 @@ impl Client {
     /// Requests name a topic by its ID, or by its name if the ID is nil.
     fn create_key(&self, name: &str, uuid: Uuid) -> Result<TopicKey> {
         if uuid.is_nil() {
-            return crate::topics::check_name(name).map(|()| TopicKey::Name(name.to_owned()));
+            return crate::topics::check_reference(name).map(|()| TopicKey::Name(name.to_owned()));
         }
         let (cluster_uid, topic_id) = uuid.as_u64_pair();
         if cluster_uid != self.node.map.load().cluster_uid {

@@ -18,6 +18,8 @@ const MAX_VERSIONS: &[(ApiKey, i16)] = &[
     (ApiKey::DescribeGroups, 5),
     (ApiKey::ListGroups, 5),
     (ApiKey::ApiVersions, 3),
+    (ApiKey::SaslHandshake, 1),
+    (ApiKey::SaslAuthenticate, 2),
     (ApiKey::CreateTopics, 7),
     (ApiKey::DeleteTopics, 6),
     (ApiKey::DeleteRecords, 2),

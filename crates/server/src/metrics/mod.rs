@@ -65,6 +65,7 @@ struct Refusals {
 
 pub(crate) struct Metrics {
     classes: [ClassMetrics; 2],
+    pub security: crate::security::SecurityMetrics,
     pub created_forks: Counter,
     pub malformed_requests: Counter,
     pub repaired_segments: Counter,
@@ -89,6 +90,7 @@ impl Metrics {
         };
         Self {
             classes: std::array::from_fn(create_class),
+            security: Default::default(),
             created_forks: Counter::default(),
             malformed_requests: Counter::default(),
             repaired_segments: Counter::default(),
@@ -131,6 +133,7 @@ impl Metrics {
 
     pub fn encode(&self, node: &Node) -> String {
         let mut registry = Registry::with_prefix("forklog");
+        self.security.register_metrics(&mut registry);
         for (name, class) in ["production", "fork"].into_iter().zip(self.classes.clone()) {
             let registry = registry.sub_registry_with_prefix(name);
             registry.register(

@@ -18,10 +18,15 @@ use crate::shards::{ShardMachine, Subscriber, Watcher};
 
 /// A longer wait ends early, so that the caller's next read renews a short lease.
 const MAX_LEADER_WAIT_MS: u32 = 500;
+const MAX_QUOTA_DELAY: Duration = Duration::from_secs(8);
 
 impl TargetReader<'_> {
     pub async fn scan_partition(self, partition: u32, scan: Scan) -> Result<RecordPage> {
         let page: RecordPage = self.call_leader(partition, RecordRequest::Scan(scan)).await?;
+        if self.class == TrafficClass::Fork {
+            let deadline = tokio::time::Instant::now() + MAX_QUOTA_DELAY;
+            self.node.admit_replay(self.principal, page.scanned_bytes as usize, deadline).await?;
+        }
         let byte_count: usize = page.records.iter().map(forklog_api::Record::get_size).sum();
         self.node.metrics.get_class(self.class).fetched_bytes.inc_by(byte_count as u64);
         Ok(RecordPage { topic_id: self.target.get_id(), ..page })

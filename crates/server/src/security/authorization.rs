@@ -1,10 +1,12 @@
 //! Decides what a principal may do. [`Node::resolve`](crate::node::Node::resolve) applies it to every
 //! name and ID.
 
-use forklog_api::Role;
+use forklog_api::{Role, matches_any_pattern};
 use forklog_kafka::protocol::ResponseError;
 
 use super::Principal;
+use super::principal::Identity;
+use crate::controller::TopicKey;
 use crate::error::{RequestError, Result};
 use crate::forks::Target;
 
@@ -29,21 +31,65 @@ impl Access {
 }
 
 impl Principal {
+    /// A fork outside the principal's scope gets the error of one that does not exist.
     pub(crate) fn authorize(&self, access: Access, target: &Target) -> Result<()> {
         match target {
             Target::Topic(topic) => self.authorize_topic(access, &topic.name),
-            Target::Fork { .. } => Ok(()),
+            Target::Fork { descriptor, .. } if self.get_fork_scope().contains_fork(descriptor) => {
+                Ok(())
+            }
+            Target::Fork { .. } => {
+                Err(TopicKey::Name(self.get_visible_name(target).into()).create_missing_error())
+            }
         }
     }
 
     /// The production topic `name` need not exist.
     pub(crate) fn authorize_topic(&self, access: Access, name: &str) -> Result<()> {
+        let refuse =
+            |message| Err(RequestError::new(ResponseError::TopicAuthorizationFailed, message));
         if self.is_agent() && matches!(access, Access::Write | Access::Manage) {
-            let message = format!(
+            return refuse(format!(
                 "the agent {} cannot change the production topic {name}; fork it",
                 self.name
-            );
-            return Err(RequestError::new(ResponseError::TopicAuthorizationFailed, message));
+            ));
+        }
+        let grants = match &self.identity {
+            Identity::Branch(_) => return Err(TopicKey::Name(name.into()).create_missing_error()),
+            Identity::User(user) if self.role != Role::Admin => &user.settings.grants,
+            _ => return Ok(()),
+        };
+        let (grant, pattern_lists): (_, &[_]) = match access {
+            Access::Inspect => ("any", &[&grants.read, &grants.write, &grants.manage]),
+            Access::Use => ("the read", &[&grants.read]),
+            Access::Write => ("the write", &[&grants.write]),
+            Access::Manage => ("the manage", &[&grants.manage]),
+        };
+        if !pattern_lists.iter().any(|patterns| matches_any_pattern(patterns, name)) {
+            return refuse(format!(
+                "{} does not have {grant} grant for the topic {name}",
+                self.name
+            ));
+        }
+        Ok(())
+    }
+
+    /// `group_id` is in the principal's own namespace, which is production's only for a service or
+    /// an administrator.
+    pub(crate) fn can_use_group(&self, group_id: &str) -> bool {
+        match &self.identity {
+            Identity::User(user) if self.role == Role::Service => {
+                matches_any_pattern(&user.settings.grants.groups, group_id)
+            }
+            _ => true,
+        }
+    }
+
+    pub(crate) fn authorize_group(&self, group_id: &str) -> Result<()> {
+        if !self.can_use_group(group_id) {
+            let message =
+                format!("{} does not have a grant for the group {group_id:.249}", self.name);
+            return Err(RequestError::new(ResponseError::GroupAuthorizationFailed, message));
         }
         Ok(())
     }

@@ -32,6 +32,13 @@ pub(crate) enum ShardRequest {
     GetHoldings { shard_id: ShardId },
     /// The group's committed offsets.
     GetGroupOffsets { shard_id: ShardId, key: forklog_groups::GroupKey },
+    /// The `GroupOffsets` of `topic_ids` in the groups of `namespace` that match `patterns`.
+    ListGroupOffsets {
+        shard_id: ShardId,
+        namespace: String,
+        topic_ids: Vec<TopicId>,
+        patterns: Vec<String>,
+    },
     /// The checkpoint.
     GetSnapshot { shard_id: ShardId },
     /// The [`SegmentManifest`], or `None` if all of the segment was deleted.
@@ -73,6 +80,12 @@ pub(crate) async fn handle_request(node: &Arc<Node>, request: ShardRequest) -> B
             encode(&crate::lag::read_group_offsets(node, shard_id, key).await)
         }
         ShardRequest::GetHoldings { shard_id } => encode(&get_holdings(node, shard_id).await),
+        ShardRequest::ListGroupOffsets { shard_id, namespace, topic_ids, patterns } => encode(
+            &crate::branches::list_committed_offsets(
+                node, shard_id, namespace, topic_ids, patterns,
+            )
+            .await,
+        ),
         ShardRequest::GetSnapshot { shard_id } => encode(
             &node
                 .shards

@@ -2,7 +2,7 @@
 
 use super::shard_read::SlotRead;
 use super::{Content, Pass, count_bytes};
-use crate::error::Result;
+use crate::error::{RequestError, Result};
 use crate::forks::ForkWork;
 use crate::kafka::Client;
 use crate::kafka::connection::Connection;
@@ -149,7 +149,11 @@ impl Connection {
             client.principal.key,
             client.get_class() == TrafficClass::Production,
         );
+        let principal = client.principal.clone();
         let admission = client.node.environment.spawn_with_handle(Pool::Fork, async move {
+            // Clients retry a partition only after an error that they know from Kafka's fetches.
+            let within_quota = node.admit_replay(&principal, byte_count, fork_deadline).await;
+            within_quota.map_err(|error| RequestError::not_leader(error.message))?;
             if is_shared {
                 // Production's records must not wait between slices, so the cost is paid in advance.
                 node.admission

@@ -265,7 +265,7 @@ impl Client {
                 .get_idempotence_override()
                 .unwrap_or(self.node.config.producer_idempotence_required)
         {
-            self.node.metrics.record_non_idempotent_batch(&self.principal.name);
+            self.node.metrics.record_non_idempotent_batch(&self.client_id);
             let message = "a batch without a producer ID could be duplicated by a retry: set enable.idempotence=true on the \
                            producer, or producer.idempotence.required=false on the topic";
             return Err(RequestError::new(ResponseError::PolicyViolation, message));

@@ -5,6 +5,7 @@ use crate::error::{RequestError, Result};
 use crate::forks::create_pin_budget_error;
 use crate::memory::check_fork_memory;
 use crate::node::{Node, TrafficClass};
+use crate::security::TailAppend;
 use crate::shards::ShardMachine;
 use forklog_core::ShardId;
 use forklog_core::shard::{ShardCommand, ShardOutput, encode_with_batches};
@@ -114,7 +115,7 @@ pub(super) async fn propose_append(
 {
     node.check_cluster_time()?;
     check_replica_capacity(node, class, shard_id)?;
-    let mut permit = None;
+    let (mut permit, mut tail_appends) = (None, Vec::new());
     if class == TrafficClass::Fork {
         let (batch_count, byte_count, admitting_node) =
             (append.batches.len(), append.byte_count, node.clone());
@@ -125,6 +126,7 @@ pub(super) async fn propose_append(
         let refusal = |_| {
             RequestError::new(ResponseError::NotEnoughReplicas, "fork appends are throttled; retry")
         };
+        tail_appends.extend(append.items.iter().map(TailAppend::from_item));
         let start_time = Instant::now();
         permit = Some(timeout_at(fork_deadline, admission).await.map_err(refusal)?);
         let min_catalog_index = if start_time.elapsed() > MAX_VALIDATION_AGE {
@@ -150,6 +152,10 @@ pub(super) async fn propose_append(
     let Some(permit) = permit else {
         return Ok(Either::Left(results));
     };
+    let meter_node = node.clone();
+    let results = results.map(move |results| {
+        results.inspect(|results| meter_node.record_tail_appends(&tail_appends, results))
+    });
     // A task of its own returns the permit, even while this connection waits for its next one.
     let (task, results) = results.remote_handle();
     node.environment.spawn(Pool::Fork, async move {

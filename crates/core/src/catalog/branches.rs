@@ -1,0 +1,151 @@
+//! Branches: sets of forks that share one lease and one credential, and are created and dropped in
+//! one entry.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Bound;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use forklog_api::Secret;
+use serde::{Deserialize, Serialize};
+
+use super::checkpoint::Key;
+use super::forks::Lease;
+use super::{Catalog, CatalogError, CatalogResult, ForkEntry, ForkScope, NewFork, TailUsage};
+use crate::TopicId;
+
+pub const MAX_FORKS_PER_BRANCH: usize = 1000;
+const MAX_BRANCH_COUNT: usize = 100_000;
+
+/// Everything about a branch that never changes.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Branch {
+    /// Assigned by the catalog.
+    pub id: TopicId,
+    pub name: String,
+    pub owner: String,
+    /// The ID of the user whose end also ends the credential.
+    pub owner_id: Option<u64>,
+    /// The ID and the name of the branch that it started from.
+    pub parent: Option<(TopicId, String)>,
+    pub created_at_ms: i64,
+    pub password_hash: Secret,
+}
+
+/// By group ID: the encoded offsets that the group had committed for the parents of a branch's forks.
+pub type CopiedOffsets = BTreeMap<String, Bytes>;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct NewBranch {
+    pub branch: Branch,
+    pub lease_ms: i64,
+    pub copied_offsets: CopiedOffsets,
+    pub forks: Vec<NewFork>,
+}
+
+pub struct BranchEntry {
+    pub branch: Arc<Branch>,
+    pub copied_offsets: CopiedOffsets,
+    pub(super) lease: Lease,
+    pub(super) fork_ids: BTreeSet<TopicId>,
+}
+
+impl ForkScope {
+    /// A branch's credential reaches the branch and its children.
+    pub fn contains_branch(&self, branch: &Branch) -> bool {
+        match self {
+            Self::All => true,
+            Self::User(user) => user.is_owner(&branch.owner, branch.id),
+            Self::Branch(id) => {
+                branch.id == *id || branch.parent.as_ref().is_some_and(|parent| parent.0 == *id)
+            }
+        }
+    }
+}
+
+impl Catalog {
+    pub fn get_branch(&self, name: &str) -> Option<&BranchEntry> {
+        self.branches.get(self.branch_ids.get(name)?)
+    }
+
+    pub fn get_branch_by_id(&self, branch_id: TopicId) -> Option<&BranchEntry> {
+        self.branches.get(&branch_id)
+    }
+
+    /// The branches whose names sort after `name`, in name order.
+    pub fn iter_branches_after(&self, name: &str) -> impl Iterator<Item = &BranchEntry> {
+        let ids = self.branch_ids.range::<str, _>((Bound::Excluded(name), Bound::Unbounded));
+        ids.map(|(_, id)| &self.branches[id])
+    }
+
+    pub fn iter_branch_forks(&self, branch_id: TopicId) -> impl Iterator<Item = &ForkEntry> {
+        let entry = self.branches.get(&branch_id);
+        entry.into_iter().flat_map(|entry| &entry.fork_ids).map(|fork_id| &self.forks[fork_id])
+    }
+
+    pub(super) fn create_branch(&mut self, new_branch: NewBranch) -> CatalogResult {
+        let NewBranch { mut branch, lease_ms, copied_offsets, forks } = new_branch;
+        if self.branch_ids.contains_key(&branch.name) {
+            return Err(CatalogError::BranchExists);
+        }
+        if self.branches.len() >= MAX_BRANCH_COUNT {
+            return Err(CatalogError::LimitExceeded(format!(
+                "a cluster has at most {MAX_BRANCH_COUNT} branches"
+            )));
+        }
+        let branch_id = self.allocate_id();
+        branch.id = branch_id;
+        self.insert_branch(
+            Arc::new(branch),
+            copied_offsets,
+            Lease::start(lease_ms, self.counters.clock_ms),
+        );
+        self.dirty_keys.extend([Key::Branch(branch_id), Key::Lease(branch_id)]);
+        for fork in forks {
+            if let Err(error) = self.create_fork(NewFork { branch_id: Some(branch_id), ..fork }) {
+                self.drop_branch(branch_id)?;
+                return Err(error);
+            }
+        }
+        Ok(branch_id)
+    }
+
+    pub(super) fn insert_branch(
+        &mut self,
+        branch: Arc<Branch>,
+        copied_offsets: CopiedOffsets,
+        lease: Lease,
+    ) {
+        self.expirations.extend(lease.get_expiry_ms().map(|expiry_ms| (expiry_ms, branch.id)));
+        self.charge_fork(&branch.owner);
+        self.branch_ids.insert(branch.name.clone(), branch.id);
+        self.branches.insert(
+            branch.id,
+            BranchEntry { branch, copied_offsets, lease, fork_ids: BTreeSet::new() },
+        );
+    }
+
+    pub(super) fn check_branch_capacity(&self, branch_id: TopicId) -> Result<(), CatalogError> {
+        let entry = self.branches.get(&branch_id).ok_or(CatalogError::BranchNotFound)?;
+        if entry.fork_ids.len() >= MAX_FORKS_PER_BRANCH {
+            return Err(CatalogError::LimitExceeded(format!(
+                "a branch has at most {MAX_FORKS_PER_BRANCH} topics"
+            )));
+        }
+        Ok(())
+    }
+
+    pub(super) fn drop_branch(&mut self, branch_id: TopicId) -> CatalogResult {
+        let entry = self.branches.remove(&branch_id).ok_or(CatalogError::BranchNotFound)?;
+        for fork_id in entry.fork_ids {
+            self.drop_fork(fork_id);
+        }
+        if let Some(expiry_ms) = entry.lease.get_expiry_ms() {
+            self.expirations.remove(&(expiry_ms, branch_id));
+        }
+        self.release_fork(branch_id, &entry.branch.owner, TailUsage::default());
+        self.branch_ids.remove(&entry.branch.name);
+        self.dirty_keys.extend([Key::Branch(branch_id), Key::Lease(branch_id)]);
+        Ok(branch_id)
+    }
+}

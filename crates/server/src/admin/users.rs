@@ -1,0 +1,204 @@
+//! Creates, changes and drops users, and shares forks with them.
+
+use std::sync::Arc;
+
+use forklog_api::{
+    CONFIG_ADMIN_NAME, Credential, ForkSummary, Grants, Role, Secret, UserDescription, UserSettings,
+};
+use forklog_core::catalog::{CatalogCommand, CatalogError};
+use forklog_kafka::protocol::ResponseError;
+
+use super::forks::{resolve_fork, summarize_fork};
+use crate::controller::{SecurityRequest, commit_command};
+use crate::error::{RequestError, Result};
+use crate::forks::Target;
+use crate::node::{Node, TrafficClass};
+use crate::security::{Access, AuditedAction, Principal};
+use crate::topics::{change_map, check_name};
+
+/// Every node keeps every user in memory.
+const MAX_GRANT_BYTES: usize = 4096;
+
+fn check_user_name(name: &str) -> Result<()> {
+    if name == CONFIG_ADMIN_NAME {
+        return Err(RequestError::invalid_config(format!(
+            "the user {name} is defined by the node setting admin_password_hash"
+        )));
+    }
+    check_name(name)
+}
+
+pub(crate) fn check_patterns<'a>(mut patterns: impl Iterator<Item = &'a String>) -> Result<()> {
+    match patterns.find(|pattern| {
+        pattern.is_empty() || pattern.strip_suffix('*').unwrap_or(pattern).contains('*')
+    }) {
+        Some(pattern) => Err(RequestError::invalid_config(format!(
+            "a pattern is a name, or a prefix followed by '*', but not \"{pattern:.80}\""
+        ))),
+        None => Ok(()),
+    }
+}
+
+fn check_settings(settings: &UserSettings) -> Result<()> {
+    check_user_name(&settings.name)?;
+    let Grants { read, write, manage, groups } = &settings.grants;
+    let production_patterns = || write.iter().chain(manage).chain(groups);
+    let patterns = || read.iter().chain(production_patterns());
+    check_patterns(patterns())?;
+    let message: String = match settings.role {
+        Role::Admin if patterns().next().is_some() => {
+            "an administrator may do anything, and takes no grants".into()
+        }
+        Role::Agent if production_patterns().next().is_some() => {
+            "an agent takes only read grants".into()
+        }
+        _ if patterns().map(String::len).sum::<usize>() > MAX_GRANT_BYTES => {
+            format!("a user's patterns have at most {MAX_GRANT_BYTES} bytes")
+        }
+        _ => return Ok(()),
+    };
+    Err(RequestError::invalid_config(message))
+}
+
+/// Returns once the live nodes have the change, or after a second.
+async fn commit_user_change(
+    node: &Arc<Node>,
+    principal: &Principal,
+    action: AuditedAction<'_>,
+    command: CatalogCommand,
+) -> Result<()> {
+    check_user_name(action.resource)?;
+    change_map(node, node.audit_command(principal, action, command)).await.map(drop)
+}
+
+fn describe_change<'a>(action: &'static str, settings: &'a UserSettings) -> AuditedAction<'a> {
+    let detail = serde_json::to_string(settings).expect("the settings are serializable");
+    AuditedAction::new(action, &settings.name).with_detail(detail)
+}
+
+pub(super) async fn create_user(
+    node: &Arc<Node>,
+    principal: &Principal,
+    settings: UserSettings,
+    password: Option<Secret>,
+) -> Result<Credential> {
+    check_settings(&settings)?;
+    let (credential, password_hash) =
+        node.create_credential(TrafficClass::Production, settings.name.clone(), password).await?;
+    let command = CatalogCommand::CreateUser { settings: settings.clone(), password_hash };
+    if let Err(error) =
+        commit_user_change(node, principal, describe_change("user.create", &settings), command)
+            .await
+    {
+        let existing = node.find_user(&settings.name).filter(|user| user.settings == settings);
+        let is_repeated = match existing.and_then(|user| user.password_hash.0.parse().ok()) {
+            Some(hash) => {
+                node.verify_password(TrafficClass::Production, &hash, &credential.password.0).await
+            }
+            None => false,
+        };
+        if !is_repeated {
+            return Err(error);
+        }
+    }
+    Ok(credential)
+}
+
+pub(super) fn list_users(node: &Node) -> Vec<UserSettings> {
+    let (map, config_admin) = (node.map.load(), node.find_user(CONFIG_ADMIN_NAME));
+    config_admin.iter().chain(map.users.values()).map(|user| user.settings.clone()).collect()
+}
+
+/// A principal that is not a user, or a branch of one, is described by its role and its owner's quotas.
+pub(super) async fn describe_user(
+    node: &Arc<Node>,
+    principal: &Principal,
+    name: Option<String>,
+) -> Result<UserDescription> {
+    let name = name.filter(|name| *name != *principal.name);
+    if name.is_some() {
+        principal.require_admin()?;
+    }
+    let owner = name.as_deref().unwrap_or(principal.get_owner_name());
+    let is_user =
+        name.is_some() || (principal.is_authenticated() && principal.get_branch().is_none());
+    let (settings, version) = match node.find_user(owner).filter(|_| is_user) {
+        Some(user) => (user.settings.clone(), user.version),
+        None if is_user => return Err(CatalogError::UserNotFound.into()),
+        None => {
+            let (grants, quotas) = Default::default();
+            (
+                UserSettings {
+                    name: principal.name.to_string(),
+                    role: principal.role,
+                    grants,
+                    quotas,
+                },
+                0,
+            )
+        }
+    };
+    let usage = node.ask_catalog(SecurityRequest::GetQuotaUsage { owner: owner.into() }).await?;
+    Ok(UserDescription { settings, version, effective_quotas: node.get_quotas(owner), usage })
+}
+
+pub(super) async fn alter_user(
+    node: &Arc<Node>,
+    principal: &Principal,
+    settings: UserSettings,
+    expected_version: Option<u64>,
+) -> Result<UserSettings> {
+    check_settings(&settings)?;
+    let command = CatalogCommand::AlterUser { settings: settings.clone(), expected_version };
+    commit_user_change(node, principal, describe_change("user.alter", &settings), command).await?;
+    Ok(settings)
+}
+
+pub(super) async fn reset_password(
+    node: &Arc<Node>,
+    principal: &Principal,
+    name: String,
+    password: Option<Secret>,
+) -> Result<Credential> {
+    let (credential, password_hash) =
+        node.create_credential(TrafficClass::Production, name.clone(), password).await?;
+    let command = CatalogCommand::SetPassword { name: name.clone(), password_hash };
+    commit_user_change(node, principal, AuditedAction::new("user.reset_password", &name), command)
+        .await?;
+    Ok(credential)
+}
+
+pub(super) async fn drop_user(
+    node: &Arc<Node>,
+    principal: &Principal,
+    name: String,
+) -> Result<String> {
+    let command = CatalogCommand::DropUser { name: name.clone() };
+    commit_user_change(node, principal, AuditedAction::new("user.drop", &name), command).await?;
+    Ok(name)
+}
+
+pub(super) async fn share_fork(
+    node: &Arc<Node>,
+    principal: &Principal,
+    name: &str,
+    added_users: Vec<String>,
+    removed_users: Vec<String>,
+) -> Result<ForkSummary> {
+    let target = resolve_fork(node, principal, name, Access::Manage).await?;
+    let is_owner =
+        matches!(&target, Target::Fork { descriptor, .. } if descriptor.owner == *principal.name);
+    if principal.role != Role::Admin && (!is_owner || principal.get_branch().is_some()) {
+        let message =
+            format!("only the owner of {name} and administrators can change who it is shared with");
+        return Err(RequestError::new(ResponseError::TopicAuthorizationFailed, message));
+    }
+    let detail = format!("added={} removed={}", added_users.join(","), removed_users.join(","));
+    let action = AuditedAction::new("fork.share", target.get_name()).with_detail(detail);
+    let command =
+        CatalogCommand::ShareFork { fork_id: target.get_id(), added_users, removed_users };
+    commit_command(node, TrafficClass::Fork, node.audit_command(principal, action, command))
+        .await?
+        .result?;
+    summarize_fork(node, principal, target.get_id()).await
+}

@@ -1,0 +1,140 @@
+//! Lets the consumer groups of a branch start where those of its parent were.
+//!
+//! The offsets are copied into the branch's catalog entry, so they appear with the branch, and its
+//! creation writes nothing to a shard. A group uses one until it has committed its own.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use forklog_api::{BranchSummary, matches_any_pattern};
+use forklog_core::catalog::CopiedOffsets;
+use forklog_core::{ShardId, TopicId, encode};
+use forklog_groups::{GroupKey, PartitionId};
+use forklog_kafka::protocol::ResponseError;
+use forklog_replication::Priority;
+use futures::{StreamExt, TryStreamExt};
+
+use crate::controller::{GroupOffsets, SecurityRequest};
+use crate::error::{RequestError, Result};
+use crate::forks::{PointRequest, Target, query_points};
+use crate::node::{Node, TrafficClass};
+use crate::security::Principal;
+use crate::shards::ShardRequest;
+
+const CONCURRENT_SHARD_QUERIES: usize = 16;
+const MAX_COPIED_BYTES: usize = 1 << 20;
+
+/// Runs on the shard's leader.
+pub(crate) async fn list_committed_offsets(
+    node: &Node,
+    shard_id: ShardId,
+    namespace: String,
+    topic_ids: Vec<TopicId>,
+    patterns: Vec<String>,
+) -> Result<GroupOffsets> {
+    let read = node.shards.read_confirmed(Priority::Low, shard_id, move |machine, _| {
+        let first_key = GroupKey { namespace, group_id: String::new() };
+        let groups = machine.shard.get_groups().iter_offsets_from(&first_key);
+        let groups = groups.take_while(|(key, _)| key.namespace == first_key.namespace);
+        let select_offsets = |(key, mut offsets): (&GroupKey, Vec<(PartitionId, i64)>)| {
+            offsets.retain(|(partition, _)| topic_ids.contains(&partition.topic_id));
+            (!offsets.is_empty() && matches_any_pattern(&patterns, &key.group_id))
+                .then(|| (key.group_id.clone(), offsets))
+        };
+        groups.filter_map(select_offsets).collect()
+    });
+    Ok(read.await?)
+}
+
+/// Returns the offsets of `targets` in the groups that match `patterns`, in `parent` or in production.
+pub(super) async fn copy_group_offsets(
+    node: &Arc<Node>,
+    principal: &Principal,
+    parent: Option<&BranchSummary>,
+    targets: Vec<Target>,
+    patterns: &[String],
+) -> Result<CopiedOffsets> {
+    if patterns.is_empty() {
+        return Ok(CopiedOffsets::new());
+    }
+    let topic_ids: Vec<_> = targets.iter().map(Target::get_id).collect();
+    let namespace =
+        parent.map(|parent| Principal::format_branch_namespace(parent.id)).unwrap_or_default();
+    let query_shard = |shard_id| {
+        let (namespace, topic_ids, patterns) =
+            (namespace.clone(), topic_ids.clone(), patterns.to_vec());
+        node.call_shard_leader::<GroupOffsets>(
+            TrafficClass::Fork,
+            shard_id,
+            ShardRequest::ListGroupOffsets { shard_id, namespace, topic_ids, patterns },
+        )
+    };
+    let shard_ids = 0..node.map.load().topology.shards.len() as ShardId;
+    let committed: Vec<_> = futures::stream::iter(shard_ids)
+        .map(query_shard)
+        .buffered(CONCURRENT_SHARD_QUERIES)
+        .try_collect()
+        .await?;
+    let initial = match parent {
+        Some(parent) => get_initial_offsets(node, principal, parent.id, None).await?,
+        None => GroupOffsets::new(),
+    };
+    let mut groups = BTreeMap::<_, BTreeMap<_, _>>::new();
+    for (group_id, offsets) in initial.into_iter().chain(committed.into_iter().flatten()) {
+        if matches_any_pattern(patterns, &group_id)
+            && (parent.is_some() || principal.can_use_group(&group_id))
+        {
+            let selected = offsets
+                .into_iter()
+                .filter(|(partition, _)| topic_ids.contains(&partition.topic_id));
+            groups.entry(group_id).or_default().extend(selected);
+        }
+    }
+    groups.retain(|_, offsets| !offsets.is_empty());
+    let copied: CopiedOffsets = groups
+        .into_iter()
+        .map(|(group_id, offsets)| (group_id, encode(&Vec::from_iter(offsets))))
+        .collect();
+    if copied.iter().map(|(group_id, offsets)| group_id.len() + offsets.len()).sum::<usize>()
+        > MAX_COPIED_BYTES
+    {
+        let message = format!(
+            "the offsets of {} groups exceed {MAX_COPIED_BYTES} bytes; select fewer with copy_groups",
+            copied.len()
+        );
+        return Err(RequestError::new(ResponseError::PolicyViolation, message));
+    }
+    Ok(copied)
+}
+
+/// Returns the offsets that one group, or all, of the branch start from: the copied ones, capped at
+/// the fork points. The caller has authorized `branch_id`.
+pub(crate) async fn get_initial_offsets(
+    node: &Arc<Node>,
+    principal: &Principal,
+    branch_id: TopicId,
+    group_id: Option<String>,
+) -> Result<GroupOffsets> {
+    let mut groups: GroupOffsets =
+        node.ask_catalog(SecurityRequest::GetCopiedOffsets { branch_id, group_id }).await?;
+    let mut offsets_by_fork = BTreeMap::<_, Vec<(&PartitionId, &mut i64)>>::new();
+    for (partition, offset) in groups.values_mut().flatten() {
+        offsets_by_fork.entry(partition.topic_id).or_default().push((partition, offset));
+    }
+    for (fork_id, offsets) in offsets_by_fork {
+        let target = node.revalidate(fork_id).await?;
+        let mut prefixes: BTreeMap<_, _> = offsets
+            .iter()
+            .map(|(partition, _)| (partition.index, target.get_source(partition.index).prefix))
+            .collect();
+        let unresolved = prefixes.iter().filter(|(_, prefix)| !prefix.is_resolved());
+        let points: Vec<_> = unresolved
+            .map(|(partition, _)| (*partition, PointRequest::ResolvedForkPoint))
+            .collect();
+        prefixes.extend(query_points(node, principal, &target, &points, None).await?);
+        for (partition, offset) in offsets {
+            *offset = prefixes[&partition.index].end.min(*offset);
+        }
+    }
+    Ok(groups)
+}
