@@ -34,6 +34,8 @@ pub(crate) enum Job<M: StateMachine> {
         min_index: u64,
     },
     Read(oneshot::Sender<Option<Bytes>>),
+    /// Replies when it has finished.
+    Verify(oneshot::Sender<()>),
 }
 
 pub(crate) struct RestoredMachine<M> {
@@ -83,6 +85,10 @@ impl<M: StateMachine> Checkpointer<M> {
                     self.write_until_durable(writes).await;
                 }
                 Job::Install { source, min_index } => self.install(source, min_index).await,
+                Job::Verify(reply) => {
+                    self.file.verify().await.unwrap_or_else(|error| self.handle_error(&error));
+                    let _ = reply.send(());
+                }
                 Job::Read(reply) => {
                     let result = self.file.read().await;
                     let checkpoint = result.unwrap_or_else(|error| {

@@ -96,8 +96,9 @@ enum Sector {
     Damaged,
 }
 
-fn classify_sector(file_bytes: &[u8], sector_index: usize) -> Sector {
-    let Some(sector) = file_bytes.as_chunks::<SECTOR_SIZE>().0.get(sector_index) else {
+/// `bytes` is the file from the sector `first_index`.
+fn classify_sector(bytes: &[u8], first_index: usize, sector_index: usize) -> Sector {
+    let Some(sector) = bytes.as_chunks::<SECTOR_SIZE>().0.get(sector_index - first_index) else {
         return Sector::Unwritten;
     };
     if *sector == [0; SECTOR_SIZE] {
@@ -124,6 +125,12 @@ pub(crate) enum DecodedCommit {
 
 /// Decodes the commit at `position` of `file_bytes`, which is a file from its first byte.
 pub(crate) fn decode_commit(file_bytes: &[u8], position: usize, generation: u32) -> DecodedCommit {
+    decode_first_commit(file_bytes.get(position..).unwrap_or_default(), position, generation)
+}
+
+/// `bytes` is a file from `position`. Unless the commit is complete, the result holds only if `bytes`
+/// reaches the end of the file.
+pub(crate) fn decode_first_commit(bytes: &[u8], position: usize, generation: u32) -> DecodedCommit {
     let first_index = position / SECTOR_SIZE;
     let mut commit_tag = None;
     let mut damaged_position = None;
@@ -132,7 +139,7 @@ pub(crate) fn decode_commit(file_bytes: &[u8], position: usize, generation: u32)
     let mut sector_index = first_index;
     while sector_index < end_index {
         let sector_position = sector_index * SECTOR_SIZE;
-        match classify_sector(file_bytes, sector_index) {
+        match classify_sector(bytes, first_index, sector_index) {
             Sector::Damaged => damaged_position = damaged_position.or(Some(sector_position)),
             Sector::Tagged(tag)
                 if (tag.generation, tag.get_position()) == (generation, position)
@@ -140,13 +147,14 @@ pub(crate) fn decode_commit(file_bytes: &[u8], position: usize, generation: u32)
             {
                 end_index = first_index + tag.get_length() / SECTOR_SIZE;
                 if payload.is_empty() {
-                    payload.reserve(tag.get_length().min(file_bytes.len()));
+                    payload.reserve(tag.get_length().min(bytes.len()));
                 }
-                let sector = &file_bytes[sector_position..][..SECTOR_SIZE];
+                let sector = &bytes[sector_position - position..][..SECTOR_SIZE];
                 payload.extend_from_slice(&sector[SECTOR_HEADER_LENGTH..]);
             }
             Sector::Tagged(_) | Sector::Unwritten => {
-                return match find_commit_from(file_bytes, position + PAGE_SIZE, generation) {
+                let later_bytes = bytes.get(PAGE_SIZE..).unwrap_or_default();
+                return match find_commit_in(later_bytes, position + PAGE_SIZE, generation) {
                     Some(later_position) => DecodedCommit::Corrupt(format!(
                         "the commit at position {position} is incomplete, and a later commit \
                          exists at position {later_position}"
@@ -174,9 +182,15 @@ pub(crate) fn find_commit_from(
     position: usize,
     generation: u32,
 ) -> Option<usize> {
-    (position / SECTOR_SIZE..file_bytes.len() / SECTOR_SIZE)
-        .filter(|sector_index| read_u32(file_bytes, sector_index * SECTOR_SIZE + 4) == generation)
-        .find_map(|sector_index| match classify_sector(file_bytes, sector_index) {
+    find_commit_in(file_bytes.get(position..).unwrap_or_default(), position, generation)
+}
+
+/// `bytes` is a file from `position`.
+fn find_commit_in(bytes: &[u8], position: usize, generation: u32) -> Option<usize> {
+    let first_index = position / SECTOR_SIZE;
+    (0..bytes.len() / SECTOR_SIZE)
+        .filter(|index| read_u32(bytes, index * SECTOR_SIZE + 4) == generation)
+        .find_map(|index| match classify_sector(bytes, first_index, first_index + index) {
             Sector::Tagged(tag) if tag.get_position() >= position => Some(tag.get_position()),
             _ => None,
         })

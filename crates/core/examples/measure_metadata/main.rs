@@ -33,7 +33,7 @@ async fn open_checkpoint(directory: &Path, index: usize) -> Result<CheckpointFil
     Ok(CheckpointFile::open(&create_client_environment(), path).await?.0)
 }
 
-/// Writes `changes` as the only frame of a new file.
+/// Writes `changes` as the base of a new file.
 async fn write_checkpoint(directory: &Path, index: usize, changes: &[Change]) -> Result<()> {
     Ok(open_checkpoint(directory, index).await?.append(Bytes::new(), changes).await?)
 }

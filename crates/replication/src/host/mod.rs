@@ -161,6 +161,17 @@ impl<M: StateMachine> Host<M> {
         async move { result.await.map_err(|_| ReplicaError::NotLeader) }
     }
 
+    /// Like [`Self::read_snapshot`], without the memory for the result.
+    pub async fn verify_checkpoint(&self, group_id: GroupId) {
+        let (reply, result) = oneshot::channel();
+        self.run(Priority::Low, move |replicas| {
+            if let Ok(replica) = replicas.get_mut(group_id) {
+                replica.verify_checkpoint(reply);
+            }
+        });
+        let _ = result.await;
+    }
+
     /// Reads and verifies a replica's durable checkpoint. Damage starts its repair.
     pub async fn read_snapshot(&self, group_id: GroupId) -> Option<Bytes> {
         let (reply, result) = oneshot::channel();

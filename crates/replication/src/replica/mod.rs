@@ -249,6 +249,10 @@ impl<M: StateMachine> Replica<M> {
         }
     }
 
+    pub(crate) fn verify_checkpoint(&self, reply: oneshot::Sender<()>) {
+        let _ = self.jobs.send(Job::Verify(reply));
+    }
+
     pub(crate) fn read_snapshot(&self, reply: oneshot::Sender<Option<Bytes>>) {
         let _ = self.jobs.send(Job::Read(reply));
     }

@@ -114,7 +114,7 @@ impl Controller {
 
     /// Damage starts a repair from a peer.
     pub async fn verify_checkpoint(&self) {
-        self.host.read_snapshot(GROUP_ID).await;
+        self.host.verify_checkpoint(GROUP_ID).await;
     }
 
     /// Reads the local replica, which may be behind. A deleted one reads as an empty catalog.

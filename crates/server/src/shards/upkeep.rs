@@ -124,7 +124,7 @@ pub(super) async fn scrub_files(node: Arc<Node>) {
         for (position, (shard_id, seal_index)) in (1..).zip(files) {
             sleep_until(start_time + interval / file_count * position).await;
             let Some(seal_index) = seal_index else {
-                node.shards.read_snapshot(shard_id).await;
+                node.shards.verify_checkpoint(shard_id).await;
                 continue;
             };
             let segment_id = SegmentId { shard_id, seal_index };

@@ -144,6 +144,44 @@ fn compacts_when_the_deltas_outgrow_the_base() {
 }
 
 #[test]
+fn compacts_and_recovers_a_base_of_many_frames_and_reports_its_truncation() {
+    run_test(1, async |simulation| {
+        let (host, mut random) =
+            (simulation.add_host("node"), simulation.create_random_generator());
+        let (mut file, _) = open_checkpoint(&host.start_process()).await;
+        let mut state = None;
+        for index in 0..40 {
+            // One frame is longer than a read, and keys repeat within a frame.
+            let changes = Vec::from_iter((0..if index == 20 { 400 } else { 40 }).map(|_| {
+                let value = generate_bytes(random.random(), random.random_range(0..30_000));
+                (
+                    generate_bytes(random.random_range(0..400), 4),
+                    random.random_bool(0.9).then_some(value),
+                )
+            }));
+            let metadata = generate_bytes(index, 8);
+            state = Some(apply_changes(state, &metadata, &changes));
+            file.append(metadata, &changes).await.unwrap();
+        }
+        assert!(host.get_disk().get_used_bytes("/data") < 16 << 20);
+        assert_eq!(file.read().await.unwrap(), state);
+        let environment = restart_after_power_loss(&host);
+        let (file, recovery) = open_checkpoint(&environment).await;
+        assert_eq!((recovery.checkpoint, recovery.damage), (state, None));
+        file.verify().await.unwrap();
+
+        let handle = environment.disk.open(Path::new(PATH), Default::default()).await.unwrap();
+        // One of these lengths ends exactly at a frame.
+        for page_count in (120..160).rev() {
+            handle.set_length(page_count * 4096).await.unwrap();
+            assert_eq!(file.verify().await.unwrap_err().kind(), ErrorKind::InvalidData);
+            let (_, recovery) = open_checkpoint(&environment).await;
+            assert!(recovery.checkpoint.is_none() && recovery.damage.is_some());
+        }
+    });
+}
+
+#[test]
 fn never_compacts_damaged_input() {
     run_test(1, async |simulation| {
         let host = simulation.add_host("node");
