@@ -99,9 +99,13 @@ pub async fn fetch_first_batch(
 
 /// Every read is of offsets that must exist, so some errors are violations.
 pub fn classify_read_error(error: ClientError) -> anyhow::Error {
-    let is_violation = matches!(error, ClientError::InvalidBatch(_))
-        || error.get_code() == Some(ResponseError::OffsetOutOfRange);
-    if is_violation { Violation::Unreadable(error.to_string()).into() } else { error.into() }
+    if matches!(error, ClientError::InvalidBatch(_)) {
+        Violation::Unreadable(error.to_string()).into()
+    } else if error.get_code() == Some(ResponseError::OffsetOutOfRange) {
+        Violation::OutOfRange(error.to_string()).into()
+    } else {
+        error.into()
+    }
 }
 
 /// The amount that one fetch returned for one partition.

@@ -7,9 +7,10 @@ use anyhow::{Context, bail};
 use forklog_client::{Client, ForkOptions, OffsetQuery, TopicPartition};
 use rand::Rng;
 use rand::distr::weighted::WeightedIndex;
+use tokio::time::{Instant, sleep};
 
 use super::task::ForkRequest;
-use super::{Agent, ForkModel};
+use super::{Agent, ForkModel, POLL_INTERVAL};
 use crate::checker::{ExpectedLog, ReplayChecker, Violation};
 use crate::operations::LogEnd;
 use crate::record::get_key_partition;
@@ -39,7 +40,61 @@ pub(super) fn create_partition_distribution(workload: &Workload) -> WeightedInde
     WeightedIndex::new(weights).expect("key 0 has a weight of 1")
 }
 
+async fn get_start_offset(client: &Client, topic: &str, partition: u32) -> anyhow::Result<i64> {
+    let listed = client
+        .list_offset(&TopicPartition::new(topic, partition as i32), OffsetQuery::Earliest)
+        .await;
+    Ok(listed.context("cannot list a start offset")?.offset)
+}
+
+/// Returns only if the fork is missing within `lease` of a use.
+async fn renew_by_use(
+    client: &Client,
+    partition: &TopicPartition,
+    lease: Duration,
+) -> anyhow::Result<()> {
+    let mut last_use_time = None::<Instant>;
+    loop {
+        sleep(POLL_INTERVAL.min(lease / 4)).await;
+        let request_time = Instant::now();
+        match (client.list_offset(partition, OffsetQuery::Latest).await, last_use_time) {
+            (Ok(_), _) => last_use_time = Some(request_time),
+            (Err(error), Some(time)) if error.is_unknown_topic() && time.elapsed() < lease => {
+                let [lease_ms, unused_ms] =
+                    [lease, time.elapsed()].map(|duration| duration.as_millis() as u64);
+                return Err(Violation::ExpiredEarly { lease_ms, unused_ms })
+                    .context(partition.to_string());
+            }
+            // The task's own next request reports it.
+            (Err(_), _) => {}
+        }
+    }
+}
+
 impl Agent {
+    /// Keeps `fork` and the active fork in use, since a slow replay of another fork can outlast their
+    /// leases. It completes only with a failed check.
+    pub(super) fn renew_forks(
+        &self,
+        fork: &ForkModel,
+    ) -> impl Future<Output = anyhow::Result<()>> + use<> {
+        let (shared, agent_index) = (self.shared.clone(), self.index);
+        let get_partition =
+            |fork: &ForkModel| TopicPartition::new(&fork.name, fork.log.partition as i32);
+        let partitions = Vec::from_iter(self.active_fork.iter().chain([fork]).map(get_partition));
+        async move {
+            if !shared.plan.workload.has_retention() {
+                return std::future::pending().await;
+            }
+            // On the task's connections, a renewal would wait behind its fetches.
+            let client = shared.create_client(agent_index);
+            let lease = Duration::from_millis(shared.plan.workload.retention_ms);
+            let renewals =
+                partitions.iter().map(|partition| renew_by_use(&client, partition, lease));
+            futures::future::try_join_all(renewals).await.map(drop)
+        }
+    }
+
     /// The fork's lease is `retention_ms`. A parent is never itself nested: a chain of forks would
     /// keep its first prefix for an unbounded time, and the disk would have no steady state.
     pub(super) async fn choose_recent_fork(
@@ -88,9 +143,7 @@ impl Agent {
         client: &Client,
         fork: &mut ForkModel,
     ) -> anyhow::Result<()> {
-        let partition = TopicPartition::new(&fork.name, fork.log.partition as i32);
-        let listed = client.list_offset(&partition, OffsetQuery::Earliest).await;
-        let start_offset = listed.context("cannot list a start offset")?.offset;
+        let start_offset = get_start_offset(client, &fork.name, fork.log.partition).await?;
         fork.replay_start_offset = self.get_replay_start(fork.fork_offset).max(start_offset);
         Ok(())
     }
@@ -115,10 +168,12 @@ impl Agent {
         let result =
             self.compare_with_topic(client, &fork.log, fork.replay_start_offset, &checker).await;
         let elapsed = clock.get_time() - start_time;
-        let is_unreadable =
-            |error: &anyhow::Error| matches!(error.downcast_ref(), Some(Violation::Unreadable(_)));
-        if result.as_ref().is_err_and(is_unreadable)
+        let is_out_of_range =
+            |error: &anyhow::Error| matches!(error.downcast_ref(), Some(Violation::OutOfRange(_)));
+        if result.as_ref().is_err_and(is_out_of_range)
             && elapsed > get_comparison_timeout(self.get_workload())
+            && get_start_offset(client, &self.shared.plan.topic, fork.log.partition).await?
+                > fork.replay_start_offset
         {
             bail!("a replay was so slow that retention passed its prefix in the topic");
         }

@@ -31,6 +31,13 @@ pub(super) struct ForkRequest {
     is_at_end: bool,
 }
 
+struct TaskTimes {
+    /// When the task was due.
+    time: Duration,
+    start_time: Duration,
+    creation_time: Duration,
+}
+
 impl Agent {
     pub(super) async fn prepare_forks(&mut self) -> anyhow::Result<()> {
         if !self.uses_forks() {
@@ -93,34 +100,12 @@ impl Agent {
             (true, Some(_)) => Latency::TimestampForkCreation,
         };
         recorder.record_latency(time, name, clock.get_time() - creation_time);
-        if workload.has_retention() {
-            self.replay_recent_prefix(&client, clock, &mut request, start_time).await?;
-            self.replay_pinned_prefixes(&client, clock).await?;
-        } else {
-            let start_offset = self.get_replay_start(request.fork.fork_offset);
-            let partition =
-                TopicPartition::new(&request.fork.name, request.fork.log.partition as i32);
-            let first_records = fetch_first_batch(&client, &partition, start_offset).await?;
-            recorder.record_latency(
-                time,
-                Latency::ForkFirstRecord,
-                clock.get_time() - creation_time,
-            );
-
-            self.resolve_fork_offset(&client, &mut request).await?;
-            let mut checker =
-                ReplayChecker::new(shared.format, request.fork.log.clone(), start_offset);
-            self.record_replay(clock, check_records(first_records, &mut checker, LogEnd::Exact)?);
-            let mut checkers = [checker];
-            self.replay(&client, clock, &request.fork.name, &mut checkers, LogEnd::Exact).await?;
-            self.compare_with_topic(&client, &request.fork.log, start_offset, &checkers[0]).await?;
+        let renewals = self.renew_forks(&request.fork);
+        let times = TaskTimes { time, start_time, creation_time };
+        tokio::select! {
+            result = renewals => result?,
+            result = self.use_fork(&client, clock, &mut request, times) => result?,
         }
-
-        let (mut checkers, byte_count) =
-            self.write_records(&client, &mut request, workload.fork_records).await?;
-        recorder.add_count(clock.get_time(), Counter::ForkAppendBytes, byte_count);
-        read_and_check(&client, &request.fork.name, &mut checkers, LogEnd::Exact, drop).await?;
-        recorder.add_count(time, Counter::AgentRecordsChecked, workload.fork_records.into());
 
         let previous = self.activate_fork(&client, request.fork).await;
         if let Some(previous) =
@@ -128,6 +113,47 @@ impl Agent {
         {
             self.drop_fork(&client, &previous.name).await?;
         }
+        Ok(())
+    }
+
+    /// Replays a new fork, writes to it, and reads that back.
+    async fn use_fork(
+        &mut self,
+        client: &Client,
+        clock: RunClock,
+        request: &mut ForkRequest,
+        TaskTimes { time, start_time, creation_time }: TaskTimes,
+    ) -> anyhow::Result<()> {
+        let shared = self.shared.clone();
+        let (workload, recorder) = (&shared.plan.workload, &shared.recorder);
+        if workload.has_retention() {
+            self.replay_recent_prefix(client, clock, request, start_time).await?;
+            self.replay_pinned_prefixes(client, clock).await?;
+        } else {
+            let start_offset = self.get_replay_start(request.fork.fork_offset);
+            let partition =
+                TopicPartition::new(&request.fork.name, request.fork.log.partition as i32);
+            let first_records = fetch_first_batch(client, &partition, start_offset).await?;
+            recorder.record_latency(
+                time,
+                Latency::ForkFirstRecord,
+                clock.get_time() - creation_time,
+            );
+
+            self.resolve_fork_offset(client, request).await?;
+            let mut checker =
+                ReplayChecker::new(shared.format, request.fork.log.clone(), start_offset);
+            self.record_replay(clock, check_records(first_records, &mut checker, LogEnd::Exact)?);
+            let mut checkers = [checker];
+            self.replay(client, clock, &request.fork.name, &mut checkers, LogEnd::Exact).await?;
+            self.compare_with_topic(client, &request.fork.log, start_offset, &checkers[0]).await?;
+        }
+
+        let (mut checkers, byte_count) =
+            self.write_records(client, request, workload.fork_records).await?;
+        recorder.add_count(clock.get_time(), Counter::ForkAppendBytes, byte_count);
+        read_and_check(client, &request.fork.name, &mut checkers, LogEnd::Exact, drop).await?;
+        recorder.add_count(time, Counter::AgentRecordsChecked, workload.fork_records.into());
         Ok(())
     }
 

@@ -35,6 +35,10 @@ pub enum Violation {
     WrongAcknowledgement { writer: Source },
     #[error("committed records are unreadable: {0}")]
     Unreadable(String),
+    #[error("committed records are outside the log's range: {0}")]
+    OutOfRange(String),
+    #[error("a fork with a lease of {lease_ms} ms was missing {unused_ms} ms after a use")]
+    ExpiredEarly { lease_ms: u64, unused_ms: u64 },
 }
 
 impl Violation {
