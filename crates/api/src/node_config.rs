@@ -142,6 +142,18 @@ impl NodeConfig {
         address.or(own_entry.map(|node| &node.peer_address)).unwrap_or(&self.peer_address)
     }
 
+    /// The advertised Kafka host with the HTTP port, unless the HTTP listener has a host of its own.
+    pub fn get_advertised_http_address(&self) -> String {
+        let split_address = |address| str::rsplit_once(address, ':').unwrap_or_default();
+        let (http_host, http_port) = split_address(&self.http_address);
+        let is_shared_host = http_host == split_address(&self.kafka_address).0
+            || check_connectable(&self.http_address).is_err();
+        match is_shared_host {
+            true => format!("{}:{http_port}", split_address(self.get_advertised_kafka_address()).0),
+            false => self.http_address.clone(),
+        }
+    }
+
     /// Returns `initial_nodes` sorted by ID, or this node alone if it has neither those nor seeds.
     pub fn get_initial_nodes(&self) -> Vec<InitialNode> {
         let mut nodes = self.initial_nodes.clone();

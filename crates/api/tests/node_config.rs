@@ -74,3 +74,21 @@ fn names_the_setting_that_is_invalid() {
         assert!(error.contains(expected), "{assignment:?} gave {error:?}");
     }
 }
+
+#[test]
+fn derives_the_advertised_http_address() {
+    let cases = [
+        ("[::]:8080", "broker.example:8080"),
+        ("10.0.0.1:8080", "broker.example:8080"),
+        ("10.9.0.1:8080", "10.9.0.1:8080"),
+    ];
+    for (http_address, expected) in cases {
+        let config = NodeConfig {
+            kafka_address: "10.0.0.1:9092".into(),
+            advertised_kafka_address: Some("broker.example:19092".into()),
+            http_address: http_address.into(),
+            ..NodeConfig::default()
+        };
+        assert_eq!(config.get_advertised_http_address(), expected);
+    }
+}

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use forklog_api::{
     FORK_EXPIRES_AT_MS, FORK_LEASE_MS, FORK_MODE, FORK_OFFSETS, FORK_PARENT, FORK_PARTITIONS,
-    FORK_PROMOTE_ENABLE, ForkSummary, MAX_MESSAGE_BYTES, PRODUCER_IDEMPOTENCE_REQUIRED,
+    FORK_PROMOTE_ENABLE, ForkSummary, MAX_MESSAGE_BYTES, NodeConfig, PRODUCER_IDEMPOTENCE_REQUIRED,
     RETENTION_BYTES, RETENTION_MS, format_fork_offsets, format_partitions,
 };
 use forklog_core::fork::ForkDescriptor;
@@ -136,6 +136,16 @@ async fn describe_topic(
     Ok(entries)
 }
 
+/// The settings that clients ask for. The Python package finds the HTTP API through these.
+fn describe_broker(config: &NodeConfig) -> Vec<DescribeConfigsResourceResult> {
+    let entries = [
+        ("advertised.http.address", config.get_advertised_http_address()),
+        ("auto.create.topics.enable", false.to_string()),
+        ("broker.id", config.node_id.to_string()),
+    ];
+    entries.map(|(name, value)| create_entry(name, value, true, true)).into()
+}
+
 fn check_topic_resource(resource_type: i8) -> Result<()> {
     if resource_type != TOPIC_RESOURCE {
         return Err(RequestError::new(
@@ -174,7 +184,7 @@ impl Client {
                         .await
                 }
                 Err(_) if resource.resource_type == BROKER_RESOURCE => {
-                    Ok(vec![create_entry("auto.create.topics.enable", false, true, true)])
+                    Ok(describe_broker(&self.node.config))
                 }
                 Err(error) => Err(error),
             };

@@ -1,0 +1,140 @@
+"""Requests to the HTTP API, with retries."""
+
+import contextlib
+import http.client
+import itertools
+import json
+import random
+import ssl
+import time
+from collections.abc import Iterator, Mapping
+from typing import Any
+from urllib.parse import quote, urlencode
+
+from forklog._discovery import discover_http_address
+from forklog._settings import Settings
+from forklog.errors import (
+    ForklogError,
+    PermissionDeniedError,
+    UnavailableError,
+    convert_http_error,
+)
+
+_CONNECT_TIMEOUT_S = 3.0
+_MIN_BACKOFF_S = 0.01
+_MAX_BACKOFF_S = 1.0
+
+
+def build_path(collection: str, name: str, suffix: str = "") -> str:
+    return f"/v1/{collection}/{quote(name, safe='')}{suffix}"
+
+
+def _remove_absent(values: Mapping[str, Any]) -> dict[str, Any]:
+    return {name: value for name, value in values.items() if value is not None}
+
+
+class HttpApi:
+    """Thread-safe. Every request that it is given must be safe to repeat."""
+
+    def __init__(self, settings: Settings, address: str | None) -> None:
+        self._settings = settings
+        self._configured_address = address
+        self._address = address
+        self._idle_connections: list[http.client.HTTPConnection] = []
+        self._headers = {"X-Client-Id": settings.kafka_config["client.id"]}
+        if settings.token:
+            self._headers["Authorization"] = f"Bearer {settings.token}"
+
+    def copy_with_settings(self, settings: Settings) -> "HttpApi":
+        """Returns a client of the same node, with another credential."""
+        api = HttpApi(settings, self._configured_address)
+        api._address = self._address
+        return api
+
+    def close(self) -> None:
+        with contextlib.suppress(IndexError):
+            while True:
+                self._idle_connections.pop().close()
+
+    def send_request(
+        self, method: str, path: str, body: Mapping[str, Any] | None = None, **query: Any
+    ) -> Any:
+        """Returns the response's JSON. Fields and parameters that are `None` are left out."""
+        if parameters := _remove_absent(query):
+            path = f"{path}?{urlencode(parameters, doseq=True)}"
+        content = None if body is None else json.dumps(_remove_absent(body)).encode()
+        deadline = time.monotonic() + self._settings.timeout_s
+        for attempt in itertools.count():
+            try:
+                return self._try_request(method, path, content, deadline)
+            except UnavailableError:
+                backoff_s = min(_MAX_BACKOFF_S, _MIN_BACKOFF_S * 2 ** min(attempt, 10))
+                if time.monotonic() + backoff_s >= deadline:
+                    raise
+                time.sleep(backoff_s * random.uniform(0.5, 1))
+
+    def list_items(self, path: str, field: str, **query: Any) -> Iterator[Any]:
+        """Yields the elements of `field` in each page."""
+        cursor = None
+        while True:
+            page = self.send_request("GET", path, cursor=cursor, **query)
+            yield from page[field]
+            if (cursor := page["next_cursor"]) is None:
+                return
+
+    def _open_connection(self, deadline: float) -> http.client.HTTPConnection:
+        with contextlib.suppress(IndexError):
+            return self._idle_connections.pop()
+        address = self._address = self._address or discover_http_address(self._settings, deadline)
+        if not self._settings.uses_tls:
+            return http.client.HTTPConnection(address, timeout=_CONNECT_TIMEOUT_S)
+        config = self._settings.kafka_config
+        context = ssl.create_default_context(
+            cafile=config.get("ssl.ca.location"), cadata=config.get("ssl.ca.pem")
+        )
+        return http.client.HTTPSConnection(address, timeout=_CONNECT_TIMEOUT_S, context=context)
+
+    def _try_request(self, method: str, path: str, content: bytes | None, deadline: float) -> Any:
+        connection = self._open_connection(deadline)
+        address = f"{connection.host}:{connection.port}"
+        try:
+            if connection.sock is None:
+                connection.connect()
+            # A node that has stopped answering must leave time to try another.
+            remaining_s = max(0.001, deadline - time.monotonic())
+            connection.sock.settimeout(min(remaining_s, self._settings.timeout_s / 2))
+            connection.request(method, path, content, self._headers)
+            response = connection.getresponse()
+            payload = response.read()
+        except ssl.SSLCertVerificationError as error:
+            connection.close()
+            raise PermissionDeniedError(f"cannot verify {address}: {error}") from error
+        except (OSError, http.client.HTTPException) as error:
+            connection.close()
+            self._leave_node()
+            raise UnavailableError(f"no HTTP response from {address}: {error!r}") from error
+        self._idle_connections.append(connection)
+        if response.status == http.HTTPStatus.SERVICE_UNAVAILABLE:
+            self._leave_node()
+        return _parse_response(address, response.status, payload)
+
+    def _leave_node(self) -> None:
+        self._address = self._configured_address
+        self.close()
+
+
+def _parse_response(address: str, status: int, payload: bytes) -> Any:
+    try:
+        result = json.loads(payload) if payload else None
+    except ValueError:
+        # A proxy answers with a page of its own.
+        error_type = UnavailableError if status >= 500 else ForklogError
+        raise error_type(
+            f"{address} sent status {status} without JSON: {payload[:200]!r}"
+        ) from None
+    # A promotion has its report as the body of an error status too.
+    if status >= 400 and result is not None and "error" in result:
+        raise convert_http_error(result["error"]["code"], result["error"]["message"])
+    if status >= 400 and result is None:
+        raise (UnavailableError if status >= 500 else ForklogError)(f"{address} sent {status}")
+    return result

@@ -1,0 +1,76 @@
+"""Reads offset ranges of one topic or fork through a Kafka consumer."""
+
+import contextlib
+import math
+from collections.abc import Callable, Generator, Mapping
+from typing import Any
+
+from confluent_kafka import Consumer, KafkaError, TopicPartition
+
+from forklog._settings import Settings
+from forklog.errors import UnavailableError, convert_kafka_error
+from forklog.models import Record
+
+_BATCH_RECORD_COUNT = 2000
+_POLL_TIMEOUT_S = 1
+# librdkafka reports no error while it looks for a topic that it has read before.
+_EXISTENCE_CHECK_INTERVAL_S = 5
+_CONSUMER_CONFIG = {
+    # librdkafka requires a group ID. The consumer neither joins it nor commits.
+    "group.id": "forklog-replay",
+    "enable.auto.commit": False,
+    "enable.auto.offset.store": False,
+    "auto.offset.reset": "error",
+    # By default a full prefetch queue stops fetching for a whole second.
+    "fetch.queue.backoff.ms": 5,
+    "fetch.error.backoff.ms": 50,
+}
+_MISSING_TOPIC_CODES = {
+    KafkaError._UNKNOWN_TOPIC,
+    KafkaError._UNKNOWN_PARTITION,
+    KafkaError.UNKNOWN_TOPIC_OR_PART,
+    KafkaError.UNKNOWN_TOPIC_ID,
+}
+
+
+def replay_ranges(
+    settings: Settings,
+    name: str,
+    ranges: Mapping[int, range],
+    is_following: bool,
+    check_existence: Callable[[], object],
+) -> Generator[Record, None, None]:
+    """With `is_following`, the ranges have no end. `check_existence` raises if `name` is gone."""
+    end_offsets = {
+        index: math.inf if is_following else offsets.stop
+        for index, offsets in ranges.items()
+        if offsets or is_following
+    }
+    if not end_offsets:
+        return
+    with contextlib.closing(Consumer({**_CONSUMER_CONFIG, **settings.kafka_config})) as consumer:
+        consumer.assign([TopicPartition(name, index, ranges[index].start) for index in end_offsets])
+        idle_time_s = 0
+        while end_offsets:
+            messages: list[Any] = consumer.consume(_BATCH_RECORD_COUNT, 0)
+            if not messages and (message := consumer.poll(_POLL_TIMEOUT_S)) is not None:
+                messages = [message]
+            idle_time_s = 0 if messages else idle_time_s + _POLL_TIMEOUT_S
+            if idle_time_s and idle_time_s % _EXISTENCE_CHECK_INTERVAL_S == 0:
+                check_existence()
+            if idle_time_s >= settings.timeout_s and not is_following:
+                raise UnavailableError(f"{name}: no record arrived for {idle_time_s} s")
+            for message in messages:
+                if error := message.error():
+                    if error.code() in _MISSING_TOPIC_CODES:
+                        check_existence()
+                    raise convert_kafka_error(error, name)
+                index, offset = message.partition(), message.offset()
+                if (end_offset := end_offsets.get(index)) is None:
+                    continue
+                # Offsets are dense, so the record before the end always arrives.
+                if offset + 1 == end_offset:
+                    del end_offsets[index]
+                    consumer.pause([TopicPartition(name, index)])
+                timestamp_ms, headers = message.timestamp()[1], message.headers() or []
+                yield Record(index, offset, timestamp_ms, message.key(), message.value(), headers)

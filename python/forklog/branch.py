@@ -1,0 +1,70 @@
+"""A branch: forks of several topics, seen under their original names through one credential."""
+
+import contextlib
+from collections.abc import Mapping
+from types import TracebackType
+from typing import Any
+
+from forklog._http import HttpApi, build_path
+from forklog._settings import Settings
+from forklog._values import Duration, encode_duration_ms
+from forklog.errors import ForklogError, NotFoundError
+from forklog.topic import Topic
+
+
+class Branch:
+    """Leaving a `with` block drops the branch.
+
+    Attributes:
+        kafka_config: The librdkafka properties with which an unchanged application runs on it.
+        token: Its credential, for `Client`, the `forklog` command and the HTTP API.
+    """
+
+    def __init__(self, settings: Settings, api: HttpApi, created: Mapping[str, Any]) -> None:
+        self.name: str = created["name"]
+        self.token: str = created["token"]
+        self.kafka_config: dict[str, str] = created["kafka_config"]
+        self._owner_api = api
+        # The owner's bootstrap servers are known to be reachable from here.
+        servers = {"bootstrap.servers": settings.kafka_config["bootstrap.servers"]}
+        config = {**settings.kafka_config, **self.kafka_config, **servers}
+        self._settings = Settings(config, settings.timeout_s)
+        self._api = api.copy_with_settings(self._settings)
+        self._topics: dict[str, Topic] = {}
+
+    def __repr__(self) -> str:
+        return f"Branch({self.name!r})"
+
+    def __enter__(self) -> "Branch":
+        return self
+
+    def __exit__(
+        self,
+        error_type: type[BaseException] | None,
+        error: BaseException | None,
+        traceback: TracebackType | None,
+    ) -> None:
+        # A failure here must not hide the exception that is leaving the block.
+        with contextlib.suppress(ForklogError) if error else contextlib.nullcontext():
+            try:
+                for topic in () if error else self._topics.values():
+                    topic.flush()
+            finally:
+                self.drop()
+
+    def get_topic(self, name: str) -> Topic:
+        """Returns the branch's fork of the topic `name`."""
+        return self._topics.setdefault(name, Topic(self._settings, self._api, name))
+
+    def renew_lease(self, lease: Duration | None = None) -> None:
+        """Restarts the lease, as every read and append does. `lease` also changes its length."""
+        body = {"lease_ms": encode_duration_ms(lease)}
+        self._owner_api.send_request("POST", build_path("branches", self.name, "/renew"), body)
+
+    def drop(self) -> None:
+        """Drops the branch if it still exists, which revokes its credential."""
+        for topic in self._topics.values():
+            topic._stop_appender()
+        self._api.close()
+        with contextlib.suppress(NotFoundError):
+            self._owner_api.send_request("DELETE", build_path("branches", self.name))

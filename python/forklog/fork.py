@@ -1,0 +1,101 @@
+"""A fork: a private, writable continuation of a topic or of another fork."""
+
+import contextlib
+import time
+import uuid
+
+from forklog._http import build_path
+from forklog._values import (
+    Duration,
+    decode_model,
+    encode_duration_ms,
+)
+from forklog.errors import NotFoundError, PromotionError
+from forklog.models import ConflictCheck, ForkDiff, ForkSummary, PromotionReport
+from forklog.topic import Topic
+
+_MAX_NAME_PREFIX_LENGTH = 200
+_DIFF_PAGE_PARTITION_COUNT = 10_000
+_PROMOTION_RETRY_DELAY_S = 0.2
+
+
+def generate_name(prefix: str) -> str:
+    return f"{prefix[:_MAX_NAME_PREFIX_LENGTH]}-{uuid.uuid4().hex[:16]}"
+
+
+class Fork(Topic):
+    """Leaving a `with` block drops the fork. Otherwise it exists until `drop` or its lease ends."""
+
+    def get_summary(self) -> ForkSummary:
+        return decode_model(ForkSummary, self._api.send_request("GET", self._build_path()))
+
+    def get_diff(self, *, record_limit: int = 10) -> ForkDiff:
+        """Compares the fork with its parent, with up to `record_limit` records of each side of
+        each partition."""
+        self.flush()
+        partitions, next_partition = [], 0
+        while next_partition is not None:
+            page = self._api.send_request(
+                "GET",
+                self._build_path("/diff"),
+                first_partition=next_partition,
+                partition_limit=_DIFF_PAGE_PARTITION_COUNT,
+                record_limit=record_limit,
+            )
+            partitions += page["partitions"]
+            next_partition = page["next_partition"]
+        return decode_model(ForkDiff, {**page, "partitions": partitions})
+
+    def promote_records(
+        self,
+        *,
+        check: ConflictCheck = "keys",
+        dry_run: bool = False,
+        expected_record_count: int | None = None,
+    ) -> PromotionReport:
+        """Appends the fork's own records to its parent. A repeated call appends none twice.
+
+        Args:
+            check: What the parent must not have received: a key that the fork wrote, any record,
+                or no check.
+            dry_run: Only returns the report, also if the promotion would be refused.
+            expected_record_count: Refuses unless the fork has exactly this many own records.
+
+        Raises:
+            PromotionError: A partition was refused, or the timeout passed.
+        """
+        self.flush()
+        body = {"check": check, "dry_run": dry_run, "expected_record_count": expected_record_count}
+        deadline = time.monotonic() + self._settings.timeout_s
+        while True:
+            result = self._api.send_request("POST", self._build_path("/promote"), body)
+            report = decode_model(PromotionReport, result)
+            if report.status == "incomplete" and time.monotonic() < deadline:
+                time.sleep(_PROMOTION_RETRY_DELAY_S)
+            elif report.status == "incomplete" or (report.status == "refused" and not dry_run):
+                raise PromotionError(report)
+            else:
+                return report
+
+    def renew_lease(self, lease: Duration | None = None) -> ForkSummary:
+        """Restarts the lease, as every read and append does. `lease` also changes its length."""
+        body = {"lease_ms": encode_duration_ms(lease)}
+        result = self._api.send_request("POST", self._build_path("/renew"), body)
+        return decode_model(ForkSummary, result)
+
+    def drop(self) -> None:
+        """Drops the fork if it still exists. Its children stay whole."""
+        self._stop_appender()
+        with contextlib.suppress(NotFoundError):
+            self._api.send_request("DELETE", self._build_path())
+
+    def _build_path(self, suffix: str = "") -> str:
+        return build_path("forks", self.name, suffix)
+
+    def _exit_block(self, has_failed: bool) -> None:
+        try:
+            # Nothing will read these records, but their failure would otherwise go unnoticed.
+            if not has_failed:
+                self.flush()
+        finally:
+            self.drop()

@@ -1,0 +1,94 @@
+"""Records, and the results of operations. Their fields are those of the HTTP API."""
+
+from dataclasses import dataclass
+from typing import Literal, NamedTuple
+
+ForkMode = Literal["severed", "continuous"]
+ConflictCheck = Literal["keys", "unchanged", "none"]
+
+
+class Record(NamedTuple):
+    partition: int
+    offset: int
+    timestamp_ms: int
+    key: bytes | None
+    value: bytes | None
+    headers: list[tuple[str, bytes | None]]
+
+
+@dataclass(frozen=True)
+class ForkSummary:
+    name: str
+    id: int
+    parent_name: str
+    root_topic: str
+    owner: str
+    mode: ForkMode
+    depth: int
+    partition_count: int
+    created_at_ms: int
+    lease_ms: int
+    expires_at_ms: int | None
+
+
+@dataclass(frozen=True)
+class DiffSide:
+    """What a fork or its parent has appended to a partition since the fork point."""
+
+    record_count: int
+    start_offset: int
+    end_offset: int
+    records: list[Record]
+
+
+@dataclass(frozen=True)
+class PartitionDiff:
+    partition: int
+    fork_offset: int
+    fork: DiffSide
+    parent: DiffSide | None
+
+
+@dataclass(frozen=True)
+class ForkDiff:
+    """`partitions` has those in which either side has records from the fork point on."""
+
+    fork_record_count: int
+    parent_record_count: int
+    is_parent_readable: bool
+    partitions: list[PartitionDiff]
+
+
+@dataclass(frozen=True)
+class OffsetRange:
+    """`end_offset` is the offset after the last record."""
+
+    start_offset: int
+    end_offset: int
+
+
+@dataclass(frozen=True)
+class Conflict:
+    key: bytes
+    fork_offset: int
+    parent_offset: int
+
+
+@dataclass(frozen=True)
+class PartitionPromotion:
+    partition: int
+    state: Literal["promoted", "ready", "unchecked", "refused", "unknown"]
+    reason: str | None
+    promoted_ranges: list[OffsetRange]
+    pending_record_count: int
+    conflicts: list[Conflict]
+
+
+@dataclass(frozen=True)
+class PromotionReport:
+    status: Literal["promoted", "ready", "refused", "incomplete"]
+    message: str
+    promoted_record_count: int
+    pending_record_count: int
+    conflict_count: int
+    partitions: list[PartitionPromotion]

@@ -1,0 +1,174 @@
+"""The operations that topics and forks share."""
+
+import contextlib
+import threading
+from collections.abc import Generator, Iterable, Iterator, Mapping
+from types import TracebackType
+from typing import Literal, TypeVar
+
+from forklog._appender import Appender
+from forklog._http import HttpApi, build_path
+from forklog._replay import replay_ranges
+from forklog._settings import Settings
+from forklog._values import (
+    Partitions,
+    Time,
+    decode_record,
+    encode_bytes,
+    encode_partitions,
+    encode_time,
+)
+from forklog.errors import ForklogError, InvalidArgumentError
+from forklog.models import Record
+
+Self = TypeVar("Self", bound="Topic")
+Headers = Mapping[str, bytes | str | None] | Iterable[tuple[str, bytes | str | None]]
+
+
+def _list_headers(headers: Headers) -> list[tuple[str, bytes | str | None]]:
+    return list(headers.items() if isinstance(headers, Mapping) else headers)
+
+
+class Topic:
+    """A topic or fork. Every read first waits for this object's appends, and so includes them.
+
+    Leaving a `with` block waits for the appends too.
+    """
+
+    def __init__(self, settings: Settings, api: HttpApi, name: str) -> None:
+        self.name = name
+        self._settings = settings
+        self._api = api
+        self._appender: Appender | None = None
+        self._appender_lock = threading.Lock()
+
+    def __repr__(self) -> str:
+        return f"{type(self).__name__}({self.name!r})"
+
+    def __enter__(self: Self) -> Self:
+        return self
+
+    def __exit__(
+        self,
+        error_type: type[BaseException] | None,
+        error: BaseException | None,
+        traceback: TracebackType | None,
+    ) -> None:
+        # A failure here must not hide the exception that is leaving the block.
+        with contextlib.suppress(ForklogError) if error else contextlib.nullcontext():
+            self._exit_block(has_failed=error is not None)
+
+    def get_offsets(self) -> dict[int, range]:
+        """Returns the readable offsets of each partition."""
+        self.flush()
+        entries = self._api.send_request("GET", build_path("topics", self.name))["partitions"]
+        return {e["partition"]: range(e["start_offset"], e["end_offset"]) for e in entries}
+
+    def replay_records(
+        self,
+        *,
+        partitions: Iterable[int] | None = None,
+        offsets: Mapping[int, int] | None = None,
+        follow: bool = False,
+    ) -> Generator[Record, None, None]:
+        """Yields the records that exist at the call, in offset order within each partition.
+
+        Args:
+            partitions: The default is all.
+            offsets: Where partitions start. The others start at their first record.
+            follow: Also yields later records, and never ends.
+        """
+        ranges = self.get_offsets()
+        selected = list(ranges if partitions is None else partitions)
+        for index in [*selected, *(offsets or {})]:
+            if index not in ranges:
+                raise InvalidArgumentError(f"{self.name} has no partition {index!r}")
+        for index, offset in (offsets or {}).items():
+            start, end = ranges[index].start, ranges[index].stop
+            if not start <= offset <= end:
+                raise InvalidArgumentError(
+                    f"offset {offset} is outside partition {index} of {self.name}, "
+                    f"which starts at {start} and ends at {end}"
+                )
+            ranges[index] = range(offset, end)
+        ranges = {index: ranges[index] for index in selected}
+        return replay_ranges(self._settings, self.name, ranges, follow, self.get_offsets)
+
+    def search_records(
+        self,
+        *,
+        key: bytes | str | None = None,
+        headers: Headers = (),
+        since: Time | None = None,
+        until: Time | None = None,
+        partitions: Partitions | None = None,
+        partitioner: Literal["murmur2", "crc32"] | None = None,
+    ) -> Iterator[Record]:
+        """Yields the records that meet every condition. The nodes evaluate them.
+
+        Args:
+            headers: Each name must be present, with the value unless that is `None`.
+            since: The lowest timestamp.
+            until: Timestamps must be below it.
+            partitioner: The producers' partitioner, to search only the partition of `key`.
+        """
+        self.flush()
+        header_filters = [
+            name.encode() + (b"" if value is None else b"=" + encode_bytes(value))
+            for name, value in _list_headers(headers)
+        ]
+        items = self._api.list_items(
+            build_path("topics", self.name, "/search"),
+            "records",
+            key=key,
+            header=header_filters or None,
+            since=encode_time(since),
+            until=encode_time(until),
+            partitions=encode_partitions(partitions),
+            partitioner=partitioner,
+        )
+        return map(decode_record, items)
+
+    def append_record(
+        self,
+        value: bytes | str | None,
+        *,
+        key: bytes | str | None = None,
+        headers: Headers = (),
+        partition: int | None = None,
+        timestamp_ms: int | None = None,
+    ) -> None:
+        """Queues a record. It is saved once `flush` has returned.
+
+        Args:
+            partition: The default is the one that Murmur2 selects for `key`.
+            timestamp_ms: The default is now.
+        """
+        (self._appender or self._start_appender()).append_record(
+            value,
+            key=key,
+            headers=_list_headers(headers) if headers else None,
+            partition=-1 if partition is None else partition,
+            timestamp=timestamp_ms or 0,
+        )
+
+    def flush(self) -> None:
+        """Waits until every queued record is acknowledged, or raises `DeliveryError`."""
+        if appender := self._appender:
+            appender.flush()
+
+    def _start_appender(self) -> Appender:
+        with self._appender_lock:
+            self._appender = self._appender or Appender(self._settings, self.name)
+            return self._appender
+
+    def _stop_appender(self) -> None:
+        appender, self._appender = self._appender, None
+        if appender:
+            appender.discard_records()
+
+    def _exit_block(self, has_failed: bool) -> None:
+        try:
+            self.flush()
+        finally:
+            self._stop_appender()
