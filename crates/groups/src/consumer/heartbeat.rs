@@ -138,7 +138,9 @@ impl ConsumerGroup {
             (record.profile, record.topics) = (update.profile, update.topics);
             self.are_targets_stale = true;
         }
-        self.get_member_mut(member_id).topics_version = update.topics_version;
+        let member = self.get_member_mut(member_id);
+        member.topics_version = update.topics_version;
+        self.are_targets_stale |= member.is_target_provisional;
         Ok(())
     }
 

@@ -36,6 +36,8 @@ pub struct Consumer {
     pub target: Partitions,
     /// The version of the production topics from which `record.topics` was resolved, if known.
     pub topics_version: Option<u64>,
+    /// Whether `target` assumes the topics that another member has resolved since.
+    is_target_provisional: bool,
     session_deadline: Instant,
     /// Set while `record.revoking` has partitions.
     revocation_deadline: Option<Instant>,
@@ -44,7 +46,14 @@ pub struct Consumer {
 impl Consumer {
     fn new(record: Arc<ConsumerRecord>, session_deadline: Instant) -> Self {
         let target = record.assigned.clone();
-        Self { record, target, topics_version: None, session_deadline, revocation_deadline: None }
+        Self {
+            record,
+            target,
+            topics_version: None,
+            is_target_provisional: false,
+            session_deadline,
+            revocation_deadline: None,
+        }
     }
 
     fn get_deadline(&self) -> Instant {
@@ -203,13 +212,35 @@ impl ConsumerGroup {
         // The instance ID orders a static member, so that its range survives a restart.
         let mut members = Vec::from_iter(self.members.values_mut());
         members.sort_by(|a, b| a.record.profile.instance_id.cmp(&b.record.profile.instance_id));
-        let subscribers = members.iter().map(|member| Subscriber {
-            topics: &member.record.topics,
+        let sources = find_topic_sources(&members);
+        let subscribers = members.iter().zip(&sources).map(|(member, &source)| Subscriber {
+            topics: &members[source].record.topics,
             previous_target: &member.target,
         });
         let targets = assignor.assign_partitions(&Vec::from_iter(subscribers));
-        for (member, target) in members.into_iter().zip(targets) {
+        for (index, (member, target)) in members.into_iter().zip(targets).enumerate() {
             member.target = target;
+            member.is_target_provisional = sources[index] != index;
         }
     }
+}
+
+/// For each member, the index of the member with the latest resolution of the same subscription.
+/// Without this, the first member to notice a new topic would get all of it, and then lose most.
+fn find_topic_sources(members: &[&mut Consumer]) -> Vec<usize> {
+    let get_version = |index: usize| members[index].topics_version;
+    let mut latest_indexes = BTreeMap::new();
+    for (index, member) in members.iter().enumerate() {
+        let latest =
+            latest_indexes.entry(member.record.profile.get_subscription()).or_insert(index);
+        if get_version(*latest) < get_version(index) {
+            *latest = index;
+        }
+    }
+    let sources = members.iter().enumerate().map(|(index, member)| {
+        let latest = latest_indexes[&member.record.profile.get_subscription()];
+        let is_outdated = get_version(index).is_some() && get_version(index) < get_version(latest);
+        if is_outdated { latest } else { index }
+    });
+    sources.collect()
 }

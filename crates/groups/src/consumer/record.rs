@@ -54,8 +54,12 @@ pub struct ConsumerRecord {
 }
 
 impl ConsumerProfile {
+    pub(crate) fn get_subscription(&self) -> (&BTreeSet<String>, Option<&str>) {
+        (&self.topic_names, self.topic_pattern.as_deref())
+    }
+
     pub(crate) fn has_same_subscription(&self, other: &Self) -> bool {
-        self.topic_names == other.topic_names && self.topic_pattern == other.topic_pattern
+        self.get_subscription() == other.get_subscription()
     }
 
     /// The size of the variable-length fields of a record with this profile and `topics`.

@@ -114,7 +114,7 @@ impl<B: GroupBackend> Coordinator<B> {
         let production_member = member.filter(|KnownMember { scope, record, .. }| {
             key.is_production()
                 && *scope == Scope::Primary
-                && !record.topics.is_empty()
+                && (!record.topics.is_empty() || profile.topic_names.is_empty())
                 && record.profile.has_same_subscription(&profile)
         });
         let topics_version = self.dependencies.backend.get_topics_version();
@@ -142,8 +142,14 @@ impl<B: GroupBackend> Coordinator<B> {
         let mut scope = previous_scope.unwrap_or(Scope::Unresolved);
         if let Some(subscription) = subscription {
             let topics = subscription.list_resolutions();
-            let selection =
-                select_scope(key, table.get_scopes(key), member_id, previous_scope, &topics);
+            // A pattern that matches nothing yet can only come to match production topics.
+            let selection = match topics.is_empty() && subscription.profile.topic_pattern.is_some()
+            {
+                true => Ok(Scope::Primary),
+                false => {
+                    select_scope(key, table.get_scopes(key), member_id, previous_scope, &topics)
+                }
+            };
             let is_uncertain = selection.is_err() || topics.iter().any(|(_, topic)| topic.is_err());
             let profile = subscription.profile.clone();
             let create_update =

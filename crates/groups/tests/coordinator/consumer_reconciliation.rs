@@ -159,6 +159,20 @@ async fn pattern_follows_topics_and_partition_counts_but_matches_no_fork() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn first_member_to_notice_a_new_topic_gets_only_its_share() {
+    let client = Client::start_production();
+    let mut consumers = ["first", "second"].map(|id| Consumer::new(&client, id, &[]));
+    for consumer in &mut consumers {
+        consumer.request.subscribed_topic_regex = Some("invoices-.*".into());
+        assert_eq!(consumer.send_heartbeat().await, Ok(0));
+    }
+    client.backend.create_topic("invoices-eu", 9, false);
+    for consumer in &mut consumers {
+        assert_eq!(consumer.send_heartbeat().await, Ok(2));
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn range_assignor_is_used_if_members_name_it() {
     let client = Client::start_production();
     let mut first = Consumer::new(&client, "first", &["orders", "sensors"]);
