@@ -43,6 +43,7 @@ fn generate_workload_options(random: &mut impl Rng) -> WorkloadOptions {
         partition_count: random.random_range(1..=4),
         producer_count: random.random_range(1..=4),
         forker_count: random.random_range(1..=4),
+        promoter_count: random.random_range(1..=2),
         step_interval: Duration::from_millis(choose_value(random, &[30, 100, 100, 300])),
         request_timeout: Duration::from_secs(choose_value(random, &[2, 2, 10])),
         finish_timeout: RECOVERY_TIMEOUT,

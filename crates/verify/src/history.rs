@@ -7,6 +7,7 @@ use std::io::{self, BufRead, Write};
 use std::sync::Arc;
 
 use anyhow::Context;
+use forklog_api::{ConflictCheck, PartitionPromotion};
 use kafka_protocol::ResponseError;
 use serde::{Deserialize, Serialize};
 
@@ -54,12 +55,20 @@ pub enum Request {
     CreateTopic {
         partition_count: i32,
         retention_ms: u64,
+        /// Only the forks of such a topic are continuous or promoted. Their names are not reused.
+        #[serde(default)]
+        accepts_promotions: bool,
     },
     CreateFork(Box<ForkSpecification>),
     /// Drops a fork or deletes a topic.
     Drop,
     /// Answered by [`Response::ForkPoints`].
     DescribeFork,
+    /// Answered by [`Response::Promotion`].
+    Promote {
+        check: ConflictCheck,
+        is_dry_run: bool,
+    },
     GetMetadata,
     /// Answered by the batch's base offset.
     Append {
@@ -96,7 +105,7 @@ pub enum Request {
 }
 
 /// The `fork.*` configs of a creation.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct ForkSpecification {
     pub parent: Arc<str>,
     /// Pairs of a partition and its fork point.
@@ -105,6 +114,10 @@ pub struct ForkSpecification {
     /// The inherited partitions; `None` is all of them.
     pub partitions: Option<Vec<i32>>,
     pub lease_ms: u64,
+    #[serde(default)]
+    pub is_continuous: bool,
+    #[serde(default)]
+    pub accepts_promotions: bool,
 }
 
 impl ForkSpecification {
@@ -114,12 +127,15 @@ impl ForkSpecification {
 }
 
 /// One record for each timestamp, with consecutive record IDs that are unique in the history.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Batch {
     pub producer_id: i64,
     pub sequence: i32,
     pub first_record_id: u64,
     pub timestamps: Vec<i64>,
+    /// One for each record. If there are none, each key is the record's ID.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub keys: Vec<u32>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -140,6 +156,8 @@ pub enum Response {
     /// Pairs of a partition and its resolved fork point.
     ForkPoints(Vec<(i32, i64)>),
     Records(Box<Records>),
+    /// Each partition in which the fork has own records.
+    Promotion(Vec<PartitionPromotion>),
     /// The fetched bytes failed a checksum, or held a record that no client generated.
     Corrupt(String),
 }
@@ -236,6 +254,7 @@ impl Request {
             | Self::CreateFork(_)
             | Self::Drop
             | Self::DescribeFork
+            | Self::Promote { .. }
             | Self::GetMetadata => None,
             Self::Append { partition, .. }
             | Self::Read { partition, .. }
@@ -253,6 +272,7 @@ impl Request {
             Self::CreateTopic { .. }
                 | Self::CreateFork(_)
                 | Self::Drop
+                | Self::Promote { is_dry_run: false, .. }
                 | Self::Append { .. }
                 | Self::DeleteRecords { .. }
                 | Self::CommitOffset { .. }
@@ -265,6 +285,7 @@ impl Request {
             Self::CreateFork(_) => "create_fork",
             Self::Drop => "drop",
             Self::DescribeFork => "describe_fork",
+            Self::Promote { .. } => "promote",
             Self::GetMetadata => "get_metadata",
             Self::Append { .. } => "append",
             Self::Read { .. } => "read",

@@ -10,7 +10,7 @@ use super::report::Promise;
 use super::timeline::Timeline;
 use crate::history::{Operation, Request};
 
-fn get_reached_end(operation: &Operation) -> Option<i64> {
+pub fn get_reached_end(operation: &Operation) -> Option<i64> {
     match &operation.request {
         Request::Append { batch, .. } => {
             Some(operation.outcome.get_offset()?.saturating_add(batch.timestamps.len() as i64))
@@ -24,7 +24,7 @@ fn get_reached_end(operation: &Operation) -> Option<i64> {
     }
 }
 
-fn get_claimed_ends(operation: &Operation) -> impl Iterator<Item = (Promise, i64)> {
+pub fn get_claimed_ends(operation: &Operation) -> impl Iterator<Item = (Promise, i64)> {
     let records = operation.outcome.get_records();
     let claims = match operation.request {
         Request::GetEndOffset { .. } => {

@@ -1,12 +1,14 @@
 //! Checks a history against a reference model in which a fork is a copy of its parent's prefix.
 //!
 //! [`names`] assigns each operation to one creation of its name. [`log`] then builds the model of
-//! each partition, parents first, and compares every reply with it.
+//! each partition, parents first, and compares every reply with it. [`lineage`] does that
+//! for the topics whose forks are continuous or promoted.
 
 mod batches;
 mod end_offsets;
 mod fork_point;
 mod groups;
+mod lineage;
 mod log;
 mod names;
 mod records;
@@ -40,11 +42,17 @@ pub fn check_history(history: &History) -> Report {
     }
     let batches = BatchIndex::new(&operations);
     let incarnations = names::resolve_names(&operations, &mut findings);
-    for incarnation in &incarnations {
+    for (index, incarnation) in incarnations.iter().enumerate() {
         groups::check_group_offsets(incarnation, &incarnations, &mut findings);
-        if let Request::CreateTopic { partition_count, .. } = incarnation.creation.request {
+        if let Request::CreateTopic { partition_count, accepts_promotions, .. } =
+            incarnation.creation.request
+        {
             for partition in 0..partition_count.min(MAXIMUM_PARTITION_COUNT) {
-                check_fork_tree(incarnation, partition, &incarnations, &batches, &mut findings);
+                if accepts_promotions {
+                    lineage::check_tree(index, partition, &incarnations, &batches, &mut findings);
+                } else {
+                    check_fork_tree(incarnation, partition, &incarnations, &batches, &mut findings);
+                }
             }
         }
     }

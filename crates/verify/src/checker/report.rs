@@ -43,6 +43,18 @@ pub enum Promise {
     ForkPrefix,
     /// A fork's records appear only in that fork and in its descendants.
     ForkIsolation,
+    /// A continuous fork shows each record of its parent once, in the parent's order.
+    ContinuousOrder,
+    /// A continuous fork has its parent's earlier acknowledgements, before its later own records.
+    FreshContinuousFork,
+    /// A parent has a fork's records only after a promotion, and in the fork's order.
+    PromotionOrder,
+    /// A promotion adds all pending records of a partition at once, or none.
+    PromotionAtomicity,
+    /// A promotion's report says exactly which records are in the parent, and where.
+    PromotionReport,
+    /// No promotion passes a conflict that its check covers, and each named conflict is one.
+    PromotionConflict,
     /// A name never reaches a dropped fork or its group offsets.
     NoStaleName,
     /// A fork's start offset never moves, and its prefix stays readable.
@@ -91,6 +103,8 @@ pub struct Report {
     pub violations: Vec<Violation>,
     pub checked_log_count: u64,
     pub checked_record_count: u64,
+    /// Records that were compared between a fork and the parent that they were promoted into.
+    pub checked_promoted_record_count: u64,
     /// Successful operations that raced the reuse of a name, so that their log is not known.
     pub ambiguous_operation_count: u64,
 }

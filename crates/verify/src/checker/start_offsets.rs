@@ -47,7 +47,7 @@ impl Log<'_> {
     }
 }
 
-fn get_observed_start(operation: &Operation) -> Option<i64> {
+pub fn get_observed_start(operation: &Operation) -> Option<i64> {
     match operation.request {
         Request::GetStartOffset { .. } | Request::DeleteRecords { .. } => {
             operation.outcome.get_offset()

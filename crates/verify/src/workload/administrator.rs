@@ -11,22 +11,35 @@ use super::connection::NodeConnection;
 use super::shared::Topic;
 use crate::history::Outcome;
 
-const LONG_RETENTION_MS: u64 = 7 * 24 * 3_600_000;
+pub const LONG_RETENTION_MS: u64 = 7 * 24 * 3_600_000;
 
 impl Client {
-    /// Retries until it succeeds, each time with a new name, so that a name has one creation.
     async fn create_topic(&mut self, label: &str, retention_ms: u64) -> Arc<Topic> {
+        let topic = self.create_unlisted_topic(label, retention_ms, false).await;
+        self.shared.registry.lock().topics.push(topic.clone());
+        topic
+    }
+
+    /// Retries until it succeeds, each time with a new name, so that a name has one creation.
+    pub async fn create_unlisted_topic(
+        &mut self,
+        label: &str,
+        retention_ms: u64,
+        accepts_promotions: bool,
+    ) -> Arc<Topic> {
         loop {
             let topic = Topic::new(
                 self.shared.create_name(label),
                 self.shared.options.partition_count,
                 None,
             );
-            match self.connect_to_any_node().await.create_topic(&topic, retention_ms).await {
-                Outcome::Ok(_) => {
-                    self.shared.registry.lock().topics.push(topic.clone());
-                    return topic;
-                }
+            match self
+                .connect_to_any_node()
+                .await
+                .create_topic(&topic, retention_ms, accepts_promotions)
+                .await
+            {
+                Outcome::Ok(_) => return topic,
                 Outcome::Refused(_) => {}
                 Outcome::Unknown(_) => {
                     self.shared.registry.lock().uncertain_names.insert(topic.name.clone());

@@ -75,7 +75,14 @@ impl Client {
             compute_timestamp(next_id - self.random.random_range(0..=age))
         });
         let partitions = is_partial.then_some(partitions);
-        ForkSpecification { parent: parent.name.clone(), offsets, timestamp, partitions, lease_ms }
+        ForkSpecification {
+            parent: parent.name.clone(),
+            offsets,
+            timestamp,
+            partitions,
+            lease_ms,
+            ..ForkSpecification::default()
+        }
     }
 }
 

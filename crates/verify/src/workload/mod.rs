@@ -11,6 +11,7 @@ mod forker;
 mod payload;
 mod producer;
 mod progress;
+mod promoter;
 mod readers;
 mod recorder;
 mod requests;
@@ -47,6 +48,8 @@ pub struct WorkloadOptions {
     pub reader_count: usize,
     /// Clients that own forks. Two of every three are agents.
     pub forker_count: usize,
+    /// Clients that promote the continuous and severed forks of one more topic.
+    pub promoter_count: usize,
     /// The mean time between two steps of a client. A step has about two operations.
     pub step_interval: Duration,
     pub request_timeout: Duration,
@@ -68,6 +71,7 @@ impl WorkloadOptions {
             producer_count: 3,
             reader_count: 1,
             forker_count: 3,
+            promoter_count: 2,
             step_interval: Duration::from_millis(100),
             request_timeout: Duration::from_secs(2),
             finish_timeout: Duration::from_secs(120),
@@ -85,6 +89,7 @@ impl WorkloadOptions {
             producer_count: 6,
             reader_count: 3,
             forker_count: 6,
+            promoter_count: 3,
             step_interval: Duration::from_millis(20),
             finish_timeout: Duration::from_secs(300),
             temporary_topic_lifetime: Duration::from_secs(15),
@@ -176,7 +181,8 @@ impl Workload {
         let shared = &self.clients.shared;
         let names: BTreeSet<Arc<str>> = {
             let registry = shared.registry.lock();
-            let topics = registry.topics.iter().chain(registry.forks.values());
+            let topics =
+                registry.topics.iter().chain(registry.forks.values()).chain(&registry.lineage);
             topics.map(|topic| &topic.name).chain(&registry.uncertain_names).cloned().collect()
         };
         let mut client = self.clients.create_client("cleaner".into());
@@ -223,6 +229,30 @@ impl Clients {
         self.running_ids.lock().iter().map(describe_client).collect()
     }
 
+    async fn run_lineage(&self) {
+        let setup = |client| promoter::create_topic(client).boxed();
+        self.spawn_client("lineage-administrator".into(), setup).await;
+        let mut tasks = Vec::new();
+        for index in 0..self.shared.options.promoter_count {
+            let rivals =
+                ["rival", "rival-writer"].map(|role| self.create_client(format!("{role}-{index}")));
+            tasks.extend([
+                self.spawn_client(format!("promoter-{index}"), |client| {
+                    promoter::run_promoter(client, rivals).boxed()
+                }),
+                self.spawn_client(format!("lineage-producer-{index}"), |client| {
+                    promoter::run_producer(client).boxed()
+                }),
+                self.spawn_client(format!("lineage-reader-{index}"), |client| {
+                    promoter::run_reader(client).boxed()
+                }),
+            ]);
+        }
+        join_all(tasks).await;
+        let run_final_checks = |client| promoter::run_final_checks(client).boxed();
+        self.spawn_client("lineage-final".into(), run_final_checks).await;
+    }
+
     async fn run(self) {
         let setup = |client| Administrator::create_topics(client).boxed();
         let administrator = self.spawn_client("administrator".into(), setup).await;
@@ -259,7 +289,12 @@ impl Clients {
         });
         spawn_role("forker", service_count, |client, _| forker::run_forker(client).boxed());
         spawn_role("fork-writer", 1, |client, _| producer::run_fork_writer(client).boxed());
-        join_all(tasks).await;
+        let run_lineage = async {
+            if options.promoter_count > 0 {
+                self.run_lineage().await;
+            }
+        };
+        futures::join!(join_all(tasks), run_lineage);
 
         let run_final_checks = |partition| {
             let run = move |client| run_final_checks(client, partition).boxed();
@@ -297,6 +332,7 @@ async fn run_final_checks(mut client: Client, partition: i32) {
             timestamp: None,
             partitions: Some(vec![partition]),
             lease_ms: shared.options.long_lease_ms,
+            ..ForkSpecification::default()
         };
         shared.registry.lock().uncertain_names.insert(fork.name.clone());
         if client.connect_to_any_node().await.create_fork(&fork, specification).await.is_ok() {

@@ -1,7 +1,9 @@
 //! Generates records from their IDs, so that a reader can verify every byte and record only IDs.
 
 use bytes::Bytes;
-use forklog_kafka::records::{BatchBuilder, Compression, ProducerStamp, split_batches};
+use forklog_kafka::records::{
+    BatchBuilder, Compression, ProducerStamp, RecordHeader, split_batches,
+};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
@@ -30,13 +32,21 @@ pub fn encode_batch(batch: &Batch, compression: Compression) -> Bytes {
     let mut builder = BatchBuilder::new();
     for (record_id, timestamp) in (batch.first_record_id..).zip(&batch.timestamps) {
         let value = generate_value(record_id);
-        builder.append_record(*timestamp, Some(&record_id.to_be_bytes()), Some(&value), &[]);
+        let id = record_id.to_be_bytes();
+        match batch.keys.get(builder.get_record_count() as usize).map(|key| key.to_be_bytes()) {
+            None => builder.append_record(*timestamp, Some(&id), Some(&value), &[]),
+            Some(key) => {
+                // The header holds the ID, and a copy of the key against which a reader checks it.
+                let header = RecordHeader { key: &key, value: Some(&id) };
+                builder.append_record(*timestamp, Some(&key), Some(&value), &[header]);
+            }
+        }
     }
     let Batch { producer_id, sequence: base_sequence, .. } = *batch;
     builder.finish(compression, ProducerStamp { producer_id, producer_epoch: 0, base_sequence })
 }
 
-/// Fails if a batch is malformed or a record differs from the one that its key generates.
+/// Fails if a batch is malformed or a record differs from the one that its ID generates.
 pub fn decode_records(bytes: Bytes) -> anyhow::Result<Vec<RecordRun>> {
     let mut runs: Vec<RecordRun> = Vec::new();
     for batch in split_batches(bytes) {
@@ -46,7 +56,9 @@ pub fn decode_records(bytes: Bytes) -> anyhow::Result<Vec<RecordRun>> {
         let (mut end_offset, mut maximum_timestamp) = (batch.base_offset, i64::MIN);
         for record in decoded.iter() {
             let record = record?;
-            let id = u64::from_be_bytes(record.key.unwrap_or_default().try_into()?);
+            let header = record.headers.clone().next().filter(|h| Some(h.key) == record.key);
+            let id = header.map_or(record.key, |header| header.value);
+            let id = u64::from_be_bytes(id.unwrap_or_default().try_into()?);
             anyhow::ensure!(
                 record.timestamp == compute_timestamp(id)
                     && record.value == Some(&generate_value(id)),
@@ -80,7 +92,7 @@ mod tests {
 
     fn create_batch() -> Batch {
         let timestamps = (7..12).map(compute_timestamp).collect();
-        Batch { producer_id: 1, sequence: 0, first_record_id: 7, timestamps }
+        Batch { producer_id: 1, sequence: 0, first_record_id: 7, timestamps, keys: Vec::new() }
     }
 
     #[test]

@@ -37,6 +37,10 @@ struct PartitionState {
 pub struct Producer {
     pub topic: Arc<Topic>,
     pub producer_id: i64,
+    /// The keys of its records are below this, so that they repeat. With 0, they are unique.
+    pub key_count: u32,
+    /// The key of its next record, if not a random one.
+    pub next_key: Option<u32>,
     partitions: BTreeMap<i32, PartitionState>,
 }
 
@@ -54,7 +58,12 @@ impl Client {
 
 impl Producer {
     pub fn new(topic: Arc<Topic>, producer_id: i64) -> Self {
-        Self { topic, producer_id, partitions: BTreeMap::new() }
+        Self { topic, producer_id, key_count: 0, next_key: None, partitions: BTreeMap::new() }
+    }
+
+    /// The key of its latest record in `partition`.
+    pub fn get_last_key(&self, partition: i32) -> Option<u32> {
+        self.partitions.get(&partition)?.sent.back()?.batch.keys.last().copied()
     }
 
     fn create_batch(&mut self, client: &mut Client, partition: i32) -> EncodedBatch {
@@ -67,6 +76,13 @@ impl Producer {
             first_record_id,
             timestamps: (first_record_id..first_record_id + record_count)
                 .map(compute_timestamp)
+                .collect(),
+            keys: (0..if self.key_count == 0 { 0 } else { record_count })
+                .map(|_| {
+                    self.next_key
+                        .take()
+                        .unwrap_or_else(|| client.random.random_range(0..self.key_count))
+                })
                 .collect(),
         };
         let compression = Compression::ALL[client.random.random_range(0..Compression::ALL.len())];

@@ -102,25 +102,29 @@ pub async fn run_committer(mut client: Client) {
 /// Follows the partitions of a topic or fork that one node leads, until an error, then another.
 pub async fn run_tail_reader(mut client: Client) {
     while client.wait_for_next_step().await {
-        let (topic, partition) = (client.choose_topic_or_fork(), client.choose_partition());
-        let node = client.connect_to_leader(&topic, partition).await;
-        let routes = topic.routes.lock().clone();
-        let partitions = (0..)
-            .zip(routes)
-            .filter(|(index, route)| *index == partition || route.leader == Some(node.node_id));
-        let mut fetcher = Fetcher {
-            offsets: partitions.map(|(index, _)| (index, topic.get_range(index).end)).collect(),
-            max_wait_ms: client.random.random_range(0..300),
-            partition_max_bytes: LARGE_READ_BYTES,
-            uses_session: client.random.random_ratio(2, 3),
-            ..Fetcher::default()
-        };
-        for _ in 0..client.random.random_range(1..30) {
-            let outcomes = node.fetch(&topic, &mut fetcher).await;
-            if !outcomes.iter().all(|outcome| outcome.is_ok()) || !client.wait_for_next_step().await
-            {
-                break;
-            }
+        let topic = client.choose_topic_or_fork();
+        follow_tail(&mut client, &topic).await;
+    }
+}
+
+pub async fn follow_tail(client: &mut Client, topic: &Topic) {
+    let partition = client.choose_partition();
+    let node = client.connect_to_leader(topic, partition).await;
+    let routes = topic.routes.lock().clone();
+    let partitions = (0..)
+        .zip(routes)
+        .filter(|(index, route)| *index == partition || route.leader == Some(node.node_id));
+    let mut fetcher = Fetcher {
+        offsets: partitions.map(|(index, _)| (index, topic.get_range(index).end)).collect(),
+        max_wait_ms: client.random.random_range(0..300),
+        partition_max_bytes: LARGE_READ_BYTES,
+        uses_session: client.random.random_ratio(2, 3),
+        ..Fetcher::default()
+    };
+    for _ in 0..client.random.random_range(1..30) {
+        let outcomes = node.fetch(topic, &mut fetcher).await;
+        if !outcomes.iter().all(|outcome| outcome.is_ok()) || !client.wait_for_next_step().await {
+            break;
         }
     }
 }

@@ -5,8 +5,11 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use forklog_api::{FORK_OFFSETS, RETENTION_MS, parse_fork_offsets};
-use forklog_client::ForkOptions;
+use forklog_api::{
+    AdminRequest, AdminResponse, ConflictCheck, FORK_OFFSETS, FORK_PROMOTE_ENABLE, ForkMode,
+    PromotionRequest, RETENTION_MS, parse_fork_offsets,
+};
+use forklog_client::{ClientError, ForkOptions};
 use kafka_protocol::ResponseError;
 use kafka_protocol::messages::delete_records_request::{
     DeleteRecordsPartition, DeleteRecordsTopic,
@@ -88,6 +91,8 @@ fn format_fork_configs(specification: &ForkSpecification) -> Vec<(String, String
         timestamp: specification.timestamp,
         partitions: specification.partitions.clone(),
         lease_ms: Some(specification.lease_ms as i64),
+        mode: specification.is_continuous.then_some(ForkMode::Continuous),
+        accepts_promotions: specification.accepts_promotions,
         ..ForkOptions::new(&specification.parent)
     };
     options.to_configs()
@@ -113,11 +118,22 @@ impl NodeConnection {
         self.timeout.mul_f64(0.9).as_millis() as i32
     }
 
-    pub async fn create_topic(&self, topic: &Topic, retention_ms: u64) -> Outcome {
+    pub async fn create_topic(
+        &self,
+        topic: &Topic,
+        retention_ms: u64,
+        accepts_promotions: bool,
+    ) -> Outcome {
         let partition_count = self.shared.options.partition_count;
-        let configs = vec![(RETENTION_MS.into(), retention_ms.to_string())];
+        let mut configs = vec![(RETENTION_MS.into(), retention_ms.to_string())];
+        configs.extend(accepts_promotions.then(|| (FORK_PROMOTE_ENABLE.into(), true.to_string())));
         let exchange = self.send_creation(topic, partition_count, configs);
-        self.record(topic, Request::CreateTopic { partition_count, retention_ms }, exchange).await
+        self.record(
+            topic,
+            Request::CreateTopic { partition_count, retention_ms, accepts_promotions },
+            exchange,
+        )
+        .await
     }
 
     pub async fn create_fork(&self, fork: &Topic, specification: ForkSpecification) -> Outcome {
@@ -141,6 +157,31 @@ impl NodeConnection {
             Ok(Response::Done)
         };
         self.record(topic, Request::Drop, exchange).await
+    }
+
+    pub async fn promote_fork(
+        &self,
+        fork: &Topic,
+        check: ConflictCheck,
+        is_dry_run: bool,
+    ) -> Outcome {
+        let name = fork.name.to_string();
+        let request = PromotionRequest { name, check, is_dry_run, expected_record_count: None };
+        let exchange = async {
+            match self.connection.execute_admin(&AdminRequest::PromoteFork(request)).await {
+                Ok(AdminResponse::PromoteFork(report)) => {
+                    Ok(Response::Promotion(report.partitions))
+                }
+                Ok(response) => Ok(Response::Corrupt(format!("{response:?}"))),
+                // The node promises that nothing was appended, as with this Kafka error.
+                Err(ClientError::Admin(error)) => {
+                    let error_code = Some(ResponseError::PolicyViolation.code());
+                    Err(Failure { error_code, ..Failure::from_message(error) })
+                }
+                Err(error) => Err(error.into()),
+            }
+        };
+        self.record(fork, Request::Promote { check, is_dry_run }, exchange).await
     }
 
     pub async fn describe_fork(&self, fork: &Topic) -> Outcome {

@@ -101,6 +101,8 @@ pub struct Registry {
     pub topics: Vec<Arc<Topic>>,
     /// The forks that can exist.
     pub forks: BTreeMap<Arc<str>, Arc<Topic>>,
+    /// The topic that accepts promotions, and then those of its forks that are not being dropped.
+    pub lineage: Vec<Arc<Topic>>,
     /// Names with a creation of unknown outcome, which can still take effect.
     pub uncertain_names: BTreeSet<Arc<str>>,
     /// The latest is last.

@@ -31,6 +31,7 @@ pub fn create_specification(parent: &str) -> ForkSpecification {
         timestamp: None,
         partitions: None,
         lease_ms: LEASE_MS,
+        ..ForkSpecification::default()
     }
 }
 
@@ -46,7 +47,11 @@ impl Builder {
     /// with the timestamps 10, 30, 20 and 40.
     pub fn new() -> Self {
         let mut builder = Self { history: History::default(), client: "service", time_ns: 0 };
-        let request = Request::CreateTopic { partition_count: 2, retention_ms: RETENTION_MS };
+        let request = Request::CreateTopic {
+            partition_count: 2,
+            retention_ms: RETENTION_MS,
+            accepts_promotions: false,
+        };
         builder.add("main", request, DONE);
         builder.send("main", create_first_batch(), create_offset(0));
         builder
@@ -166,10 +171,22 @@ impl Builder {
 }
 
 pub fn create_first_batch() -> Batch {
-    Batch { producer_id: 1, sequence: 0, first_record_id: 100, timestamps: vec![10, 30, 20, 40] }
+    Batch {
+        producer_id: 1,
+        sequence: 0,
+        first_record_id: 100,
+        timestamps: vec![10, 30, 20, 40],
+        keys: vec![],
+    }
 }
 
 pub fn create_batch(record_id: u64) -> Batch {
     let producer_id = 1000 + record_id as i64;
-    Batch { producer_id, sequence: 0, first_record_id: record_id, timestamps: vec![50] }
+    Batch {
+        producer_id,
+        sequence: 0,
+        first_record_id: record_id,
+        timestamps: vec![50],
+        keys: vec![],
+    }
 }

@@ -22,6 +22,8 @@ fn record_history(seed: u64, bug: Option<Bug>) -> History {
         let environment = simulation.add_host("clients").start_process();
         let options = WorkloadOptions {
             step_interval: Duration::from_millis(30),
+            // This server has severed forks only.
+            promoter_count: 0,
             ..WorkloadOptions::new_light(seed)
         };
         let mut workload = Workload::start(environment, server::ADDRESS, options);
