@@ -145,7 +145,7 @@ impl Cluster {
         &self.shards[target.get_shard_index(partition)][0]
     }
 
-    fn apply_to_shard(&mut self, shard_index: usize, entry: &Bytes) -> ShardOutput {
+    pub fn apply_to_shard(&mut self, shard_index: usize, entry: &Bytes) -> ShardOutput {
         let [output, other] = self.shards[shard_index].each_mut().map(|r| r.apply(entry));
         assert_eq!(format!("{output:?}"), format!("{other:?}"));
         output

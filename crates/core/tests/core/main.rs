@@ -3,6 +3,7 @@
 mod cluster;
 mod conditional_appends;
 mod configurations;
+mod continuous_forks;
 mod idempotency_keys;
 mod leases;
 mod model;

@@ -1,6 +1,8 @@
 //! Random operations on a cluster, checked against a model in which a fork copies its records.
 //! Set `FORKLOG_MODEL_SEEDS` to run more seeds than the default.
 
+mod continuous;
+
 use std::collections::{BTreeMap, BTreeSet};
 
 use forklog_core::catalog::{CatalogCommand, CatalogError, NewFork, PinTable};
@@ -12,6 +14,7 @@ use rand::rngs::StdRng;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use rand::{Rng, SeedableRng};
 
+use self::continuous::Lineage;
 use crate::cluster::{Cluster, SHARD_COUNT, Target, describe_fork};
 use crate::replica::Record;
 
@@ -78,6 +81,7 @@ struct Simulation {
     /// (shard index, owner) for each applied `DropOwners`.
     collected_owners: BTreeSet<(usize, TopicId)>,
     sequences: BTreeMap<(LogId, i64), i32>,
+    lineage: Lineage,
 }
 
 impl Simulation {
@@ -138,7 +142,7 @@ impl Simulation {
                 assert_eq!(appended.base_offset, base_offset);
                 assert_eq!(self.cluster.append(&target, partition, batch), Ok(Ok(appended)));
                 *sequence += records.len() as i32;
-                self.logs.get_mut(&log_id).unwrap().records.extend(records);
+                self.add_own_records(log_id, &records, None);
             }
             Ok(Err(AppendError::StaleCatalog)) => {
                 assert!(target.catalog_index < self.cluster.catalog.get_index())
@@ -168,6 +172,7 @@ impl Simulation {
             return;
         };
         let (mut rows, mut logs) = (Vec::new(), Vec::new());
+        let is_continuous = self.random.random_bool(self.lineage.continuous_share);
         for partition in 0..PARTITION_COUNT {
             let log = self.logs[&LogId { owner_id: parent.id, partition }].clone();
             let (mut point, timestamp) = (Point::default(), self.choose_timestamp());
@@ -176,6 +181,7 @@ impl Simulation {
                     logs.push(Default::default());
                     continue;
                 }
+                _ if is_continuous => {}
                 1 | 2 => {
                     point.end_offset = Some(self.random.random_range(log.start..=log.get_end()))
                 }
@@ -185,7 +191,9 @@ impl Simulation {
             if self.random.random_ratio(1, 3) {
                 point.start_timestamp = Some((timestamp - self.random.random_range(0..200)).max(0));
             }
-            rows.push((partition, self.query_point(&parent, partition, point)));
+            let query =
+                if is_continuous { Self::query_continuous_point } else { Self::query_point };
+            rows.push((partition, query(self, &parent, partition, point)));
             logs.push((log, point));
         }
         let name = format!("fork-{}", self.random.random_range(0..20));
@@ -203,9 +211,15 @@ impl Simulation {
             (fork.parent_id, self.cluster.catalog.get_fork(&fork.name).is_some());
         let get_start =
             |partition| self.committed_starts.get(&LogId { owner_id, partition }).map_or(0, |s| *s);
+        let prefixes = fork.prefixes.clone();
         match self.cluster.commit_fork(fork) {
             Ok(fork_id) => {
                 let copy_log = |(partition, (mut log, point)): (u32, (ModelLog, Point))| {
+                    if prefixes.get(partition).is_continuous {
+                        log = log.cut(point);
+                        log.raise_start(get_start(partition));
+                        return log;
+                    }
                     // A fork point of 0 inherits nothing that retention could pass.
                     if point.end_offset != Some(0) {
                         log.raise_start(get_start(partition));
@@ -214,6 +228,7 @@ impl Simulation {
                 };
                 let logs = (0..).zip(logs).map(copy_log).collect();
                 self.insert_owner(fork_id, logs);
+                self.link_fork(fork_id, owner_id, &prefixes);
             }
             Err(CatalogError::AlreadyExists) => assert!(is_name_taken),
             Err(CatalogError::ParentNotFound) => {
@@ -310,7 +325,9 @@ impl Simulation {
         self.cluster.time_ms += 1;
         let shard_index = self.random.random_range(0..SHARD_COUNT);
         match self.random.random_range(0..200) {
-            0..70 => self.append(),
+            0..60 => self.append(),
+            60..65 => self.prepare_promotion(),
+            65..70 => self.commit_promotion(),
             70..84 => self.prepare_fork(),
             84..102 => self.commit_fork(),
             102..108 => self.advance_start(),
@@ -419,6 +436,7 @@ fn run_seed(seed: u64) {
         pin_tables: Vec::new(),
         collected_owners: BTreeSet::new(),
         sequences: BTreeMap::new(),
+        lineage: Lineage::new(seed),
     };
     simulation.create_topic();
     (0..STEP_COUNT).for_each(|_| simulation.run_step());
