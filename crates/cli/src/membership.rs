@@ -14,7 +14,8 @@ const POLL_INTERVAL: Duration = Duration::from_millis(250);
 
 const DATA_LOSS_WARNING: &str = "\
 What may be lost: everything that only the lost nodes had synced, even if it was acknowledged.
-  Of a shard: its last appends and group offsets. New records reuse those offsets.
+  Of a shard: its last appends and group offsets. New records reuse those offsets,
+    and forks that inherit lost records are dropped.
   Of the controller: its last changes of forks and leases.
 The lost nodes must never run again with their data directories.";
 
@@ -164,7 +165,11 @@ fn format_recovery(groups: &[RecoveredGroup], node_list: &str, is_done: bool) ->
     });
     let table = format_table(["GROUP", "SURVIVOR", "LAST INDEX", "MAY BE LOST"], rows);
     let conclusion = if is_done {
-        format!("Recovered {} groups, and removed the nodes {node_list}.", groups.len())
+        let fork_count: u64 = groups.iter().map(|group| group.dropped_fork_count).sum();
+        format!(
+            "Recovered {} groups, dropped {fork_count} forks, and removed the nodes {node_list}.",
+            groups.len()
+        )
     } else {
         "Nothing was changed. To recover these groups, add --accept-data-loss.".into()
     };

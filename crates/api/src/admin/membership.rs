@@ -33,6 +33,8 @@ pub struct RecoveredGroup {
     pub last_index: u64,
     /// The survivor's own disk was erased, restored or corrupt, so it can lack any amount of data.
     pub is_survivor_suspect: bool,
+    /// The forks that were dropped, since they inherit lost records. It is 0 in a preview.
+    pub dropped_fork_count: u64,
 }
 
 /// A group whose replicas are moving.

@@ -44,6 +44,12 @@ pub enum CatalogCommand {
         seen_index: u64,
         map: std::sync::Arc<ClusterMap>,
     },
+    /// Prepares a shard's forced recovery from a replica whose logs have only these end offsets.
+    /// The result is the number of forks that it drops.
+    RewindShard {
+        shard_id: crate::ShardId,
+        end_offsets: Vec<(LogId, i64)>,
+    },
     CreateTopic {
         name: String,
         partition_count: u32,

@@ -1,9 +1,11 @@
 //! The catalog's commands that follow from changes of membership.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use super::{Catalog, CatalogError, ClusterMap, Key};
+use super::{Catalog, CatalogError, ClusterMap, ForkEntry, Key};
 use crate::membership::TopologyCommand;
+use crate::{LogId, ShardId};
 
 /// Far more than the entries by which one replica can lag, each of which takes one ID at most.
 const SKIPPED_ENTRY_COUNT: u64 = 1 << 28;
@@ -51,5 +53,42 @@ impl Catalog {
         }
         self.map = map;
         self.get_map_mut();
+    }
+
+    /// New records will take the offsets from `end_offsets` on. So retention must not count those as
+    /// passed, and no fork may show them as its prefix. Returns the number of dropped forks.
+    pub(super) fn rewind_shard(
+        &mut self,
+        shard_id: ShardId,
+        end_offsets: &BTreeMap<LogId, i64>,
+    ) -> u64 {
+        let get_end = |owner_id, partition| {
+            end_offsets.get(&LogId { owner_id, partition }).copied().unwrap_or(0)
+        };
+        for topic in self.map.iter_topics() {
+            let root_id = topic.placement.root_id;
+            let starts = self.start_offsets.get_mut(&root_id).into_iter().flatten();
+            for (partition, start) in (0..).zip(starts) {
+                if topic.placement.get_shard_id(partition) == shard_id {
+                    *start = get_end(root_id, partition).min(*start);
+                }
+            }
+            self.dirty_keys.insert(Key::StartOffsets(root_id));
+        }
+        let has_lost_records = |ForkEntry { descriptor: fork, .. }: &&ForkEntry| {
+            let mut has_lost_records = false;
+            fork.prefixes.visit_extents(fork.placement.root_id, |partition, extent| {
+                let is_followed = extent.offsets.end == i64::MAX && fork.prefixes.is_continuous();
+                has_lost_records |= fork.placement.get_shard_id(partition) == shard_id
+                    && !is_followed
+                    && extent.offsets.end > get_end(extent.owner_id, partition);
+            });
+            has_lost_records
+        };
+        let forks = self.forks.values().filter(has_lost_records);
+        let fork_ids: Vec<_> = forks.map(|fork| fork.descriptor.id).collect();
+        fork_ids.iter().for_each(|&fork_id| drop(self.drop_fork(fork_id)));
+        self.release_index = self.counters.index;
+        fork_ids.len() as u64
     }
 }

@@ -94,6 +94,9 @@ impl Catalog {
                 }
             }
             CatalogCommand::Topology(command) => self.change_topology(command)?,
+            CatalogCommand::RewindShard { shard_id, end_offsets } => {
+                return Ok(self.rewind_shard(shard_id, &end_offsets.into_iter().collect()));
+            }
             CatalogCommand::SkipLostEntries { seen_index, map } => {
                 self.skip_lost_entries(seen_index, map)
             }

@@ -111,6 +111,21 @@ impl<M: StateMachine> Host<M> {
         Ok(names.iter().filter_map(|name| name.parse().ok()).collect())
     }
 
+    /// Runs `read` on the state from which [`Self::force_sole_voter`] would continue. It takes the
+    /// replica's whole log for committed, so the other voters must be gone for good.
+    pub async fn read_forced_state<T: Send + 'static>(
+        &self,
+        group_id: GroupId,
+        read: impl FnOnce(&M) -> T + Send + 'static,
+    ) -> Result<T, ReplicaError> {
+        self.call(Priority::Low, move |Replicas { replicas, context, .. }| {
+            let replica = replicas.get_mut(&group_id).ok_or(ReplicaError::NotLeader)?;
+            replica.apply_entire_log(context);
+            Ok(read(replica.get_machine()))
+        })
+        .await
+    }
+
     /// Makes this node's replica the only voter of its group, with at least `version` and `term`.
     /// Entries that its log lacks are lost, so the other voters must be gone for good.
     pub async fn force_sole_voter(

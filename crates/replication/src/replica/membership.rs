@@ -250,6 +250,13 @@ impl<M: StateMachine> Replica<M> {
         }
     }
 
+    /// Applies what [`Self::force_sole_voter`] will commit.
+    pub(crate) fn apply_entire_log(&mut self, context: &mut Context) {
+        let log = &mut self.raft.raft.raft_log;
+        log.commit_to(log.last_index());
+        self.poll(context);
+    }
+
     pub(crate) fn force_sole_voter(&mut self, context: &mut Context, version: u64, term: u64) {
         let latest = self.membership.get_latest();
         let configuration = Configuration {

@@ -162,7 +162,7 @@ pub(super) fn find_problems(
         Vec::from_iter(new_shards.filter(|s| s.leader.is_none()).map(|s| s.shard_id));
     if !unformed_ids.is_empty() {
         let message = format!(
-            "the new {} cannot take partitions before all of the first replicas have started",
+            "the new {} cannot take partitions before all of the first replicas have started; if one is lost for good, see `forklog cluster recover`",
             format_items("shard", unformed_ids)
         );
         problems.push((Health::Degraded, message));

@@ -6,17 +6,18 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use forklog_api::RecoveredGroup;
-use forklog_core::NodeId;
 use forklog_core::catalog::{CatalogCommand, CatalogError, ClusterMap};
-use forklog_core::membership::{Group, NodeState, TopologyCommand, TopologyError};
+use forklog_core::membership::{Assignment, Group, NodeState, TopologyCommand, TopologyError};
+use forklog_core::{LogId, NodeId, ShardId};
 use forklog_kafka::protocol::ResponseError;
 use forklog_replication::{GroupId, Host, Priority, ReplicaSummary, StateMachine};
 
-use super::{MembershipRequest, change_topology};
-use crate::cluster::{Request, wait_for_map_everywhere};
+use super::{MembershipRequest, call_node, change_topology};
+use crate::cluster::wait_for_map_everywhere;
 use crate::controller::{self, commit_command};
 use crate::error::{RequestError, Result};
 use crate::node::{Node, TrafficClass};
+use crate::shards::ShardMachine;
 
 /// The lost replicas can have reached terms and versions that no survivor has seen. Leader epochs
 /// follow the term, and clients ignore a leader whose epoch is below one that they know.
@@ -41,6 +42,19 @@ pub(super) async fn summarize_replicas(node: &Node) -> Vec<(Group, ReplicaSummar
         summaries.extend(replicas.map(|(_, summary)| (Group::Controller, summary)));
     }
     summaries
+}
+
+pub(super) async fn list_end_offsets(node: &Node, shard_id: ShardId) -> Result<Vec<(LogId, i64)>> {
+    let read = node.shards.read_forced_state(shard_id, |ShardMachine { shard, .. }| {
+        let list_ends = |(owner_id, _)| {
+            let logs = shard.get_logs(owner_id).iter();
+            logs.map(move |(partition, log)| {
+                (LogId { owner_id, partition: *partition }, log.get_end_offset())
+            })
+        };
+        shard.iter_owners(0).flat_map(list_ends).collect()
+    });
+    Ok(read.await?)
 }
 
 pub(super) async fn force_sole_voter(
@@ -68,10 +82,9 @@ async fn list_survivors(
     map: &ClusterMap,
     lost_ids: &BTreeSet<NodeId>,
 ) -> Result<BTreeMap<Group, Survivors>> {
-    let request = Request::Membership(MembershipRequest::GetReplicaSummaries);
     let ask_node = async |(node_id, _)| {
-        let summaries = node.call::<Vec<(Group, _)>>(node_id, TrafficClass::Production, &request);
-        (node_id, summaries.await)
+        let request = MembershipRequest::GetReplicaSummaries;
+        (node_id, call_node::<Vec<(Group, _)>>(node, node_id, request).await)
     };
     let mut survivors = BTreeMap::<_, Survivors>::new();
     for (node_id, summaries) in
@@ -95,17 +108,18 @@ async fn list_survivors(
 }
 
 /// Returns the replica to continue from, or `None` if the group can recover by itself.
-fn choose_survivor(
-    survivors: &Survivors,
+fn choose_survivor<'a>(
+    assignment: &Assignment,
+    survivors: &'a Survivors,
     is_lost: impl Fn(NodeId) -> bool,
-) -> Option<&(NodeId, ReplicaSummary)> {
+) -> Option<&'a (NodeId, ReplicaSummary)> {
     let best = survivors.iter().max_by_key(|(_, summary)| {
         (summary.last_position, summary.configuration.version, !summary.is_recovering)
     })?;
     let configuration = &best.1.configuration;
     let is_intact = |id| survivors.iter().any(|(other, s)| *other == id && !s.is_recovering);
-    (configuration.iter_members().any(is_lost) && !configuration.has_quorum(is_intact))
-        .then_some(best)
+    let mut members = configuration.iter_members().chain(assignment.configuration.iter_members());
+    (members.any(is_lost) && !configuration.has_quorum(is_intact)).then_some(best)
 }
 
 /// Returns the groups that cannot continue without `lost_ids`. With `accepts_data_loss`, it forces
@@ -131,7 +145,9 @@ pub(crate) async fn recover_groups(
                  empty data directory if its disk is lost"
             )));
         }
-        let Some((survivor_id, summary)) = choose_survivor(&survivors, is_lost) else { continue };
+        let Some((survivor_id, summary)) = choose_survivor(assignment, &survivors, is_lost) else {
+            continue;
+        };
         let shard_id = group.get_shard_id();
         let known_term = shard_id.map_or(0, |id| node.gossip.get_view().get_shard(id).term);
         groups.push(RecoveredGroup {
@@ -139,22 +155,33 @@ pub(crate) async fn recover_groups(
             survivor_id: *survivor_id,
             last_index: summary.last_position.1,
             is_survivor_suspect: summary.is_recovering,
+            dropped_fork_count: 0,
         });
         let version = assignment.configuration.version.max(summary.configuration.version);
         let term = survivors.iter().map(|(_, summary)| summary.term).fold(known_term, u64::max);
         let (version, term) = (version + TERM_AND_VERSION_STEP, term + TERM_AND_VERSION_STEP);
-        requests.push((*survivor_id, MembershipRequest::ForceSoleVoter { group, version, term }));
+        requests.push(MembershipRequest::ForceSoleVoter { group, version, term });
     }
     if !accepts_data_loss {
         return Ok(groups);
     }
-    for (survivor_id, request) in requests {
-        let request = Request::Membership(request);
-        node.call::<()>(survivor_id, TrafficClass::Production, &request).await?;
+    // The controller is first, since each shard's recovery needs it.
+    let mut pending = groups.iter_mut().zip(requests).peekable();
+    if let Some((group, request)) = pending.next_if(|(group, _)| group.shard_id.is_none()) {
+        call_node::<()>(node, group.survivor_id, request).await?;
     }
     let seen_index = node.gossip.get_view().highest_catalog_index;
     let command = CatalogCommand::SkipLostEntries { seen_index, map: node.map.load_full() };
     commit_command(node, TrafficClass::Production, command).await?.result?;
+    for (group, request) in pending {
+        let shard_id = group.shard_id.expect("only the first group is the controller");
+        let query = MembershipRequest::GetForcedEndOffsets { shard_id };
+        let end_offsets = call_node(node, group.survivor_id, query).await?;
+        let command = CatalogCommand::RewindShard { shard_id, end_offsets };
+        group.dropped_fork_count =
+            commit_command(node, TrafficClass::Production, command).await?.result?;
+        call_node::<()>(node, group.survivor_id, request).await?;
+    }
     for node_id in lost_ids {
         let command = TopologyCommand::SetNodeState { node_id, state: NodeState::Removed };
         wait_for_map_everywhere(node, change_topology(node, command).await?).await;

@@ -14,15 +14,17 @@ use bytes::Bytes;
 use forklog_api::NodeConfig;
 use forklog_core::catalog::CatalogCommand;
 use forklog_core::membership::{Group, Topology, TopologyCommand};
-use forklog_core::{NodeId, encode};
+use forklog_core::{NodeId, ShardId, encode};
 use forklog_env::Pool;
 use forklog_replication::HostOptions;
 use forklog_storage::SyncMonitor;
 use parking_lot::Mutex;
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::forced_recovery::recover_groups;
 pub(crate) use self::planning::plan_placement;
+use crate::cluster::Request;
 use crate::controller::commit_command;
 use crate::error::Result;
 use crate::node::{Node, TrafficClass};
@@ -49,6 +51,8 @@ pub(crate) enum MembershipRequest {
     GetLoad,
     /// The [`forklog_replication::ReplicaSummary`] of each replica, by [`Group`].
     GetReplicaSummaries,
+    /// The end offset of each log, in the state from which a forced recovery continues.
+    GetForcedEndOffsets { shard_id: ShardId },
     /// `()`
     ForceSoleVoter { group: Group, version: u64, term: u64 },
 }
@@ -70,10 +74,21 @@ pub(crate) async fn handle_request(
         MembershipRequest::GetReplicaSummaries => {
             encode(&Result::<_>::Ok(forced_recovery::summarize_replicas(node).await))
         }
+        MembershipRequest::GetForcedEndOffsets { shard_id } => {
+            encode(&forced_recovery::list_end_offsets(node, shard_id).await)
+        }
         MembershipRequest::ForceSoleVoter { group, version, term } => {
             encode(&forced_recovery::force_sole_voter(node, group, version, term).await)
         }
     }
+}
+
+async fn call_node<T: DeserializeOwned>(
+    node: &Arc<Node>,
+    node_id: NodeId,
+    request: MembershipRequest,
+) -> Result<T> {
+    node.call(node_id, TrafficClass::Production, &Request::Membership(request)).await
 }
 
 /// Returns the version of the resulting cluster map.

@@ -12,9 +12,8 @@ use forklog_core::membership::{
 use tokio::time::{Instant, sleep, timeout};
 
 use super::load::{LoadReport, SAMPLE_INTERVAL, ShardLoad};
-use super::{MembershipRequest, change_topology};
-use crate::cluster::Request;
-use crate::node::{Node, TrafficClass};
+use super::{MembershipRequest, call_node, change_topology};
+use crate::node::Node;
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(250);
 const LOAD_TIMEOUT: Duration = Duration::from_secs(1);
@@ -34,10 +33,9 @@ struct Observer {
 
 impl Observer {
     async fn poll_nodes(&mut self, node: &Arc<Node>) {
-        let request = Request::Membership(MembershipRequest::GetLoad);
         let poll_node = async |node_id| {
             let start_time = Instant::now();
-            let call = node.call::<LoadReport>(node_id, TrafficClass::Production, &request);
+            let call = call_node::<LoadReport>(node, node_id, MembershipRequest::GetLoad);
             let report = timeout(LOAD_TIMEOUT, call).await.ok().and_then(Result::ok);
             (node_id, start_time.elapsed(), report)
         };
@@ -62,7 +60,10 @@ impl Observer {
         for (node_id, _) in topology.iter_members() {
             let up_time = self.up_times.entry(node_id).or_insert(now);
             let report = self.reports.get(&node_id).filter(|report| {
-                view.live_nodes.contains_key(&node_id) && report.sync_latency < HUNG_SYNC_DURATION
+                // A node that has just started has not measured its disk.
+                view.live_nodes.contains_key(&node_id)
+                    && report.disk_capacity_bytes > 0
+                    && report.sync_latency < HUNG_SYNC_DURATION
             });
             let observed = match report {
                 Some(report) => {
@@ -110,9 +111,10 @@ pub(crate) async fn plan_placement(node: Arc<Node>) {
             observer = Observer::default();
             continue;
         }
+        let has_new_shards = map.topology.shards.len() > map.topology.active_shard_count as usize;
         if observer.last_poll_time.is_none_or(|time| time.elapsed() >= SAMPLE_INTERVAL) {
             observer.poll_nodes(&node).await;
-        } else if map.version == planned_version {
+        } else if map.version == planned_version && !has_new_shards {
             continue;
         }
         let map = node.map.load_full();

@@ -104,3 +104,41 @@ fn dead_node_that_was_replaced_is_not_needed_to_recover_a_wiped_replica() {
         scenario.check_records(TOPIC, 0..500).await
     });
 }
+
+/// The catalog survives whole, and so knows offsets that the shard's survivor never had.
+#[test]
+fn recovery_drops_forks_of_lost_records_and_trims_no_new_record() {
+    run_scenario_with(&create_settings(7, 0, 7), async |scenario| {
+        let (cluster, client) = (&scenario.cluster, &scenario.client);
+        let shards = cluster.get_node(1).get_cluster_status().await?.shards;
+        let shard = shards.iter().find(|s| s.replicas.iter().filter(|&&id| id > 3).count() >= 2);
+        let mut shard = shard.expect("a shard has two replicas outside the controller").clone();
+        for index in 0..shard.shard_id {
+            client.create_topic(&format!("topic-{}", index + 1), 1, &[]).await?;
+        }
+        let topic = &format!("topic-{}", shard.shard_id);
+        shard.replicas.sort_unstable();
+        let (survivor, lost_ids) = (cluster.get_node(shard.replicas[0]), &shard.replicas[1..]);
+        scenario.append_records(topic, 0..100).await?;
+        scenario.create_fork("whole", topic).await?;
+        sleep(Duration::from_secs(1)).await;
+        survivor.host.cut_power();
+        scenario.append_records(topic, 100..200).await?;
+        scenario.create_fork("cut", topic).await?;
+        client.delete_records(&get_partition(topic), 150).await?;
+        lost_ids.iter().for_each(|&node_id| cluster.get_node(node_id).destroy());
+        survivor.start_server()?;
+
+        let groups =
+            wait_until(TIMEOUT, async || recover_cluster(survivor, lost_ids, true).await).await?;
+        assert_eq!(groups.iter().map(|group| group.dropped_fork_count).sum::<u64>(), 1);
+        scenario.append_records(topic, 500..600).await?;
+        sleep(COLLECTION_TIMEOUT).await;
+        scenario.check_records(topic, (0..100).chain(500..600)).await?;
+        scenario.check_records("whole", 0..100).await?;
+        let result =
+            survivor.execute_admin(AdminRequest::DescribeFork { name: "cut".into() }).await;
+        assert!(result.is_err(), "{result:?}");
+        Ok(())
+    });
+}

@@ -76,6 +76,8 @@ fn new_nodes_take_their_share_and_add_shards_for_new_partitions() {
         for group in &groups {
             assert_eq!(client.fetch_group_offsets(group, None).await?, offsets);
         }
+        // The controller activates a new shard once it has seen its leader.
+        sleep(Duration::from_secs(1)).await;
         client.create_topic("wide", 12, &[]).await?;
         for partition in 0..12 {
             let partition = forklog_client::TopicPartition::new("wide", partition);
@@ -117,5 +119,23 @@ fn leadership_leaves_a_slow_node_and_returns_when_it_has_recovered() {
 
         slow.host.get_disk().set_latency(settings.disk_latency);
         wait_for_leader_count(2).await.map(drop)
+    });
+}
+
+#[test]
+fn cluster_of_one_node_grows_to_three_replicas() {
+    run_scenario_with(&create_settings(1, 2, 2), async |scenario| {
+        scenario.append_records(TOPIC, 0..500).await?;
+        scenario.join_spare_nodes().await?;
+        wait_until(TIMEOUT, async || {
+            let status = scenario.cluster.get_node(2).get_cluster_status().await?;
+            let counts = [1, 2, 3].map(|node_id| count_replicas(&status, node_id));
+            ensure!(counts == [7; 3] && status.moves.is_empty(), "{status:?}");
+            Ok(())
+        })
+        .await?;
+        scenario.cluster.get_node(1).destroy();
+        scenario.create_fork(FORK, TOPIC).await?;
+        scenario.check_records(FORK, 0..500).await
     });
 }
