@@ -23,6 +23,7 @@ vote for it), and a corrupt checkpoint. It needs no controller.
 **Why every voter and not a majority.** With five voters, the forgotten vote can be for a candidate
 outside the answering majority, and the replica would vote twice in that term. With three voters the
 two rules are the same. The price: a replica cannot recover while another voter of its group is down.
+`membership-change.md` extends the exchange to changing members, and removes that price for five voters.
 
 **Two traps in raft-rs.** A leader never probes below what a follower once acknowledged, so the query
 resets that follower's progress, once for each recovery. A heartbeat's commit index relies on the same

@@ -1,0 +1,98 @@
+# Changing a group's members
+
+**Problem.** Voters were fixed. A dead node left its 24 shards with two copies for good, and no node could
+join. A change of members has to be safe together with three things that plain Raft lacks: leases, replicas
+that may have forgotten something, and snapshots that bypass raft-rs.
+
+## When a configuration takes effect
+
+| Option | Assessment |
+| --- | --- |
+| On apply, as raft-rs and etcd do | The configuration then depends on the commit index, which a restart or a restored disk can lower. Its entries are protobuf, which would have to be parsed from the network. Not measured. |
+| On append, as in the Raft paper | Chosen. It depends on the log alone, which is what recovery compares. |
+
+raft-rs sees only normal entries. After each append or truncation that changes the latest configuration,
+the replica builds a new progress tracker and keeps the progress of the members that stay. Undoing a
+configuration through `apply_conf_change` was rejected: it takes several calls, and on a leader each of them
+can commit with an intermediate quorum.
+
+| Option | Assessment |
+| --- | --- |
+| One voter at a time: three, four, three | With four voters, two are in one zone, and the loss of that zone stops the group. A rebuild needs all three live ones. Not measured. |
+| A joint configuration | Chosen. The two voters that stay are a quorum throughout, and two voters can be replaced at once. |
+
+A leader never appends its own removal; it hands over during the joint configuration. So a removed voter
+never receives the entry that removes it, and the paper's case of a leader or candidate outside its own
+configuration cannot occur. A joint configuration whose new voter fails is undone after five election
+timeouts, since it needs both remaining voters.
+
+**The lease needs no change.** Other voters can elect only after the joint entry has committed. A majority of
+them has then received an append that is later than any heartbeat which only the old voters confirmed.
+
+## Who decides
+
+The catalog holds a target, and the group's leader takes the steps by itself. A controller that issued each
+step would stall a move halfway, in a joint configuration, whenever it lost its quorum. Each configuration
+records the epoch of the target that it serves, so a new leader with an old cluster map does not move the
+group back. The controller's own voters move by the same code.
+
+## Recovery across configurations
+
+"Ask all other voters" has no meaning for a replica that has forgotten who they are.
+
+| Option | Assessment |
+| --- | --- |
+| A new replica ID for each membership | It makes a replica that moves away and back a different voter. But a wiped replica would need the controller or a majority, and a cluster restored from copies would still need the old exchange. Not measured. |
+| The node ID, and an exchange that discovers the configuration | Chosen. A deleted and recreated replica is one more replica that has forgotten. |
+
+Each answer names the sender's latest committed configuration and the later ones in its log. The replica needs
+answers from all members of the highest committed one and of those later ones. Three details came out of
+looking for counterexamples:
+
+- A higher committed configuration voids the answers so far. Otherwise an early answer of a voter that stays
+  could stand in for a removed leader, which alone had reported an entry.
+- Learners must answer, since one can already be a candidate by an entry that nobody else kept.
+- A learner's log position must not count. It can hold an entry that the leader sent and never synced, and
+  after a restore of all nodes no voter could then reach the bound.
+
+With only that rule, a dead learner would block recovery. So there is a second one: a leader appends an empty
+entry when it first sees the query, and reports it once it has committed without the recovering replica. A
+candidate that holds a forgotten vote lacks this entry and can no longer win. A quorum of heartbeats is not
+enough, since that candidate's log would still be current after the leader died. This rule also lets one of
+five voters recover while another is down.
+
+A recovering replica votes when too few others are intact. "Intact" now expires after two election timeouts
+without an answer. Before, a voter that answered and then died kept the group without a leader.
+
+## One dead node and one suspect replica of three
+
+This stays with the operator. The intact replica cannot tell it from a history in which the other two elected
+a leader and committed, and one of them was then wiped.
+
+Demoting a dead voter at once would make it safe, since every later commit would be on both others. But if the
+dead node returned and another failed before its promotion, the group would stop where doing nothing would have
+kept it running. That is the likely course of two zone outages in a row. Not measured.
+
+## Deleting a replica
+
+A node deletes a replica when the catalog's record of a committed configuration and the target both exclude it,
+unless its own log makes it a voter of a later configuration. A learner can always be deleted, since no commit
+has counted on it. Waiting for the removal entry instead would keep the files of every node that was down.
+
+## Forced recovery
+
+The first version only made the best survivor the sole voter. That would have lost new acknowledged records: the
+catalog still had start offsets beyond the survivor's end, and retention would have trimmed up to them. Forks would
+have shown new records as their prefix. The catalog now lowers those starts and drops those forks first.
+
+Taking the ends from the survivor's applied state dropped a whole fork in the scenario, because a restarted idle
+replica has not applied its last entry. It now applies its entire log first.
+
+## What the simulator found
+
+Nothing in the Raft layer. All failures were about finding the cluster map:
+
+| Symptom | Cause |
+| --- | --- |
+| A node never got a newer map, and new shards never formed. | It always asked the peer with the highest ID, which had joined later and had no known address. |
+| Two removed nodes never stopped. | Each heard the other, so neither counted as isolated and asked for the map. |
