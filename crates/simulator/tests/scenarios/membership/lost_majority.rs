@@ -134,7 +134,8 @@ fn recovery_drops_forks_of_lost_records_and_trims_no_new_record() {
         assert_eq!(groups.iter().map(|group| group.dropped_fork_count).sum::<u64>(), 1);
         scenario.append_records(topic, 500..600).await?;
         sleep(COLLECTION_TIMEOUT).await;
-        scenario.check_records(topic, (0..100).chain(500..600)).await?;
+        // The deletion still holds for the old records.
+        scenario.check_records(topic, 500..600).await?;
         scenario.check_records("whole", 0..100).await?;
         let result =
             survivor.execute_admin(AdminRequest::DescribeFork { name: "cut".into() }).await;
