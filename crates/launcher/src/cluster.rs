@@ -143,7 +143,7 @@ impl LocalCluster {
     }
 
     /// Waits until `/readyz` succeeds on every running node, and writes `cluster.json`. Fails if a
-    /// node exits meanwhile.
+    /// node fails meanwhile.
     pub fn wait_until_ready(&mut self) -> anyhow::Result<()> {
         self.wait_until_ready_or_cancelled(|| false)
     }
@@ -160,7 +160,8 @@ impl LocalCluster {
             if is_cancelled() {
                 return Ok(());
             }
-            if let Some(exit) = exits.first() {
+            // A node that was removed from the cluster exits with success.
+            if let Some(exit) = exits.iter().find(|exit| !exit.status.success()) {
                 bail!("{exit}");
             }
             let Some(node) = self.description.nodes.get(index) else {

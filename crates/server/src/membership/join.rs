@@ -6,11 +6,12 @@ use std::time::Duration;
 use forklog_core::NodeId;
 use forklog_core::catalog::{CatalogError, ClusterMap};
 use forklog_core::membership::{NodeState, Topology, TopologyCommand};
+use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
 
 use super::{MembershipRequest, change_topology, list_peer_addresses};
-use crate::cluster::{Request, publish_map};
-use crate::error::Result;
+use crate::cluster::{Request, publish_map, wait_for_map_everywhere};
+use crate::error::{RequestError, Result};
 use crate::node::Node;
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(500);
@@ -29,26 +30,38 @@ fn is_registered(
     })
 }
 
-/// A node that is registered already needs no controller.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct JoinRequest {
+    peer_address: String,
+    rack: Option<String>,
+    /// The node has no cluster map, and is not an initial node.
+    is_new: bool,
+    /// Of the node's cluster map. Both are 0 without one.
+    cluster_uid: u64,
+    map_version: u64,
+}
+
+/// Returns this node's map if it is newer. A node that is registered already needs no controller.
 pub(super) async fn admit_node(
     node: &Arc<Node>,
     node_id: NodeId,
-    peer_address: String,
-    rack: Option<String>,
-    is_new: bool,
-) -> Result<()> {
+    request: JoinRequest,
+) -> Result<Option<Arc<ClusterMap>>> {
+    let JoinRequest { peer_address, rack, is_new, cluster_uid, map_version } = request;
     let map = node.map.load_full();
+    // Another cluster with the same `cluster_id` can have taken over a former peer's address.
+    if map.version == 0 || ![0, map.cluster_uid].contains(&cluster_uid) {
+        return Err(RequestError::not_leader("the contacted node has no map of this cluster"));
+    }
     if is_new {
         let check = map.topology.check_registration(node_id, &peer_address, is_new);
         check.map_err(CatalogError::from)?;
     }
-    if is_registered(&map.topology, node_id, &peer_address, &rack) {
-        return Ok(());
+    if !is_registered(&map.topology, node_id, &peer_address, &rack) {
+        let command = TopologyCommand::RegisterNode { node_id, peer_address, rack, is_new };
+        wait_for_map_everywhere(node, change_topology(node, command).await?).await;
     }
-    let command = TopologyCommand::RegisterNode { node_id, peer_address, rack, is_new };
-    let version = change_topology(node, command).await?;
-    crate::cluster::wait_for_map_everywhere(node, version).await;
-    Ok(())
+    Ok(Some(node.map.load_full()).filter(|map| map.version > map_version))
 }
 
 /// No peer reports to a removed node, or to one whose address it lacks. And this node cannot fetch
@@ -60,7 +73,27 @@ fn is_possibly_cut_off(node: &Node, map: &ClusterMap) -> bool {
         || view.live_nodes.keys().any(|node_id| !map.topology.nodes.contains_key(node_id))
 }
 
-/// Asks the seeds and the known peers in turn, while this node's entry is missing or outdated, and
+/// Asks the seeds and the known peers in turn, or this node itself if it has none.
+async fn send_request(
+    node: &Arc<Node>,
+    map: &ClusterMap,
+    request: JoinRequest,
+    turn: usize,
+) -> Result<Option<Arc<ClusterMap>>> {
+    let peers = list_peer_addresses(&node.config, &map.topology);
+    let addresses = node.config.seed_addresses.iter().chain(peers.values());
+    let contacts: Vec<_> = addresses.filter(|&address| *address != request.peer_address).collect();
+    let Some(index) = turn.checked_rem(contacts.len()) else {
+        return admit_node(node, node.config.node_id, request).await;
+    };
+    let (contact, request) =
+        (contacts[index], Request::Membership(MembershipRequest::Join(request)));
+    let result = node.peers.call_address(contact, &request).await;
+    result
+        .map_err(|error| RequestError { message: format!("{contact}: {}", error.message), ..error })
+}
+
+/// Sends a [`JoinRequest`] while this node's entry is missing or outdated, and
 /// while it may be cut off from the map.
 pub(super) async fn maintain_registration(node: Arc<Node>) {
     let config = &node.config;
@@ -69,38 +102,27 @@ pub(super) async fn maintain_registration(node: Arc<Node>) {
     let mut attempt_count = 0;
     loop {
         let map = node.map.load_full();
-        let peers = list_peer_addresses(config, &map.topology);
-        let contacts: Vec<_> = config
-            .seed_addresses
-            .iter()
-            .chain(peers.values())
-            .filter(|&a| a != peer_address)
-            .collect();
-        let is_isolated = is_possibly_cut_off(&node, &map);
         let is_outdated = !is_registered(&map.topology, config.node_id, peer_address, rack)
             && (map.version > 0 || !is_founder);
-        if contacts.is_empty() && is_outdated && map.version > 0 {
-            let _ =
-                admit_node(&node, config.node_id, peer_address.into(), rack.clone(), false).await;
-        } else if !contacts.is_empty() && (is_outdated || is_isolated) {
-            let contact = contacts[attempt_count % contacts.len()];
-            attempt_count += 1;
+        if is_outdated || is_possibly_cut_off(&node, &map) {
             let is_new = map.version == 0 && !is_founder;
-            let (peer_address, rack) = (peer_address.into(), rack.clone());
-            let request = Request::Membership(MembershipRequest::Join {
-                peer_address,
-                rack,
+            let request = JoinRequest {
+                peer_address: peer_address.into(),
+                rack: rack.clone(),
                 is_new,
+                cluster_uid: map.cluster_uid,
                 map_version: map.version,
-            });
-            match node.peers.call_address::<Option<Arc<ClusterMap>>>(contact, &request).await {
+            };
+            let result = send_request(&node, &map, request, attempt_count).await;
+            attempt_count += 1;
+            match result {
                 Ok(Some(map)) => publish_map(&node, map),
                 Err(error) if is_new && !error.is_retriable() => {
                     let reason = format!("cannot join the cluster: {}", error.message);
                     return node.environment.stop_node(&reason).await;
                 }
                 Err(error) if is_outdated && attempt_count % ATTEMPTS_PER_WARNING == 1 => {
-                    tracing::warn!(contact, error.message, "cannot register this node; retrying");
+                    tracing::warn!(error.message, "cannot register this node; retrying");
                 }
                 _ => {}
             }

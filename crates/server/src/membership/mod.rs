@@ -45,8 +45,8 @@ impl Membership {
 /// Each variant's comment names the response.
 #[derive(Serialize, Deserialize)]
 pub(crate) enum MembershipRequest {
-    /// The cluster map, if it is newer than `map_version`. `is_new` is for a node without one.
-    Join { peer_address: String, rack: Option<String>, is_new: bool, map_version: u64 },
+    /// The cluster map, if it is newer than the sender's.
+    Join(join::JoinRequest),
     /// [`load::LoadReport`]
     GetLoad,
     /// The [`forklog_replication::ReplicaSummary`] of each replica, by [`Group`].
@@ -63,13 +63,7 @@ pub(crate) async fn handle_request(
     request: MembershipRequest,
 ) -> Bytes {
     match request {
-        MembershipRequest::Join { peer_address, rack, is_new, map_version } => {
-            let result = join::admit_node(node, peer, peer_address, rack, is_new).await;
-            encode(
-                &result
-                    .map(|()| Some(node.map.load_full()).filter(|map| map.version > map_version)),
-            )
-        }
+        MembershipRequest::Join(request) => encode(&join::admit_node(node, peer, request).await),
         MembershipRequest::GetLoad => encode(&Result::<_>::Ok(load::create_report(node).await)),
         MembershipRequest::GetReplicaSummaries => {
             encode(&Result::<_>::Ok(forced_recovery::summarize_replicas(node).await))

@@ -95,19 +95,21 @@ impl Reconciler {
 }
 
 pub(super) async fn follow_maps(node: Arc<Node>) {
-    let mut reconciler = Reconciler::default();
+    let (mut reconciler, mut addressed_version) = (Reconciler::default(), 0);
     loop {
         let map = node.map.load_full();
-        if map.version > 0 {
+        if std::mem::replace(&mut addressed_version, map.version) < map.version {
             let addresses = list_peer_addresses(&node.config, &map.topology);
             node.peers.set_addresses(&addresses);
             if let Some(controller) = node.controller.get() {
                 controller.host.set_peer_addresses(addresses.clone());
             }
             node.shards.set_peer_addresses(addresses);
-            if let Err(error) = reconciler.reconcile(&node, &map).await {
-                tracing::error!(%error, "cannot act on the cluster map; retrying");
-            }
+        }
+        if map.version > 0
+            && let Err(error) = reconciler.reconcile(&node, &map).await
+        {
+            tracing::error!(%error, "cannot act on the cluster map; retrying");
         }
         let _ = timeout(RETRY_DELAY, node.gossip.map_changed.notified()).await;
     }
@@ -116,6 +118,13 @@ pub(super) async fn follow_maps(node: Arc<Node>) {
 /// Tells the catalog each configuration that a group led by this node has committed.
 pub(super) async fn record_configurations(node: Arc<Node>) {
     loop {
+        let shard_ids: Vec<_> = node.list_led_shards().into_iter().map(Group::Shard).collect();
+        let is_moving =
+            |group| node.map.load().topology.get_assignment(group).is_some_and(|a| !a.is_settled());
+        if !shard_ids.into_iter().chain([Group::Controller]).any(is_moving) {
+            // A new map changes the view, and so does each second.
+            node.gossip.view_changed.notified().await;
+        }
         sleep(RECORD_INTERVAL).await;
         let (map, shards) = (node.map.load_full(), node.shards.get_status());
         let controller = node.controller.get().map(|c| c.host.get_status()).unwrap_or_default();
