@@ -11,7 +11,7 @@ watermark, and each empty partition. The `freight` profile has about 60,000 fetc
 
 One mechanism gives both. Each heartbeat carries its send time and followers echo it. The time that a
 majority has echoed confirms the reads that arrived before it, and starts the lease. Reads that arrive
-during a round share the next. ListOffsets, out-of-range errors, committed offsets, fork points and
+during a round share the next. ListOffsets, out-of-range errors, committed offsets, fork points at the end and
 catalog reads always wait for a round; a fetch does so only when the lease has lapsed.
 
 The lease is safe because:

@@ -12,8 +12,8 @@ use crate::checker::{ExpectedLog, ReplayChecker};
 use crate::credentials::{AgentUsers, SETUP_CLIENT_ID, run_with_users};
 use crate::histogram::LatencyHistogram;
 use crate::operations::{
-    LogEnd, check_records, create_client, create_fork, fetch_first_batch, read_and_check,
-    send_record,
+    LogEnd, check_records, create_client, create_fork, fetch_first_batch, get_end_offset,
+    read_and_check, send_record,
 };
 use crate::plan::{Plan, Share};
 use crate::record::{RecordIdentity, Source};
@@ -242,7 +242,10 @@ impl Runner<'_> {
     async fn compare_creation(&mut self, variants: &[Variant]) -> anyhow::Result<()> {
         self.wait_for_flushes().await?;
         let client = self.agents[0].clone();
-        client.get_any_connection().await?;
+        // As in an agent's task, the client has used the parent and is connected to its leader.
+        for variant in variants.iter() {
+            get_end_offset(&client, &variant.options.parent, 0).await?;
+        }
         let round_length = self.arguments.samples / ROUND_COUNT;
         let mut results = vec![(LatencyHistogram::default(), Some(0)); variants.len()];
         let mut all_names = Vec::new();

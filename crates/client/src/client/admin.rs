@@ -11,6 +11,7 @@ use forklog_kafka::protocol::messages::incremental_alter_configs_request::{
 use forklog_kafka::protocol::messages::{
     CreatePartitionsRequest, DescribeConfigsRequest, IncrementalAlterConfigsRequest, TopicName,
 };
+use futures::future::Either;
 use futures::future::join_all;
 
 use super::{Client, Retry};
@@ -100,13 +101,28 @@ impl Client {
         result
     }
 
-    /// Creates a fork, as [`create_topic`](Self::create_topic) creates a topic.
+    /// Creates a fork, as [`create_topic`](Self::create_topic) creates a topic. For a fork of one
+    /// partition, it first asks that partition's leader if it is connected, which saves a round trip.
     pub async fn create_fork(
         &self,
         name: &str,
         options: &ForkOptions,
     ) -> Result<BTreeMap<String, String>> {
-        self.create_topic(name, -1, &options.to_configs()).await
+        let leader = match options.partitions.as_deref() {
+            Some(&[partition]) => self.find_cached_leader(&options.parent, partition),
+            _ => None,
+        };
+        let mut leader = leader.and_then(|node_id| self.find_open_connection(node_id));
+        let configs = options.to_configs();
+        let attempt = |connection: Connection| connection.create_topic(name, -1, &configs);
+        let attempt_on_any_node = || match leader.take() {
+            Some(connection) => Either::Left(attempt(connection)),
+            None => Either::Right(self.call_any_node(&attempt)),
+        };
+        let result =
+            Retry::new(self).without_unknown_topic_retries().run(attempt_on_any_node).await;
+        self.remove_topic_metadata(name);
+        result
     }
 
     /// Raises the partition count of `topic` to `partition_count`. If a response is lost, the retry

@@ -151,6 +151,14 @@ impl Client {
         result
     }
 
+    /// Returns the leader of a partition if that takes no request.
+    pub(super) fn find_cached_leader(&self, topic: &str, partition: i32) -> Option<i32> {
+        let entry = self.0.topics.lock().entries.get(topic)?.clone();
+        let cached = entry.result.try_lock().ok()?;
+        let metadata = cached.as_ref()?.0.as_ref().ok()?;
+        metadata.get_leader(partition).ok().filter(|_| !entry.is_stale.load(Ordering::Relaxed))
+    }
+
     /// Makes the next lookup of `topic` ask a node.
     pub fn invalidate_topic_metadata(&self, topic: &str) {
         if let Some(entry) = self.0.topics.lock().entries.get(topic) {

@@ -109,6 +109,14 @@ impl Client {
         result
     }
 
+    /// Returns the shared connection to `node_id` if it is open.
+    fn find_open_connection(&self, node_id: i32) -> Option<Connection> {
+        let address = self.0.nodes.lock().get(&node_id)?.clone();
+        let slot = self.0.connections.lock().get(&address)?.clone();
+        let slot = slot.try_lock().ok()?;
+        slot.as_ref()?.0.as_ref().ok().filter(|connection| !connection.is_closed()).cloned()
+    }
+
     /// Opens a connection to `node_id` that is not shared, as long-polling fetches need.
     pub async fn open_connection(&self, node_id: i32) -> Result<Connection> {
         self.open_connection_to(&self.resolve_node(node_id).await?).await

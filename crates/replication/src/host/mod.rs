@@ -19,6 +19,7 @@ use forklog_core::membership::Configuration;
 use forklog_env::Pool;
 use forklog_storage::SyncMonitor;
 use tokio::sync::{Notify, mpsc, oneshot};
+use tokio::time::Instant;
 
 pub use self::driver::Replicas;
 use crate::transport::{LinkEvent, serve_inbound_link};
@@ -159,6 +160,31 @@ impl<M: StateMachine> Host<M> {
             }
         });
         async move { result.await.map_err(|_| ReplicaError::NotLeader) }
+    }
+
+    /// While the leader's lease is valid, first runs `read` with `false`. If that returns `None`, it
+    /// runs with `true` as in [`Self::read_confirmed`], and must then return a result.
+    pub fn read_leased_or_confirmed<
+        T: Send + 'static,
+        F: Fn(&mut M, bool) -> Option<T> + Send + 'static,
+    >(
+        &self,
+        priority: Priority,
+        group_id: GroupId,
+        read: F,
+    ) -> impl Future<Output = Result<T, ReplicaError>> + use<T, F, M> {
+        let (reply, result) = oneshot::channel();
+        self.run(priority, move |replicas| {
+            let Ok(replica) = replicas.get_mut(group_id) else { return };
+            let has_lease = replica.get_lease().is_some_and(|lease| lease.is_valid(Instant::now()));
+            match has_lease.then(|| read(replica.get_machine_mut(), false)).flatten() {
+                None => {
+                    replica.read_confirmed(move |machine, _| drop(reply.send(read(machine, true))))
+                }
+                value => drop(reply.send(value)),
+            }
+        });
+        async move { result.await.ok().flatten().ok_or(ReplicaError::NotLeader) }
     }
 
     /// Like [`Self::read_snapshot`], without the memory for the result.

@@ -17,7 +17,7 @@ use super::{Principal, Target};
 use crate::cluster::Request;
 use crate::error::{RequestError, Result};
 use crate::node::{Node, TrafficClass};
-use crate::shards::{LogReader, ShardRequest};
+use crate::shards::{LogReader, ShardMachine, ShardRequest};
 
 const RETRY_TIMEOUT: Duration = Duration::from_secs(5);
 const RETRY_DELAY: Duration = Duration::from_millis(25);
@@ -46,7 +46,8 @@ pub(crate) struct PointQuery {
     shards: BTreeMap<ShardId, Vec<PartitionQuery>>,
 }
 
-/// Returns each partition's prefix, sorted by partition. Each is confirmed by a quorum.
+/// Returns each partition's prefix, sorted by partition. A quorum confirms each, unless it
+/// ends below the log's end: no later append changes that, so the leader's lease is enough.
 pub(crate) async fn query_points(
     node: &Arc<Node>,
     principal: &Principal,
@@ -196,25 +197,30 @@ pub(crate) async fn answer_point_query(
                 *source = create_reader(source.clone()).resolve_source().await?;
             }
         }
-        let read = node.shards.read_confirmed(
+        let read_shard = move |machine: &mut ShardMachine, is_confirmed: bool| {
+            let read_partition = |(source, point): &PartitionQuery| {
+                let contents = match point {
+                    PointRequest::Continuous => {
+                        machine.shard.get_continuous_prefix(source, catalog_index)?
+                    }
+                    _ => machine.shard.get_contents(source, catalog_index)?,
+                };
+                let (offsets, is_resolved) = (contents.start..contents.end, contents.is_resolved());
+                let contents =
+                    cut_by_time(&machine.shard, source, contents, *point, history_ms, now_ms)?;
+                let is_below_end = match point {
+                    PointRequest::Offset(offset) => is_resolved && offsets.contains(offset),
+                    PointRequest::Timestamp(_) => contents.end < offsets.end,
+                    _ => false,
+                };
+                Ok((is_confirmed || is_below_end).then(|| (contents, source.clone(), *point)))
+            };
+            partitions.iter().map(read_partition).collect::<Result<Option<Vec<_>>>>().transpose()
+        };
+        let read = node.shards.read_leased_or_confirmed(
             TrafficClass::Fork.get_priority(),
             shard_id,
-            move |machine, _| {
-                let read_partition = |(source, point): PartitionQuery| {
-                    let contents = match point {
-                        PointRequest::Continuous => {
-                            machine.shard.get_continuous_prefix(&source, catalog_index)?
-                        }
-                        _ => machine.shard.get_contents(&source, catalog_index)?,
-                    };
-                    Ok((
-                        cut_by_time(&machine.shard, &source, contents, point, history_ms, now_ms)?,
-                        source,
-                        point,
-                    ))
-                };
-                partitions.into_iter().map(read_partition).collect::<Result<Vec<_>>>()
-            },
+            read_shard,
         );
         let mut prefixes = Vec::new();
         for (contents, source, point) in read.await?? {
