@@ -9,8 +9,8 @@ use super::deletion::{find_pins, iter_unpinned_ranges};
 use super::{Chunk, Log, PinnedRanges, Shard};
 use crate::TopicId;
 
-/// Measured by the example `measure_metadata`. The first includes one producer.
-const LOG_BYTES: u64 = 100;
+/// A packed tail with one producer and one chunk takes their sum.
+const LOG_BYTES: u64 = 40;
 const CHUNK_BYTES: u64 = 65;
 
 /// Where retention by time puts a log's start.

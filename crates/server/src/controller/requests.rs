@@ -218,7 +218,7 @@ async fn commit(
         check_pin_budget(node)?;
         controller.quotas.admit_creation(node, command.list_new_forks())?;
     }
-    if matches!(command, CatalogCommand::CreateFork(_)) {
+    if !command.list_new_forks().is_empty() {
         let view = node.gossip.get_view();
         check_fork_memory(&view, view.live_nodes.keys().copied(), ResponseError::PolicyViolation)?;
     }

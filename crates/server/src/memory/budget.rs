@@ -6,10 +6,11 @@ pub(crate) const MIB: u64 = 1 << 20;
 /// Code, threads and a few thousand connections can exceed a lower limit by themselves, so such a
 /// limit only sizes the caches.
 const MIN_ENFORCED_LIMIT: u64 = 256 * MIB;
-/// The rest of the limit is for freed pages, and for growth between two measurements.
+/// The caches shrink to keep the process at this share of the limit. The rest is for freed pages, and
+/// for growth between two measurements.
 const TARGET_PERCENT: u64 = 88;
-/// Refused forks are accepted again once this share of the target is free.
-const HYSTERESIS_PERCENT: u64 = 2;
+/// Forks are refused above this share, until the process can meet its target again.
+const REFUSAL_PERCENT: u64 = 92;
 
 /// The most that each part takes. The rest is for state machines, connections and buffers.
 #[derive(Clone, Copy)]
@@ -21,7 +22,7 @@ pub(crate) struct MemoryBudget {
     pub fork_responses: u64,
     pub controller_log: u64,
     /// For the whole process.
-    target: u64,
+    limit: u64,
 }
 
 /// The current limits of the two caches that can shrink.
@@ -29,7 +30,7 @@ pub(crate) struct MemoryBudget {
 pub(super) struct Allotment {
     pub write_cache: u64,
     pub replay_cache: u64,
-    /// Both caches are at their minimum, and the process is still above its target.
+    /// Both caches are at their minimum, and the process is still too large.
     pub is_exhausted: bool,
 }
 
@@ -51,29 +52,29 @@ impl MemoryBudget {
             descriptor_cache: total.max(MIN_ENFORCED_LIMIT) * 5 / 100,
             fork_responses: total * 10 / 100,
             controller_log: (total / 64).min(disk_share / 4).min(segment_share).min(32 * MIB),
-            target: total.max(MIN_ENFORCED_LIMIT) * TARGET_PERCENT / 100,
+            limit: total.max(MIN_ENFORCED_LIMIT),
         }
     }
 
     /// Divides what `other_bytes` leave of the target. The replay cache shrinks first, to an eighth,
-    /// and then the write cache, to a half or to its `unflushed_bytes`.
+    /// and then the write cache, to a third or to its `unflushed_bytes`.
     pub(super) fn allot_caches(
         &self,
         other_bytes: u64,
         unflushed_bytes: u64,
         was_exhausted: bool,
     ) -> Allotment {
-        let available = self.target.saturating_sub(other_bytes);
+        let available = (self.limit * TARGET_PERCENT / 100).saturating_sub(other_bytes);
         let min_replay = self.replay_cache / 8;
-        let min_write = (self.write_cache / 2).max(unflushed_bytes);
+        let min_write = (self.write_cache / 3).max(unflushed_bytes);
         let write_cache = available.saturating_sub(min_replay).min(self.write_cache).max(min_write);
-        let margin = if was_exhausted { self.target * HYSTERESIS_PERCENT / 100 } else { 0 };
+        let max_percent = if was_exhausted { TARGET_PERCENT } else { REFUSAL_PERCENT };
         Allotment {
             write_cache,
             replay_cache: available
                 .saturating_sub(write_cache)
                 .clamp(min_replay, self.replay_cache),
-            is_exhausted: available < min_write + min_replay + margin,
+            is_exhausted: other_bytes + min_write + min_replay > self.limit * max_percent / 100,
         }
     }
 }
@@ -90,10 +91,11 @@ mod tests {
             ((100, 50, false), (350, 200, false)),
             ((430, 50, false), (350, 100, false)),
             ((605, 50, false), (250, 25, false)),
-            ((670, 50, false), (185, 25, false)),
-            ((670, 50, true), (185, 25, true)),
-            ((700, 50, false), (175, 25, true)),
-            ((2000, 50, false), (175, 25, true)),
+            ((730, 50, true), (125, 25, false)),
+            ((750, 120, false), (120, 25, false)),
+            ((750, 120, true), (120, 25, true)),
+            ((780, 120, false), (120, 25, true)),
+            ((2000, 120, false), (120, 25, true)),
             ((400, 420, false), (420, 60, false)),
         ];
         for ((other, unflushed, was_exhausted), (write, replay, is_exhausted)) in cases {
