@@ -54,6 +54,9 @@ pub struct NodeConfig {
     /// Derived from `memory_limit_mb` by default.
     pub segment_size_kb: Option<u64>,
     pub wal_file_size_kb: Option<u64>,
+    /// Batches of this size are written once, while they arrive faster than `blob_min_rate_mb_s`.
+    pub blob_min_batch_bytes: usize,
+    pub blob_min_rate_mb_s: u64,
     pub election_timeout_ms: u64,
     /// Keeps the cluster from using a later protocol version, so that an upgrade can be undone.
     pub max_protocol_version: Option<u32>,
@@ -107,6 +110,8 @@ impl Default for NodeConfig {
             initial_shard_count: None,
             segment_size_kb: None,
             wal_file_size_kb: None,
+            blob_min_batch_bytes: 12 << 10,
+            blob_min_rate_mb_s: 100,
             election_timeout_ms: 600,
             max_protocol_version: None,
             max_fork_lease_ms: 24 * HOUR_MS as i64,
@@ -204,6 +209,8 @@ impl NodeConfig {
         check_range("initial_shard_count", self.initial_shard_count, 1..=65_535)?;
         check_range("segment_size_kb", self.segment_size_kb, 1..=1 << 20)?;
         check_range("wal_file_size_kb", self.wal_file_size_kb, 16..=1 << 20)?;
+        check_range("blob_min_batch_bytes", self.blob_min_batch_bytes, 64..=1 << 30)?;
+        check_range("blob_min_rate_mb_s", self.blob_min_rate_mb_s, 0..=1 << 20)?;
         check_range("election_timeout_ms", self.election_timeout_ms, 50..=600_000)?;
         check_range("max_protocol_version", self.max_protocol_version, PROTOCOL_VERSION_RANGE)?;
         let session_timeout_ms = self.group_consumer_session_timeout_ms;

@@ -8,9 +8,11 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use bytes::{Buf, Bytes, BytesMut};
+use rustix::mm::Advice;
 
 /// The alignment of the buffer address, position and length in a file opened with `direct`.
 pub const DIRECT_IO_ALIGNMENT: usize = 4096;
+pub const HUGE_PAGE_SIZE: usize = 2 << 20;
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct OpenMode {
@@ -65,6 +67,22 @@ pub fn allocate_aligned(capacity: usize) -> BytesMut {
     let padding = buffer.as_ptr().align_offset(DIRECT_IO_ALIGNMENT);
     buffer.resize(padding, 0);
     buffer.advance(padding);
+    buffer
+}
+
+/// Like [`allocate_aligned`], for a long-lived buffer of large writes. It asks the kernel for huge
+/// pages, which a direct write pins and passes to the device as one segment instead of 512.
+pub fn allocate_huge(capacity: usize) -> BytesMut {
+    let capacity = capacity.next_multiple_of(HUGE_PAGE_SIZE);
+    let mut allocation = BytesMut::with_capacity(capacity + HUGE_PAGE_SIZE);
+    let mut buffer = allocation.split_off(allocation.as_ptr().align_offset(HUGE_PAGE_SIZE));
+    let address = buffer.spare_capacity_mut().as_mut_ptr().cast();
+    // Pages that the allocator has used before are small, and stay so until they are dropped.
+    for advice in [Advice::LinuxHugepage, Advice::LinuxDontNeed] {
+        // SAFETY: the range is whole pages of `buffer`'s uninitialized capacity. A kernel that
+        // refuses the advice leaves ordinary pages.
+        let _ = unsafe { rustix::mm::madvise(address, capacity, advice) };
+    }
     buffer
 }
 

@@ -21,7 +21,8 @@ use futures::FutureExt;
 use futures::future::{BoxFuture, RemoteHandle};
 
 pub use disk::{
-    DIRECT_IO_ALIGNMENT, Disk, DiskSpace, File, OpenMode, allocate_aligned, read_file, replace_file,
+    DIRECT_IO_ALIGNMENT, Disk, DiskSpace, File, HUGE_PAGE_SIZE, OpenMode, allocate_aligned,
+    allocate_huge, read_file, replace_file,
 };
 pub use network::{Listener, Network, Stream};
 

@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use forklog_core::membership::Configuration;
 use forklog_env::Environment;
-use forklog_storage::{Change, Checkpoint, CheckpointFile};
+use forklog_storage::{Blob, Change, Checkpoint, CheckpointFile};
 use tokio::sync::{mpsc, oneshot};
 
 use crate::replica::log::LogPosition;
@@ -24,6 +24,7 @@ pub(crate) struct CheckpointWrite<M: StateMachine> {
     pub configuration: Configuration,
     pub changes: Vec<Change>,
     pub files: M::Files,
+    pub blobs: Vec<Blob>,
 }
 
 pub(crate) enum Job<M: StateMachine> {
@@ -121,14 +122,15 @@ impl<M: StateMachine> Checkpointer<M> {
     async fn write_until_durable(&mut self, writes: Vec<CheckpointWrite<M>>) {
         let is_urgent = writes.len() > 1 || self.host.is_memory_scarce();
         let (group_files, group_id) = (&self.group_files, self.group_id);
-        let write_files = async |CheckpointWrite { position, files, .. }: &CheckpointWrite<M>| {
-            while let Err(error) =
-                group_files.write_files(group_id, position.index, files, is_urgent).await
-            {
-                tracing::error!(group_id, %error, "cannot write a segment; retrying");
-                tokio::time::sleep(RETRY_DELAY).await;
-            }
-        };
+        let write_files =
+            async |CheckpointWrite { position, files, blobs, .. }: &CheckpointWrite<M>| {
+                while let Err(error) =
+                    group_files.write_files(group_id, position.index, files, blobs, is_urgent).await
+                {
+                    tracing::error!(group_id, %error, "cannot write a segment; retrying");
+                    tokio::time::sleep(RETRY_DELAY).await;
+                }
+            };
         let mut file_writes = Vec::new();
         for write in &writes {
             file_writes.push(write_files(write));

@@ -2,11 +2,12 @@
 
 use std::collections::BTreeMap;
 use std::io;
+use std::ops::Range;
 
 use async_trait::async_trait;
 use bytes::Bytes;
 pub use forklog_core::NodeId;
-use forklog_storage::Change;
+use forklog_storage::{Blob, Change};
 
 pub type GroupId = u32;
 
@@ -30,6 +31,12 @@ pub trait StateMachine: Sized + Send + Sync + 'static {
     fn restore(group_id: GroupId, entries: BTreeMap<Bytes, Bytes>) -> io::Result<Self>;
 
     fn apply(&mut self, index: u64, term: u64, command: &Bytes) -> Self::Output;
+
+    /// Returns the ascending, disjoint ranges of `command` that [`GroupFiles::write_files`] would
+    /// write again, and can refer to instead if they are blobs.
+    fn find_blob_ranges(_command: &[u8]) -> Vec<Range<usize>> {
+        Vec::new()
+    }
 
     /// Returns what changed since the last call. All replicas call it at the same `index`.
     fn take_checkpoint(&mut self, index: u64) -> (Vec<Change>, Self::Files);
@@ -60,6 +67,7 @@ pub trait GroupFiles<M: StateMachine>: Send + Sync + 'static {
         group_id: GroupId,
         index: u64,
         files: &M::Files,
+        blobs: &[Blob],
         is_urgent: bool,
     ) -> io::Result<()>;
 

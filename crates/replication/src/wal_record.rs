@@ -9,6 +9,7 @@ use raft::eraftpb::Entry;
 use serde::{Deserialize, Serialize};
 
 use crate::identity::DiskPosition;
+use crate::replica::blobs::{BlobReference, EntryBlob, LiveBlobs, extract_blobs};
 use crate::replica::log::{EntryHeader, LogPosition, ReplicaLog};
 use crate::{GroupId, NodeId};
 
@@ -34,6 +35,8 @@ enum RecordHeader {
         previous: LogPosition,
         entries: Vec<EntryHeader>,
     },
+    /// Precedes a `Group` header whose entries omit these blobs.
+    Blobs { group_id: GroupId, references: Vec<BlobReference> },
     /// Written every second.
     Witnesses { positions: BTreeMap<NodeId, DiskPosition>, wall_time_ms: i64 },
     /// The replica was deleted, which voids its earlier records.
@@ -56,6 +59,20 @@ pub(crate) fn encode_group_record<'a>(
     std::iter::once(header).chain(entries.map(|entry| entry.data.clone())).collect()
 }
 
+/// Like [`encode_group_record`], once `blobs` are durable.
+pub(crate) async fn encode_blob_record(
+    group_id: GroupId,
+    state: DurableState,
+    previous: LogPosition,
+    mut entries: Vec<Entry>,
+    blobs: Vec<EntryBlob>,
+) -> Vec<Bytes> {
+    let references = extract_blobs(&mut entries, &blobs).await;
+    let mut parts = vec![encode_header(&RecordHeader::Blobs { group_id, references })];
+    parts.extend(encode_group_record(group_id, state, previous, entries.iter()));
+    parts
+}
+
 pub(crate) fn encode_witness_record(
     witnesses: &BTreeMap<NodeId, DiskPosition>,
     wall_time_ms: i64,
@@ -75,6 +92,9 @@ pub(crate) struct StoredGroup {
     pub state: DurableState,
     pub log: ReplicaLog,
     pub live_records: LiveRecords,
+    /// What the entries of `log` omit, in order. Only those after the checkpoint may still exist.
+    pub blob_references: Vec<BlobReference>,
+    pub live_blobs: LiveBlobs,
 }
 
 #[derive(Default)]
@@ -94,6 +114,10 @@ impl WalContents {
                 self.witness_sequence = Some(sequence);
             }
             RecordHeader::Removal { group_id } => drop(self.groups.remove(&group_id)),
+            RecordHeader::Blobs { group_id, references } => {
+                self.replay_record(sequence, data)?;
+                self.groups.entry(group_id).or_default().blob_references.extend(references);
+            }
             RecordHeader::Group { group_id, state, previous, entries } => {
                 let entries = EntryHeader::decode_entries(entries, previous.index, &mut data)?;
                 let group = self.groups.entry(group_id).or_default();
@@ -101,7 +125,9 @@ impl WalContents {
                 if !group.log.contains(previous) {
                     // Earlier records were released, or a snapshot replaced the log.
                     group.log = ReplicaLog::starting_after(previous);
+                    group.blob_references.clear();
                 }
+                while group.blob_references.pop_if(|r| r.entry_index > previous.index).is_some() {}
                 group.log.replace_after(previous.index, entries);
                 group.live_records.push_back((group.log.get_last().index, sequence));
             }

@@ -10,7 +10,7 @@ use forklog_api::{AdminError, AdminRequest, AdminResponse, NodeConfig};
 use forklog_env::{Environment, Listener, Pool, Stream};
 use forklog_isolation::ProbeSchedule;
 use forklog_replication::{Channel, Dialer, Host, HostOptions};
-use forklog_storage::{SegmentStore, SegmentStoreOptions, SyncMonitor};
+use forklog_storage::{BlobOptions, SegmentStore, SegmentStoreOptions, SyncMonitor};
 use tokio::sync::{Notify, mpsc};
 use tokio::time::{Instant, sleep};
 
@@ -102,6 +102,11 @@ async fn open_node(
         directory: config.data_dir.join("segments"),
         fork_cache_bytes: budget.replay_cache,
         catch_up_cache_bytes: budget.catch_up_cache,
+        blobs: BlobOptions {
+            min_length: config.blob_min_batch_bytes,
+            min_bytes_per_second: config.blob_min_rate_mb_s * 1_000_000,
+            file_size: (budget.write_cache / 2).min(128 * MIB),
+        },
         sync_monitor: sync_monitor.clone(),
     };
     let segments = Arc::new(SegmentStore::open(&environment, segment_options).await?);
@@ -120,11 +125,13 @@ async fn open_node(
         wal_file_size: config
             .wal_file_size_kb
             .map_or((memory_bytes / 16 / MIB).clamp(1, 32) * MIB, |kb| kb << 10),
+        blob_store: None,
         sync_monitor: None,
         status_listener: status_listener.clone(),
     };
     let shard_options = HostOptions {
         checkpoint_bytes: config.segment_size_kb.map(|size_kb| size_kb << 10),
+        blob_store: Some(segments.get_blob_store()),
         sync_monitor: Some(sync_monitor.clone()),
         ..create_host_options("shards", Channel::ShardRaft, Pool::Replication, budget.write_cache)
     };

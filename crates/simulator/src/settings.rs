@@ -61,6 +61,8 @@ impl ClusterSettings {
                 memory_limit_mb: choose_value(random, &[32, 32, 64]),
                 segment_size_kb: Some(choose_value(random, &[2, 8, 32, 256])),
                 wal_file_size_kb: Some(choose_value(random, &[16, 64, 256, 1024])),
+                blob_min_batch_bytes: choose_value(random, &[64, 500, 3000, 1 << 20]),
+                blob_min_rate_mb_s: 0,
                 election_timeout_ms: choose_value(random, &[300, 600, 600, 1000]),
                 scrub_interval_ms: choose_value(random, &[2000, 5000, 10_000]),
                 rebuild_timeout_ms: choose_value(random, &[1000, 3000, 300_000]),

@@ -4,7 +4,7 @@ use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use bytes::Bytes;
+use bytes::{Buf, Bytes};
 use forklog_env::{Environment, File, OpenMode, read_file};
 
 use crate::format::{Format, PAGE_SIZE};
@@ -56,6 +56,20 @@ async fn stop_on_sync_error(environment: &Environment, path: &Path, result: io::
 pub(crate) async fn read_prefix(file: &dyn File, length: u64) -> io::Result<Bytes> {
     let length = length.min(file.get_length().await?) as usize;
     let mut bytes = file.read_at(0, length.next_multiple_of(PAGE_SIZE)).await?;
+    bytes.truncate(length);
+    Ok(bytes)
+}
+
+/// Reads any range of a file opened with `direct`, or less at its end.
+pub(crate) async fn read_unaligned(
+    file: &dyn File,
+    position: u64,
+    length: usize,
+) -> io::Result<Bytes> {
+    let padding = (position % PAGE_SIZE as u64) as usize;
+    let aligned_length = (padding + length).next_multiple_of(PAGE_SIZE);
+    let mut bytes = file.read_at(position - padding as u64, aligned_length).await?;
+    bytes.advance(padding.min(bytes.len()));
     bytes.truncate(length);
     Ok(bytes)
 }

@@ -1,6 +1,7 @@
-//! A node's durable state: the write-ahead log, checkpoints and segments. `docs/formats.md`
+//! A node's durable state: the write-ahead log, checkpoints, segments and blobs. `docs/formats.md`
 //! specifies the files.
 
+mod blob;
 mod checkpoint;
 mod commit;
 mod deallocation;
@@ -11,6 +12,7 @@ mod segment;
 mod sync_monitor;
 mod wal;
 
+pub use blob::{Blob, BlobLocation, BlobOptions, BlobStore};
 pub use checkpoint::{Change, Checkpoint, CheckpointFile, CheckpointRecovery};
 pub use files::{read_checked_file, retry_while_full, write_checked_file};
 pub use segment::{

@@ -37,13 +37,17 @@ pub(super) enum Key<'a> {
 type LogEntries = BTreeMap<LogId, (LogHeader, Vec<Chunk>, Vec<Producer>)>;
 
 impl Shard {
-    /// Whether so much has changed that a later checkpoint would stall its thread.
+    /// Whether so much has changed that a later checkpoint would stall its thread, or whether a
+    /// checkpoint would free the space of a deleted topic.
     pub fn is_checkpoint_due(&self) -> bool {
-        self.dirty_logs.len() >= MAX_DIRTY_LOG_COUNT || self.changes.len() >= MAX_CHANGE_COUNT
+        self.has_deleted_batches
+            || self.dirty_logs.len() >= MAX_DIRTY_LOG_COUNT
+            || self.changes.len() >= MAX_CHANGE_COUNT
     }
 
     /// Seals the batches appended since the last call. The result is the same on every replica.
     pub fn take_checkpoint(&mut self, seal_index: u64) -> (Vec<Change>, SealedChunks) {
+        self.has_deleted_batches = false;
         self.dirty_logs.sort_unstable();
         self.changes.reserve(3 * self.dirty_logs.len() + 1);
         let mut chunks = Vec::with_capacity(self.dirty_logs.len());

@@ -116,6 +116,20 @@ pub fn encode_with_batches(command: &ShardCommand, batches: &[Bytes]) -> Bytes {
     entry.into()
 }
 
+/// Returns the ranges of `entry` that are batches of topics, and not of forks.
+pub fn find_topic_batches(entry: &[u8]) -> Vec<Range<usize>> {
+    let Ok((ShardCommand::Append { items, .. }, batches)) = postcard::take_from_bytes(entry) else {
+        return Vec::new();
+    };
+    let mut end = entry.len() - batches.len();
+    let find_range = |item: &AppendItem| {
+        let start = end;
+        end += item.batch_size as usize;
+        item.tail_origin.is_none().then_some(start..end)
+    };
+    items.iter().filter_map(find_range).collect()
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Appended {
     pub base_offset: i64,

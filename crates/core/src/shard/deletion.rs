@@ -40,6 +40,7 @@ impl Shard {
 
     pub(super) fn close_topic(&mut self, topic_id: TopicId) {
         self.closed_topics.insert(topic_id);
+        self.has_deleted_batches = true;
         self.changes.set(&Key::ClosedTopic(topic_id), &());
     }
 

@@ -30,7 +30,7 @@ pub use self::cache::{CachedBatch, SealedChunks};
 pub use self::chunks::Chunk;
 pub use self::command::{
     AppendCondition, AppendError, AppendItem, AppendResult, Appended, PinnedRanges, ShardCommand,
-    ShardOutput, TailOrigin, encode_append, encode_with_batches,
+    ShardOutput, TailOrigin, encode_append, encode_with_batches, find_topic_batches,
 };
 pub use self::idempotency::{
     IDEMPOTENCY_KEY_LIFETIME_MS, IdempotencyKey, MAX_IDEMPOTENCY_KEY_COUNT,
@@ -102,6 +102,9 @@ pub struct Shard {
     shrunk_segments: BTreeSet<u64>,
     /// Changes whenever there may be something new to delete.
     collection_version: u64,
+    /// Entries since the last checkpoint may have batches of a deleted topic. Large ones are blobs,
+    /// whose files stay until a checkpoint.
+    has_deleted_batches: bool,
     /// Not replicated. See [`Self::take_topic_activity`].
     has_topic_activity: bool,
 }
@@ -122,6 +125,7 @@ impl Shard {
                 let mut batches = entry.slice_ref(rest);
                 self.has_topic_activity |= items.iter().any(|item| item.tail_origin.is_none());
                 let append_item = |item: AppendItem| {
+                    self.has_deleted_batches |= self.closed_topics.contains(&item.log_id.owner_id);
                     let batch = create_batch(term, batches.split_to(item.batch_size as usize));
                     self.append_batch(&item, batch, append_time_ms, &mut on_change)
                 };

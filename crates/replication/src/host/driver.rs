@@ -81,6 +81,7 @@ impl<M: StateMachine> Replicas<M> {
         let mut context = Context {
             environment: options.dialer.environment.clone(),
             wal,
+            blob_store: options.blob_store.clone(),
             outbox: Outbox::new(
                 options.dialer.clone(),
                 options.channel,

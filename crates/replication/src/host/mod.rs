@@ -17,7 +17,7 @@ use arc_swap::ArcSwap;
 use bytes::Bytes;
 use forklog_core::membership::Configuration;
 use forklog_env::Pool;
-use forklog_storage::SyncMonitor;
+use forklog_storage::{BlobStore, SyncMonitor};
 use tokio::sync::{Notify, mpsc, oneshot};
 use tokio::time::Instant;
 
@@ -43,6 +43,8 @@ pub struct HostOptions {
     /// Applied bytes between a group's checkpoints. The default divides the budget among replicas.
     pub checkpoint_bytes: Option<u64>,
     pub wal_file_size: u64,
+    /// Without it, entries are written to the WAL whole.
+    pub blob_store: Option<Arc<BlobStore>>,
     pub sync_monitor: Option<Arc<SyncMonitor>>,
     /// Notified after each change of the [`StatusTable`].
     pub status_listener: Arc<Notify>,

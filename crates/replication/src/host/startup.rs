@@ -12,6 +12,7 @@ use super::driver::{Queues, Replicas};
 use super::{Host, HostOptions, Shared};
 use crate::checkpointer::{Checkpointer, RestoredMachine};
 use crate::identity::{DiskIdentity, find_last_change_time};
+use crate::replica::log::LogPosition;
 use crate::wal_record::{StoredGroup, WalContents};
 use crate::{GroupFiles, GroupId, StateMachine};
 
@@ -89,7 +90,7 @@ impl<M: StateMachine> Host<M> {
     pub(super) async fn open_replica(
         &self,
         group_id: GroupId,
-        stored: StoredGroup,
+        mut stored: StoredGroup,
     ) -> io::Result<impl FnOnce(&mut Replicas<M>) + Send + use<M>> {
         let environment = self.0.options.dialer.environment.clone();
         let path = self.get_checkpoint_path(group_id);
@@ -99,6 +100,7 @@ impl<M: StateMachine> Host<M> {
             tracing::error!(group_id, damage, "the checkpoint is damaged");
         }
         let restored = RestoredMachine::from_checkpoint(group_id, recovery.checkpoint)?;
+        self.restore_blobs(group_id, &mut stored, restored.position).await?;
         let (jobs, receiver) = mpsc::unbounded_channel();
         let checkpointer = Checkpointer {
             environment: environment.clone(),
@@ -112,5 +114,31 @@ impl<M: StateMachine> Host<M> {
         Ok(move |replicas: &mut Replicas<M>| {
             replicas.insert(group_id, stored, restored, jobs, handle)
         })
+    }
+
+    /// A corrupt blob ends the replica's log, and the replica recovers from its peers.
+    async fn restore_blobs(
+        &self,
+        group_id: GroupId,
+        stored: &mut StoredGroup,
+        checkpoint: LogPosition,
+    ) -> io::Result<()> {
+        let options = &self.0.options;
+        let references = std::mem::take(&mut stored.blob_references);
+        let Some(store) = options.blob_store.as_ref().filter(|_| !references.is_empty()) else {
+            return Ok(());
+        };
+        match stored
+            .live_blobs
+            .restore_entries(store, &mut stored.log, checkpoint, &references)
+            .await
+        {
+            Err(error) if error.kind() == io::ErrorKind::InvalidData && !options.is_only_node => {
+                tracing::error!(group_id, %error, "an entry is corrupt; recovering from peers");
+                stored.state.trusted_incarnation = 0;
+                Ok(())
+            }
+            result => result,
+        }
     }
 }

@@ -1,5 +1,6 @@
 //! One replica: raft-rs, its log and its state machine. It performs no I/O itself.
 
+pub(crate) mod blobs;
 mod commands;
 mod election;
 mod leadership;
@@ -15,7 +16,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use forklog_env::Environment;
-use forklog_storage::Wal;
+use forklog_storage::{BlobStore, Wal};
 use raft::eraftpb::{ConfState, Entry, HardState, Message};
 use raft::{RaftState, RawNode};
 use tokio::sync::{mpsc, oneshot};
@@ -44,6 +45,7 @@ const MAX_INFLIGHT_MESSAGES: usize = 256;
 pub(crate) struct Context {
     pub environment: Environment,
     pub wal: Wal,
+    pub blob_store: Option<std::sync::Arc<BlobStore>>,
     pub outbox: Outbox,
     pub now: Instant,
     /// Ticks since the last round of heartbeats. All groups send theirs together, so that those for
@@ -73,6 +75,8 @@ struct PendingWrite {
     sequence: u64,
     ready_number: u64,
     messages: Vec<Message>,
+    /// Recovery reads them until this write is durable.
+    _replaced_blobs: Vec<blobs::EntryBlob>,
 }
 
 enum Installation<M> {
@@ -99,6 +103,7 @@ pub struct Replica<M: StateMachine> {
     is_record_required: bool,
     pending_writes: VecDeque<PendingWrite>,
     live_records: LiveRecords,
+    live_blobs: blobs::LiveBlobs,
     jobs: mpsc::UnboundedSender<Job<M>>,
     installation: Installation<M>,
     is_checkpoint_damaged: bool,
@@ -160,7 +165,7 @@ impl<M: StateMachine> Replica<M> {
         restored: RestoredMachine<M>,
         jobs: mpsc::UnboundedSender<Job<M>>,
     ) -> Self {
-        let StoredGroup { state, log, live_records } = stored;
+        let StoredGroup { state, log, live_records, live_blobs, .. } = stored;
         let has_gap = log.get_start().index > restored.position.index;
         if has_gap {
             tracing::error!(
@@ -189,6 +194,7 @@ impl<M: StateMachine> Replica<M> {
             is_record_required: true,
             pending_writes: VecDeque::new(),
             live_records,
+            live_blobs,
             jobs,
             installation: Installation::None,
             is_checkpoint_damaged: false,

@@ -6,10 +6,11 @@ use std::time::Duration;
 use raft::eraftpb::MessageType;
 use tokio::time::Instant;
 
+use super::blobs::EntryBlob;
 use super::log::{EntryKind, LogPosition, create_checkpoint_entry, get_memory_size};
 use super::{Context, Installation, PendingWrite, Replica, create_raft, trim_log};
 use crate::checkpointer::{CheckpointWrite, Job, RestoredMachine};
-use crate::wal_record::{DurableState, encode_group_record};
+use crate::wal_record::{DurableState, encode_blob_record, encode_group_record};
 use crate::{NodeId, StateMachine};
 
 /// A slow group still moves its entries out of the WAL and out of memory.
@@ -43,17 +44,21 @@ impl<M: StateMachine> Replica<M> {
         }
     }
 
-    /// Writes the replica's state and its entries after `index`. Returns the WAL sequence.
-    fn append_record(&mut self, context: &mut Context, index: u64) -> u64 {
+    /// Writes the replica's state and its entries after `index`, except for their `blobs`. Returns
+    /// the WAL sequence.
+    fn append_record(&mut self, context: &mut Context, index: u64, blobs: Vec<EntryBlob>) -> u64 {
         let log = self.get_log();
         let previous = log.get_position(index).expect("the index is in the log");
         let state = self.get_durable_state(context);
-        let sequence = context.wal.append(encode_group_record(
-            self.group_id,
-            state,
-            previous,
-            log.iter_after(index),
-        ));
+        let (group_id, entries) = (self.group_id, log.iter_after(index));
+        let sequence = if blobs.is_empty() {
+            context.wal.append(encode_group_record(group_id, state, previous, entries))
+        } else {
+            let entries = entries.cloned().collect();
+            context
+                .wal
+                .append_deferred(encode_blob_record(group_id, state, previous, entries, blobs))
+        };
         context.last_appended_sequence = sequence;
         self.live_records.push_back((self.get_log().get_last().index, sequence));
         self.release_records();
@@ -95,11 +100,16 @@ impl<M: StateMachine> Replica<M> {
         self.send_raft_messages(context, heartbeat_responses);
 
         if is_record_required {
-            let sequence = self.append_record(context, previous_index);
+            let _replaced_blobs = self.live_blobs.take_blobs_after(previous_index);
+            let entries = self.raft.store().iter_after(previous_index);
+            let store = context.blob_store.as_ref();
+            let blobs = store.map(|store| self.live_blobs.add_entries::<M>(store, entries));
+            let sequence = self.append_record(context, previous_index, blobs.unwrap_or_default());
             self.pending_writes.push_back(PendingWrite {
                 sequence,
                 ready_number,
                 messages: deferred_messages,
+                _replaced_blobs,
             });
         } else if let Some(write) = self.pending_writes.back_mut() {
             write.ready_number = ready_number;
@@ -146,6 +156,7 @@ impl<M: StateMachine> Replica<M> {
                     configuration,
                     changes,
                     files,
+                    blobs: self.live_blobs.get_blobs_through(entry.index),
                 }));
                 let byte_count = std::mem::take(&mut self.checkpoints.applied_bytes_since);
                 self.checkpoints.bytes_in_progress.push_back(byte_count);
@@ -209,6 +220,7 @@ impl<M: StateMachine> Replica<M> {
             self.checkpoints.bytes_in_progress.pop_front().expect("checkpoints finish in order");
         self.checkpoints.evictable.push_back((Instant::now(), position, byte_count));
         self.release_records();
+        self.live_blobs.release_through(position.index);
         self.machine.handle_durable_checkpoint(position.index);
     }
 
@@ -284,10 +296,11 @@ impl<M: StateMachine> Replica<M> {
     }
 
     /// Writes all live entries to the WAL again, so that their old records can be released. Call it
-    /// only after a poll, when the log and the stored state agree.
+    /// only after a poll, when the log and the stored state agree. It writes no blob: a group
+    /// without a quorum would accumulate them.
     pub(crate) fn copy_records_forward(&mut self, context: &mut Context) {
         self.live_records.clear();
-        self.append_record(context, self.checkpoints.durable.index);
+        self.append_record(context, self.checkpoints.durable.index, Vec::new());
     }
 
     pub(crate) fn handle_damaged_checkpoint(&mut self) {
@@ -352,6 +365,7 @@ impl<M: StateMachine> Replica<M> {
         self.applied_index = restored.position.index;
         self.known_commit_index = state.commit_index;
         self.checkpoints = CheckpointProgress::new(restored.position, context.now);
+        self.live_blobs.release_through(restored.position.index);
         self.is_checkpoint_damaged = false;
         // A repair can go back to a checkpoint whose WAL records were released.
         self.copy_records_forward(context);

@@ -69,6 +69,7 @@ impl GroupFiles<CatalogMachine> for CatalogFiles {
         _group_id: GroupId,
         _index: u64,
         _files: &(),
+        _blobs: &[forklog_storage::Blob],
         _is_urgent: bool,
     ) -> io::Result<()> {
         Ok(())

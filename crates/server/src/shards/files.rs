@@ -9,7 +9,7 @@ use forklog_core::NodeId;
 use forklog_core::shard::SealedChunks;
 use forklog_kafka::protocol::ResponseError;
 use forklog_replication::{Channel, GroupFiles, GroupId};
-use forklog_storage::{ChunkBatch, SegmentId, SegmentManifest, SegmentStore};
+use forklog_storage::{Blob, ChunkBatch, SegmentId, SegmentManifest, SegmentStore};
 use futures::{StreamExt, TryStreamExt};
 use parking_lot::Mutex;
 use prometheus_client::metrics::gauge::Gauge;
@@ -111,6 +111,7 @@ impl GroupFiles<ShardMachine> for ShardFiles {
         shard_id: GroupId,
         seal_index: u64,
         chunks: &SealedChunks,
+        blobs: &[Blob],
         is_urgent: bool,
     ) -> io::Result<()> {
         if chunks.is_empty() {
@@ -124,7 +125,7 @@ impl GroupFiles<ShardMachine> for ShardFiles {
         };
         let chunks: Vec<_> = chunks.iter().map(convert_chunk).collect();
         self.segments
-            .write_segment_at_pace(SegmentId { shard_id, seal_index }, &chunks, !is_urgent)
+            .write_segment_at_pace(SegmentId { shard_id, seal_index }, &chunks, blobs, !is_urgent)
             .await
     }
 

@@ -2,10 +2,11 @@
 
 use std::collections::BTreeMap;
 use std::io;
+use std::ops::Range;
 
 use bytes::Bytes;
 use forklog_core::Change;
-use forklog_core::shard::{SealedChunks, Shard, ShardOutput};
+use forklog_core::shard::{SealedChunks, Shard, ShardOutput, find_topic_batches};
 
 use forklog_replication::{GroupId, StateMachine};
 
@@ -50,6 +51,11 @@ impl StateMachine for ShardMachine {
             self.watchers.remove_all();
         }
         output
+    }
+
+    /// A fork's batches are left out: production's records would wait for their extra sync.
+    fn find_blob_ranges(command: &[u8]) -> Vec<Range<usize>> {
+        find_topic_batches(command)
     }
 
     fn take_checkpoint(&mut self, index: u64) -> (Vec<Change>, SealedChunks) {

@@ -41,6 +41,8 @@ pub(crate) fn spawn_tasks(node: &Arc<Node>, suspect_segments: mpsc::UnboundedRec
     environment.spawn(Pool::Background, collector::collect_garbage(node.clone()));
     environment.spawn(Pool::Background, disk_budget::measure_disk(node.clone()));
     environment.spawn(Pool::Background, upkeep::free_dead_chunks(node.clone()));
+    let segments = node.segments.clone();
+    environment.spawn(Pool::Background, async move { segments.recover_blob_references().await });
     environment.spawn(Pool::Background, upkeep::scrub_files(node.clone()));
     environment.spawn(Pool::Background, upkeep::repair_segments(node.clone(), suspect_segments));
 }

@@ -29,6 +29,7 @@ pub enum DataLossFault {
     /// All nodes stop, and restart from copies of their files.
     ClusterCopy,
     WalBitFlip,
+    BlobBitFlip,
     CheckpointBitFlip,
     StateFileBitFlip,
     SegmentBitFlip,
@@ -37,13 +38,14 @@ pub enum DataLossFault {
 }
 
 impl DataLossFault {
-    pub const ALL: [Self; 10] = [
+    pub const ALL: [Self; 11] = [
         Self::EmptyDisk,
         Self::EmptyDiskAtFailover,
         Self::OldFileCopy,
         Self::OldBlockSnapshot,
         Self::ClusterCopy,
         Self::WalBitFlip,
+        Self::BlobBitFlip,
         Self::CheckpointBitFlip,
         Self::StateFileBitFlip,
         Self::SegmentBitFlip,
@@ -73,6 +75,7 @@ impl Nemesis<'_> {
             DataLossFault::WalBitFlip => {
                 self.corrupt_file(node, &["shards/wal", "controller/wal"], guard).await;
             }
+            DataLossFault::BlobBitFlip => self.corrupt_file(node, &["segments/blobs"], guard).await,
             DataLossFault::CheckpointBitFlip => {
                 let entries = ["shards/checkpoints", "controller/checkpoints"];
                 self.corrupt_file(node, &entries, guard).await;

@@ -1,6 +1,7 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use forklog_api::RETENTION_BYTES;
 use forklog_client::OffsetQuery;
 use forklog_simenv::{DEFAULT_CAPACITY_BYTES, DiskImage, INJECTED_SYNC_ERROR, Latency};
 use forklog_simulator::{ClusterSettings, Node, wait_until};
@@ -48,28 +49,66 @@ fn restore_image(node: &Node, image: &DiskImage) -> Result<()> {
     Ok(())
 }
 
-fn flip_bit_in_wal_record(node: &Node, record_id: i64) -> Result<()> {
+fn flip_bit_in_record(node: &Node, directory: &str, record_id: i64) -> Result<()> {
     let (disk, value) = (node.host.get_disk(), create_value(record_id));
-    let location = disk.list_files(node.get_data_path("shards/wal")).into_iter().find_map(|path| {
+    let location = disk.list_files(node.get_data_path(directory)).into_iter().find_map(|path| {
         let content = disk.read_file(&path).ok()?;
         let suffix = &value.as_bytes()[value.len() - 8..];
         Some((path, content.windows(suffix.len()).position(|window| window == suffix)?))
     });
-    let (path, position) = location.with_context(|| format!("no record {record_id} in the WAL"))?;
+    let (path, position) =
+        location.with_context(|| format!("no record {record_id} in {directory}"))?;
     Ok(disk.flip_bit(path, position as u64, 0)?)
+}
+
+/// Every batch is a blob.
+fn create_blob_settings() -> ClusterSettings {
+    let mut settings = ClusterSettings::default();
+    settings.node_config.blob_min_batch_bytes = 64;
+    settings.node_config.blob_min_rate_mb_s = 0;
+    settings
+}
+
+async fn check_power_loss_at_acknowledgement(scenario: &Scenario) -> Result<()> {
+    // A sync takes much longer than a round trip.
+    let latency = Latency { delay_probability: 1.0, max_delay_ms: 20, ..Latency::default() };
+    scenario.cluster.nodes.iter().for_each(|node| node.host.get_disk().set_latency(latency));
+    for end_offset in [10, 20, 30] {
+        scenario.append_records(TOPIC, end_offset - 10..end_offset).await?;
+        scenario.restart_cluster().await?;
+        scenario.check_records(TOPIC, 0..end_offset).await?;
+    }
+    Ok(())
 }
 
 #[test]
 fn append_survives_a_power_loss_of_all_nodes_at_its_acknowledgement() {
-    run_scenario(async |scenario| {
-        // A sync takes much longer than a round trip.
-        let latency = Latency { delay_probability: 1.0, max_delay_ms: 20, ..Latency::default() };
-        scenario.cluster.nodes.iter().for_each(|node| node.host.get_disk().set_latency(latency));
-        for end_offset in [10, 20, 30] {
-            scenario.append_records(TOPIC, end_offset - 10..end_offset).await?;
-            scenario.restart_cluster().await?;
-            scenario.check_records(TOPIC, 0..end_offset).await?;
-        }
+    run_scenario(check_power_loss_at_acknowledgement);
+}
+
+#[test]
+fn blob_survives_a_power_loss_of_all_nodes_at_its_acknowledgement() {
+    run_scenario_with(&create_blob_settings(), check_power_loss_at_acknowledgement);
+}
+
+#[test]
+fn retention_frees_blobs_that_the_wal_still_names_and_a_restart_needs_no_peer() {
+    let settings = ClusterSettings { node_count: 1, ..create_blob_settings() };
+    run_scenario_with(&settings, async |scenario| {
+        scenario.append_records(TOPIC, 0..2000).await?;
+        scenario.restart_cluster().await?;
+        let node = &scenario.cluster.nodes[0];
+        let blob_bytes = node.host.get_disk().get_used_bytes(node.get_data_path("segments/blobs"));
+        ensure!(blob_bytes > 2000 * 200, "blob files have only {blob_bytes} bytes");
+        scenario.set_topic_config(RETENTION_BYTES, 20_000).await?;
+        sleep(COLLECTION_TIMEOUT).await;
+        scenario.restart_cluster().await?;
+        let query = scenario.client.list_offset(&get_partition(TOPIC), OffsetQuery::Earliest).await;
+        let start_offset = query?.offset;
+        scenario.check_records(TOPIC, start_offset..2000).await?;
+        // Each sync of a blob takes a page here, and a file stays while any of its blobs lives.
+        let used_bytes = node.get_segment_bytes();
+        ensure!(used_bytes < blob_bytes / 4, "{used_bytes} bytes remain, of {blob_bytes}");
         Ok(())
     });
 }
@@ -117,8 +156,22 @@ fn node_restored_in_place_does_not_vote_although_no_reachable_peer_can_detect_it
 
 #[test]
 fn flipped_bit_in_the_last_acknowledged_wal_entry_is_not_taken_for_a_torn_tail() {
-    let flip_bit = |node: &Node, _: &DiskImage| flip_bit_in_wal_record(node, 15);
+    let flip_bit = |node: &Node, _: &DiskImage| flip_bit_in_record(node, "shards/wal", 15);
     run_scenario(async |scenario| {
+        check_no_vote_after_data_loss(scenario, async |_| DiskImage::default(), flip_bit).await
+    });
+}
+
+#[test]
+fn node_with_a_corrupt_blob_does_not_vote_until_it_has_caught_up() {
+    let flip_bit = |node: &Node, _: &DiskImage| {
+        ensure!(flip_bit_in_record(node, "shards/wal", 15).is_err(), "the WAL has the record too");
+        flip_bit_in_record(node, "segments/blobs", 15)
+    };
+    let mut settings = create_blob_settings();
+    // A full WAL file would have the entry copied forward, after which its blob is not needed.
+    settings.node_config.wal_file_size_kb = Some(1024);
+    run_scenario_with(&settings, async |scenario| {
         check_no_vote_after_data_loss(scenario, async |_| DiskImage::default(), flip_bit).await
     });
 }
@@ -130,7 +183,7 @@ fn single_node_with_a_corrupt_wal_refuses_to_start_and_changes_no_file() {
         scenario.append_records(TOPIC, 0..30).await?;
         let node = &scenario.cluster.nodes[0];
         node.host.kill_process();
-        flip_bit_in_wal_record(node, 15)?;
+        flip_bit_in_record(node, "shards/wal", 15)?;
         let disk = node.host.get_disk();
         let read_wal = || {
             let paths = disk.list_files(node.get_data_path("shards/wal")).into_iter();

@@ -1,19 +1,59 @@
-//! Encodes chunks as a segment. The file depends only on the input.
+//! Encodes chunks as a segment. Its logical bytes depend only on the chunks.
 
+use std::sync::Arc;
+
+use bytes::Bytes;
+use forklog_env::HashMap;
+
+use super::blob_map::BlobMap;
 use super::index::{BlockIndex, ChunkIndex, Extent, GroupEntry, Root, build_groups};
 use super::output::SegmentOutput;
 use super::{AppendMark, ChunkBatch, SegmentError, SegmentId};
+use crate::blob::{Blob, StoredBlob};
 use crate::format::serialize_value;
 
 /// Only a block of one batch is longer.
 const MAX_BLOCK_LENGTH: usize = 128 << 10;
 const MARK_INTERVAL_MS: u64 = 4000;
 
+/// Two live `Bytes` with the same address and length are the same immutable bytes.
+fn get_identity(bytes: &Bytes) -> (usize, usize) {
+    (bytes.as_ptr().addr(), bytes.len())
+}
+
+/// Writes a block, except for its batches that are in `blobs`.
+async fn write_block(
+    output: &mut SegmentOutput<'_>,
+    blob_map: &mut BlobMap,
+    blobs: &HashMap<(usize, usize), &Blob>,
+    batches: &[ChunkBatch],
+    mut block_bytes: &[u8],
+) -> Result<(), SegmentError> {
+    for ChunkBatch { batch, .. } in batches {
+        let encoded_batch;
+        (encoded_batch, block_bytes) = block_bytes.split_at(batch.bytes.len());
+        if let Some(blob) = blobs.get(&get_identity(&batch.bytes))
+            && let Some(StoredBlob { location, file }) = blob.wait_until_stored().await
+        {
+            blob_map.push_blob(output.get_position(), *location, encoded_batch);
+            if !output.blob_files.iter().any(|known| Arc::ptr_eq(known, file)) {
+                output.blob_files.push(file.clone());
+            }
+        } else {
+            output.append_bytes(encoded_batch).await?;
+        }
+    }
+    Ok(())
+}
+
 pub(super) async fn write_chunks(
     output: &mut SegmentOutput<'_>,
     id: SegmentId,
     chunks: &[Vec<ChunkBatch>],
+    blobs: &[Blob],
 ) -> Result<Root, SegmentError> {
+    let blobs = HashMap::from_iter(blobs.iter().map(|blob| (get_identity(&blob.bytes), blob)));
+    let mut blob_map = BlobMap::default();
     let mut chunk_indexes = Vec::with_capacity(chunks.len());
     let mut block_bytes = Vec::with_capacity(MAX_BLOCK_LENGTH);
     for chunk in chunks {
@@ -29,23 +69,29 @@ pub(super) async fn write_chunks(
                 max_timestamp = max_timestamp.max(batch.get_max_timestamp());
             }
             index.blocks.push(BlockIndex {
-                extent: Extent::new(output.get_position(), &block_bytes),
+                extent: Extent::new(blob_map.get_logical_end(output.get_position()), &block_bytes),
                 base_offset: batches[0].batch.base_offset,
                 end_offset: batches[batches.len() - 1].batch.get_end_offset(),
                 max_timestamp,
             });
             index.marks.extend(build_marks(batches));
-            output.append_bytes(&block_bytes).await?;
+            write_block(output, &mut blob_map, &blobs, batches, &block_bytes).await?;
         }
         chunk_indexes.push(serialize_value(&index));
     }
     let mut groups = Vec::new();
     for (first_ordinal, bytes) in build_groups(&chunk_indexes) {
-        groups
-            .push(GroupEntry { first_ordinal, extent: Extent::new(output.get_position(), &bytes) });
+        let extent = Extent::new(blob_map.get_logical_end(output.get_position()), &bytes);
+        groups.push(GroupEntry { first_ordinal, extent });
         output.append_bytes(&bytes).await?;
     }
-    Ok(Root { id, chunk_count: chunks.len() as u32, groups })
+    let mut root = Root { id, chunk_count: chunks.len() as u32, groups, blob_map: None };
+    if !blob_map.is_empty() {
+        let bytes = serialize_value(&blob_map);
+        root.blob_map = Some(Extent::new(output.get_position(), &bytes));
+        output.append_bytes(&bytes).await?;
+    }
+    Ok(root)
 }
 
 fn count_block_batches(batches: &[ChunkBatch]) -> usize {

@@ -13,6 +13,7 @@ use quick_cache::sync::{Cache, DefaultLifecycle};
 use quick_cache::{OptionsBuilder, Weighter};
 use tokio::time::{Instant, sleep};
 
+use super::blob_map::BlobMap;
 use super::index::{BlockIndex, ChunkIndex, Extent, GroupEntry, Root};
 use super::{AppendMark, SegmentId};
 use crate::format::PAGE_SIZE;
@@ -70,21 +71,26 @@ fn get_group_weight(group: &Arc<[ChunkIndex]>) -> usize {
     ENTRY_OVERHEAD_BYTES + group.iter().map(get_chunk_weight).sum::<usize>()
 }
 
+fn get_blob_map_weight(blob_map: &Arc<BlobMap>) -> usize {
+    ENTRY_OVERHEAD_BYTES + blob_map.get_memory_size()
+}
+
 fn get_block_weight(block: &Bytes) -> usize {
     let alignment = if block.len() < MIN_UNCOPIED_BLOCK_LENGTH { 0 } else { 2 * PAGE_SIZE };
     ENTRY_OVERHEAD_BYTES + block.len() + alignment
 }
 
-/// Returns the capacities for roots, groups and blocks.
-fn divide_capacity(capacity: u64) -> [u64; 3] {
-    let (root_bytes, group_bytes) = (capacity / 64, capacity / 8);
-    [root_bytes, group_bytes, capacity - root_bytes - group_bytes]
+/// Returns the capacities for roots, blob maps, groups and blocks.
+fn divide_capacity(capacity: u64) -> [u64; 4] {
+    let (root_bytes, map_bytes, group_bytes) = (capacity / 64, capacity / 32, capacity / 8);
+    [root_bytes, map_bytes, group_bytes, capacity - root_bytes - map_bytes - group_bytes]
 }
 
 pub(super) struct BlockCache {
     /// Keyed by file version.
     pub roots: WeightedCache<(SegmentId, u64), Arc<Root>>,
-    /// An extent includes its checksum, so these two caches stay valid when a file is replaced.
+    /// An extent includes its checksum, so these three caches stay valid when a file is replaced.
+    pub blob_maps: WeightedCache<(SegmentId, Extent), Arc<BlobMap>>,
     pub groups: WeightedCache<(SegmentId, Extent), Arc<[ChunkIndex]>>,
     pub blocks: WeightedCache<(SegmentId, Extent), Bytes>,
     /// Any pool may use these two. They are exchanged with the caches at each maintenance.
@@ -96,9 +102,10 @@ pub(super) struct BlockCache {
 
 impl BlockCache {
     pub fn new(capacity: u64) -> Self {
-        let [root_bytes, group_bytes, block_bytes] = divide_capacity(capacity);
+        let [root_bytes, map_bytes, group_bytes, block_bytes] = divide_capacity(capacity);
         Self {
             roots: create_cache(root_bytes, 256, get_root_weight),
+            blob_maps: create_cache(map_bytes, 8 << 10, get_blob_map_weight),
             groups: create_cache(group_bytes, 16 << 10, get_group_weight),
             blocks: create_cache(block_bytes, 64 << 10, get_block_weight),
             capacity: capacity.into(),
@@ -119,12 +126,16 @@ impl BlockCache {
     async fn maintain_until_idle(self: Arc<Self>) {
         let mut last_use_time = Instant::now();
         while last_use_time.elapsed() < IDLE_TIMEOUT {
-            let [root_bytes, group_bytes, block_bytes] =
+            let [root_bytes, map_bytes, group_bytes, block_bytes] =
                 divide_capacity(self.capacity.load(Relaxed));
             self.roots.set_capacity(root_bytes);
+            self.blob_maps.set_capacity(map_bytes);
             self.groups.set_capacity(group_bytes);
             self.blocks.set_capacity(block_bytes);
-            let used_bytes = self.roots.weight() + self.groups.weight() + self.blocks.weight();
+            let used_bytes = self.roots.weight()
+                + self.blob_maps.weight()
+                + self.groups.weight()
+                + self.blocks.weight();
             self.used_bytes.store(used_bytes, Relaxed);
             sleep(MAINTENANCE_INTERVAL).await;
             if self.was_used.swap(false, Relaxed) {
@@ -133,6 +144,7 @@ impl BlockCache {
         }
         self.is_maintained.store(false, SeqCst);
         self.roots.clear();
+        self.blob_maps.clear();
         self.groups.clear();
         self.blocks.clear();
         self.used_bytes.store(0, Relaxed);

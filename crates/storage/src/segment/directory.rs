@@ -1,23 +1,25 @@
-//! The segment files' names, and scheduled, verified reads of them. All classes share this, so
+//! The segment files' names, versions and references to blob files. All classes share this, so
 //! what the fork class uses here takes no lock.
 
 use std::hash::BuildHasher;
 use std::io;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use bytes::Bytes;
 use forklog_env::{Environment, File};
+use parking_lot::Mutex;
 
-use super::index::{Extent, Root};
-use super::{ClassStatistics, SegmentError, SegmentId};
-use crate::SyncMonitor;
+use super::file::SegmentFile;
+use super::{ClassStatistics, SegmentError, SegmentId, SegmentStoreOptions};
+use crate::blob::{BlobStore, FileReference};
 use crate::files::{OPEN_DIRECT, TEMPORARY_EXTENSION, allow_not_found, sync_directory};
-use crate::format::PAGE_SIZE;
-use crate::scheduler::{IoClass, IoScheduler, MAX_READ_LENGTH, Requester};
+use crate::scheduler::{IoClass, IoScheduler, Requester};
 
 const SEGMENT_SUFFIX: &str = ".segment";
+/// Of a removed segment whose blobs are not yet free.
+pub(super) const TOMBSTONE_EXTENSION: &str = "removed";
+const BLOB_DIRECTORY_NAME: &str = "blobs";
 const VERSION_SLOT_COUNT: usize = 4096;
 
 #[derive(Default)]
@@ -32,6 +34,9 @@ pub(super) struct SegmentDirectory {
     pub environment: Environment,
     pub path: PathBuf,
     pub scheduler: IoScheduler,
+    pub blobs: Arc<BlobStore>,
+    /// The segments found at startup, if there were blob files, and the tombstones.
+    recovered_ids: Mutex<(Vec<SegmentId>, Vec<SegmentId>)>,
     /// Indexed by [`IoClass`].
     counters: [Counters; 4],
     /// Indexed by a hash of the segment ID. Cached handles and roots are keyed by the version, so
@@ -43,21 +48,26 @@ impl SegmentDirectory {
     /// Removes temporary files, and syncs the names that a killed process left unsynced.
     pub async fn open(
         environment: &Environment,
-        path: PathBuf,
-        sync_monitor: Arc<SyncMonitor>,
+        options: &SegmentStoreOptions,
     ) -> io::Result<Self> {
+        let path = options.directory.clone();
         let disk = &environment.disk;
         disk.create_directory(&path).await?;
         sync_directory(environment, &path).await;
+        let blobs =
+            BlobStore::open(environment, path.join(BLOB_DIRECTORY_NAME), options.blobs).await?;
+        let (mut segment_ids, mut tombstone_ids) = (Vec::new(), Vec::new());
         for shard_name in disk.list_directory(&path).await? {
-            if shard_name.parse::<u32>().is_err() {
-                continue;
-            }
+            let Ok(shard_id) = shard_name.parse() else { continue };
             let shard_path = path.join(shard_name);
             for name in disk.list_directory(&shard_path).await? {
-                let file_path = shard_path.join(name);
-                if file_path.extension().is_some_and(|extension| extension == TEMPORARY_EXTENSION) {
-                    disk.remove_file(&file_path).await?;
+                let Some((stem, extension)) = name.rsplit_once('.') else { continue };
+                let id = stem.parse().ok().map(|seal_index| SegmentId { shard_id, seal_index });
+                match extension {
+                    TEMPORARY_EXTENSION => disk.remove_file(&shard_path.join(&name)).await?,
+                    TOMBSTONE_EXTENSION => tombstone_ids.extend(id),
+                    _ if blobs.has_recovered_files() => segment_ids.extend(id),
+                    _ => {}
                 }
             }
             sync_directory(environment, &shard_path).await;
@@ -65,7 +75,9 @@ impl SegmentDirectory {
         Ok(Self {
             environment: environment.clone(),
             path,
-            scheduler: IoScheduler::new(sync_monitor),
+            scheduler: IoScheduler::new(options.sync_monitor.clone()),
+            blobs,
+            recovered_ids: Mutex::new((segment_ids, tombstone_ids)),
             counters: Default::default(),
             file_versions: (0..VERSION_SLOT_COUNT).map(|_| AtomicU64::new(0)).collect(),
         })
@@ -86,6 +98,21 @@ impl SegmentDirectory {
             .iter()
             .filter_map(|name| name.strip_suffix(SEGMENT_SUFFIX)?.parse().ok())
             .collect())
+    }
+
+    /// Returns the IDs of segments and of tombstones.
+    pub fn take_recovered_ids(&self) -> (Vec<SegmentId>, Vec<SegmentId>) {
+        std::mem::take(&mut self.recovered_ids.lock())
+    }
+
+    /// Call after the segment's file is durably replaced or removed, and after `invalidate_file`.
+    pub fn set_blob_references(&self, id: SegmentId, files: Vec<Arc<FileReference>>) {
+        let mut references = self.blobs.segment_references.lock();
+        if files.is_empty() {
+            references.remove(&id);
+        } else {
+            references.insert(id, files);
+        }
     }
 
     pub fn get_file_version(&self, id: SegmentId) -> u64 {
@@ -118,70 +145,21 @@ impl SegmentDirectory {
         }
     }
 
-    pub async fn open_file(&self, id: SegmentId) -> Result<Arc<dyn File>, SegmentError> {
-        let file = self.environment.disk.open(&self.get_segment_path(id), OPEN_DIRECT).await;
-        allow_not_found(file)?.ok_or(SegmentError::Missing)
+    pub async fn open_file(&self, path: &Path) -> Result<Arc<dyn File>, SegmentError> {
+        allow_not_found(self.environment.disk.open(path, OPEN_DIRECT).await)?
+            .ok_or(SegmentError::Missing)
     }
 
     pub async fn open_for_repair(&self, id: SegmentId) -> Result<SegmentFile<'_>, SegmentError> {
-        let file = self.open_file(id).await?;
-        Ok(SegmentFile { directory: self, requester: Requester::Repair, id, file })
-    }
-}
-
-/// An open segment file whose reads go through the scheduler.
-pub(super) struct SegmentFile<'a> {
-    pub directory: &'a SegmentDirectory,
-    pub requester: Requester,
-    pub id: SegmentId,
-    pub file: Arc<dyn File>,
-}
-
-impl SegmentFile<'_> {
-    /// Reads an unaligned range, or less at the end of the file. It verifies nothing.
-    pub async fn read_range(&self, position: u64, length: usize) -> Result<Bytes, SegmentError> {
-        let padding = (position % PAGE_SIZE as u64) as usize;
-        let aligned_length = (padding + length).next_multiple_of(PAGE_SIZE);
-        let counters = self.directory.get_counters(self.requester.get_class());
-        let mut pieces = Vec::new();
-        for piece_start in (0..aligned_length).step_by(MAX_READ_LENGTH) {
-            let piece_length = MAX_READ_LENGTH.min(aligned_length - piece_start);
-            let piece_position = position - padding as u64 + piece_start as u64;
-            let _permit = self.directory.scheduler.acquire_permit(self.requester).await?;
-            let piece = self.file.read_at(piece_position, piece_length).await?;
-            counters.disk_read_bytes.fetch_add(piece.len() as u64, Ordering::Relaxed);
-            let is_end_of_file = piece.len() < piece_length;
-            pieces.push(piece);
-            if is_end_of_file {
-                break;
-            }
-        }
-        let bytes = if pieces.len() == 1 { pieces.remove(0) } else { pieces.concat().into() };
-        Ok(bytes.slice(padding.min(bytes.len())..(padding + length).min(bytes.len())))
+        self.open_path_for_repair(id, &self.get_segment_path(id)).await
     }
 
-    pub async fn read_extent(&self, extent: Extent) -> Result<Bytes, SegmentError> {
-        let bytes = self.read_range(extent.position, extent.length as usize).await?;
-        extent.check_content(self.id, &bytes)?;
-        Ok(bytes)
-    }
-
-    pub async fn read_root(&self) -> Result<Root, SegmentError> {
-        Root::decode_page(self.id, &self.read_range(0, PAGE_SIZE).await?)
-    }
-
-    /// Verifies the whole index, and returns the blocks of `live_ordinals` in file order.
-    pub async fn read_live_extents(
+    pub async fn open_path_for_repair(
         &self,
-        live_ordinals: &[u32],
-    ) -> Result<(Root, Vec<Extent>), SegmentError> {
-        let root = self.read_root().await?;
-        root.check_ordinals(live_ordinals)?;
-        let mut extents = Vec::new();
-        for group in &root.groups {
-            let bytes = self.read_extent(group.extent).await?;
-            extents.extend(group.decode_live_extents(self.id, &bytes, live_ordinals)?);
-        }
-        Ok((root, extents))
+        id: SegmentId,
+        path: &Path,
+    ) -> Result<SegmentFile<'_>, SegmentError> {
+        let (file, requester) = (self.open_file(path).await?, Requester::Repair);
+        Ok(SegmentFile { directory: self, requester, id, file, blob_map: None, reader: None })
     }
 }

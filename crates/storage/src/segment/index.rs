@@ -110,6 +110,8 @@ pub(super) struct Root {
     pub id: SegmentId,
     pub chunk_count: u32,
     pub groups: Vec<GroupEntry>,
+    /// The only field that differs between replicas. Its position is in the local file.
+    pub blob_map: Option<Extent>,
 }
 
 impl Root {
@@ -137,7 +139,7 @@ impl Root {
     }
 
     pub fn find_group(&self, ordinal: u32) -> Result<GroupEntry, SegmentError> {
-        let Self { id, chunk_count, groups } = self;
+        let Self { id, chunk_count, groups, .. } = self;
         let group_count = groups.partition_point(|group| group.first_ordinal <= ordinal);
         groups[..group_count].last().filter(|_| ordinal < *chunk_count).copied().ok_or_else(|| {
             SegmentError::from_invalid_input(format!(

@@ -1,8 +1,10 @@
-//! Segments: immutable files of committed batches, identical on each replica.
+//! Segments: immutable files of committed batches, logically identical on each replica.
 
+mod blob_map;
 mod builder;
 mod cache;
 mod directory;
+mod file;
 mod index;
 mod output;
 mod reader;
@@ -21,8 +23,8 @@ use forklog_kafka::records::{RecordPosition, StoredBatch};
 use parking_lot::Mutex;
 
 use self::directory::SegmentDirectory;
-use self::index::Extent;
-use self::index::split_into_runs;
+use self::file::MAX_STEP_LENGTH;
+use self::index::{Root, split_into_runs};
 use self::output::{OutputRegistry, SegmentOutput};
 use self::reader::CachedReader;
 use self::transfer::Import;
@@ -31,9 +33,10 @@ pub use self::types::{
     AppendMark, ChunkBatch, ChunkId, ClassStatistics, ReadClass, SegmentError, SegmentId,
     SegmentStatistics, SegmentStoreOptions,
 };
+use crate::blob::{Blob, BlobStore};
 use crate::files::allow_not_found;
 use crate::format::PAGE_SIZE;
-use crate::scheduler::{IoClass, MAX_READ_LENGTH, Requester};
+use crate::scheduler::{IoClass, Requester};
 
 /// All segments of a node. Only reads with [`ReadClass::Fork`] may run on `Pool::Fork`. Each list
 /// of `live_ordinals` is sorted.
@@ -47,9 +50,7 @@ pub struct SegmentStore {
 impl SegmentStore {
     /// Removes temporary files. Each segment that is listed afterwards is durable.
     pub async fn open(environment: &Environment, options: SegmentStoreOptions) -> io::Result<Self> {
-        let directory = Arc::new(
-            SegmentDirectory::open(environment, options.directory, options.sync_monitor).await?,
-        );
+        let directory = Arc::new(SegmentDirectory::open(environment, &options).await?);
         let create_reader = |pool, bytes| CachedReader::new(directory.clone(), pool, bytes);
         Ok(Self {
             outputs: Mutex::default(),
@@ -59,23 +60,35 @@ impl SegmentStore {
         })
     }
 
+    pub fn get_blob_store(&self) -> Arc<BlobStore> {
+        self.directory.blobs.clone()
+    }
+
+    /// Reads which blob files the existing segments refer to, and then lets the others be removed.
+    /// Call it once, after the blobs of the WAL have been recovered.
+    pub async fn recover_blob_references(&self) {
+        reclaim::recover_blob_references(&self.directory).await;
+    }
+
     /// Writes or replaces a segment, atomically and durably. A chunk's ordinal is its index in
     /// `chunks`, and its batches are in offset order.
     pub async fn write_segment(&self, id: SegmentId, chunks: &[Vec<ChunkBatch>]) -> io::Result<()> {
-        self.write_segment_at_pace(id, chunks, false).await
+        self.write_segment_at_pace(id, chunks, &[], false).await
     }
 
+    /// A batch whose bytes were offered as one of `blobs` is referenced and not written again.
     /// With `is_paced`, it writes at about 35 MB/s, which WAL syncs do not notice.
     pub async fn write_segment_at_pace(
         &self,
         id: SegmentId,
         chunks: &[Vec<ChunkBatch>],
+        blobs: &[Blob],
         is_paced: bool,
     ) -> io::Result<()> {
         let mut output =
             SegmentOutput::create(&self.directory, &self.outputs, Requester::Flush, id).await?;
         output.is_paced = is_paced;
-        let root = builder::write_chunks(&mut output, id, chunks).await;
+        let root = builder::write_chunks(&mut output, id, chunks, blobs).await;
         Ok(output.finish(root).await?)
     }
 
@@ -152,25 +165,18 @@ impl SegmentStore {
         id: SegmentId,
         live_ordinals: &[u32],
     ) -> Result<u64, SegmentError> {
-        let file = self.directory.open_for_repair(id).await?;
+        let mut file = self.directory.open_for_repair(id).await?;
         let (root, live_extents) = file.read_live_extents(live_ordinals).await?;
         let index_length: u64 =
             root.groups.iter().map(|group| u64::from(group.extent.length)).sum();
         let mut byte_count = PAGE_SIZE as u64 + index_length;
-        for run in split_into_runs(&live_extents, MAX_READ_LENGTH - 2 * PAGE_SIZE) {
+        for run in split_into_runs(&live_extents, MAX_STEP_LENGTH) {
             let run_bytes = file.read_range(run.position, run.length).await?;
             run.split_content(&run_bytes)
                 .try_for_each(|(extent, bytes)| extent.check_content(id, &bytes))?;
             byte_count += run.length as u64;
         }
-        if let Some(Extent { position, length, .. }) = root.groups.last().map(|group| group.extent)
-        {
-            let end = position + u64::from(length);
-            let padding_length = (end.next_multiple_of(PAGE_SIZE as u64) - end) as usize;
-            if file.read_range(end, padding_length).await?.iter().any(|&byte| byte != 0) {
-                return Err(SegmentError::Corrupt(format!("{id}: the padding is not zero")));
-            }
-        }
+        file.check_padding(&root).await?;
         Ok(byte_count)
     }
 
@@ -182,7 +188,8 @@ impl SegmentStore {
     ) -> Result<SegmentManifest, SegmentError> {
         let root = self.directory.open_for_repair(id).await?.read_root().await?;
         root.check_ordinals(&live_ordinals)?;
-        Ok(SegmentManifest { root_page: root.encode_page(), live_ordinals })
+        let root_page = Root { blob_map: None, ..root }.encode_page();
+        Ok(SegmentManifest { root_page, live_ordinals })
     }
 
     /// Serves a peer's import, which verifies the bytes. `length` is at most
@@ -199,7 +206,9 @@ impl SegmentStore {
                  {MAX_TRANSFER_LENGTH}"
             )));
         }
-        self.directory.open_for_repair(id).await?.read_range(position, length as usize).await
+        let mut file = self.directory.open_for_repair(id).await?;
+        file.load_layout().await?;
+        file.read_range(position, length as usize).await
     }
 
     /// Copies a segment through `read_range(position, length)`, verifies its index and each live
@@ -211,7 +220,11 @@ impl SegmentStore {
         manifest: SegmentManifest,
         read_range: impl Fn(u64, u32) -> F + Send + Sync,
     ) -> Result<(), SegmentError> {
-        let local_file = self.directory.open_for_repair(id).await.ok();
+        let mut local_file = self.directory.open_for_repair(id).await.ok();
+        if let Some(file) = &mut local_file {
+            // Without its root, the file still has the blocks that precede its first blob.
+            let _ = file.load_layout().await;
+        }
         let mut output =
             SegmentOutput::create(&self.directory, &self.outputs, Requester::Repair, id).await?;
         let root = Import { id, read_range, local_file }.copy_segment(&manifest, &mut output).await;

@@ -2,6 +2,7 @@
 
 use std::io;
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use bytes::{BufMut, Bytes, BytesMut};
@@ -11,6 +12,7 @@ use parking_lot::Mutex;
 use super::directory::SegmentDirectory;
 use super::index::Root;
 use super::{SegmentError, SegmentId};
+use crate::blob::FileReference;
 use crate::files::{
     BULK_WRITE_SIZE, CREATE_DIRECT, TemporaryFile, allow_not_found, sync_directory,
 };
@@ -50,6 +52,8 @@ pub(super) struct SegmentOutput<'a> {
     buffer_position: u64,
     /// Leaves the device idle between writes.
     pub is_paced: bool,
+    /// The blob files that the new segment refers to.
+    pub blob_files: Vec<Arc<FileReference>>,
 }
 
 impl<'a> SegmentOutput<'a> {
@@ -87,6 +91,7 @@ impl<'a> SegmentOutput<'a> {
             buffer: allocate_aligned(BULK_WRITE_SIZE),
             buffer_position: PAGE_SIZE as u64,
             is_paced: false,
+            blob_files: Vec::new(),
         })
     }
 
@@ -130,10 +135,13 @@ impl<'a> SegmentOutput<'a> {
             self.write_pages(0, root_page).await
         }
         .await;
-        let Self { directory, id, temporary, mut guard, .. } = self;
+        let Self { directory, id, temporary, mut guard, blob_files, .. } = self;
         let path = directory.get_segment_path(id);
         let result = temporary.finish(&directory.environment, &path, result).await;
         directory.invalidate_file(id);
+        if result.is_ok() {
+            directory.set_blob_references(id, blob_files);
+        }
         guard.path = None;
         result
     }

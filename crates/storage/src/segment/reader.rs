@@ -10,8 +10,9 @@ use forklog_env::{File, Pool};
 use forklog_kafka::records::{RecordPosition, StoredBatch, split_batches};
 
 use super::cache::{BlockCache, MIN_UNCOPIED_BLOCK_LENGTH, WeightedCache, create_cache};
-use super::directory::{SegmentDirectory, SegmentFile};
-use super::index::{ChunkIndex, Extent, GroupEntry, decode_group};
+use super::directory::SegmentDirectory;
+use super::file::SegmentFile;
+use super::index::{ChunkIndex, Extent, GroupEntry, Root, decode_group};
 use super::{ChunkId, ReadClass, SegmentError, SegmentId};
 use crate::scheduler::Requester;
 
@@ -19,9 +20,14 @@ const MAX_OPEN_FILE_COUNT: u64 = 128;
 /// No handle is cached for longer, so the space of a removed or replaced file is soon freed.
 const OPEN_FILE_LIFETIME: Duration = Duration::from_secs(1);
 
+#[derive(Clone, PartialEq, Eq, Hash)]
+enum FileKey {
+    Segment { id: SegmentId, version: u64 },
+    Blob { file_id: u64 },
+}
+
 struct OpenFiles {
-    /// Keyed by file version.
-    cache: WeightedCache<(SegmentId, u64), Arc<dyn File>>,
+    cache: WeightedCache<FileKey, Arc<dyn File>>,
     is_close_scheduled: AtomicBool,
 }
 
@@ -124,13 +130,7 @@ impl CachedReader {
         ChunkId { segment_id: id, ordinal }: ChunkId,
     ) -> Result<ChunkIndexHandle, SegmentError> {
         self.cache.record_use(&self.directory.environment, self.pool);
-        let load_root = async {
-            let root =
-                self.read_current_file(class, id, |file| async move { file.read_root().await });
-            root.await.map(Arc::new)
-        };
-        let root_key = (id, self.directory.get_file_version(id));
-        let root = self.cache.roots.get_or_insert_async(&root_key, load_root).await?;
+        let root = self.read_root(class, id).await?;
         let GroupEntry { first_ordinal, extent } = root.find_group(ordinal)?;
         let load_group =
             async { decode_group(id, &self.read_extent(class, id, extent).await?).map(Arc::from) };
@@ -140,6 +140,16 @@ impl CachedReader {
             return Err(SegmentError::Corrupt(format!("{id}: the index lacks chunk {ordinal}")));
         }
         Ok(ChunkIndexHandle { group, index_in_group })
+    }
+
+    async fn read_root(&self, class: ReadClass, id: SegmentId) -> Result<Arc<Root>, SegmentError> {
+        let load_root = async {
+            let root =
+                self.read_current_file(class, id, |file| async move { file.read_root().await });
+            root.await.map(Arc::new)
+        };
+        let root_key = (id, self.directory.get_file_version(id));
+        self.cache.roots.get_or_insert_async(&root_key, load_root).await
     }
 
     async fn read_block(
@@ -172,8 +182,38 @@ impl CachedReader {
         id: SegmentId,
         extent: Extent,
     ) -> Result<Bytes, SegmentError> {
-        self.read_current_file(class, id, |file| async move { file.read_extent(extent).await })
-            .await
+        self.read_current_file(class, id, |mut file| async move {
+            if let Some(map_extent) = self.read_root(class, id).await?.blob_map {
+                let (key, load_map) = ((id, map_extent), file.read_blob_map(map_extent));
+                file.blob_map =
+                    Some(self.cache.blob_maps.get_or_insert_async(&key, load_map).await?);
+            }
+            file.read_extent(extent).await
+        })
+        .await
+    }
+
+    /// Returns `None` if the file does not exist.
+    pub async fn open_blob_file(
+        &self,
+        file_id: u64,
+    ) -> Result<Option<Arc<dyn File>>, SegmentError> {
+        let open_file =
+            async { self.directory.blobs.open_file(file_id).await?.ok_or(SegmentError::Missing) };
+        match self.open_cached_file(FileKey::Blob { file_id }, open_file).await {
+            Err(SegmentError::Missing) => Ok(None),
+            result => result.map(Some),
+        }
+    }
+
+    async fn open_cached_file(
+        &self,
+        key: FileKey,
+        open_file: impl Future<Output = Result<Arc<dyn File>, SegmentError>>,
+    ) -> Result<Arc<dyn File>, SegmentError> {
+        let file = self.open_files.cache.get_or_insert_async(&key, open_file).await?;
+        self.schedule_close();
+        Ok(file)
     }
 
     /// Runs `read` again if it fails on a file that has meanwhile been repaired or removed.
@@ -186,11 +226,11 @@ impl CachedReader {
         let directory = &*self.directory;
         loop {
             let version = directory.get_file_version(id);
-            let open_file = directory.open_file(id);
-            let file = self.open_files.cache.get_or_insert_async(&(id, version), open_file).await?;
-            self.schedule_close();
-            let requester = Requester::Reader(class);
-            match read(SegmentFile { directory, requester, id, file }).await {
+            let open_file = async { directory.open_file(&directory.get_segment_path(id)).await };
+            let file = self.open_cached_file(FileKey::Segment { id, version }, open_file).await?;
+            let (requester, reader) = (Requester::Reader(class), Some(self));
+            match read(SegmentFile { directory, requester, id, file, blob_map: None, reader }).await
+            {
                 Err(SegmentError::Corrupt(_)) if directory.get_file_version(id) != version => {}
                 result => return result,
             }

@@ -5,7 +5,7 @@ use std::io;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use super::directory::SegmentFile;
+use super::file::SegmentFile;
 use super::index::{Extent, Root, split_into_runs};
 use super::output::SegmentOutput;
 use super::{SegmentError, SegmentId};

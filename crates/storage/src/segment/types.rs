@@ -7,8 +7,8 @@ use std::{fmt, io};
 use forklog_kafka::records::{BatchError, StoredBatch};
 use serde::{Deserialize, Serialize};
 
-use crate::SyncMonitor;
 use crate::scheduler::QueueFull;
+use crate::{BlobOptions, SyncMonitor};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct SegmentId {
@@ -101,6 +101,7 @@ pub struct SegmentStoreOptions {
     pub fork_cache_bytes: u64,
     /// Blocks and indexes together.
     pub catch_up_cache_bytes: u64,
+    pub blobs: BlobOptions,
     pub sync_monitor: Arc<SyncMonitor>,
 }
 

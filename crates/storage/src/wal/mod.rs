@@ -18,11 +18,11 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use forklog_env::{Environment, File, Pool};
+use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
 use self::allocator::Allocator;
-use self::fragment::PendingRecord;
 use self::manifest::FileEntry;
 use self::writer::Writer;
 use crate::SyncMonitor;
@@ -66,10 +66,20 @@ struct SealedFile {
     end_sequence: u64,
 }
 
+enum RecordParts {
+    Ready(Vec<Bytes>),
+    Deferred(BoxFuture<'static, Vec<Bytes>>),
+}
+
+struct QueuedRecord {
+    sequence: u64,
+    parts: RecordParts,
+}
+
 /// The manifest's files are, in order: released, sealed, active and spare.
 #[derive(Default)]
 struct State {
-    queued_records: Vec<PendingRecord>,
+    queued_records: Vec<QueuedRecord>,
     durable_sequence: u64,
     released_files: Vec<SealedFile>,
     sealed_files: VecDeque<SealedFile>,
@@ -159,9 +169,22 @@ impl Wal {
     /// Queues one record, the concatenation of `parts`, and returns its sequence. The caller
     /// bounds the bytes that are not yet durable.
     pub fn append(&mut self, parts: Vec<Bytes>) -> u64 {
+        self.enqueue_record(RecordParts::Ready(parts))
+    }
+
+    /// Like [`Self::append`]. This record and all later ones wait for `parts`, which runs on the
+    /// WAL's thread.
+    pub fn append_deferred(
+        &mut self,
+        parts: impl Future<Output = Vec<Bytes>> + Send + 'static,
+    ) -> u64 {
+        self.enqueue_record(RecordParts::Deferred(Box::pin(parts)))
+    }
+
+    fn enqueue_record(&mut self, parts: RecordParts) -> u64 {
         self.start_allocator();
         self.last_sequence += 1;
-        let record = PendingRecord::new(self.last_sequence, parts);
+        let record = QueuedRecord { sequence: self.last_sequence, parts };
         self.shared.state.lock().queued_records.push(record);
         self.shared.writer_event.notify_one();
         self.last_sequence

@@ -1,13 +1,19 @@
 //! Group commit: all queued records in one direct write and one sync.
 
 use std::collections::VecDeque;
+use std::future::poll_fn;
+use std::pin::pin;
 use std::sync::Arc;
+use std::task::{Context, Poll};
 
 use bytes::{Bytes, BytesMut};
 use forklog_env::{Environment, allocate_aligned};
 
 use super::fragment::PendingRecord;
-use super::{DISK_FULL_RETRY_DELAY, FIRST_COMMIT_POSITION, OpenFile, SealedFile, Shared};
+use super::{
+    DISK_FULL_RETRY_DELAY, FIRST_COMMIT_POSITION, OpenFile, QueuedRecord, RecordParts, SealedFile,
+    Shared,
+};
 use crate::SyncMonitor;
 use crate::commit::{CommitEncoder, CommitTag, PAYLOAD_PER_PAGE};
 use crate::files::{is_disk_full, sync_file};
@@ -35,6 +41,8 @@ pub(super) struct Writer {
     sync_monitor: Arc<SyncMonitor>,
     active_file: Option<ActiveFile>,
     records: VecDeque<PendingRecord>,
+    /// They follow `records`, and the first one waits for its parts.
+    waiting_records: VecDeque<QueuedRecord>,
     /// The previous commit's buffer. Reusing it avoids page faults.
     buffer: BytesMut,
     nonce: u32,
@@ -54,6 +62,7 @@ impl Writer {
             sync_monitor: sync_monitor.unwrap_or_default(),
             active_file,
             records: VecDeque::new(),
+            waiting_records: VecDeque::new(),
             buffer: BytesMut::new(),
         }
     }
@@ -84,7 +93,7 @@ impl Writer {
                 if state.is_closed {
                     return None;
                 }
-                self.records.extend(state.queued_records.drain(..));
+                self.waiting_records.extend(state.queued_records.drain(..));
                 if self.active_file.as_ref().is_none_or(|file| file.get_free_length() == 0) {
                     // A full file is sealed without waiting for a spare: when the disk is full,
                     // recycling it may be the only way to get one.
@@ -105,10 +114,30 @@ impl Writer {
                     }
                 }
             }
-            if !self.records.is_empty() && self.active_file.is_some() {
+            let shared = self.shared.clone();
+            let mut writer_event = pin!(shared.writer_event.notified());
+            let has_work = poll_fn(|context| {
+                self.admit_ready_records(context);
+                if !self.records.is_empty() && self.active_file.is_some() {
+                    return Poll::Ready(true);
+                }
+                writer_event.as_mut().poll(context).map(|()| false)
+            });
+            if has_work.await {
                 return self.active_file.take();
             }
-            self.shared.writer_event.notified().await;
+        }
+    }
+
+    fn admit_ready_records(&mut self, context: &mut Context<'_>) {
+        while let Some(QueuedRecord { sequence, parts }) = self.waiting_records.front_mut() {
+            let parts = match parts {
+                RecordParts::Ready(parts) => Poll::Ready(std::mem::take(parts)),
+                RecordParts::Deferred(parts) => parts.as_mut().poll(context),
+            };
+            let Poll::Ready(parts) = parts else { return };
+            self.records.push_back(PendingRecord::new(*sequence, parts));
+            self.waiting_records.pop_front();
         }
     }
 
@@ -140,7 +169,7 @@ impl Writer {
     }
 
     /// Returns `false` if the WAL was closed while the disk was full.
-    async fn write_commit(&self, active_file: &ActiveFile, commit: &Bytes) -> bool {
+    async fn write_commit(&mut self, active_file: &ActiveFile, commit: &Bytes) -> bool {
         let OpenFile { file, path, .. } = &active_file.file;
         self.sync_monitor.record_sync_start();
         // An overwrite can need space on a copy-on-write file system.

@@ -1,5 +1,6 @@
 //! Seeded tests of the public API on a simulated disk.
 
+mod blob;
 mod checkpoint;
 mod segment;
 mod segment_faults;

@@ -5,7 +5,8 @@ use forklog_env::Environment;
 use forklog_kafka::records::{BatchBuilder, Compression, ProducerStamp, StoredBatch};
 use forklog_simenv::run_test;
 use forklog_storage::{
-    ChunkBatch, ChunkId, ReadClass, SegmentError, SegmentId, SegmentStore, SegmentStoreOptions,
+    BlobOptions, ChunkBatch, ChunkId, ReadClass, SegmentError, SegmentId, SegmentStore,
+    SegmentStoreOptions,
 };
 use futures::future::join_all;
 use rand::Rng;
@@ -24,6 +25,7 @@ pub async fn open_store_at(environment: &Environment, directory: &Path) -> Segme
         directory: directory.into(),
         fork_cache_bytes: 8 << 20,
         catch_up_cache_bytes: 1 << 20,
+        blobs: BlobOptions { min_length: 1000, min_bytes_per_second: 0, file_size: 1 << 20 },
         sync_monitor: Default::default(),
     };
     SegmentStore::open(environment, options).await.unwrap()

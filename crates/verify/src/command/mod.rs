@@ -34,8 +34,13 @@ const HISTORY_WRITE_INTERVAL: Duration = Duration::from_millis(500);
 /// Bounds the wait for clients when the cluster is already known not to recover.
 const FINISH_TIMEOUT_AFTER_ERROR: Duration = Duration::from_secs(10);
 /// Small buffers and files, so that sealing, cold reads and WAL recycling happen within seconds.
-const NODE_SETTINGS: [&str; 3] =
-    ["memory_limit_mb=64", "segment_size_kb=64", "wal_file_size_kb=1024"];
+const NODE_SETTINGS: [&str; 5] = [
+    "memory_limit_mb=64",
+    "segment_size_kb=64",
+    "wal_file_size_kb=1024",
+    "blob_min_batch_bytes=1024",
+    "blob_min_rate_mb_s=0",
+];
 
 /// Fails if a guarantee was violated, a node exited by itself, or the cluster did not recover.
 pub fn run_verify(arguments: VerifyArguments) -> anyhow::Result<()> {
