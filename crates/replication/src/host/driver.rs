@@ -170,11 +170,7 @@ impl<M: StateMachine> Replicas<M> {
     }
 
     pub(super) fn handle_replica_count_change(&mut self) {
-        let options = &self.host.0.options;
-        // On average half of each interval is unflushed. The rest of the budget keeps flushed entries
-        // for readers and followers that lag.
-        let share = options.memory_bytes / self.replicas.len().max(1) as u64 / 2;
-        self.context.checkpoint_bytes = options.checkpoint_bytes.unwrap_or(share.min(64 << 20));
+        self.update_checkpoint_bytes();
         self.context.has_status_changed = true;
     }
 
@@ -283,6 +279,7 @@ impl<M: StateMachine> Replicas<M> {
         }
         self.poll_replicas();
         self.reclaim_memory();
+        self.update_checkpoint_bytes();
         self.reclaim_wal();
         self.publish_status();
     }

@@ -8,6 +8,10 @@ use crate::{Replica, StateMachine};
 /// Copying this much forward costs less than keeping a WAL file for it.
 const CHEAP_COPY_BYTES: u64 = 32 << 10;
 
+const MAX_CHECKPOINT_BYTES: u64 = 64 << 20;
+/// A few busy groups get no larger shares, which leaves room for what arrives during a paced flush.
+const MIN_SHARE_COUNT: usize = 4;
+
 const MIN_CATCH_UP_BYTES: u64 = 4 << 20;
 
 impl HostOptions {
@@ -51,6 +55,20 @@ impl<M: StateMachine> Replicas<M> {
         self.unflushed_bytes = self.replicas.values().map(Replica::get_unflushed_bytes).sum();
         shared.statistics.memory_bytes.store(memory_bytes, Ordering::Relaxed);
         shared.statistics.unflushed_bytes.store(self.unflushed_bytes, Ordering::Relaxed);
+    }
+
+    /// Divides half of the memory budget among the replicas that use it. On average half of each
+    /// interval is unflushed. The rest keeps flushed entries for readers and followers that lag.
+    pub(super) fn update_checkpoint_bytes(&mut self) {
+        let options = &self.host.0.options;
+        let replica_count = self.replicas.len().max(1);
+        let min_active_bytes = options.memory_bytes / replica_count as u64 / 16;
+        let is_active = |replica: &&Replica<M>| replica.get_memory_bytes() >= min_active_bytes;
+        let active_count = self.replicas.values().filter(is_active).count();
+        let share =
+            options.memory_bytes / 2 / active_count.max(MIN_SHARE_COUNT.min(replica_count)) as u64;
+        self.context.checkpoint_bytes =
+            options.checkpoint_bytes.unwrap_or(share.min(MAX_CHECKPOINT_BYTES));
     }
 
     /// Frees the oldest WAL files. A group that still needs one takes a checkpoint if it can, and
