@@ -11,6 +11,7 @@
 //! - Hash tables are this crate's [`HashMap`] and [`HashSet`].
 
 mod disk;
+pub mod experiment;
 mod network;
 pub mod system;
 
