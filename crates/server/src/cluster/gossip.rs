@@ -12,7 +12,7 @@ use forklog_env::Environment;
 use forklog_replication::Channel;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
-use tokio::time::{Instant, sleep, timeout, timeout_at};
+use tokio::time::{Instant, sleep, timeout_at};
 
 use super::clock::ClusterClock;
 use super::liveness::ReceivedReport;
@@ -167,13 +167,14 @@ fn create_report(node: &Node) -> NodeReport {
 }
 
 pub(super) async fn send_reports(node: Arc<Node>) {
+    // The report, and when the next one is due.
     let mut last_sent: Option<(Instant, NodeReport)> = None;
     loop {
         super::upgrade::check_protocol_version(&node).await;
         let (report, wall_time_ms) = (create_report(&node), node.environment.get_wall_time_ms());
         if last_sent
             .as_ref()
-            .is_none_or(|(time, sent)| time.elapsed() >= REPORT_INTERVAL || *sent != report)
+            .is_none_or(|(due_time, sent)| Instant::now() >= *due_time || *sent != report)
         {
             let previous = last_sent.as_ref().map_or(&[][..], |(_, sent)| &sent.led_shards);
             let is_new = |led: &&LedShard| {
@@ -184,11 +185,14 @@ pub(super) async fn send_reports(node: Arc<Node>) {
             let request = encode(&Request::Report { report: report.clone(), wall_time_ms });
             node.peers.broadcast(Channel::ControlRpc, &request);
             handle_report(&node, node.config.node_id, report.clone(), wall_time_ms);
-            last_sent = Some((Instant::now(), report));
+            // One change makes all nodes report. Without jitter they would stay in phase, and every
+            // node would get all its reports in one burst.
+            let jitter =
+                REPORT_INTERVAL / 4096 * (node.environment.generate_random_u64() % 1024) as u32;
+            last_sent = Some((Instant::now() + REPORT_INTERVAL - jitter, report));
             sleep(MIN_REPORT_INTERVAL).await;
         }
-        let age = last_sent.as_ref().map_or(REPORT_INTERVAL, |(time, _)| time.elapsed());
-        let _ = timeout(REPORT_INTERVAL.saturating_sub(age), node.gossip.report_changed.notified())
-            .await;
+        let due_time = last_sent.as_ref().map_or_else(Instant::now, |(due_time, _)| *due_time);
+        let _ = timeout_at(due_time, node.gossip.report_changed.notified()).await;
     }
 }
