@@ -11,7 +11,6 @@
 //! - Hash tables are this crate's [`HashMap`] and [`HashSet`].
 
 mod disk;
-pub mod experiment;
 mod network;
 pub mod system;
 

@@ -30,7 +30,6 @@ impl TrafficClass {
     pub fn get_priority(self) -> Priority {
         match self {
             Self::Production => Priority::High,
-            Self::Fork if forklog_env::experiment::is_set("SHARED_THREADS") => Priority::High,
             Self::Fork => Priority::Low,
         }
     }

@@ -40,10 +40,6 @@ pub struct Lease {
 }
 
 impl Lease {
-    pub fn create_expired() -> Self {
-        Self { start_time: Instant::now(), expiry_stamp: AtomicU64::new(0) }
-    }
-
     /// Whether no other replica can be leader at `now`, so that this one's state is current.
     pub fn is_valid(&self, now: Instant) -> bool {
         (now.saturating_duration_since(self.start_time).as_nanos() as u64)

@@ -58,10 +58,7 @@ impl ForkAdmission {
         let principal_share = (responses.capacity / RESPONSE_SHARE_DIVISOR) as u32;
         Self {
             pacer,
-            appends: ByteBudget::new(
-                forklog_env::experiment::get_value("APPEND_BYTES")
-                    .unwrap_or(MAX_APPEND_BYTES_IN_FLIGHT),
-            ),
+            appends: ByteBudget::new(MAX_APPEND_BYTES_IN_FLIGHT),
             responses,
             principal_responses: KeyedSemaphore::new(principal_share),
         }

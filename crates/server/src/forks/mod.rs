@@ -3,7 +3,6 @@
 mod admission;
 mod creation;
 mod descriptor_cache;
-pub(crate) mod follower_serving;
 mod options;
 mod points;
 mod resolver;

@@ -5,7 +5,6 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use forklog_env::experiment;
 use forklog_isolation::{
     FairQueue, FeedbackLimit, FeedbackOptions, LatencyMonitor, Pacer, ProbeSchedule,
 };
@@ -64,15 +63,7 @@ impl WorkPacer {
             append_latencies: LatencyMonitor::new(schedule),
             turns: FairQueue::new(CREDIT),
             rate: AtomicU64::new(RATE_OPTIONS.initial_limit as u64),
-            pacing: Mutex::new((
-                FeedbackLimit::new(FeedbackOptions {
-                    margin: Duration::from_micros(
-                        experiment::get_value("MARGIN_US").unwrap_or(500),
-                    ),
-                    ..RATE_OPTIONS
-                }),
-                Pacer::default(),
-            )),
+            pacing: Mutex::new((FeedbackLimit::new(RATE_OPTIONS), Pacer::default())),
         }
     }
 
@@ -94,8 +85,7 @@ impl WorkPacer {
 
     /// Waits until the principal may do `work`. Cancel-safe. Call it on the fork pool.
     pub async fn admit_work(&self, principal_key: u64, work: ForkWork) {
-        if !self.sync_monitor.production.is_active(Instant::now()) || experiment::is_set("NO_PACER")
-        {
+        if !self.sync_monitor.production.is_active(Instant::now()) {
             return;
         }
         let cost = work.get_cost();

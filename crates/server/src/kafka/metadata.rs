@@ -44,9 +44,7 @@ fn describe_partitions(
             } else {
                 ResponseError::LeaderNotAvailable.code()
             })
-            .with_leader_id(BrokerId(shard.leader.map_or(-1, |leader| {
-                crate::forks::follower_serving::select_server(target, leader, replicas) as i32
-            })))
+            .with_leader_id(BrokerId(shard.leader.map_or(-1, |leader| leader as i32)))
             .with_leader_epoch(target.get_leader_epoch(shard.term))
             .with_replica_nodes(to_brokers(&mut replicas.iter()))
             .with_isr_nodes(to_brokers(&mut shard.in_sync_replicas.iter()))

@@ -123,37 +123,21 @@ impl Client {
         }
         let start_read = |(shard_id, reads): (ShardId, Vec<(usize, Arc<LogSource>, u64)>)| {
             let indexes: Vec<_> = reads.iter().map(|(index, ..)| *index).collect();
-            let (node, class) = (self.node.clone(), self.get_class());
-            let is_follower = node.is_serving_as_follower(class, shard_id);
-            let get_contents = move |machine: &mut crate::shards::ShardMachine, term| {
-                (
-                    term,
-                    reads
-                        .iter()
-                        .map(|(_, source, catalog_index)| {
-                            machine.shard.get_contents(source, *catalog_index)
-                        })
-                        .collect::<Vec<_>>(),
-                )
-            };
-            let read = if is_follower {
-                futures::future::Either::Left(async move {
-                    let read = async {
-                        let term = node.catch_up_replica(shard_id).await?;
-                        node.access_shard(class.get_priority(), shard_id, move |m| {
-                            get_contents(m, term)
-                        })
-                        .await
-                    };
-                    read.await.map_err(|_| forklog_replication::ReplicaError::NotLeader)
-                })
-            } else {
-                futures::future::Either::Right(node.shards.read_confirmed(
-                    class.get_priority(),
-                    shard_id,
-                    get_contents,
-                ))
-            };
+            let read = self.node.shards.read_confirmed(
+                self.get_class().get_priority(),
+                shard_id,
+                move |machine, term| {
+                    (
+                        term,
+                        reads
+                            .iter()
+                            .map(|(_, source, catalog_index)| {
+                                machine.shard.get_contents(source, *catalog_index)
+                            })
+                            .collect::<Vec<_>>(),
+                    )
+                },
+            );
             (indexes, read)
         };
         let pages = reads_by_shard.iter().flat_map(|(&shard_id, reads)| {

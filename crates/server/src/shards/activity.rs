@@ -11,9 +11,6 @@ use crate::node::Node;
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 
 pub(super) async fn watch_production_activity(node: Arc<Node>) {
-    if forklog_env::experiment::get_value("REPLAY_NODE") == Some(node.config.node_id) {
-        return node.shards.start_shutdown();
-    }
     loop {
         tokio::time::sleep(POLL_INTERVAL).await;
         let status = node.shards.get_status();

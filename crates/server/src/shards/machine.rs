@@ -22,8 +22,6 @@ pub(crate) struct ShardMachine {
     /// Since the last sample of the load.
     pub applied_bytes: u64,
     pub watchers: Watchers,
-    /// Of the last command.
-    pub applied_index: u64,
     pub followers: Followers,
 }
 
@@ -36,7 +34,6 @@ impl StateMachine for ShardMachine {
         Ok(Self {
             shard,
             durable_index: 0,
-            applied_index: 0,
             is_reconciliation_due: true,
             applied_bytes: 0,
             watchers: Watchers::default(),
@@ -44,8 +41,7 @@ impl StateMachine for ShardMachine {
         })
     }
 
-    fn apply(&mut self, index: u64, term: u64, command: &Bytes) -> ShardOutput {
-        self.applied_index = index;
+    fn apply(&mut self, _index: u64, term: u64, command: &Bytes) -> ShardOutput {
         self.applied_bytes += command.len() as u64;
         let output = self.shard.apply(term, command, |(log_id, batch)| {
             self.watchers.notify(log_id, batch, command.len());

@@ -51,23 +51,10 @@ pub(crate) enum ShardRequest {
     Promote(PromotionQuery),
     /// The `AppendResult`.
     Append(DirectAppend),
-    /// The applied index and the term.
-    GetReadIndex { shard_id: ShardId },
-    /// The `AppendResult` of each item.
-    ForwardEntry { shard_id: ShardId, entry: Bytes },
 }
 
 pub(crate) async fn handle_request(node: &Arc<Node>, request: ShardRequest) -> Bytes {
     match request {
-        ShardRequest::GetReadIndex { shard_id } => {
-            let read = node.shards.read_confirmed(Priority::Low, shard_id, |machine, term| {
-                (machine.applied_index, term)
-            });
-            encode(&read.await.map_err(RequestError::from))
-        }
-        ShardRequest::ForwardEntry { shard_id, entry } => {
-            encode(&node.commit_forwarded_entry(shard_id, entry).await)
-        }
         ShardRequest::QueryPoints(query) => encode(&answer_point_query(node, query).await),
         ShardRequest::Records(request) => crate::records::handle_request(node, request).await,
         ShardRequest::Promote(query) => encode(&answer_promotion_query(node, query).await),

@@ -185,11 +185,6 @@ impl IoScheduler {
 
     fn compute_depth(&self, class: IoClass, feedback: &mut FeedbackLimit, now: Instant) -> f64 {
         let (monitor, queue) = (&self.monitor, &self.queues[class as usize]);
-        if let Some(depth) =
-            forklog_env::experiment::get_value("DEPTH").filter(|_| class == IoClass::Fork)
-        {
-            return depth;
-        }
         let min_depth = queue.limits.feedback.min_limit;
         let (mut depth, mut reported_depth) = (queue.limits.idle_depth, queue.limits.idle_depth);
         if monitor.production.is_active(now) {

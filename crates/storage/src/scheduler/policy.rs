@@ -42,11 +42,7 @@ pub(super) fn get_class_limits(class: IoClass) -> ClassLimits {
             IoClass::Flush => (usize::MAX, [2.0, 2.0, 4.0, 8.0], 1000),
             IoClass::CatchUp => (4096, [0.5, 1.0, 8.0, 16.0], 500),
             IoClass::Repair => (1024, [0.25, 0.5, 4.0, 4.0], 400),
-            IoClass::Fork => (
-                4096,
-                [1.0 / 64.0, 1.0, 8.0, 16.0],
-                forklog_env::experiment::get_value("DISK_MARGIN_US").unwrap_or(300),
-            ),
+            IoClass::Fork => (4096, [1.0 / 64.0, 1.0, 8.0, 16.0], 300),
         };
     let (margin, margin_ratio) = (Duration::from_micros(margin_us), margin_us as f64 / 3000.0);
     let feedback = FeedbackOptions { min_limit, initial_limit, max_limit, margin, margin_ratio };

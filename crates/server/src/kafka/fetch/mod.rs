@@ -197,7 +197,6 @@ impl Connection {
             subscriber: session.subscriber.clone(),
             remaining_bytes: max_bytes,
             is_response_empty: true,
-            is_caught_up_follower: false,
         };
         let (mut pass, mut deferred, mut unknown) = (Pass::default(), Vec::new(), Vec::new());
         while let Some(slot_index) = session.dirty_slots.pop_front() {

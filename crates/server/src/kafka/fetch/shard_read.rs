@@ -46,7 +46,6 @@ pub(super) struct Visit {
     pub remaining_bytes: usize,
     /// Nothing is in the response yet, so one batch is sent whatever its size.
     pub is_response_empty: bool,
-    pub is_caught_up_follower: bool,
 }
 
 impl Visit {
@@ -65,11 +64,7 @@ impl Visit {
         replica: &mut Replica<ShardMachine>,
         read: &SlotRead,
     ) -> Result<(Range<i64>, SlotState)> {
-        let lease = if self.is_caught_up_follower {
-            Arc::new(Lease::create_expired())
-        } else {
-            replica.get_lease().ok_or(ReplicaError::NotLeader)?.clone()
-        };
+        let lease = replica.get_lease().ok_or(ReplicaError::NotLeader)?.clone();
         let machine = replica.get_machine_mut();
         let offsets = machine.shard.get_offsets(&read.source, read.catalog_index)?;
         if read.fetch_offset == offsets.end {
@@ -129,20 +124,10 @@ impl Visit {
     /// Leadership is confirmed at a time after the call, so no answer is stale.
     pub async fn read_slots(
         &mut self,
-        node: &Arc<Node>,
+        node: &Node,
         class: TrafficClass,
         reads: Vec<SlotRead>,
     ) -> Vec<SlotResult> {
-        let shard_ids: std::collections::BTreeSet<_> = reads
-            .iter()
-            .filter(|read| node.is_serving_as_follower(read.class, read.shard_id))
-            .map(|read| read.shard_id)
-            .collect();
-        if !shard_ids.is_empty() {
-            let catch_ups = shard_ids.iter().map(|&shard_id| node.catch_up_replica(shard_id));
-            self.is_caught_up_follower =
-                Box::pin(futures::future::try_join_all(catch_ups)).await.is_ok();
-        }
         let mut visit = self.clone();
         let read_all = move |replicas: &mut Replicas<ShardMachine>| {
             let now = Instant::now();

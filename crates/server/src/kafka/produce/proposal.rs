@@ -146,12 +146,6 @@ pub(super) async fn propose_append(
         }
     };
     let entry = encode_with_batches(&command, &append.batches);
-    if node.is_serving_as_follower(class, shard_id) {
-        // Calls can overtake each other, so the next entry waits for this one.
-        let request = crate::shards::ShardRequest::ForwardEntry { shard_id, entry };
-        let results: Result<Vec<_>> = node.call_shard_leader(class, shard_id, request).await;
-        return Ok(Either::Right(Either::Left(std::future::ready(results.map(Into::into)))));
-    }
     let propose = move |replicas: &mut _| propose_entry(replicas, class, shard_id, entry);
     let proposal = node.shards.call(class.get_priority(), propose);
     let results = async move { wait_for_results(proposal.await?).await };
@@ -169,5 +163,5 @@ pub(super) async fn propose_append(
 
         drop(permit);
     });
-    Ok(Either::Right(Either::Right(results)))
+    Ok(Either::Right(results))
 }
