@@ -65,6 +65,7 @@ pub async fn run_workload(target: &Target, options: &RunOptions) -> anyhow::Resu
     let mut plan = Plan {
         workload: options.workload.clone(),
         bootstrap_servers: target.bootstrap_servers.clone(),
+        http_addresses: target.metrics_endpoints.iter().map(|e| e.address.clone()).collect(),
         topic: format!("bench-{run_id}"),
         // An hour back, so that the history is not in the future while a distant start is prepared.
         history_end_timestamp: run_id - 3_600_000,

@@ -1,5 +1,8 @@
 //! `forklog bench forks`: the costs of forks on an otherwise idle cluster.
 
+mod interfaces;
+mod search;
+
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
@@ -42,6 +45,8 @@ enum ForkBenchmark {
     Depth,
     Idle,
     Rate,
+    Search,
+    Interfaces,
 }
 
 #[derive(Args, Clone, Debug)]
@@ -60,7 +65,7 @@ pub struct ForkArguments {
     /// Forks created for each latency figure
     #[arg(long, default_value_t = 500, value_parser = value_parser!(u32).range(5..))]
     samples: u32,
-    /// history: the size that is compared with 1 MB
+    /// history: the size that is compared with 1 MB; search: that of 12 partitions
     #[arg(long, default_value_t = 5000, value_parser = value_parser!(u64).range(2..=1_000_000))]
     history_mb: u64,
     /// width, idle, rate: partitions of the topic
@@ -87,7 +92,8 @@ pub struct ForkArguments {
 }
 
 pub fn run_fork_benchmarks(arguments: &ForkArguments) -> anyhow::Result<()> {
-    let has_history = arguments.only.contains(&ForkBenchmark::History);
+    let has_history =
+        [ForkBenchmark::History, ForkBenchmark::Search].iter().any(|b| arguments.only.contains(b));
     let history_mb = if has_history { arguments.history_mb } else { 0 };
     let data_mb = (history_mb + DEPTH_HISTORY_MB + 3 * WIDE_HISTORY_MB) as f64;
     let requirements =
@@ -137,6 +143,8 @@ impl Runner<'_> {
                 ForkBenchmark::Width => self.compare_widths().await?,
                 ForkBenchmark::Depth => self.compare_depths().await?,
                 ForkBenchmark::Idle => self.measure_idle_forks().await?,
+                ForkBenchmark::Search => self.compare_search_with_replay().await?,
+                ForkBenchmark::Interfaces => self.time_interfaces().await?,
                 ForkBenchmark::Rate => self.measure_creation_rate().await?,
             }
         }
@@ -169,6 +177,7 @@ impl Runner<'_> {
                 ..Profile::Freight.get_workload()
             },
             bootstrap_servers: self.target.bootstrap_servers.clone(),
+            http_addresses: Vec::new(),
             topic: self.allocate_names(1).remove(0),
             history_end_timestamp: get_unix_time_ms(),
             supports_forks: true,

@@ -13,6 +13,7 @@ mod demo;
 mod fork_benchmarks;
 mod histogram;
 mod history;
+mod http;
 mod measurements;
 mod operations;
 mod plan;

@@ -10,6 +10,7 @@ use crate::workload::Workload;
 pub struct Plan {
     pub workload: Workload,
     pub bootstrap_servers: String,
+    pub http_addresses: Vec<String>,
     /// The production topic, and the prefix of every fork name and group ID.
     pub topic: String,
     /// Epoch milliseconds after the last preloaded record.

@@ -174,7 +174,7 @@ pub fn mix_bits(value: u64) -> u64 {
     value ^ (value >> 31)
 }
 
-fn format_key(key_index: u32) -> [u8; KEY_SIZE] {
+pub fn format_key(key_index: u32) -> [u8; KEY_SIZE] {
     let mut key = *b"unit-00000000";
     for (position, digit) in key.iter_mut().rev().take(8).enumerate() {
         *digit = b"0123456789abcdef"[(key_index >> (4 * position)) as usize % 16];

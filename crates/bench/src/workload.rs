@@ -51,6 +51,8 @@ pub enum Behavior {
     CreateStorm,
     /// Opens connections and requests all Metadata without pause.
     ConnectionStorm,
+    /// Searches, streams and appends over HTTP and MCP, and reloads the console, without pause.
+    Interfaces,
     /// Replays history from the production topic, as a production client.
     Backfill,
 }

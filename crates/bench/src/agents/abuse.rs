@@ -39,7 +39,10 @@ pub(super) fn is_abusive(behavior: Behavior) -> bool {
 pub(super) fn requires_forks(behavior: Behavior) -> bool {
     matches!(
         behavior,
-        Behavior::AppendFlood | Behavior::CompressedForkPoints | Behavior::CreateStorm
+        Behavior::AppendFlood
+            | Behavior::CompressedForkPoints
+            | Behavior::CreateStorm
+            | Behavior::Interfaces
     )
 }
 
@@ -83,6 +86,7 @@ impl Agent {
                 create_fork(client, &request.fork.name, &request.options).await?;
                 self.drop_fork(client, &request.fork.name).await
             }
+            Behavior::Interfaces => self.use_interfaces(clock).await,
             Behavior::ConnectionStorm => Ok(self.create_client().list_topics().await.map(drop)?),
             behavior @ (Behavior::Replay | Behavior::HotPartition | Behavior::Backfill) => {
                 unreachable!("{behavior:?} is not abusive")

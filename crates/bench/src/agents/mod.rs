@@ -2,6 +2,7 @@
 
 mod abuse;
 mod events;
+mod interfaces;
 mod retention;
 mod task;
 

@@ -210,6 +210,7 @@ mod tests {
         recorder.record_delivery(agents_time, Duration::from_millis(agents_ms));
         recorder.add_count(agents_time, Counter::ReplayBytes, 50_000_000);
         let plan = Plan {
+            http_addresses: Vec::new(),
             workload,
             bootstrap_servers: String::new(),
             topic: "bench".into(),
