@@ -4,6 +4,7 @@ use std::ops::RangeInclusive;
 
 use forklog_api::{Blob, RecordFilter, Time, parse_time};
 use forklog_kafka::records::{Record, RecordHeader};
+use forklog_storage::BlockQuery;
 use serde::{Deserialize, Serialize};
 
 use crate::error::{RequestError, Result};
@@ -14,7 +15,7 @@ const ALL_TIMESTAMPS: RangeInclusive<i64> = i64::MIN..=i64::MAX;
 /// A [`RecordFilter`] whose times are parsed.
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Filter {
-    pub key: Option<Blob>,
+    key: Option<Blob>,
     headers: Vec<(Blob, Option<Blob>)>,
     pub timestamps: RangeInclusive<i64>,
 }
@@ -37,6 +38,12 @@ impl Filter {
         let first_ms = parse("since", since)?.unwrap_or(i64::MIN);
         let last_ms = parse("until", until)?.map_or(i64::MAX, |until_ms| until_ms - 1);
         Ok(Self { key, headers, timestamps: first_ms..=last_ms })
+    }
+
+    /// Returns `None` if the summaries of blocks cannot help.
+    pub fn create_block_query(&self) -> Option<BlockQuery> {
+        (self.key.is_some() || self.timestamps != ALL_TIMESTAMPS)
+            .then(|| BlockQuery::new(self.key.as_deref(), self.timestamps.clone()))
     }
 
     pub fn matches(&self, record: &Record) -> bool {

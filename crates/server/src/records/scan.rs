@@ -7,15 +7,16 @@ use forklog_api::{Blob, Header, MAX_PAGE_BYTES, MAX_PAGE_RECORD_COUNT, PageLimit
 use forklog_core::shard::{LogSource, ReadError, Shard};
 use forklog_kafka::protocol::ResponseError;
 use forklog_kafka::records::{Record, StoredBatch};
+use forklog_storage::BlockQuery;
 use serde::{Deserialize, Serialize};
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::Instant;
 
 use super::filter::Filter;
 use super::routing::PartitionAddress;
 use crate::error::{RequestError, Result};
-use crate::node::Node;
-use crate::shards::{ReadPlan, ShardMachine, convert_batch_error};
+use crate::node::{Node, TrafficClass};
+use crate::shards::{LogReader, ReadPlan, ShardMachine, convert_batch_error};
 
 /// A page ends once this many bytes of records were examined, or after [`MAX_SCAN_TIME`].
 pub(super) const MAX_SCAN_BYTES: u64 = 256 << 20;
@@ -145,21 +146,101 @@ impl PageBuilder {
     }
 }
 
-/// Returns the first offset that may have a record at or after `min_timestamp`, and a plan from it.
-fn plan_step(
+/// Returns the first of `offsets` that may have a record at or after `timestamp`, or their end. It
+/// uses only the summaries of chunks, which are in memory.
+fn skip_older_chunks(
     shard: &Shard,
     (source, catalog_index): (&LogSource, u64),
-    mut offsets: Range<i64>,
-    min_timestamp: i64,
-    max_bytes: usize,
-) -> Result<(i64, ReadPlan), ReadError> {
-    if min_timestamp > i64::MIN {
-        let contents = shard.get_contents(source, catalog_index)?;
-        let candidate =
-            shard.find_timestamp_candidate(source, &contents, offsets.start, min_timestamp)?;
-        offsets.start = candidate.map_or(offsets.end, |(held, _)| held.start.min(offsets.end));
+    offsets: Range<i64>,
+    timestamp: i64,
+) -> Result<i64, ReadError> {
+    let contents = shard.get_contents(source, catalog_index)?;
+    let candidate = shard.find_timestamp_candidate(source, &contents, offsets.start, timestamp)?;
+    Ok(candidate.map_or(offsets.end, |(held_offsets, _)| held_offsets.start))
+}
+
+struct Scanner<'a> {
+    reader: LogReader<'a>,
+    catalog_index: u64,
+    deadline: Instant,
+    step_bytes: usize,
+    builder: PageBuilder,
+}
+
+impl Scanner<'_> {
+    async fn access_shard<T: Send + 'static>(
+        &self,
+        access: impl FnOnce(&Shard, &LogSource) -> Result<T, ReadError> + Send + 'static,
+    ) -> Result<T> {
+        let LogReader { node, class, shard_id, .. } = self.reader;
+        let source = self.reader.source.clone();
+        let access = move |machine: &mut ShardMachine| access(&machine.shard, &source);
+        Ok(node.access_shard(class.get_priority(), shard_id, access).await??)
     }
-    Ok((offsets.start, ReadPlan::new(shard, source, offsets, max_bytes)?))
+
+    /// Every page advances, however slow its first step is.
+    fn is_late(&self) -> bool {
+        self.builder.page.scanned_bytes > 0 && Instant::now() >= self.deadline
+    }
+
+    /// Examines each record below `end_offset`. Returns false if the page ends before that.
+    async fn examine_records(&mut self, end_offset: i64) -> Result<bool> {
+        while self.builder.offsets.start < end_offset {
+            if self.builder.is_complete() || self.is_late() {
+                return Ok(false);
+            }
+            let (offsets, max_bytes) = (self.builder.offsets.start..end_offset, self.step_bytes);
+            let _permit = begin_step(self.reader.node, self.reader.class).await;
+            let plan =
+                move |shard: &_, source: &_| ReadPlan::new(shard, source, offsets, max_bytes);
+            for batch in self.reader.read_batches(self.access_shard(plan).await?).await? {
+                if self.builder.is_complete() || batch.base_offset >= end_offset {
+                    break;
+                }
+                self.builder.examine_batch(&batch)?;
+            }
+            self.step_bytes = (2 * max_bytes).min(MAX_STEP_BYTES);
+        }
+        Ok(true)
+    }
+
+    /// Examines only the blocks whose summaries admit a match.
+    async fn examine_candidates(&mut self, query: BlockQuery, min_timestamp: i64) -> Result<()> {
+        loop {
+            if min_timestamp > i64::MIN {
+                let (index, offsets) = (self.catalog_index, self.builder.offsets.clone());
+                let skip = move |shard: &_, source: &_| {
+                    skip_older_chunks(shard, (source, index), offsets, min_timestamp)
+                };
+                let offset = self.access_shard(skip).await?;
+                self.builder.skip_to(offset);
+            }
+            if self.builder.is_complete() {
+                return Ok(());
+            }
+            let permit = begin_step(self.reader.node, self.reader.class).await;
+            let offsets = self.builder.offsets.clone();
+            let (candidates, examined_end) =
+                self.reader.select_candidates(offsets, &query, self.deadline).await?;
+            drop(permit);
+            for candidate in candidates {
+                self.builder.skip_to(candidate.start);
+                if !self.examine_records(candidate.end).await? {
+                    return Ok(());
+                }
+            }
+            self.builder.skip_to(examined_end);
+            if Instant::now() >= self.deadline {
+                return Ok(());
+            }
+        }
+    }
+}
+
+async fn begin_step(node: &Node, class: TrafficClass) -> SemaphorePermit<'_> {
+    // A step on cached batches never waits, and other tasks share its thread.
+    tokio::task::yield_now().await;
+    node.scan_permits.0[class as usize].acquire().await.expect("the semaphore is never closed")
 }
 
 pub(super) async fn scan_partition(
@@ -173,32 +254,19 @@ pub(super) async fn scan_partition(
     let get_offsets =
         move |machine: &mut ShardMachine, _| machine.shard.get_offsets(&source, catalog_index);
     let readable = node.shards.read_confirmed(priority, reader.shard_id, get_offsets).await??;
-    let mut step_bytes = match scan.filter == Filter::ALL {
+    let step_bytes = match scan.filter == Filter::ALL {
         true => (scan.limits.record_count << 10).min(scan.limits.byte_count) as usize,
         false => MAX_STEP_BYTES,
     };
-    let mut builder = PageBuilder::new(scan, reader.source.log_id.partition, readable)?;
-    while !builder.is_complete() {
-        let _permit = node.scan_permits.0[reader.class as usize].acquire().await;
-        step_bytes = step_bytes.clamp(MIN_STEP_BYTES, MAX_STEP_BYTES);
-        let (source, offsets) = (reader.source.clone(), builder.offsets.clone());
-        let min_timestamp = *builder.scan.filter.timestamps.start();
-        let plan = move |machine: &mut ShardMachine| {
-            plan_step(&machine.shard, (&source, catalog_index), offsets, min_timestamp, step_bytes)
-        };
-        let (offset, plan) = node.access_shard(priority, reader.shard_id, plan).await??;
-        builder.skip_to(offset);
-        for batch in reader.read_batches(plan).await? {
-            builder.examine_batch(&batch)?;
-            if builder.is_complete() {
-                break;
-            }
-        }
-        if Instant::now() >= deadline {
-            break;
-        }
-        step_bytes *= 2;
-        tokio::task::yield_now().await;
+    let (query, min_timestamp) =
+        (scan.filter.create_block_query(), *scan.filter.timestamps.start());
+    let builder = PageBuilder::new(scan, reader.source.log_id.partition, readable)?;
+    let (step_bytes, end_offset) =
+        (step_bytes.clamp(MIN_STEP_BYTES, MAX_STEP_BYTES), builder.offsets.end);
+    let mut scanner = Scanner { reader, catalog_index, deadline, step_bytes, builder };
+    match query {
+        Some(query) => scanner.examine_candidates(query, min_timestamp).await?,
+        None => drop(scanner.examine_records(end_offset).await?),
     }
-    Ok(RecordPage { next_offset: builder.offsets.start, ..builder.page })
+    Ok(RecordPage { next_offset: scanner.builder.offsets.start, ..scanner.builder.page })
 }

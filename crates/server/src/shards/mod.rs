@@ -1,6 +1,7 @@
 //! This node's shard replicas: reads, retention, and the upkeep of their segment files.
 
 mod activity;
+mod candidates;
 mod collector;
 mod disk_budget;
 mod files;

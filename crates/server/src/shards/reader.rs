@@ -113,7 +113,7 @@ impl Node {
 }
 
 impl LogReader<'_> {
-    fn get_read_class(&self) -> ReadClass {
+    pub(super) fn get_read_class(&self) -> ReadClass {
         match self.class {
             TrafficClass::Production => ReadClass::CatchUp,
             TrafficClass::Fork => ReadClass::Fork {
@@ -123,7 +123,7 @@ impl LogReader<'_> {
         }
     }
 
-    fn get_chunk_id(&self, chunk: &Chunk) -> ChunkId {
+    pub(super) fn get_chunk_id(&self, chunk: &Chunk) -> ChunkId {
         ChunkId {
             segment_id: SegmentId { shard_id: self.shard_id, seal_index: chunk.seal_index },
             ordinal: chunk.ordinal,

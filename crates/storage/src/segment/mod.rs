@@ -9,6 +9,7 @@ mod index;
 mod output;
 mod reader;
 mod reclaim;
+mod summary;
 mod transfer;
 mod types;
 
@@ -27,6 +28,7 @@ use self::file::MAX_STEP_LENGTH;
 use self::index::{Root, split_into_runs};
 use self::output::{OutputRegistry, SegmentOutput};
 use self::reader::CachedReader;
+pub use self::summary::BlockQuery;
 use self::transfer::Import;
 pub use self::transfer::{MAX_TRANSFER_LENGTH, SegmentManifest};
 pub use self::types::{
@@ -151,6 +153,22 @@ impl SegmentStore {
         timestamp: i64,
     ) -> Result<Option<RecordPosition>, SegmentError> {
         self.get_reader(class).find_timestamp(class, chunk, offsets, timestamp).await
+    }
+
+    /// Returns the part in `offsets` of each block that may have a record for `query`.
+    pub async fn select_blocks(
+        &self,
+        class: ReadClass,
+        chunk: ChunkId,
+        offsets: Range<i64>,
+        query: &BlockQuery,
+    ) -> Result<Vec<Range<i64>>, SegmentError> {
+        let index = self.get_reader(class).read_chunk_index(class, chunk).await?;
+        let blocks = index.find_blocks(offsets.start, offsets.end);
+        let matches = blocks.filter(|block| block.summary.may_match(query));
+        Ok(matches
+            .map(|b| b.base_offset.max(offsets.start)..b.end_offset.min(offsets.end))
+            .collect())
     }
 
     /// Reads in the catch-up class.

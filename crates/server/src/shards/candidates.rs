@@ -1,0 +1,93 @@
+//! Finds the offsets that a search must read, from the summaries of blocks.
+
+use std::ops::Range;
+
+use forklog_core::shard::{Chunk, Location, LogSource, ReadError, Shard};
+use forklog_storage::BlockQuery;
+use futures::{StreamExt, stream};
+use tokio::time::Instant;
+
+use super::{LogReader, ShardMachine};
+use crate::error::Result;
+
+/// It bounds one call on the replication thread.
+const MAX_SPAN_COUNT: usize = 128;
+const CONCURRENT_CHUNKS: usize = 16;
+
+/// Consecutive offsets and, if they are sealed, their chunk and the shift of its offsets.
+type Span = (Range<i64>, Option<(Chunk, i64)>);
+
+/// Lists spans from the start of `offsets`, up to the first that is in memory.
+fn list_spans(
+    shard: &Shard,
+    source: &LogSource,
+    mut offsets: Range<i64>,
+) -> Result<Vec<Span>, ReadError> {
+    let mut spans = Vec::new();
+    while !offsets.is_empty() && spans.len() < MAX_SPAN_COUNT {
+        let (location, log_end) = shard.locate_batches(source, offsets.start, 0)?;
+        let (end_offset, chunk) = match location {
+            Location::Sealed { chunk, shift } => (chunk.end_offset, Some((chunk, shift))),
+            // All later records of that log are in memory too.
+            Location::Cached(_) => (log_end, None),
+        };
+        let end_offset = end_offset.min(log_end).min(offsets.end);
+        spans.push((std::mem::replace(&mut offsets.start, end_offset)..end_offset, chunk));
+        if chunk.is_none() {
+            break;
+        }
+    }
+    Ok(spans)
+}
+
+impl LogReader<'_> {
+    async fn select_in_span(
+        &self,
+        (offsets, chunk): Span,
+        query: &BlockQuery,
+    ) -> Result<(Vec<Range<i64>>, i64)> {
+        let Some((chunk, shift)) = chunk else { return Ok((vec![offsets.clone()], offsets.end)) };
+        let (chunk_id, stored) =
+            (self.get_chunk_id(&chunk), offsets.start - shift..offsets.end - shift);
+        let ranges =
+            self.node.segments.select_blocks(self.get_read_class(), chunk_id, stored, query).await;
+        let ranges =
+            ranges.map_err(|error| self.node.report_segment_error(chunk_id.segment_id, error))?;
+        Ok((
+            ranges.into_iter().map(|range| range.start + shift..range.end + shift).collect(),
+            offsets.end,
+        ))
+    }
+
+    /// Examines a non-empty first part of `offsets`. Returns the ascending ranges in it that may
+    /// have a record for `query`, and its end.
+    pub async fn select_candidates(
+        &self,
+        offsets: Range<i64>,
+        query: &BlockQuery,
+        deadline: Instant,
+    ) -> Result<(Vec<Range<i64>>, i64)> {
+        let (source, mut examined_end) = (self.source.clone(), offsets.start);
+        let list = move |machine: &mut ShardMachine| list_spans(&machine.shard, &source, offsets);
+        let spans =
+            self.node.access_shard(self.class.get_priority(), self.shard_id, list).await??;
+        let mut selections = stream::iter(spans)
+            .map(|span| self.select_in_span(span, query))
+            .buffered(CONCURRENT_CHUNKS);
+        let mut candidates = Vec::<Range<i64>>::new();
+        while let Some(selection) = selections.next().await {
+            let ranges;
+            (ranges, examined_end) = selection?;
+            for range in ranges {
+                match candidates.last_mut() {
+                    Some(last) if last.end == range.start => last.end = range.end,
+                    _ => candidates.push(range),
+                }
+            }
+            if Instant::now() >= deadline {
+                break;
+            }
+        }
+        Ok((candidates, examined_end))
+    }
+}
