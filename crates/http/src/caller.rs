@@ -1,30 +1,21 @@
-//! Who sent a request, and on which threads it runs.
+//! Who sent a request.
 
 use std::sync::Arc;
-use std::time::Duration;
 
-use axum::body::{Body, HttpBody};
-use axum::extract::{Extension, Request, State};
+use axum::extract::{Request, State};
 use axum::http::uri::Authority;
 use axum::http::{HeaderMap, header};
 use axum::middleware::Next;
 use axum::response::Response;
-use bytes::Bytes;
 use forklog_api::{AdminError, AdminErrorKind, AdminRequest, AdminResponse, is_loopback_host};
-use forklog_server::{NodeHandle, Principal};
-use http_body_util::{BodyExt, LengthLimitError, Limited};
-use tokio::time::timeout;
+use forklog_server::{ForkWork, NodeHandle, Principal};
 
 use crate::Server;
-use crate::budget::Reservation;
 use crate::connection::{ConnectionUse, WorkClass};
 use crate::error::ApiResult;
 
 const CLIENT_ID_HEADER: &str = "x-client-id";
 const MAX_CLIENT_ID_LENGTH: usize = 255;
-/// For all requests but appends. Twice the largest batch of a fork, which MCP can carry.
-pub(crate) const MAX_BODY_BYTES: usize = 2 << 20;
-const BODY_TIMEOUT: Duration = Duration::from_secs(20);
 
 /// Sends an `AdminRequest`, and returns the content of the `AdminResponse` of the same name.
 macro_rules! execute {
@@ -43,11 +34,12 @@ pub(crate) use execute;
 
 #[derive(Clone)]
 pub(crate) struct Caller {
-    server: Arc<Server>,
-    node: NodeHandle,
+    pub server: Arc<Server>,
+    pub node: NodeHandle,
     pub principal: Principal,
     bearer_token: Option<Arc<str>>,
-    connection_use: ConnectionUse,
+    pub class: WorkClass,
+    pub connection_use: ConnectionUse,
 }
 
 pub(crate) fn get_header<'a>(
@@ -107,6 +99,7 @@ pub(crate) async fn authenticate(
     let caller = Caller {
         principal: node.authenticate_http(bearer_token, client_name).await?,
         bearer_token: bearer_token.map(Arc::from),
+        class: WorkClass::Fork,
         connection_use: ConnectionUse::from_request(&request),
         server,
         node,
@@ -118,22 +111,18 @@ pub(crate) async fn authenticate(
     Ok(next.run(request).await)
 }
 
-/// Reads the body and runs the handler on the fork pool.
-pub(crate) async fn run_as_fork_work(
-    Extension(caller): Extension<Caller>,
-    request: Request,
-    next: Next,
-) -> ApiResult<Response> {
-    let handle = async move |caller: Caller| {
-        let (parts, body) = request.into_parts();
-        let (body, _reservation) = caller.read_body(WorkClass::Fork, body, MAX_BODY_BYTES).await?;
-        Ok(next.run(Request::from_parts(parts, body.into())).await)
-    };
-    caller.spawn_work(WorkClass::Fork, handle(caller.clone())).await
-}
-
 impl Caller {
+    /// Call it within [`Self::spawn_work`].
     pub async fn execute(&self, request: AdminRequest) -> Result<AdminResponse, AdminError> {
+        if self.class == WorkClass::Fork {
+            let work = match request {
+                AdminRequest::CreateFork(_)
+                | AdminRequest::DropFork { .. }
+                | AdminRequest::RenewFork { .. } => ForkWork::CatalogChange,
+                _ => ForkWork::Request,
+            };
+            self.node.admit_fork_work(&self.principal, work).await;
+        }
         self.node.execute_admin(&self.principal, request).await
     }
 
@@ -144,54 +133,14 @@ impl Caller {
         Ok(())
     }
 
-    /// The class of its appends to `name`, and of its unfiltered reads.
-    pub fn get_class(&self, name: &str) -> WorkClass {
-        match self.node.is_production_work(&self.principal, name) {
-            true => WorkClass::Production,
-            false => WorkClass::Fork,
+    /// Puts the caller in the class of its appends to `name`, and of its unfiltered reads.
+    pub fn select_class(&mut self, name: &str) {
+        if self.node.is_production_work(&self.principal, name) {
+            self.class = WorkClass::Production;
         }
-    }
-
-    /// Call it on the connection's task. Dropping the result cancels `work`.
-    pub fn spawn_work<T: Send + 'static>(
-        &self,
-        class: WorkClass,
-        work: impl Future<Output = T> + Send + 'static,
-    ) -> futures::future::RemoteHandle<T> {
-        self.connection_use.record_use(class);
-        self.server.environment.spawn_with_handle(class.get_pool(), work)
     }
 
     pub fn get_wall_time_ms(&self) -> i64 {
         self.server.environment.get_wall_time_ms()
-    }
-
-    pub fn get_budgets(&self) -> &crate::budget::Budgets {
-        &self.server.budgets
-    }
-
-    pub async fn read_body(
-        &self,
-        class: WorkClass,
-        body: Body,
-        max_bytes: usize,
-    ) -> Result<(Bytes, Option<Reservation>), AdminError> {
-        let too_large = || {
-            let message = format!("the request body exceeds {max_bytes} bytes");
-            AdminError::new(AdminErrorKind::TooLarge, message)
-        };
-        let length = match body.size_hint().upper().unwrap_or(max_bytes as u64) {
-            0 => return Ok((Bytes::new(), None)),
-            length if length > max_bytes as u64 => return Err(too_large()),
-            length => length as u32,
-        };
-        let reservation = self.get_budgets().reserve_bytes(class, length).await?;
-        let message = match timeout(BODY_TIMEOUT, Limited::new(body, max_bytes).collect()).await {
-            Ok(Ok(body)) => return Ok((body.to_bytes(), Some(reservation))),
-            Ok(Err(error)) if error.is::<LengthLimitError>() => return Err(too_large()),
-            Ok(Err(error)) => format!("cannot read the request body: {error}"),
-            Err(_) => format!("the request body did not arrive within {BODY_TIMEOUT:?}"),
-        };
-        Err(AdminError::new(AdminErrorKind::InvalidArgument, message))
     }
 }

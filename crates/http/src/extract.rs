@@ -6,7 +6,7 @@ use bytes::Bytes;
 use forklog_api::{AdminError, Blob, RecordFilter, Time};
 use serde::de::DeserializeOwned;
 
-use crate::caller::MAX_BODY_BYTES;
+use crate::admission::MAX_BODY_BYTES;
 use crate::error::{ApiResult, ErrorBody, create_invalid_argument};
 
 pub(crate) struct Path<T>(pub T);
@@ -87,7 +87,7 @@ pub(crate) fn parse_json<T: DeserializeOwned>(body: &[u8]) -> Result<T, AdminErr
     })
 }
 
-/// Use it behind [`run_as_fork_work`](crate::caller::run_as_fork_work), which admits the body.
+/// Use it behind [`run_as_fork_work`](crate::admission::run_as_fork_work), which admits the body.
 pub(crate) struct JsonBody<T>(pub T);
 
 impl<S: Sync, T: DeserializeOwned> FromRequest<S> for JsonBody<T> {

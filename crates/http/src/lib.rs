@@ -1,8 +1,8 @@
 //! A node's HTTP interface: probes and metrics, the JSON API, MCP and the console. The last three
 //! only translate; each operation is an [`AdminRequest`](forklog_api::AdminRequest).
 
+mod admission;
 mod api;
-mod budget;
 mod caller;
 mod connection;
 mod error;
@@ -24,7 +24,7 @@ use forklog_env::Environment;
 use forklog_server::NodeHandle;
 use tokio::net::TcpListener;
 
-use self::budget::Budgets;
+use self::admission::Budgets;
 pub use self::mcp::{DEFAULT_MCP_CLIENT_ID, McpServer};
 
 /// The node, once it has recovered. HTTP starts earlier, so that a liveness probe does not kill a
@@ -54,7 +54,7 @@ pub async fn serve_http(
     });
     let (api_routes, document) = api::create_routes();
     let router = Router::new()
-        .route("/mcp", post(mcp::handle_request).route_layer(from_fn(caller::run_as_fork_work)))
+        .route("/mcp", post(mcp::handle_request).route_layer(from_fn(admission::run_as_fork_work)))
         .merge(api_routes)
         .route_layer(from_fn_with_state(server.clone(), caller::authenticate))
         .route("/openapi.json", get(document))

@@ -20,5 +20,6 @@ mod shards;
 mod startup;
 mod topics;
 
+pub use forks::ForkWork;
 pub use security::{Principal, load_tls};
 pub use startup::{NodeHandle, start_node};

@@ -183,6 +183,7 @@ async fn open_node(
     cluster::spawn_tasks(&node);
     membership::spawn_tasks(&node);
     memory::spawn_tasks(&node);
+    node.environment.spawn(Pool::Background, crate::metrics::sample_traffic(node.clone()));
     shards::spawn_tasks(&node, suspect_receiver);
     node.environment.spawn(Pool::Fork, resolver_requests.serve(node.clone()));
     Ok(node)
@@ -204,7 +205,7 @@ async fn accept_connections(
 }
 
 #[derive(Clone)]
-pub struct NodeHandle(Arc<Node>);
+pub struct NodeHandle(pub(crate) Arc<Node>);
 
 impl NodeHandle {
     /// A node is ready when its replicas have caught up and it knows a leader for every shard.
@@ -232,15 +233,6 @@ impl NodeHandle {
         client_name: &str,
     ) -> Result<Principal, AdminError> {
         Ok(self.0.authenticate_token(bearer_token, client_name).await?)
-    }
-
-    /// Whether an append to `name`, or an unfiltered read of it, is in the production class.
-    pub fn is_production_work(&self, principal: &Principal, name: &str) -> bool {
-        let topic = self.0.find_topic(&controller::TopicKey::Name(name.to_owned()));
-        topic.is_some_and(|topic| {
-            principal.get_class(&crate::forks::Target::Topic(topic))
-                == crate::node::TrafficClass::Production
-        })
     }
 
     pub async fn execute_admin(

@@ -14,6 +14,7 @@ mod membership;
 mod promotion;
 mod records;
 mod topics;
+mod traffic;
 mod users;
 
 use serde::{Deserialize, Serialize};
@@ -28,6 +29,7 @@ pub use self::membership::*;
 pub use self::promotion::*;
 pub use self::records::*;
 pub use self::topics::*;
+pub use self::traffic::*;
 pub use self::users::*;
 
 pub const ADMIN_API_KEY: i16 = 10000;
@@ -62,6 +64,10 @@ pub enum AdminRequest {
     /// Returns the offsets of a topic or fork.
     DescribeTopic {
         name: String,
+    },
+    /// Returns the samples after `after_ms`.
+    GetTraffic {
+        after_ms: i64,
     },
     ReadRecords(ReadRequest),
     /// Returns once the partition may have a record at `offset`, after `wait_ms` at the latest.
@@ -161,6 +167,7 @@ pub enum AdminResponse {
     ClusterStatus(ClusterStatus),
     ListTopics(TopicPage),
     DescribeTopic(TopicDescription),
+    GetTraffic(TrafficHistory),
     ReadRecords(RecordPage),
     WaitForRecords(()),
     SearchRecords(SearchPage),

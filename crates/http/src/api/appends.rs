@@ -45,16 +45,16 @@ struct AppendHeaders {
 }
 
 async fn append(
-    caller: Caller,
+    mut caller: Caller,
     (name, partition): (String, Option<u32>),
     parameters: AppendParameters,
     headers: HeaderMap,
     body: Body,
 ) -> ApiResult<Json<AppendReceipt>> {
     let idempotency_key = get_header(&headers, "idempotency-key")?.map(str::to_owned);
-    let class = caller.get_class(&name);
-    let receipt = caller.clone().spawn_work(class, async move {
-        let (body, _reservation) = caller.read_body(class, body, MAX_APPEND_BYTES).await?;
+    caller.select_class(&name);
+    let receipt = caller.clone().spawn_work(async move {
+        let (body, _reservation) = caller.read_body(body, MAX_APPEND_BYTES).await?;
         let AppendBody { records, expected_offset } = parse_json(&body)?;
         drop(body);
         if expected_offset.zip(parameters.expected_offset).is_some_and(|(a, b)| a != b) {

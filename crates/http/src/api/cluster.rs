@@ -1,12 +1,13 @@
 //! The state of the cluster, and the caller's identity.
 
 use axum::{Extension, Json};
-use forklog_api::{ClusterStatus, Role};
-use serde::Serialize;
-use utoipa::ToSchema;
+use forklog_api::{ClusterStatus, Role, TrafficHistory};
+use serde::{Deserialize, Serialize};
+use utoipa::{IntoParams, ToSchema};
 
 use crate::caller::{Caller, execute};
 use crate::error::ApiResult;
+use crate::extract::Query;
 
 #[derive(Serialize, ToSchema)]
 pub(super) struct Identity {
@@ -28,4 +29,22 @@ pub(super) async fn get_cluster_status(
     responses((status = OK, body = Identity, description = "The caller")))]
 pub(super) async fn get_principal(Extension(caller): Extension<Caller>) -> Json<Identity> {
     Json(Identity { name: caller.principal.name.to_string(), role: caller.principal.role })
+}
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub(super) struct TrafficParameters {
+    /// Only the samples after this time, in epoch milliseconds.
+    after_ms: Option<i64>,
+}
+
+/// Get the recent production latency, and the traffic of production and forks
+#[utoipa::path(get, path = "/v1/cluster/traffic", tag = "cluster", params(TrafficParameters),
+    responses((status = OK, body = TrafficHistory, description = "Sums over all nodes")))]
+pub(super) async fn get_traffic(
+    Extension(caller): Extension<Caller>,
+    Query(TrafficParameters { after_ms }): Query<TrafficParameters>,
+) -> ApiResult<Json<TrafficHistory>> {
+    Ok(Json(execute!(caller, GetTraffic { after_ms: after_ms.unwrap_or(0) })?))
 }

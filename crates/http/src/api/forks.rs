@@ -14,7 +14,6 @@ use super::create_reserved_response;
 use super::reads::DEFAULT_PAGE_BYTES;
 use super::topics::{DEFAULT_LIST_LIMIT, NamePath};
 use crate::caller::{Caller, execute};
-use crate::connection::WorkClass;
 use crate::error::ApiResult;
 use crate::extract::{JsonBody, Path, Query};
 
@@ -116,7 +115,7 @@ pub(super) async fn list_forks(
     const SUMMARY_BYTES: u32 = 400;
     let limit = limit.unwrap_or(DEFAULT_LIST_LIMIT);
     let byte_count = limit.saturating_mul(SUMMARY_BYTES);
-    let reservation = caller.get_budgets().reserve_bytes(WorkClass::Fork, byte_count).await?;
+    let reservation = caller.reserve_bytes(byte_count).await?;
     let page = execute!(caller, ListForks { root_topic: topic, after_name: cursor, limit })?;
     let list = ForkList { forks: page.forks, next_cursor: page.next_name };
     Ok(create_reserved_response(reservation, &list))
@@ -177,7 +176,7 @@ pub(super) async fn diff_fork(
         max_bytes,
         max_value_bytes: parameters.max_value_bytes,
     };
-    let reservation = caller.get_budgets().reserve_bytes(WorkClass::Fork, max_bytes).await?;
+    let reservation = caller.reserve_bytes(max_bytes).await?;
     Ok(create_reserved_response(reservation, &execute!(caller, DiffFork(request))?))
 }
 

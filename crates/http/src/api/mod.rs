@@ -18,8 +18,7 @@ use utoipa::openapi::{Content, Ref, ResponseBuilder};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
-use crate::budget::Reservation;
-use crate::caller::run_as_fork_work;
+use crate::admission::{Reservation, run_as_fork_work};
 use crate::error::ErrorBody;
 
 const JSON_CONTENT_TYPE: &str = "application/json";
@@ -40,6 +39,7 @@ struct ApiDocument;
 pub(crate) fn create_routes() -> (Router, impl IntoResponse + Clone) {
     let (router, mut document) = OpenApiRouter::with_openapi(ApiDocument::openapi())
         .routes(routes!(cluster::get_cluster_status))
+        .routes(routes!(cluster::get_traffic))
         .routes(routes!(cluster::get_principal))
         .routes(routes!(topics::list_topics))
         .routes(routes!(topics::describe_topic))

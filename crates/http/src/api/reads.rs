@@ -19,9 +19,8 @@ use tokio::time::Instant;
 use utoipa::IntoParams;
 
 use super::create_reserved_response;
-use crate::budget::Reservation;
+use crate::admission::Reservation;
 use crate::caller::{Caller, execute};
-use crate::connection::WorkClass;
 use crate::error::{ApiResult, ErrorBody, create_invalid_argument};
 use crate::extract::{FilteredQuery, Path};
 
@@ -111,17 +110,15 @@ pub(super) fn create_limits(
 /// Reads consecutive pages.
 struct PageReader {
     caller: Caller,
-    class: WorkClass,
     request: ReadRequest,
 }
 
 impl PageReader {
-    fn new(caller: &Caller, request: ReadRequest) -> Self {
-        let class = match request.is_low_priority || request.filter != RecordFilter::default() {
-            true => WorkClass::Fork,
-            false => caller.get_class(&request.name),
-        };
-        Self { caller: caller.clone(), class, request }
+    fn new(caller: &mut Caller, request: ReadRequest) -> Self {
+        if !request.is_low_priority && request.filter == RecordFilter::default() {
+            caller.select_class(&request.name);
+        }
+        Self { caller: caller.clone(), request }
     }
 
     /// Waits for a record until `deadline`, without holding memory for it.
@@ -130,8 +127,8 @@ impl PageReader {
         deadline: Instant,
     ) -> Result<(RecordPage, Reservation), AdminError> {
         loop {
-            let (budgets, request) = (self.caller.get_budgets(), self.request.clone());
-            let reservation = budgets.reserve_bytes(self.class, request.limits.byte_count).await?;
+            let request = self.request.clone();
+            let reservation = self.caller.reserve_bytes(request.limits.byte_count).await?;
             let page = execute!(self.caller, ReadRecords(request))?;
             let offset = page.next_offset;
             (self.request.offset, self.request.expected_id) = (Some(offset), Some(page.topic_id));
@@ -144,10 +141,10 @@ impl PageReader {
                 return Ok((page, reservation));
             }
             drop(reservation);
-            let _wait = budgets.reserve_wait(self.class)?;
+            self.caller.reauthenticate().await?;
+            let _wait = self.caller.reserve_wait()?;
             let (name, partition) = (self.request.name.clone(), self.request.partition);
             execute!(self.caller, WaitForRecords { name, partition, offset, wait_ms })?;
-            self.caller.reauthenticate().await?;
         }
     }
 
@@ -206,7 +203,7 @@ fn encode_lines(values: &[impl Serialize]) -> Vec<u8> {
     params(PartitionPath, ReadParameters, FilterParameters),
     responses((status = OK, body = RecordPage, description = "Records in offset order")))]
 pub(super) async fn read_records(
-    Extension(caller): Extension<Caller>,
+    Extension(mut caller): Extension<Caller>,
     Path(PartitionPath { name, index }): Path<PartitionPath>,
     FilteredQuery(parameters, filter): FilteredQuery<ReadParameters>,
 ) -> ApiResult<Response> {
@@ -223,13 +220,13 @@ pub(super) async fn read_records(
         is_low_priority: parameters.low_priority.unwrap_or(false),
         ..ReadRequest::new(name, index, create_limits(limit, max_bytes, max_value_bytes))
     };
-    let mut reader = PageReader::new(&caller, request);
-    let response = caller.spawn_work(reader.class, async move {
+    let mut reader = PageReader::new(&mut caller, request);
+    let response = caller.spawn_work(async move {
         let deadline = Instant::now() + Duration::from_millis(wait_ms.into());
         let (page, reservation) = reader.read_page(deadline).await?;
-        Ok(create_reserved_response(reservation, &page))
+        ApiResult::Ok(create_reserved_response(reservation, &page))
     });
-    response.await
+    Ok(caller.pace_response(response.await?))
 }
 
 /// Stream a partition of a topic or fork, one record a line
@@ -241,7 +238,7 @@ pub(super) async fn read_records(
     responses((status = OK, body = Record, content_type = "application/x-ndjson",
         description = "Records in offset order")))]
 pub(super) async fn stream_records(
-    Extension(caller): Extension<Caller>,
+    Extension(mut caller): Extension<Caller>,
     Path(PartitionPath { name, index }): Path<PartitionPath>,
     FilteredQuery(parameters, mut filter): FilteredQuery<StreamParameters>,
 ) -> ApiResult<Response> {
@@ -258,10 +255,9 @@ pub(super) async fn stream_records(
         is_low_priority: parameters.low_priority.unwrap_or(false),
         ..ReadRequest::new(name, index, create_limits(Some(MAX_PAGE_RECORD_COUNT), None, None))
     };
-    let mut reader = PageReader::new(&caller, request);
-    let class = reader.class;
+    let mut reader = PageReader::new(&mut caller, request);
     // The first page comes before the status, so that a bad request gets its own.
-    let first_page = caller.spawn_work(class, async move {
+    let first_page = caller.spawn_work(async move {
         let (page, reservation) = reader.read_page(Instant::now()).await?;
         if parameters.follow != Some(true) {
             let end_offset = reader.request.end_offset.unwrap_or(i64::MAX).min(page.end_offset);
@@ -271,12 +267,12 @@ pub(super) async fn stream_records(
     });
     let (first_lines, reader) = first_page.await?;
     let (sender, mut receiver) = mpsc::channel(1);
-    let task = caller.spawn_work(class, reader.send_pages(sender));
+    let task = caller.spawn_work(reader.send_pages(sender));
     let later_lines = stream::poll_fn(move |context| {
         // The body owns the task, which ends when the client goes away.
         let _ = &task;
         receiver.poll_recv(context)
     });
     let body = Body::from_stream(stream::iter([Ok(first_lines)]).chain(later_lines));
-    Ok(([(header::CONTENT_TYPE, STREAM_CONTENT_TYPE)], body).into_response())
+    Ok(caller.pace_response(([(header::CONTENT_TYPE, STREAM_CONTENT_TYPE)], body).into_response()))
 }

@@ -9,7 +9,6 @@ use utoipa::IntoParams;
 use super::create_reserved_response;
 use super::reads::{FilterParameters, create_limits};
 use crate::caller::{Caller, execute};
-use crate::connection::WorkClass;
 use crate::error::ApiResult;
 use crate::extract::{FilteredQuery, Path, Query};
 
@@ -89,8 +88,7 @@ pub(super) async fn search_records(
 ) -> ApiResult<Response> {
     let SearchParameters { partitions, partitioner, cursor, .. } = parameters;
     let limits = create_limits(parameters.limit, parameters.max_bytes, parameters.max_value_bytes);
-    let reservation =
-        caller.get_budgets().reserve_bytes(WorkClass::Fork, limits.byte_count).await?;
+    let reservation = caller.reserve_bytes(limits.byte_count).await?;
     let request = SearchRequest { name, partitions, partitioner, filter, limits, cursor };
     Ok(create_reserved_response(reservation, &execute!(caller, SearchRecords(request))?))
 }

@@ -10,6 +10,7 @@ use super::ask_controller;
 use crate::controller::{ControllerRequest, commit_command};
 use crate::error::{RequestError, Result};
 use crate::forks::{Access, PointRequest, Principal, Target, check_lease, get_mode, query_points};
+use crate::metrics::get_throttle_state;
 use crate::node::{Node, TrafficClass};
 use crate::security::AuditedAction;
 
@@ -135,7 +136,7 @@ pub(super) async fn describe_fork(
         summary: summarize_fork(node, principal, fork_id).await?,
         partitions: partitions.collect(),
         usage: usages.pop().unwrap_or_default(),
-        throttle: Default::default(),
+        throttle: get_throttle_state(node, target.get_placement().iter_shard_ids()).await,
     })
 }
 

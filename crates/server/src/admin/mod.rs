@@ -68,6 +68,7 @@ fn is_open_to_all_roles(request: &AdminRequest) -> bool {
         AdminRequest::ClusterStatus
             | AdminRequest::ListTopics { .. }
             | AdminRequest::DescribeTopic { .. }
+            | AdminRequest::GetTraffic { .. }
             | AdminRequest::ReadRecords(_)
             | AdminRequest::WaitForRecords { .. }
             | AdminRequest::SearchRecords(_)
@@ -121,6 +122,9 @@ pub(crate) async fn execute(
         ),
         AdminRequest::DescribeTopic { name } => {
             AdminResponse::DescribeTopic(topics::describe_topic(node, principal, name).await?)
+        }
+        AdminRequest::GetTraffic { after_ms } => {
+            AdminResponse::GetTraffic(crate::metrics::get_traffic(node, after_ms).await)
         }
         AdminRequest::ReadRecords(request) => {
             AdminResponse::ReadRecords(records::read_records(node, principal, request).await?)

@@ -43,6 +43,10 @@ pub(crate) enum Request {
     Controller(ControllerRequest),
     Shard(ShardRequest),
     Membership(MembershipRequest),
+    /// Returns the node's samples of its traffic.
+    GetTraffic {
+        after_ms: i64,
+    },
 }
 
 fn get_pool(channel: Channel) -> Pool {
@@ -208,6 +212,9 @@ impl RpcHandler for Node {
             Request::Report { report, wall_time_ms } => {
                 handle_report(&self, peer, report, wall_time_ms);
                 Bytes::new()
+            }
+            Request::GetTraffic { after_ms } => {
+                encode(&Result::<_>::Ok(self.metrics.traffic.list_samples(after_ms)))
             }
             Request::GetMap => encode(&Result::<_>::Ok(self.map.load_full())),
             Request::Controller(request) => controller::handle_request(&self, request).await,

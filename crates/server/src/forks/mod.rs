@@ -19,5 +19,6 @@ pub(crate) use self::points::{
 };
 pub(crate) use self::resolver::Resolver;
 pub(crate) use self::target::Target;
-pub(crate) use self::work_pacer::{ForkWork, WorkPacer};
+pub use self::work_pacer::ForkWork;
+pub(crate) use self::work_pacer::WorkPacer;
 pub(crate) use crate::security::{Access, Principal};

@@ -29,7 +29,7 @@ const CATALOG_CHANGE_COST: usize = 128 << 10;
 const APPENDED_BYTE_COST: usize = 8;
 
 #[derive(Clone, Copy)]
-pub(crate) enum ForkWork {
+pub enum ForkWork {
     Request,
     CatalogChange,
     Append { byte_count: usize },
@@ -54,6 +54,7 @@ pub(crate) struct WorkPacer {
     turns: FairQueue,
     pacing: Mutex<(FeedbackLimit, Pacer)>,
     rate: AtomicU64,
+    delay_us: AtomicU64,
 }
 
 impl WorkPacer {
@@ -63,6 +64,7 @@ impl WorkPacer {
             append_latencies: LatencyMonitor::new(schedule),
             turns: FairQueue::new(CREDIT),
             rate: AtomicU64::new(RATE_OPTIONS.initial_limit as u64),
+            delay_us: AtomicU64::new(0),
             pacing: Mutex::new((FeedbackLimit::new(RATE_OPTIONS), Pacer::default())),
         }
     }
@@ -83,6 +85,11 @@ impl WorkPacer {
         self.rate.load(Ordering::Relaxed)
     }
 
+    /// The total time for which work has waited for the limit. Takes no lock.
+    pub fn get_delay_us(&self) -> u64 {
+        self.delay_us.load(Ordering::Relaxed)
+    }
+
     /// Waits until the principal may do `work`. Cancel-safe. Call it on the fork pool.
     pub async fn admit_work(&self, principal_key: u64, work: ForkWork) {
         if !self.sync_monitor.production.is_active(Instant::now()) {
@@ -91,6 +98,8 @@ impl WorkPacer {
         let cost = work.get_cost();
         let _turn = self.turns.wait_for_turn(principal_key, cost).await;
         while let Some(start_time) = self.try_start(cost) {
+            self.delay_us
+                .fetch_add((start_time - Instant::now()).as_micros() as u64, Ordering::Relaxed);
             sleep_until(start_time).await;
         }
     }

@@ -2,6 +2,7 @@
 
 mod cluster;
 mod lag;
+mod traffic;
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -17,6 +18,7 @@ use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
 use tokio::time::Instant;
 
+pub(crate) use self::traffic::{get_throttle_state, get_traffic, sample_traffic};
 use crate::error::RequestError;
 use crate::lag::TopicLag;
 use crate::node::{Node, TrafficClass};
@@ -28,6 +30,10 @@ const MAX_LABEL_LENGTH: usize = 249;
 const REFUSAL_LOG_INTERVAL: std::time::Duration = std::time::Duration::from_secs(10);
 
 type Label = [(&'static str, String); 1];
+
+fn iter_append_buckets() -> impl Iterator<Item = f64> {
+    exponential_buckets(0.000_25, 2.0, 14)
+}
 
 /// Counts by Kafka error, so the protocol bounds the labels.
 #[derive(Clone, Default)]
@@ -66,6 +72,7 @@ struct Refusals {
 pub(crate) struct Metrics {
     classes: [ClassMetrics; 2],
     pub security: crate::security::SecurityMetrics,
+    pub traffic: traffic::RecentTraffic,
     pub created_forks: Counter,
     pub malformed_requests: Counter,
     pub repaired_segments: Counter,
@@ -83,7 +90,7 @@ impl Metrics {
         let create_class = |_| ClassMetrics {
             appended_bytes: Counter::default(),
             append_errors: ErrorCounters::default(),
-            append_seconds: Histogram::new(exponential_buckets(0.000_25, 2.0, 14)),
+            append_seconds: Histogram::new(iter_append_buckets()),
             fetched_bytes: Counter::default(),
             fetch_errors: ErrorCounters::default(),
             connections: Gauge::default(),
@@ -91,6 +98,7 @@ impl Metrics {
         Self {
             classes: std::array::from_fn(create_class),
             security: Default::default(),
+            traffic: Default::default(),
             created_forks: Counter::default(),
             malformed_requests: Counter::default(),
             repaired_segments: Counter::default(),

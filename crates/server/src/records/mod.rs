@@ -1,6 +1,7 @@
 //! Record operations for clients that are not Kafka clients. Any node takes a request, and asks the
 //! partitions' leaders.
 
+mod admission;
 mod append;
 mod diff;
 mod filter;

@@ -15,6 +15,7 @@ use tokio::time::Instant;
 use super::filter::Filter;
 use super::routing::PartitionAddress;
 use crate::error::{RequestError, Result};
+use crate::forks::ForkWork;
 use crate::node::{Node, TrafficClass};
 use crate::shards::{LogReader, ReadPlan, ShardMachine, convert_batch_error};
 
@@ -24,6 +25,8 @@ pub(super) const MAX_SCAN_TIME: Duration = Duration::from_secs(1);
 /// A scan reads in steps, whose size doubles between these two.
 const MIN_STEP_BYTES: usize = 64 << 10;
 const MAX_STEP_BYTES: usize = 2 << 20;
+/// An examined byte does not use the network, and the I/O scheduler paces its read.
+const SCANNED_BYTES_PER_SENT_BYTE: usize = 8;
 /// For each traffic class.
 const CONCURRENT_STEP_COUNT: usize = 8;
 
@@ -99,6 +102,11 @@ impl PageBuilder {
         self.is_full
             || self.offsets.is_empty()
             || self.page.scanned_bytes >= self.scan.max_scan_bytes
+    }
+
+    /// The work so far, in bytes sent.
+    fn get_cost(&self) -> usize {
+        self.byte_count + self.page.scanned_bytes as usize / SCANNED_BYTES_PER_SENT_BYTE
     }
 
     fn add_record(&mut self, record: Record) {
@@ -190,7 +198,8 @@ impl Scanner<'_> {
                 return Ok(false);
             }
             let (offsets, max_bytes) = (self.builder.offsets.start..end_offset, self.step_bytes);
-            let _permit = begin_step(self.reader.node, self.reader.class).await;
+            let permit = begin_step(self.reader.node, self.reader.class).await;
+            let earlier_cost = self.builder.get_cost();
             let plan =
                 move |shard: &_, source: &_| ReadPlan::new(shard, source, offsets, max_bytes);
             for batch in self.reader.read_batches(self.access_shard(plan).await?).await? {
@@ -198,6 +207,12 @@ impl Scanner<'_> {
                     break;
                 }
                 self.builder.examine_batch(&batch)?;
+            }
+            drop(permit);
+            if self.reader.class == TrafficClass::Fork {
+                let work =
+                    ForkWork::Response { byte_count: self.builder.get_cost() - earlier_cost };
+                self.reader.node.admission.pacer.admit_work(self.reader.principal_key, work).await;
             }
             self.step_bytes = (2 * max_bytes).min(MAX_STEP_BYTES);
         }

@@ -1,0 +1,173 @@
+//! Runs a request in its traffic class: on that class's threads, within its memory, and for fork
+//! work at the pace that production allows.
+
+use std::time::Duration;
+
+use axum::body::{Body, HttpBody};
+use axum::extract::{Extension, Request};
+use axum::http::header;
+use axum::middleware::Next;
+use axum::response::Response;
+use bytes::Bytes;
+use forklog_api::{AdminError, AdminErrorKind};
+use forklog_server::ForkWork;
+use futures::future::RemoteHandle;
+use futures::{StreamExt, TryStreamExt, stream};
+use http_body_util::{BodyExt, LengthLimitError, Limited};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::time::timeout;
+
+use crate::caller::Caller;
+use crate::connection::WorkClass;
+use crate::error::ApiResult;
+
+/// For all requests but appends. Twice the largest batch of a fork, which MCP can carry.
+pub(crate) const MAX_BODY_BYTES: usize = 2 << 20;
+const BODY_TIMEOUT: Duration = Duration::from_secs(20);
+const ADMISSION_TIMEOUT: Duration = Duration::from_secs(8);
+/// Production's bodies get this fraction of `memory_limit_mb`. Fork work uses the node's budget for
+/// fork responses.
+const MEMORY_DIVISOR: u64 = 32;
+const MIN_PRODUCTION_BYTES: u64 = 16 << 20;
+/// For each class. Each takes a slot of a peer connection, which has 4,096.
+const MAX_WAITING_READ_COUNT: usize = 2048;
+/// A response of fork work is written in slices of this size, unless it is small.
+const SLICE_BYTES: usize = 128 << 10;
+const MAX_UNPACED_BYTES: u64 = 16 << 10;
+
+pub(crate) struct Budgets {
+    production_bytes: std::sync::Arc<Semaphore>,
+    waiting_reads: [Semaphore; 2],
+}
+
+impl Budgets {
+    pub fn new(memory_limit_mb: u64) -> Self {
+        let byte_count = ((memory_limit_mb << 20) / MEMORY_DIVISOR).max(MIN_PRODUCTION_BYTES);
+        Self {
+            production_bytes: Semaphore::new(byte_count as usize).into(),
+            waiting_reads: std::array::from_fn(|_| Semaphore::new(MAX_WAITING_READ_COUNT)),
+        }
+    }
+}
+
+/// Memory for one body.
+pub(crate) struct Reservation(Vec<OwnedSemaphorePermit>);
+
+impl Reservation {
+    /// Keeps as much as `body` needs until its last byte is written.
+    pub fn attach_to(mut self, body: Vec<u8>) -> Bytes {
+        struct ReservedBody {
+            body: Vec<u8>,
+            _reservation: Reservation,
+        }
+        impl AsRef<[u8]> for ReservedBody {
+            fn as_ref(&self) -> &[u8] {
+                &self.body
+            }
+        }
+        for permit in &mut self.0 {
+            drop(permit.split(permit.num_permits().saturating_sub(body.len())));
+        }
+        Bytes::from_owner(ReservedBody { body, _reservation: self })
+    }
+}
+
+/// Reads the body and runs the handler on the fork pool.
+pub(crate) async fn run_as_fork_work(
+    Extension(caller): Extension<Caller>,
+    request: Request,
+    next: Next,
+) -> ApiResult<Response> {
+    let handle_request = async move |caller: Caller| {
+        let (parts, body) = request.into_parts();
+        let (body, _reservation) = caller.read_body(body, MAX_BODY_BYTES).await?;
+        ApiResult::Ok(next.run(Request::from_parts(parts, body.into())).await)
+    };
+    Ok(caller.pace_response(caller.spawn_work(handle_request(caller.clone())).await?))
+}
+
+impl Caller {
+    /// Call it on the connection's task. Dropping the result cancels `work`.
+    pub fn spawn_work<T: Send + 'static>(
+        &self,
+        work: impl Future<Output = T> + Send + 'static,
+    ) -> RemoteHandle<T> {
+        self.connection_use.record_use(self.class);
+        self.server.environment.spawn_with_handle(self.class.get_pool(), work)
+    }
+
+    /// Call it within [`Self::spawn_work`].
+    pub async fn reserve_bytes(&self, byte_count: u32) -> Result<Reservation, AdminError> {
+        let byte_count = byte_count.min(MIN_PRODUCTION_BYTES as u32);
+        let acquire_permits = async {
+            match self.class {
+                WorkClass::Production => {
+                    let semaphore = self.server.budgets.production_bytes.clone();
+                    semaphore.acquire_many_owned(byte_count).await.into_iter().collect()
+                }
+                WorkClass::Fork => {
+                    self.node.reserve_fork_memory(&self.principal, byte_count as usize).await.into()
+                }
+            }
+        };
+        timeout(ADMISSION_TIMEOUT, acquire_permits).await.map(Reservation).map_err(|_| {
+            AdminError::new(AdminErrorKind::Throttled, "the node has too many requests in progress")
+        })
+    }
+
+    pub fn reserve_wait(&self) -> Result<tokio::sync::SemaphorePermit<'_>, AdminError> {
+        self.server.budgets.waiting_reads[self.class as usize].try_acquire().map_err(|_| {
+            let message = format!("{MAX_WAITING_READ_COUNT} reads already wait on this node");
+            AdminError::new(AdminErrorKind::Throttled, message)
+        })
+    }
+
+    pub fn pace_response(&self, response: Response) -> Response {
+        let length = response.body().size_hint().exact();
+        if self.class == WorkClass::Production || length.is_some_and(|n| n <= MAX_UNPACED_BYTES) {
+            return response;
+        }
+        let ((mut parts, body), caller) = (response.into_parts(), self.clone());
+        parts.headers.extend(length.map(|length| (header::CONTENT_LENGTH, length.into())));
+        let split_bytes = |mut bytes: Bytes| {
+            let take_slice =
+                move || (!bytes.is_empty()).then(|| bytes.split_to(bytes.len().min(SLICE_BYTES)));
+            stream::iter(std::iter::from_fn(take_slice)).map(Ok::<_, axum::Error>)
+        };
+        let admit_slice = move |slice: Bytes| {
+            let (node, principal) = (caller.node.clone(), caller.principal.clone());
+            caller.spawn_work(async move {
+                node.admit_fork_work(&principal, ForkWork::Response { byte_count: slice.len() })
+                    .await;
+                Ok(slice)
+            })
+        };
+        let slices =
+            body.into_data_stream().map_ok(split_bytes).try_flatten().and_then(admit_slice);
+        Response::from_parts(parts, Body::from_stream(slices))
+    }
+
+    pub async fn read_body(
+        &self,
+        body: Body,
+        max_bytes: usize,
+    ) -> Result<(Bytes, Option<Reservation>), AdminError> {
+        let too_large = || {
+            let message = format!("the request body exceeds {max_bytes} bytes");
+            AdminError::new(AdminErrorKind::TooLarge, message)
+        };
+        let length = match body.size_hint().upper().unwrap_or(max_bytes as u64) {
+            0 => return Ok((Bytes::new(), None)),
+            length if length > max_bytes as u64 => return Err(too_large()),
+            length => length as u32,
+        };
+        let reservation = self.reserve_bytes(length).await?;
+        let message = match timeout(BODY_TIMEOUT, Limited::new(body, max_bytes).collect()).await {
+            Ok(Ok(body)) => return Ok((body.to_bytes(), Some(reservation))),
+            Ok(Err(error)) if error.is::<LengthLimitError>() => return Err(too_large()),
+            Ok(Err(error)) => format!("cannot read the request body: {error}"),
+            Err(_) => format!("the request body did not arrive within {BODY_TIMEOUT:?}"),
+        };
+        Err(AdminError::new(AdminErrorKind::InvalidArgument, message))
+    }
+}
