@@ -12,7 +12,9 @@ use crate::error::Result;
 
 /// It bounds one call on the replication thread.
 const MAX_SPAN_COUNT: usize = 128;
-const CONCURRENT_CHUNKS: usize = 16;
+/// A chunk is summarized in parts of about this size, which bounds the work of one step.
+const PART_BYTES: u32 = 1 << 20;
+const CONCURRENT_PARTS: usize = 8;
 
 /// Consecutive offsets and, if they are sealed, their chunk and the shift of its offsets.
 type Span = (Range<i64>, Option<(Chunk, i64)>);
@@ -40,23 +42,37 @@ fn list_spans(
     Ok(spans)
 }
 
+/// Splits a span at the bounds of its chunk's parts, and narrows the chunk to each part.
+fn split_span((offsets, sealed): Span) -> Vec<Span> {
+    let Some((chunk, shift)) = sealed else { return vec![(offsets, None)] };
+    let part_count = chunk.byte_count.div_ceil(PART_BYTES).max(1);
+    let length = ((chunk.end_offset - chunk.base_offset) as u64).div_ceil(part_count.into());
+    let create_part = |base_offset: i64| {
+        let end_offset = (base_offset + length as i64).min(chunk.end_offset);
+        let part = Chunk { base_offset, end_offset, ..chunk };
+        (base_offset.max(offsets.start)..end_offset.min(offsets.end), Some((part, shift)))
+    };
+    let parts = (chunk.base_offset..chunk.end_offset).step_by(length as usize).map(create_part);
+    parts.filter(|(offsets, _)| !offsets.is_empty()).collect()
+}
+
 impl LogReader<'_> {
     async fn select_in_span(
         &self,
-        (offsets, chunk): Span,
+        (offsets, sealed): Span,
         query: &BlockQuery,
     ) -> Result<(Vec<Range<i64>>, i64)> {
-        let Some((chunk, shift)) = chunk else { return Ok((vec![offsets.clone()], offsets.end)) };
+        let Some((part, shift)) = sealed else { return Ok((vec![offsets.clone()], offsets.end)) };
         let (chunk_id, stored) =
-            (self.get_chunk_id(&chunk), offsets.start - shift..offsets.end - shift);
-        let ranges =
+            (self.get_chunk_id(&part), part.base_offset - shift..part.end_offset - shift);
+        let blocks =
             self.node.segments.select_blocks(self.get_read_class(), chunk_id, stored, query).await;
-        let ranges =
-            ranges.map_err(|error| self.node.report_segment_error(chunk_id.segment_id, error))?;
-        Ok((
-            ranges.into_iter().map(|range| range.start + shift..range.end + shift).collect(),
-            offsets.end,
-        ))
+        let blocks =
+            blocks.map_err(|error| self.node.report_segment_error(chunk_id.segment_id, error))?;
+        let clip = |block: Range<i64>| {
+            (block.start + shift).max(offsets.start)..(block.end + shift).min(offsets.end)
+        };
+        Ok((blocks.into_iter().map(clip).filter(|range| !range.is_empty()).collect(), offsets.end))
     }
 
     /// Examines a non-empty first part of `offsets`. Returns the ascending ranges in it that may
@@ -71,9 +87,9 @@ impl LogReader<'_> {
         let list = move |machine: &mut ShardMachine| list_spans(&machine.shard, &source, offsets);
         let spans =
             self.node.access_shard(self.class.get_priority(), self.shard_id, list).await??;
-        let mut selections = stream::iter(spans)
+        let mut selections = stream::iter(spans.into_iter().flat_map(split_span))
             .map(|span| self.select_in_span(span, query))
-            .buffered(CONCURRENT_CHUNKS);
+            .buffered(CONCURRENT_PARTS);
         let mut candidates = Vec::<Range<i64>>::new();
         while let Some(selection) = selections.next().await {
             let ranges;

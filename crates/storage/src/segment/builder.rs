@@ -73,9 +73,6 @@ pub(super) async fn write_chunks(
                 base_offset: batches[0].batch.base_offset,
                 end_offset: batches[batches.len() - 1].batch.get_end_offset(),
                 max_timestamp,
-                summary: super::summary::BlockSummary::new(
-                    batches.iter().map(|b| Ok(b.batch.clone())),
-                )?,
             });
             index.marks.extend(build_marks(batches));
             write_block(output, &mut blob_map, &blobs, batches, &block_bytes).await?;

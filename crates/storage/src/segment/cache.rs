@@ -66,7 +66,6 @@ fn get_group_weight(group: &Arc<[ChunkIndex]>) -> usize {
     let get_chunk_weight = |chunk: &ChunkIndex| {
         size_of::<ChunkIndex>()
             + chunk.blocks.capacity() * size_of::<BlockIndex>()
-            + chunk.blocks.iter().map(|block| block.summary.get_heap_size()).sum::<usize>()
             + chunk.marks.capacity() * size_of::<AppendMark>()
     };
     ENTRY_OVERHEAD_BYTES + group.iter().map(get_chunk_weight).sum::<usize>()

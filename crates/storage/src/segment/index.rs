@@ -50,7 +50,6 @@ pub(super) struct BlockIndex {
     pub base_offset: i64,
     pub end_offset: i64,
     pub max_timestamp: i64,
-    pub summary: super::summary::BlockSummary,
 }
 
 #[derive(Debug, Default, Serialize, Deserialize)]

@@ -47,6 +47,7 @@ pub struct SegmentStore {
     outputs: Mutex<OutputRegistry>,
     catch_up_reader: CachedReader,
     fork_reader: CachedReader,
+    summaries: summary::SummaryCache,
 }
 
 impl SegmentStore {
@@ -56,6 +57,7 @@ impl SegmentStore {
         let create_reader = |pool, bytes| CachedReader::new(directory.clone(), pool, bytes);
         Ok(Self {
             outputs: Mutex::default(),
+            summaries: summary::SummaryCache::new(options.fork_cache_bytes),
             catch_up_reader: create_reader(Pool::Background, options.catch_up_cache_bytes),
             fork_reader: create_reader(Pool::Fork, options.fork_cache_bytes),
             directory,
@@ -155,20 +157,17 @@ impl SegmentStore {
         self.get_reader(class).find_timestamp(class, chunk, offsets, timestamp).await
     }
 
-    /// Returns the part in `offsets` of each block that may have a record for `query`.
+    /// Returns the offsets of each block that overlaps `part` and may have a record for `query`. The
+    /// first call for a `part` reads its blocks. `class` must be [`ReadClass::Fork`].
     pub async fn select_blocks(
         &self,
         class: ReadClass,
         chunk: ChunkId,
-        offsets: Range<i64>,
+        part: Range<i64>,
         query: &BlockQuery,
     ) -> Result<Vec<Range<i64>>, SegmentError> {
-        let index = self.get_reader(class).read_chunk_index(class, chunk).await?;
-        let blocks = index.find_blocks(offsets.start, offsets.end);
-        let matches = blocks.filter(|block| block.summary.may_match(query));
-        Ok(matches
-            .map(|b| b.base_offset.max(offsets.start)..b.end_offset.min(offsets.end))
-            .collect())
+        let summaries = self.summaries.get_or_build(&self.fork_reader, class, chunk, part).await?;
+        Ok(summaries.iter().filter_map(|block| block.select_offsets(query)).collect())
     }
 
     /// Reads in the catch-up class.

@@ -152,7 +152,7 @@ impl CachedReader {
         self.cache.roots.get_or_insert_async(&root_key, load_root).await
     }
 
-    async fn read_block(
+    pub async fn read_block(
         &self,
         class: ReadClass,
         id: SegmentId,
