@@ -117,6 +117,9 @@ impl Caller {
         if self.class == WorkClass::Fork {
             let work = match request {
                 AdminRequest::CreateFork(_)
+                | AdminRequest::CreateBranch(_)
+                | AdminRequest::DropBranch { .. }
+                | AdminRequest::RenewBranch { .. }
                 | AdminRequest::DropFork { .. }
                 | AdminRequest::RenewFork { .. } => ForkWork::CatalogChange,
                 _ => ForkWork::Request,

@@ -5,6 +5,7 @@ mod admission;
 mod api;
 mod caller;
 mod connection;
+mod console;
 mod error;
 mod extract;
 mod mcp;
@@ -58,6 +59,7 @@ pub async fn serve_http(
         .merge(api_routes)
         .route_layer(from_fn_with_state(server.clone(), caller::authenticate))
         .route("/openapi.json", get(document))
+        .merge(console::create_routes())
         .merge(probes::create_routes(server, config.is_authentication_required()))
         .fallback(error::refuse_path)
         .method_not_allowed_fallback(error::refuse_method)

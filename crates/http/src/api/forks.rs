@@ -62,7 +62,7 @@ pub(super) struct DiffParameters {
 #[serde(deny_unknown_fields)]
 pub(super) struct Renewal {
     /// A new length for the lease, or -1 for no expiry.
-    lease_ms: Option<i64>,
+    pub lease_ms: Option<i64>,
 }
 
 #[derive(Serialize, ToSchema)]

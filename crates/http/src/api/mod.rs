@@ -1,8 +1,10 @@
 //! The JSON API under `/v1`, and its OpenAPI document.
 
 mod appends;
+mod branches;
 mod cluster;
 mod forks;
+mod promotion;
 mod reads;
 mod topics;
 
@@ -49,6 +51,10 @@ pub(crate) fn create_routes() -> (Router, impl IntoResponse + Clone) {
         .routes(routes!(forks::renew_fork))
         .routes(routes!(forks::diff_fork))
         .routes(routes!(forks::list_fork_usage))
+        .routes(routes!(promotion::promote_fork))
+        .routes(routes!(branches::create_branch, branches::list_branches))
+        .routes(routes!(branches::describe_branch, branches::drop_branch))
+        .routes(routes!(branches::renew_branch))
         .route_layer(from_fn(run_as_fork_work))
         // These choose their pool themselves, since they can be production work.
         .routes(routes!(reads::read_records, appends::append_records))

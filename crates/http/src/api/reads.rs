@@ -35,7 +35,6 @@ const STREAM_RETRY_DELAY: Duration = Duration::from_millis(200);
 #[into_params(parameter_in = Path)]
 pub(super) struct PartitionPath {
     /// The name of a topic or fork.
-    #[param(pattern = "^[A-Za-z0-9._-]{1,249}$")]
     pub name: String,
     /// The partition.
     pub index: u32,

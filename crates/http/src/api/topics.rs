@@ -18,7 +18,6 @@ pub(super) const DEFAULT_LIST_LIMIT: u32 = 1000;
 #[into_params(parameter_in = Path)]
 pub(super) struct NamePath {
     /// The name of a topic or fork.
-    #[param(pattern = "^[A-Za-z0-9._-]{1,249}$")]
     pub name: String,
 }
 
@@ -27,9 +26,9 @@ pub(super) struct NamePath {
 #[into_params(parameter_in = Query)]
 pub(super) struct ListParameters {
     /// The `next_cursor` of the previous page.
-    cursor: Option<String>,
+    pub cursor: Option<String>,
     #[param(default = 1000, minimum = 1, maximum = 10000)]
-    limit: Option<u32>,
+    pub limit: Option<u32>,
 }
 
 #[derive(Deserialize, IntoParams)]

@@ -4,8 +4,8 @@ use std::borrow::Cow;
 use std::collections::BTreeMap;
 
 use forklog_api::{
-    Blob, ForkRequest, Header, NewRecord, PartitionSelection, Partitioner, RecordFilter,
-    TIME_DESCRIPTION, Time,
+    Blob, BranchOptions, ConflictCheck, ForkRequest, Header, NewRecord, PartitionSelection,
+    Partitioner, RecordFilter, TIME_DESCRIPTION, Time,
 };
 use rmcp::schemars::{self, JsonSchema, Schema, SchemaGenerator, json_schema};
 use serde::{Deserialize, Deserializer, de};
@@ -41,6 +41,10 @@ impl JsonSchema for Content {
 
 fn create_time_schema(_: &mut SchemaGenerator) -> Schema {
     json_schema!({"anyOf": [{"type": "string", "description": TIME_DESCRIPTION}, {"type": "integer"}]})
+}
+
+fn create_check_schema(_: &mut SchemaGenerator) -> Schema {
+    json_schema!({"type": "string", "enum": ["keys", "unchanged", "none"]})
 }
 
 fn create_partitioner_schema(_: &mut SchemaGenerator) -> Schema {
@@ -220,4 +224,54 @@ pub(super) struct DiffFork {
     pub first_partition: u32,
     /// The most records from each side of each partition. The default is 5; 0 gives only counts.
     pub record_limit: Option<u32>,
+}
+
+#[derive(Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub(super) struct PromoteFork {
+    /// The name of the fork.
+    pub name: String,
+    /// Check for conflicts and report, but append nothing.
+    #[serde(default)]
+    pub dry_run: bool,
+    /// What the parent must not have received since the fork point: "keys" (the default) that the
+    /// fork wrote, any record for "unchanged", or "none" to check nothing.
+    #[serde(default)]
+    #[schemars(schema_with = "create_check_schema")]
+    pub check: ConflictCheck,
+    /// Refuse unless the fork has exactly this many own records, as diff_fork counted them.
+    pub expected_record_count: Option<i64>,
+}
+
+#[derive(Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub(super) struct CreateBranch {
+    /// A new name, of letters, digits, '.', '_' and '-'.
+    name: String,
+    /// The topics to fork.
+    topics: Vec<String>,
+    /// Branch at this time. The default is now.
+    #[serde(default)]
+    #[schemars(schema_with = "create_time_schema")]
+    at: Option<Time>,
+    /// Drop the branch after this many milliseconds without use. The default is an hour.
+    lease_ms: Option<i64>,
+    /// "severed" (the default), or "continuous" to also receive the topics' later records.
+    mode: Option<String>,
+    /// Patterns of the consumer groups that start from production's offsets, such as "*".
+    #[serde(default)]
+    copy_groups: Vec<String>,
+}
+
+impl From<CreateBranch> for BranchOptions {
+    fn from(CreateBranch { name, topics, at, lease_ms, mode, copy_groups }: CreateBranch) -> Self {
+        Self { name, topics, timestamp: at, lease_ms, mode, copy_groups, ..Self::default() }
+    }
+}
+
+#[derive(Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub(super) struct BranchName {
+    /// The name of the branch.
+    pub name: String,
 }

@@ -3,7 +3,9 @@
 use std::time::{Duration, UNIX_EPOCH};
 
 use base64::prelude::{BASE64_STANDARD, Engine};
-use forklog_api::{AdminError, DiffSide, ForkSummary, PageLimits, Record};
+use forklog_api::{
+    AdminError, DiffSide, ForkSummary, PageLimits, PartitionPromotion, PromotionReport, Record,
+};
 use rmcp::model::{CallToolResult, ContentBlock};
 use serde::Serialize;
 use serde_json::{Value, json};
@@ -16,6 +18,7 @@ pub(super) const DEFAULT_VALUE_BYTES: u32 = 2000;
 const DEFAULT_RECORD_LIMIT: u32 = 20;
 /// For a key, and for each part of a header.
 const MAX_FIELD_BYTES: usize = 256;
+const MAX_LISTED_COUNT: usize = 20;
 const MAX_HEADER_COUNT: usize = 16;
 /// The year 10000, which RFC 3339 cannot express.
 const MAX_TIME_MS: u64 = 253_402_300_800_000;
@@ -111,7 +114,23 @@ pub(super) fn render_fork(fork: &ForkSummary) -> Value {
         "name": fork.name,
         "parent": fork.parent_name,
         "owner": fork.owner,
+        "mode": fork.mode,
         "partition_count": fork.partition_count,
         "expires_at": fork.expires_at_ms.map(render_time),
+    })
+}
+
+pub(super) fn render_promotion(report: &PromotionReport) -> Value {
+    let list_conflicts = |entry: &PartitionPromotion| -> Vec<_> {
+        let conflicts = entry.conflicts.iter().take(MAX_LISTED_COUNT);
+        conflicts.map(|c| json!({"partition": entry.partition, "key": render_bytes(&c.key), "parent_offset": c.parent_offset})).collect()
+    };
+    json!({
+        "status": report.status,
+        "message": report.message,
+        "promoted_record_count": report.promoted_record_count,
+        "pending_record_count": report.pending_record_count,
+        "conflict_count": report.conflict_count,
+        "conflicts": Value::from_iter(report.partitions.iter().flat_map(list_conflicts).take(MAX_LISTED_COUNT)),
     })
 }

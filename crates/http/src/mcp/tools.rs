@@ -3,7 +3,9 @@
 use std::sync::LazyLock;
 use std::time::Duration;
 
-use forklog_api::{AppendRequest, DiffRequest, PartitionDiff, ReadRequest, SearchRequest};
+use forklog_api::{
+    AppendRequest, DiffRequest, PartitionDiff, PromotionRequest, ReadRequest, SearchRequest,
+};
 use rmcp::handler::server::tool::ToolRouter;
 use rmcp::handler::server::wrapper::Parameters;
 use rmcp::model::{Implementation, ServerCapabilities, ServerConfig};
@@ -13,7 +15,7 @@ use tokio::time::Instant;
 
 use super::results::{
     DEFAULT_VALUE_BYTES, MAX_RESULT_BYTES, ToolResult, create_limits, create_result,
-    render_diff_side, render_fork, render_records,
+    render_diff_side, render_fork, render_promotion, render_records,
 };
 use super::{McpServer, parameters};
 use crate::caller::execute;
@@ -181,6 +183,38 @@ impl McpServer {
         let mut result = json!(diff);
         result["partitions"] = partitions.into_iter().map(render_partition).collect();
         create_result(result)
+    }
+
+    /// Append a fork's own records to its parent, for good. The parent must allow it, and an agent
+    /// cannot promote into a production topic. Repeat the call while the status is "incomplete"; it
+    /// appends nothing twice.
+    #[tool(annotations(destructive_hint = true, idempotent_hint = true))]
+    async fn promote_fork(
+        &self,
+        Parameters(arguments): Parameters<parameters::PromoteFork>,
+    ) -> ToolResult {
+        let parameters::PromoteFork { name, dry_run, check, expected_record_count } = arguments;
+        let request = PromotionRequest { name, check, is_dry_run: dry_run, expected_record_count };
+        create_result(render_promotion(&execute!(self, PromoteFork(request))?))
+    }
+
+    /// Fork several topics at once. An application that connects with the returned kafka_config
+    /// sees the forks under the topics' own names. In the other tools, each is the fork BRANCH:TOPIC.
+    #[tool(annotations(destructive_hint = false))]
+    async fn create_branch(
+        &self,
+        Parameters(branch): Parameters<parameters::CreateBranch>,
+    ) -> ToolResult {
+        create_result(execute!(self, CreateBranch(branch.into()))?)
+    }
+
+    /// Drop a branch, its forks and its credential.
+    #[tool(annotations(destructive_hint = true))]
+    async fn drop_branch(
+        &self,
+        Parameters(branch): Parameters<parameters::BranchName>,
+    ) -> ToolResult {
+        create_result(json!({"dropped": execute!(self, DropBranch { name: branch.name })?.name}))
     }
 
     /// Drop a fork and its own records. Its parent and its children stay whole.

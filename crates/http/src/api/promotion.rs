@@ -1,0 +1,59 @@
+//! Promotes a fork.
+
+use axum::http::StatusCode;
+use axum::{Extension, Json};
+use forklog_api::{ConflictCheck, PromotionReport, PromotionRequest, PromotionStatus};
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use super::topics::NamePath;
+use crate::caller::{Caller, execute};
+use crate::error::{ApiResult, ErrorBody};
+use crate::extract::{JsonBody, Path};
+
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub(super) struct PromotionOptions {
+    #[serde(default)]
+    check: ConflictCheck,
+    /// Check and report, but append nothing.
+    #[serde(default)]
+    dry_run: bool,
+    /// Refuse unless the fork has exactly this many own records, promoted ones included.
+    #[schema(minimum = 0)]
+    expected_record_count: Option<i64>,
+}
+
+/// Documents the statuses that come with either body.
+#[derive(Serialize, ToSchema)]
+#[serde(untagged)]
+#[expect(dead_code)]
+enum ReportOrError {
+    Report(PromotionReport),
+    Error(ErrorBody),
+}
+
+/// Append a fork's own records to its parent
+///
+/// The parent needs `fork.promote.enable=true`. A repeated request appends nothing twice.
+#[utoipa::path(post, path = "/v1/forks/{name}/promote", tag = "forks", params(NamePath),
+    request_body = Option<PromotionOptions>, responses(
+    (status = OK, body = PromotionReport, description = "Promoted, or ready after a dry run"),
+    (status = CONFLICT, body = ReportOrError, description = "Refused; the report lists conflicts"),
+    (status = SERVICE_UNAVAILABLE, body = ReportOrError, description = "Incomplete; repeat it"),
+))]
+pub(super) async fn promote_fork(
+    Extension(caller): Extension<Caller>,
+    Path(NamePath { name }): Path<NamePath>,
+    JsonBody(options): JsonBody<PromotionOptions>,
+) -> ApiResult<(StatusCode, Json<PromotionReport>)> {
+    let PromotionOptions { check, dry_run: is_dry_run, expected_record_count } = options;
+    let request = PromotionRequest { name, check, is_dry_run, expected_record_count };
+    let report = execute!(caller, PromoteFork(request))?;
+    let status = match report.status {
+        PromotionStatus::Promoted | PromotionStatus::Ready => StatusCode::OK,
+        PromotionStatus::Refused => StatusCode::CONFLICT,
+        PromotionStatus::Incomplete => StatusCode::SERVICE_UNAVAILABLE,
+    };
+    Ok((status, Json(report)))
+}
