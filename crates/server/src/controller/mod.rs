@@ -4,6 +4,7 @@
 mod duties;
 mod requests;
 mod security;
+mod usage;
 
 use std::collections::BTreeMap;
 use std::io;
@@ -102,6 +103,7 @@ pub(crate) struct Controller {
     pin_table: ArcSwapOption<PinTable>,
     fork_proposals: Semaphore,
     quotas: security::ClusterQuotas,
+    usage: Arc<usage::UsageCache>,
 }
 
 impl Controller {
@@ -233,6 +235,7 @@ pub(crate) async fn open_controller(node: &Arc<Node>) -> io::Result<&Controller>
         pin_table: ArcSwapOption::empty(),
         fork_proposals: Semaphore::new(MAX_FORK_PROPOSALS_IN_FLIGHT),
         quotas: Default::default(),
+        usage: Default::default(),
     });
     node.environment.spawn(Pool::Background, duties::maintain_catalog(node.clone()));
     node.environment.spawn(Pool::Background, duties::advance_lease_clock(node.clone()));

@@ -4,25 +4,20 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use either::Either;
-use forklog_api::{ForkPage, ForkSummary, ForkUsage};
-use forklog_core::catalog::{
-    Catalog, CatalogCommand, ForkEntry, ForkScope, ShardHoldings, Topic, measure_forks,
-};
+use forklog_api::{ForkPage, ForkSummary};
+use forklog_core::catalog::{Catalog, CatalogCommand, ForkEntry, ForkScope, Topic};
 use forklog_core::fork::ForkDescriptor;
 use forklog_core::shard::PinnedRanges;
 use forklog_core::{LogId, ShardId, TopicId, encode};
 use forklog_kafka::protocol::ResponseError;
-use futures::{StreamExt, TryStreamExt};
 use serde::{Deserialize, Serialize};
 
 use super::{Committed, Controller, GROUP_ID};
 use crate::error::{RequestError, Result};
 use crate::memory::check_fork_memory;
-use crate::node::{Node, TrafficClass};
-use crate::shards::ShardRequest;
+use crate::node::Node;
 
 const MAX_PAGE_SIZE: usize = 10_000;
-const CONCURRENT_HOLDING_QUERIES: usize = 16;
 /// While renewals are refused, a node asks again after this long.
 const REFUSED_RENEWAL_COVERAGE_MS: u64 = 500;
 
@@ -68,7 +63,7 @@ pub(crate) enum ControllerRequest {
     GetForkSummary { fork_id: TopicId },
     /// The number of forks.
     CountForks,
-    /// [`ForkUsage`] of the fork, or of the `limit` largest.
+    /// `ForkUsage` of the fork, or of the `limit` largest.
     MeasureForks { scope: ForkScope, fork_id: Option<TopicId>, limit: u32 },
     /// The checkpoint, from any replica.
     GetSnapshot,
@@ -186,7 +181,7 @@ pub(crate) async fn handle_request(node: &Arc<Node>, request: ControllerRequest)
             encode(&controller.read_confirmed(node, Catalog::get_fork_count).await)
         }
         ControllerRequest::MeasureForks { scope, fork_id, limit } => {
-            encode(&measure(node, controller, scope, fork_id, limit).await)
+            encode(&super::usage::list_usage(node, controller, scope, fork_id, limit).await)
         }
         ControllerRequest::GetSnapshot => encode(
             &controller
@@ -336,40 +331,4 @@ fn list_forks<'a>(
     let page = selected.by_ref().take((limit as usize).clamp(1, MAX_PAGE_SIZE));
     let forks: Vec<_> = page.map(|fork| summarize_fork(catalog, fork, now_ms)).collect();
     ForkPage { next_name: selected.next().and(forks.last()).map(|fork| fork.name.clone()), forks }
-}
-
-async fn measure(
-    node: &Arc<Node>,
-    controller: &Controller,
-    scope: ForkScope,
-    fork_id: Option<TopicId>,
-    limit: u32,
-) -> Result<Vec<ForkUsage>> {
-    let forks = controller.read_confirmed(node, Catalog::take_snapshot).await?.forks;
-    let get_holdings = |shard_id: ShardId| {
-        node.call_shard_leader::<ShardHoldings>(
-            TrafficClass::Fork,
-            shard_id,
-            ShardRequest::GetHoldings { shard_id },
-        )
-    };
-    let shard_ids = 0..node.map.load().topology.active_shard_count;
-    let holdings = futures::stream::iter(shard_ids)
-        .map(get_holdings)
-        .buffered(CONCURRENT_HOLDING_QUERIES)
-        .try_collect()
-        .await?;
-    let mut usages: Vec<_> = forks.iter().zip(measure_forks(&forks, holdings)).collect();
-    usages.retain(|(fork, _)| scope.contains_fork(fork) && fork_id.is_none_or(|id| id == fork.id));
-    usages.sort_by_key(|(_, bytes)| {
-        std::cmp::Reverse((bytes.exclusive_bytes, bytes.pinned_bytes + bytes.tail_bytes))
-    });
-    let to_usage =
-        |(fork, bytes): (&Arc<ForkDescriptor>, forklog_core::catalog::ForkBytes)| ForkUsage {
-            name: fork.name.clone(),
-            pinned_bytes: bytes.pinned_bytes,
-            exclusive_bytes: bytes.exclusive_bytes,
-            tail_bytes: bytes.tail_bytes,
-        };
-    Ok(usages.into_iter().take((limit as usize).min(MAX_PAGE_SIZE)).map(to_usage).collect())
 }

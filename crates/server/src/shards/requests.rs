@@ -28,8 +28,8 @@ pub(crate) enum ShardRequest {
     AllocateProducerId { shard_id: ShardId, class: TrafficClass },
     /// `()`
     CloseTopic { shard_id: ShardId, topic_id: TopicId },
-    /// [`ShardHoldings`]
-    GetHoldings { shard_id: ShardId },
+    /// [`ShardHoldings`], without the tails of other live forks if `fork_id` is given.
+    GetHoldings { shard_id: ShardId, fork_id: Option<TopicId> },
     /// The group's committed offsets.
     GetGroupOffsets { shard_id: ShardId, key: forklog_groups::GroupKey },
     /// The `GroupOffsets` of `topic_ids` in the groups of `namespace` that match `patterns`.
@@ -79,7 +79,9 @@ pub(crate) async fn handle_request(node: &Arc<Node>, request: ShardRequest) -> B
         ShardRequest::GetGroupOffsets { shard_id, key } => {
             encode(&crate::lag::read_group_offsets(node, shard_id, key).await)
         }
-        ShardRequest::GetHoldings { shard_id } => encode(&get_holdings(node, shard_id).await),
+        ShardRequest::GetHoldings { shard_id, fork_id } => {
+            encode(&get_holdings(node, shard_id, fork_id).await)
+        }
         ShardRequest::ListGroupOffsets { shard_id, namespace, topic_ids, patterns } => encode(
             &crate::branches::list_committed_offsets(
                 node, shard_id, namespace, topic_ids, patterns,
@@ -115,7 +117,11 @@ async fn describe_segment(node: &Node, segment_id: SegmentId) -> Result<Option<S
     result.map(Some).map_err(|error| node.report_segment_error(segment_id, error))
 }
 
-async fn get_holdings(node: &Node, shard_id: ShardId) -> Result<ShardHoldings> {
+async fn get_holdings(
+    node: &Node,
+    shard_id: ShardId,
+    fork_id: Option<TopicId>,
+) -> Result<ShardHoldings> {
     let (mut tail_bytes, mut held_logs, mut next_id) = (Vec::new(), Vec::new(), Some(0));
     while let Some(first_id) = next_id {
         let map = node.map.load_full();
@@ -126,8 +132,13 @@ async fn get_holdings(node: &Node, shard_id: ShardId) -> Result<ShardHoldings> {
                     return (tail_bytes, held_logs, Some(owner_id));
                 }
                 let logs = machine.shard.get_logs(owner_id);
+                let is_live_fork = !is_dropped && map.get_topic_by_id(owner_id).is_none();
+                if is_live_fork && fork_id.is_some_and(|id| id != owner_id) {
+                    log_count += 1;
+                    continue;
+                }
                 log_count += logs.len();
-                if !is_dropped && map.get_topic_by_id(owner_id).is_none() {
+                if is_live_fork {
                     tail_bytes
                         .push((owner_id, logs.iter().map(|(_, log)| log.count_bytes()).sum()));
                     continue;

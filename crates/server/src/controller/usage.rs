@@ -1,0 +1,131 @@
+//! Measures the disk that forks hold. Measuring all forks takes time in proportion to their
+//! partitions, so one fork is measured by itself, and a large cluster reuses its last measurement.
+
+use std::sync::Arc;
+
+use forklog_api::ForkUsage;
+use forklog_core::catalog::{Catalog, ForkBytes, ForkScope, ShardHoldings, measure_forks};
+use forklog_core::fork::ForkDescriptor;
+use forklog_core::{ShardId, TopicId};
+use forklog_env::Pool;
+use futures::{StreamExt, TryStreamExt};
+use tokio::sync::Mutex;
+use tokio::time::Instant;
+
+use super::Controller;
+use crate::error::Result;
+use crate::node::{Node, TrafficClass};
+use crate::shards::ShardRequest;
+
+const MAX_LISTED_FORK_COUNT: usize = 10_000;
+const CONCURRENT_HOLDING_QUERIES: usize = 16;
+/// With fewer forks, every request measures anew.
+const MIN_REUSED_FORK_COUNT: usize = 1000;
+/// A measurement is reused for this many times as long as it took.
+const REUSE_FACTOR: u32 = 20;
+
+type Forks = Vec<Arc<ForkDescriptor>>;
+
+/// Sorted by fork ID.
+type Measurement = Arc<[(TopicId, ForkBytes)]>;
+
+/// The last measurement, and until when it is reused. Only the fork pool takes the lock.
+#[derive(Default)]
+pub(super) struct UsageCache(Mutex<Option<(Measurement, Instant)>>);
+
+fn find_bytes(measurement: &Measurement, fork_id: TopicId) -> ForkBytes {
+    let index = measurement.binary_search_by_key(&fork_id, |(id, _)| *id);
+    index.map_or_else(|_| ForkBytes::default(), |index| measurement[index].1)
+}
+
+async fn fetch_holdings(
+    node: &Arc<Node>,
+    shard_ids: Vec<ShardId>,
+    fork_id: Option<TopicId>,
+) -> Result<Vec<ShardHoldings>> {
+    let get_holdings = |shard_id| {
+        let request = ShardRequest::GetHoldings { shard_id, fork_id };
+        node.call_shard_leader(TrafficClass::Fork, shard_id, request)
+    };
+    let holdings = futures::stream::iter(shard_ids).map(get_holdings);
+    holdings.buffered(CONCURRENT_HOLDING_QUERIES).try_collect().await
+}
+
+async fn measure_all(node: &Arc<Node>, cache: &UsageCache, forks: &Forks) -> Result<Measurement> {
+    let mut cached = cache.0.lock().await;
+    if let Some((measurement, expiry_time)) = &*cached
+        && forks.len() >= MIN_REUSED_FORK_COUNT
+        && Instant::now() < *expiry_time
+    {
+        return Ok(measurement.clone());
+    }
+    let (start_time, shard_count) = (Instant::now(), node.map.load().topology.active_shard_count);
+    let holdings = fetch_holdings(node, (0..shard_count).collect(), None).await?;
+    let mut usages: Vec<_> =
+        forks.iter().map(|f| f.id).zip(measure_forks(forks, holdings)).collect();
+    usages.sort_unstable_by_key(|(fork_id, _)| *fork_id);
+    let measurement = Measurement::from(usages);
+    *cached = (forks.len() >= MIN_REUSED_FORK_COUNT)
+        .then(|| (measurement.clone(), Instant::now() + start_time.elapsed() * REUSE_FACTOR));
+    Ok(measurement)
+}
+
+/// Only the exclusive bytes of a fork with pinned history depend on all other forks.
+async fn measure_one(
+    node: &Arc<Node>,
+    cache: &UsageCache,
+    forks: &Forks,
+    fork: &Arc<ForkDescriptor>,
+) -> Result<ForkBytes> {
+    let holdings =
+        fetch_holdings(node, fork.placement.iter_shard_ids().collect(), Some(fork.id)).await?;
+    let may_inherit_tails = |other: &&Arc<ForkDescriptor>| {
+        other.depth > fork.depth
+            && other.id > fork.id
+            && other.placement.root_id == fork.placement.root_id
+    };
+    let family: Forks =
+        [fork].into_iter().chain(forks.iter().filter(may_inherit_tails)).cloned().collect();
+    let mut bytes = measure_forks(&family, holdings)[0];
+    if bytes.pinned_bytes > 0 {
+        let overall = find_bytes(&measure_all(node, cache, forks).await?, fork.id);
+        bytes.exclusive_bytes = bytes.exclusive_bytes.min(overall.exclusive_bytes);
+    }
+    Ok(bytes)
+}
+
+/// Returns the usage of the fork, or of the `limit` largest, within `scope`.
+pub(super) async fn list_usage(
+    node: &Arc<Node>,
+    controller: &Controller,
+    scope: ForkScope,
+    fork_id: Option<TopicId>,
+    limit: u32,
+) -> Result<Vec<ForkUsage>> {
+    let forks = controller.read_confirmed(node, Catalog::take_snapshot).await?.forks;
+    let (task_node, cache) = (node.clone(), controller.usage.clone());
+    // The requests of a peer connection share one task, which a measurement would hold up.
+    let task = async move {
+        let mut selected = forks
+            .iter()
+            .filter(|fork| fork_id.is_none_or(|id| id == fork.id) && scope.contains_fork(fork));
+        let mut usages: Vec<_> = if fork_id.is_none() {
+            let measurement = measure_all(&task_node, &cache, &forks).await?;
+            selected.map(|fork| (fork, find_bytes(&measurement, fork.id))).collect()
+        } else if let Some(fork) = selected.next() {
+            vec![(fork, measure_one(&task_node, &cache, &forks, fork).await?)]
+        } else {
+            Vec::new()
+        };
+        usages.sort_by_key(|(_, bytes)| {
+            std::cmp::Reverse((bytes.exclusive_bytes, bytes.pinned_bytes + bytes.tail_bytes))
+        });
+        usages.truncate((limit as usize).min(MAX_LISTED_FORK_COUNT));
+        let to_usage = |(fork, bytes): (&Arc<ForkDescriptor>, ForkBytes)| {
+            let ForkBytes { pinned_bytes, exclusive_bytes, tail_bytes } = bytes;
+            ForkUsage { name: fork.name.clone(), pinned_bytes, exclusive_bytes, tail_bytes }
+        };
+        Ok(usages.into_iter().map(to_usage).collect())
+    };
+    node.environment.spawn_with_handle(Pool::Fork, task).await
+}
