@@ -102,3 +102,32 @@ def test_openapi_document_is_complete(api: HttpClient) -> None:
     assert set(document["paths"]["/v1/topics/{name}/partitions/{index}/records"]) == {"get", "post"}
     references = set(re.findall(r"#/components/schemas/(\w+)", json.dumps(document)))
     assert references == set(document["components"]["schemas"])
+
+
+def test_promotion(confluent: ConfluentClient, api: HttpClient, name: str, fork: str) -> None:
+    confluent.create_topic(name, 1, {"fork.promote.enable": "true"})
+    api.create_fork(fork, name)
+    api.append_records(fork, [{"key": "route", "value": "south"}])
+    api.append_records(name, [{"key": "route", "value": "north"}])
+    path = f"/v1/forks/{fork}/promote"
+    response = api.send_request("POST", path)
+    assert (response.status, response.parse_json()["conflict_count"]) == (409, 1)
+    assert api.fetch_json("POST", path, {"check": "none", "dry_run": True})["status"] == "ready"
+    for _ in range(2):
+        assert api.fetch_json("POST", path, {"check": "none"})["status"] == "promoted"
+    assert api.read_values(name) == ["north", "south"]
+
+
+def test_branch(api: HttpClient, topic: str, fork: str) -> None:
+    api.append_values(topic, ["shared"])
+    branch = api.fetch_json("POST", "/v1/branches", {"name": fork, "topics": [topic]})
+    assert "bootstrap.servers" in branch["kafka_config"]
+    inside = HttpClient(api.address, {"Authorization": f"Bearer {branch['token']}"})
+    inside.append_values(topic, ["what-if"])
+    assert inside.read_values(topic) == api.read_values(f"{fork}:{topic}") == ["shared", "what-if"]
+    assert api.read_values(topic) == ["shared"]
+    assert fork in [entry["name"] for entry in api.fetch_json("GET", "/v1/branches")["branches"]]
+    api.fetch_json("POST", f"/v1/branches/{fork}/renew", {"lease_ms": 60_000})
+    assert api.fetch_json("GET", f"/v1/branches/{fork}")["lease_ms"] == 60_000
+    api.fetch_json("DELETE", f"/v1/branches/{fork}")
+    assert api.send_request("GET", f"/v1/branches/{fork}").get_error() == (404, "not_found")

@@ -12,10 +12,12 @@ import pytest
 from support.clients import CODECS, ConfluentClient
 from support.cluster import Cluster, run_cluster
 from support.http import HttpClient, get_records_path
-from support.waiting import TIMEOUT_S
+from support.waiting import TIMEOUT_S, wait_until
 
 TOPIC = "shipments"
 PARTITION_COUNT = 5
+# The write cache then holds less than half of the events.
+SETTINGS = ["segment_size_kb=64"]
 KEYS = [f"shipment-{index}".encode() for index in range(2000)] + [b"\xff\x00 +&=", b"", None]
 BASE_TIME_MS = 1_700_000_000_000
 
@@ -31,7 +33,7 @@ class Event:
 
 @pytest.fixture(scope="module")
 def cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Cluster]:
-    with run_cluster(tmp_path_factory.mktemp("search"), ["segment_size_kb=256"]) as cluster:
+    with run_cluster(tmp_path_factory.mktemp("search"), SETTINGS) as cluster:
         yield cluster
 
 
@@ -122,3 +124,26 @@ def test_refuses_the_cursor_of_another_fork(
     for text in (cursor, "garbage"):
         response = api.send_request("GET", f"/v1/topics/{fork}/search", cursor=text)
         assert response.get_error() == (400, "invalid_argument")
+
+
+def test_searches_the_renumbered_segments_of_a_continuous_fork(
+    api: HttpClient, topic: str, fork: str
+) -> None:
+    api.create_fork(fork, topic, mode="continuous")
+    names = [topic, fork] * 4
+    for name in names:
+        padding = [{"key": "other", "value": "x" * 1000}] * 499
+        api.append_records(name, padding[:300])
+        api.append_records(name, [{"key": "route", "value": name}, *padding[300:]])
+    expected = [(500 * index + 300, name) for index, name in enumerate(names)]
+
+    def is_read_from_segments() -> bool:
+        """Appends until the records have left the write cache, so that blocks are skipped."""
+        pages = api.search_pages(fork, key="route")
+        records = [record for page in pages for record in page["records"]]
+        assert [(record["offset"], record["value"]) for record in records] == expected
+        api.append_records(topic, padding * 8)
+        page = api.fetch_json("GET", get_records_path(fork), key="absent", end_offset=4000)
+        return page["next_offset"] == 4000 and page["scanned_bytes"] < 1_000_000
+
+    wait_until(is_read_from_segments, "a search that skips blocks")

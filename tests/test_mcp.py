@@ -142,3 +142,19 @@ async def test_errors_tell_the_model_what_to_do(agent: Agent, topic: str) -> Non
     assert "0 to 0" in await agent.get_error_text("read_records", name=topic, partition=0, offset=9)
     assert "`keys`" in await agent.get_error_text("search_records", name=topic, keys="a")
     assert "-2h" in await agent.get_error_text("search_records", name=topic, since="noon")
+
+
+async def test_branches_and_promotes(agent: Agent, api: HttpClient, topic: str, fork: str) -> None:
+    branch = await agent.call_tool("create_branch", name=fork, topics=[topic])
+    assert "bootstrap.servers" in branch["kafka_config"]
+    append = {"records": [{"key": "k", "value": "v"}], "idempotency_key": "1"}
+    await agent.call_tool("append_records", name=f"{fork}:{topic}", **append)
+    await agent.call_tool("drop_branch", name=fork)
+
+    agent_api = HttpClient(api.address, {"X-Client-Id": "agent-mcp"})
+    agent_api.create_fork(f"{fork}-plan", topic, configs={"fork.promote.enable": "true"})
+    await agent.call_tool("create_fork", name=f"{fork}-step", parent=f"{fork}-plan")
+    await agent.call_tool("append_records", name=f"{fork}-step", **append)
+    assert (await agent.call_tool("promote_fork", name=f"{fork}-step"))["status"] == "promoted"
+    assert "forbidden" in await agent.get_error_text("promote_fork", name=f"{fork}-plan")
+    assert (api.read_values(f"{fork}-plan"), api.read_values(topic)) == (["v"], [])

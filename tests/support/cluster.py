@@ -12,6 +12,7 @@ import subprocess
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
 from pathlib import Path
+from typing import Any
 
 from support.waiting import TIMEOUT_S, wait_until
 
@@ -55,11 +56,25 @@ class Cluster:
         self.directory = directory
         description = json.loads((directory / "cluster.json").read_text())
         self.bootstrap_servers: str = description["bootstrap_servers"]
+        self.ca_file: str | None = description.get("ca_file")
+        self.admin_token_file: str | None = description.get("admin_token_file")
         fields = ("node_id", "pid", "kafka_address", "http_address", "data_dir", "command")
         self.nodes: dict[int, Node] = {
             node["node_id"]: Node(*(node[field] for field in fields))
             for node in description["nodes"]
         }
+
+    def run_command(self, *arguments: str, token: str | None = None) -> Any:
+        """Returns the JSON of a `forklog` command, sent with `token` or as an administrator."""
+        variables = {
+            "FORKLOG_BOOTSTRAP_SERVER": self.bootstrap_servers,
+            "FORKLOG_CA_FILE": self.ca_file,
+            "FORKLOG_TOKEN_FILE": self.admin_token_file,
+            "FORKLOG_TOKEN": token,
+        }
+        environment = {name: value for name, value in variables.items() if value}
+        command = [str(get_binary()), *arguments, "--json"]
+        return json.loads(subprocess.check_output(command, env=environment))
 
     def kill_nodes(self, node_ids: Iterable[int], signal_number: int = signal.SIGKILL) -> None:
         """Sends the signal to the nodes, and waits until they have exited."""
@@ -85,6 +100,13 @@ class Cluster:
                 node.process.wait()
 
 
+def get_binary() -> Path:
+    binary = Path(os.environ.get("FORKLOG_BINARY", DEFAULT_BINARY)).resolve()
+    if not binary.exists():
+        raise FileNotFoundError(f"{binary} is missing: run `cargo build --release`")
+    return binary
+
+
 def start_process(command: list[str], log_path: Path) -> subprocess.Popen[bytes]:
     # FORKLOG_* variables would override the nodes' settings.
     variables = {key: value for key, value in os.environ.items() if not key.startswith("FORKLOG_")}
@@ -105,15 +127,16 @@ def find_free_base_port() -> int:
 
 
 @contextlib.contextmanager
-def run_cluster(directory: Path, settings: Iterable[str] = ()) -> Iterator[Cluster]:
+def run_cluster(
+    directory: Path, settings: Iterable[str] = (), is_secure: bool = False
+) -> Iterator[Cluster]:
     """Runs a cluster in `directory`. Afterwards it deletes the nodes' data and keeps their logs."""
-    binary = Path(os.environ.get("FORKLOG_BINARY", DEFAULT_BINARY)).resolve()
-    if not binary.exists():
-        raise FileNotFoundError(f"{binary} is missing: run `cargo build --release`")
+    binary = get_binary()
     log_path = directory / "dev.log"
     data_directory = directory / "cluster"
     command = [str(binary), "dev", "--nodes", str(NODE_COUNT), "--data-dir", str(data_directory)]
     command += [f"--set={setting}" for setting in settings]
+    command += ["--secure"] if is_secure else []
     process = start_process([*command, "--base-port", str(find_free_base_port())], log_path)
 
     def is_ready() -> bool:

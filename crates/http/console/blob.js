@@ -22,7 +22,9 @@ function formatHexDump(bytes) {
   for (let start = 0; start < bytes.length; start += BYTES_PER_LINE) {
     const line = bytes.subarray(start, start + BYTES_PER_LINE);
     const text = String.fromCharCode(...line).replace(/[^ -~]/g, ".");
-    lines.push(`${start.toString(16).padStart(6, "0")}  ${formatHex(line).padEnd(3 * BYTES_PER_LINE)} ${text}`);
+    lines.push(
+      `${start.toString(16).padStart(6, "0")}  ${formatHex(line).padEnd(3 * BYTES_PER_LINE)} ${text}`,
+    );
   }
   return lines.join("\n");
 }

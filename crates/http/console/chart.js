@@ -48,7 +48,12 @@ export class ChartGroup {
     });
     this.#charts.push(chart);
     const heading = html("div", {}, html("h2", {}, title), html("p.muted", {}, note));
-    return html("section.card.chart", {}, html("div.heading", {}, heading, chart.legend), chart.plot);
+    return html(
+      "section.card.chart",
+      {},
+      html("div.heading", {}, heading, chart.legend),
+      chart.plot,
+    );
   }
 
   setSamples(samples) {
@@ -80,11 +85,18 @@ export class ChartGroup {
     const drawRow = (_, index) => {
       const y = getY(index * step);
       const label = { x: MARGIN.left - 8, y: y + 4, "text-anchor": "end" };
-      return [svg("path", { class: "grid", d: `M${MARGIN.left},${y}H${right}` }), svg("text", label, format(index * step))];
+      return [
+        svg("path", { class: "grid", d: `M${MARGIN.left},${y}H${right}` }),
+        svg("text", label, format(index * step)),
+      ];
     };
     const drawTime = (anchor, index) => {
       const timeMs = endMs - (spanMs * index) / 2;
-      return svg("text", { x: getX(timeMs), y: HEIGHT - 4, "text-anchor": anchor }, formatClockTime(timeMs));
+      return svg(
+        "text",
+        { x: getX(timeMs), y: HEIGHT - 4, "text-anchor": anchor },
+        formatClockTime(timeMs),
+      );
     };
     const getDistance = (sample) => Math.abs(sample.time_ms - (this.#cursorTimeMs ?? endMs));
     const current = samples.reduce((a, b) => (getDistance(b) < getDistance(a) ? b : a));

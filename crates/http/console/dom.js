@@ -38,7 +38,11 @@ export function createTable(headings, rows) {
   const getTag = (tag, index) => (headings[index].endsWith(">") ? `${tag}.number` : tag);
   const createHeading = (text, index) => html(getTag("th", index), {}, text.replace(/>$/, ""));
   const createRow = (cells) =>
-    html("tr", {}, cells.map((cell, index) => html(getTag("td", index), {}, cell)));
+    html(
+      "tr",
+      {},
+      cells.map((cell, index) => html(getTag("td", index), {}, cell)),
+    );
   const head = html("thead", {}, html("tr", {}, headings.map(createHeading)));
   return html("table", {}, head, html("tbody", {}, rows.map(createRow)));
 }
@@ -76,7 +80,14 @@ export function showDialog(title, content, button, submit) {
   };
   const cancel = html("button", { type: "button", onclick: () => dialog.close() }, "Cancel");
   const actions = html("div.actions", {}, cancel, button);
-  const form = html("form", { onsubmit: handleSubmit }, html("h2", {}, title), content, notice, actions);
+  const form = html(
+    "form",
+    { onsubmit: handleSubmit },
+    html("h2", {}, title),
+    content,
+    notice,
+    actions,
+  );
   const dialog = html("dialog", { "aria-label": title, onclose: () => dialog.remove() }, form);
   document.body.append(dialog);
   dialog.showModal();

@@ -9,7 +9,10 @@ import { showPromotionDialog } from "./promotion.js";
 const DIFF_QUERY = { partition_limit: 10, record_limit: 4, max_value_bytes: 200 };
 
 function createFacts(fork) {
-  const lease = fork.expires_at_ms === null ? "No expiry" : `${formatDuration(fork.lease_ms)}; ends in ${formatDuration(fork.expires_at_ms - Date.now())} without use`;
+  const lease =
+    fork.expires_at_ms === null
+      ? "No expiry"
+      : `${formatDuration(fork.lease_ms)}; ends in ${formatDuration(fork.expires_at_ms - Date.now())} without use`;
   const facts = {
     Parent: `${fork.parent_name} (${fork.mode})`,
     Owner: fork.owner,
@@ -20,27 +23,65 @@ function createFacts(fork) {
     "Drop frees": formatBytes(fork.exclusive_bytes),
   };
   return [
-    html("dl", {}, Object.entries(facts).map(([term, text]) => [html("dt", {}, term), html("dd.text", {}, text)])),
+    html(
+      "dl",
+      {},
+      Object.entries(facts).map(([term, text]) => [
+        html("dt", {}, term),
+        html("dd.text", {}, text),
+      ]),
+    ),
     fork.throttle.reasons.map((reason) => html("div.notice.warning", {}, `Throttled: ${reason}`)),
   ];
 }
 
 function createDiffLines(side, color, sign) {
-  const createLine = ({ key, value }) => html(`div.change.${color}`, {}, sign, createPreview(key), createPreview(value));
+  const createLine = ({ key, value }) =>
+    html(`div.change.${color}`, {}, sign, createPreview(key), createPreview(value));
   const remainingCount = side.record_count - side.records.length;
-  return [side.records.map(createLine), remainingCount > 0 && html(`div.change.${color}`, {}, sign, html("span.muted", {}, `${formatCount(remainingCount)} more`))];
+  return [
+    side.records.map(createLine),
+    remainingCount > 0 &&
+      html(
+        `div.change.${color}`,
+        {},
+        sign,
+        html("span.muted", {}, `${formatCount(remainingCount)} more`),
+      ),
+  ];
 }
 
 function createDiff(diff) {
   const createHunk = ({ partition, fork_offset: offset, fork, parent }) => {
-    const href = createViewUrl("records", { name: diff.name, partition, offset: Math.max(offset, 0) });
-    const heading = html("a", { href }, `Partition ${partition}, from offset ${formatCount(offset)}`);
-    return html("div.hunk", {}, heading, createDiffLines(fork, "fork", "+"), parent && createDiffLines(parent, "production", "−"));
+    const href = createViewUrl("records", {
+      name: diff.name,
+      partition,
+      offset: Math.max(offset, 0),
+    });
+    const heading = html(
+      "a",
+      { href },
+      `Partition ${partition}, from offset ${formatCount(offset)}`,
+    );
+    return html(
+      "div.hunk",
+      {},
+      heading,
+      createDiffLines(fork, "fork", "+"),
+      parent && createDiffLines(parent, "production", "−"),
+    );
   };
-  const parentText = diff.is_parent_readable ? `${formatCount(diff.parent_record_count)} in the parent since` : "Parent dropped or not readable";
+  const parentText = diff.is_parent_readable
+    ? `${formatCount(diff.parent_record_count)} in the parent since`
+    : "Parent dropped or not readable";
   const hiddenCount = diff.changed_partition_count - diff.partitions.length;
   return [
-    html("div.legend", {}, html("span", {}, html("i.dot.fork"), formatQuantity(diff.fork_record_count, "own record")), html("span", {}, html("i.dot.production"), parentText)),
+    html(
+      "div.legend",
+      {},
+      html("span", {}, html("i.dot.fork"), formatQuantity(diff.fork_record_count, "own record")),
+      html("span", {}, html("i.dot.production"), parentText),
+    ),
     diff.partitions.map(createHunk),
     hiddenCount > 0 && html("p.muted", {}, `And ${formatQuantity(hiddenCount, "more partition")}.`),
   ];
@@ -51,9 +92,17 @@ export function showForkDetails(container, name, signal, actions) {
   const [facts, diff] = [html("div.stack"), html("div.stack")];
   const fillWith = (element, promise) =>
     promise.catch(createErrorNotice).then((content) => setChildren(element, content));
-  const renewFork = () => fillWith(facts, callApi(["forks", name, "renew"], { method: "POST" }).then(() => actions.reload(name)));
+  const renewFork = () =>
+    fillWith(
+      facts,
+      callApi(["forks", name, "renew"], { method: "POST" }).then(() => actions.reload(name)),
+    );
   const confirmDrop = () => {
-    const text = html("p", {}, "Its own records are deleted for good. Its parent and its children stay whole.");
+    const text = html(
+      "p",
+      {},
+      "Its own records are deleted for good. Its parent and its children stay whole.",
+    );
     showDialog(`Drop ${name}?`, text, html("button.danger", {}, "Drop fork"), async () => {
       await callApi(["forks", name], { method: "DELETE" });
       actions.reload(null);
@@ -61,14 +110,23 @@ export function showForkDetails(container, name, signal, actions) {
   };
   setChildren(
     container,
-    html("div.heading", {}, html("h2.text", {}, name), html("button.close", { onclick: actions.close, "aria-label": "Close" }, "×")),
+    html(
+      "div.heading",
+      {},
+      html("h2.text", {}, name),
+      html("button.close", { onclick: actions.close, "aria-label": "Close" }, "×"),
+    ),
     html(
       "div.actions",
       {},
       html("a.button", { href: createViewUrl("records", { name }) }, "Browse"),
       html("button", { onclick: actions.createChild }, "Fork"),
       html("button", { onclick: renewFork }, "Renew"),
-      html("button", { onclick: () => showPromotionDialog(name, () => actions.reload(name)) }, "Promote"),
+      html(
+        "button",
+        { onclick: () => showPromotionDialog(name, () => actions.reload(name)) },
+        "Promote",
+      ),
       html("button.danger", { onclick: confirmDrop }, "Drop"),
     ),
     facts,

@@ -4,7 +4,8 @@ export const SORT_ORDERS = {
   Name: () => 0,
   Newest: (a, b) => b.id - a.id,
   "Most pinned": (a, b) => (b.usage?.pinned_bytes ?? 0) - (a.usage?.pinned_bytes ?? 0),
-  "Expiring first": (a, b) => (a.expires_at_ms ?? Number.MAX_VALUE) - (b.expires_at_ms ?? Number.MAX_VALUE),
+  "Expiring first": (a, b) =>
+    (a.expires_at_ms ?? Number.MAX_VALUE) - (b.expires_at_ms ?? Number.MAX_VALUE),
 };
 
 /** The matches, and their ancestors. */
@@ -24,14 +25,20 @@ function selectForks(forksById, isMatch) {
 export function listRows(forks, { filterText, sortOrder, collapsedKeys }) {
   const forksById = new Map(forks.map((fork) => [fork.id, fork]));
   const text = filterText.trim().toLowerCase();
-  const isMatch = (fork) => `${fork.name}\n${fork.owner}\n${fork.root_topic}`.toLowerCase().includes(text);
+  const isMatch = (fork) =>
+    `${fork.name}\n${fork.owner}\n${fork.root_topic}`.toLowerCase().includes(text);
   const selected = text ? selectForks(forksById, isMatch) : null;
   const shown = forks.filter((fork) => selected?.has(fork) ?? true).sort(SORT_ORDERS[sortOrder]);
-  const children = Map.groupBy(shown, (fork) => (forksById.has(fork.parent_id) ? fork.parent_id : fork.root_topic));
+  const children = Map.groupBy(shown, (fork) =>
+    forksById.has(fork.parent_id) ? fork.parent_id : fork.root_topic,
+  );
   const topics = Map.groupBy(shown, (fork) => fork.root_topic);
 
   const rows = [];
-  const pending = [...topics.keys()].sort().reverse().map((key) => ({ key, level: 0 }));
+  const pending = [...topics.keys()]
+    .sort()
+    .reverse()
+    .map((key) => ({ key, level: 0 }));
   while (pending.length) {
     const row = pending.pop();
     const childForks = children.get(row.key) ?? [];
@@ -39,7 +46,8 @@ export function listRows(forks, { filterText, sortOrder, collapsedKeys }) {
     row.isExpanded = !collapsedKeys.has(row.key);
     rows.push(row);
     if (!row.isExpanded) continue;
-    for (const fork of childForks.toReversed()) pending.push({ key: fork.id, fork, level: row.level + 1 });
+    for (const fork of childForks.toReversed())
+      pending.push({ key: fork.id, fork, level: row.level + 1 });
   }
   return rows;
 }

@@ -1,7 +1,15 @@
 // The fork tree. Only the rows in sight exist as elements.
 
 import { callApi } from "./api.js";
-import { createErrorNotice, createField, createMeter, createViewUrl, html, setChildren, showDialog } from "./dom.js";
+import {
+  createErrorNotice,
+  createField,
+  createMeter,
+  createViewUrl,
+  html,
+  setChildren,
+  showDialog,
+} from "./dom.js";
 import { showForkDetails } from "./fork_details.js";
 import { SORT_ORDERS, listRows } from "./fork_tree.js";
 import { formatBytes, formatCount, formatDuration, formatQuantity } from "./format.js";
@@ -28,9 +36,19 @@ function createForkCells({ fork, level }) {
     fork.mode === "continuous" && html("span.badge.production", {}, "continuous"),
     level === 1 && fork.depth > 1 && html("span.badge", {}, `of ${fork.parent_name}`),
   ];
-  const partitions = inheritedCount === partitionCount ? "All" : `${formatCount(inheritedCount)} of ${formatCount(partitionCount)}`;
+  const partitions =
+    inheritedCount === partitionCount
+      ? "All"
+      : `${formatCount(inheritedCount)} of ${formatCount(partitionCount)}`;
   const owner = html("span.text", { title: fork.owner }, fork.owner);
-  return [name, owner, partitions, createLease(fork), formatUsage("pinned_bytes"), formatUsage("tail_bytes")];
+  return [
+    name,
+    owner,
+    partitions,
+    createLease(fork),
+    formatUsage("pinned_bytes"),
+    formatUsage("tail_bytes"),
+  ];
 }
 
 class ForkView {
@@ -47,8 +65,17 @@ class ForkView {
 
   constructor(main, { name }, signal) {
     this.signal = signal;
-    const header = html("div.row.header", { role: "row" }, COLUMNS.map((text) => html("span", { role: "columnheader" }, text)));
-    const attributes = { role: "treegrid", tabindex: 0, "aria-label": "Forks", onkeydown: (event) => this.handleKey(event) };
+    const header = html(
+      "div.row.header",
+      { role: "row" },
+      COLUMNS.map((text) => html("span", { role: "columnheader" }, text)),
+    );
+    const attributes = {
+      role: "treegrid",
+      tabindex: 0,
+      "aria-label": "Forks",
+      onkeydown: (event) => this.handleKey(event),
+    };
     const tree = html("section.card.tree", attributes, header, this.viewport);
     setChildren(main, this.createToolbar(), this.notice, html("div.split", {}, tree, this.details));
     addEventListener("resize", () => this.drawRows(), { signal });
@@ -62,7 +89,11 @@ class ForkView {
       this.viewport.scrollTop = 0;
       this.updateRows();
     };
-    const filter = { type: "search", placeholder: "Filter by name, owner or topic", "aria-label": "Filter" };
+    const filter = {
+      type: "search",
+      placeholder: "Filter by name, owner or topic",
+      "aria-label": "Filter",
+    };
     const orders = Object.keys(SORT_ORDERS).map((order) => html("option", {}, order));
     return html(
       "div.title",
@@ -112,8 +143,12 @@ class ForkView {
     const { scrollTop, clientHeight } = this.viewport;
     const firstIndex = Math.max(Math.floor(scrollTop / ROW_HEIGHT) - SPARE_ROW_COUNT, 0);
     const endIndex = Math.ceil((scrollTop + clientHeight) / ROW_HEIGHT) + SPARE_ROW_COUNT;
-    const rows = this.rows.slice(firstIndex, endIndex).map((row, index) => this.createRow(row, firstIndex + index));
-    const emptyText = this.forks.length ? "No fork matches the filter." : "No forks yet. A new fork takes milliseconds and copies nothing.";
+    const rows = this.rows
+      .slice(firstIndex, endIndex)
+      .map((row, index) => this.createRow(row, firstIndex + index));
+    const emptyText = this.forks.length
+      ? "No fork matches the filter."
+      : "No forks yet. A new fork takes milliseconds and copies nothing.";
     setChildren(this.rowList, this.rows.length ? rows : html("p.empty", {}, emptyText));
   }
 
@@ -124,9 +159,13 @@ class ForkView {
       if (!this.options.collapsedKeys.delete(key)) this.options.collapsedKeys.add(key);
       this.updateRows();
     };
-    const [name, ...cells] = fork ? createForkCells(row) : [[html("b", {}, key), html("span.badge", {}, formatQuantity(count, "fork"))]];
+    const [name, ...cells] = fork
+      ? createForkCells(row)
+      : [[html("b", {}, key), html("span.badge", {}, formatQuantity(count, "fork"))]];
     const label = isExpanded ? "Collapse" : "Expand";
-    const toggle = count ? html("button.toggle", { onclick: toggleRow, "aria-label": label }) : html("span.leaf");
+    const toggle = count
+      ? html("button.toggle", { onclick: toggleRow, "aria-label": label })
+      : html("span.leaf");
     const style = { paddingLeft: `${18 * Math.min(level, MAX_INDENT_LEVEL)}px` };
     const attributes = {
       role: "row",
@@ -136,8 +175,19 @@ class ForkView {
       style: { top: `${index * ROW_HEIGHT}px` },
       onclick: fork ? () => this.selectFork(fork.name) : toggleRow,
     };
-    const nameCell = html("span", { role: "gridcell", style }, toggle, html(`i.dot.${fork ? "fork" : "production"}`), name);
-    return html("div.row", attributes, nameCell, cells.map((cell) => html("span", { role: "gridcell" }, cell)));
+    const nameCell = html(
+      "span",
+      { role: "gridcell", style },
+      toggle,
+      html(`i.dot.${fork ? "fork" : "production"}`),
+      name,
+    );
+    return html(
+      "div.row",
+      attributes,
+      nameCell,
+      cells.map((cell) => html("span", { role: "gridcell" }, cell)),
+    );
   }
 
   handleKey(event) {
@@ -148,7 +198,10 @@ class ForkView {
     while (this.rows[index] && !this.rows[index].fork) index += step;
     if (!this.rows[index]) return;
     const { scrollTop, clientHeight } = this.viewport;
-    this.viewport.scrollTop = Math.min(Math.max(scrollTop, (index + 1) * ROW_HEIGHT - clientHeight), index * ROW_HEIGHT);
+    this.viewport.scrollTop = Math.min(
+      Math.max(scrollTop, (index + 1) * ROW_HEIGHT - clientHeight),
+      index * ROW_HEIGHT,
+    );
     this.selectFork(this.rows[index].fork.name);
   }
 
@@ -161,11 +214,16 @@ class ForkView {
     history.replaceState(null, "", createViewUrl("forks", { name }));
     this.drawRows();
     if (!name) return;
-    showForkDetails(this.details, name, AbortSignal.any([this.signal, this.detailsController.signal]), {
-      close: () => this.selectFork(null),
-      createChild: () => this.showCreationDialog(name),
-      reload: (selectedName) => this.reloadForks(selectedName),
-    });
+    showForkDetails(
+      this.details,
+      name,
+      AbortSignal.any([this.signal, this.detailsController.signal]),
+      {
+        close: () => this.selectFork(null),
+        createChild: () => this.showCreationDialog(name),
+        reload: (selectedName) => this.reloadForks(selectedName),
+      },
+    );
   }
 
   reloadForks(selectedName) {
@@ -179,7 +237,17 @@ class ForkView {
       createField("Parent topic or fork", "parent", { required: "", value: parent }),
       createField("Fork point", "timestamp", { placeholder: "Now, or such as -2h" }),
       createField("Partitions", "partitions", { placeholder: "All, or such as 0-9,42" }),
-      html("label", {}, html("span", {}, "Mode"), html("select", { name: "mode" }, html("option", {}, "severed"), html("option", {}, "continuous"))),
+      html(
+        "label",
+        {},
+        html("span", {}, "Mode"),
+        html(
+          "select",
+          { name: "mode" },
+          html("option", {}, "severed"),
+          html("option", {}, "continuous"),
+        ),
+      ),
     ];
     showDialog("New fork", fields, html("button.primary", {}, "Create"), async (values) => {
       const body = Object.fromEntries(Object.entries(values).filter(([, value]) => value));

@@ -45,7 +45,13 @@ function createHeading(status) {
   const tone = HEALTH_TONES[status.health];
   const health = html(`span.badge.health.${tone}`, {}, html("i.dot"), status.health);
   return [
-    html("div.title", {}, html("h1", {}, status.cluster_id), health, html("span.muted", {}, facts.join(" · "))),
+    html(
+      "div.title",
+      {},
+      html("h1", {}, status.cluster_id),
+      health,
+      html("span.muted", {}, facts.join(" · ")),
+    ),
     status.problems.map((problem) => html(`div.notice.${tone}`, {}, problem)),
   ];
 }
@@ -58,13 +64,39 @@ function createTiles(status, samples) {
   const latency = last?.production_append_p99_us;
   const tiles = [
     ["production", "Append p99", latency ? formatLatency(latency) : "–", "Synced on a majority"],
-    ["production", "Ingest", formatLast("production_appended_bytes"), `${formatLast("production_fetched_bytes")} delivered`],
-    ["fork", "Live forks", formatCount(status.fork_count), `${formatCount(createdCount)} created in the last minute`],
-    ["fork", "Replay", formatLast("fork_fetched_bytes"), `${formatLast("fork_appended_bytes")} appended`],
-    ["fork", "Held by forks", sumNodes("fork_held_bytes"), `of ${sumNodes("disk_used_bytes")} on disk`],
+    [
+      "production",
+      "Ingest",
+      formatLast("production_appended_bytes"),
+      `${formatLast("production_fetched_bytes")} delivered`,
+    ],
+    [
+      "fork",
+      "Live forks",
+      formatCount(status.fork_count),
+      `${formatCount(createdCount)} created in the last minute`,
+    ],
+    [
+      "fork",
+      "Replay",
+      formatLast("fork_fetched_bytes"),
+      `${formatLast("fork_appended_bytes")} appended`,
+    ],
+    [
+      "fork",
+      "Held by forks",
+      sumNodes("fork_held_bytes"),
+      `of ${sumNodes("disk_used_bytes")} on disk`,
+    ],
   ];
   return tiles.map(([color, label, value, note]) =>
-    html("div.card.tile", {}, html("span.muted", {}, html(`i.dot.${color}`), label), html("b", {}, value), html("small.muted", {}, note)),
+    html(
+      "div.card.tile",
+      {},
+      html("span.muted", {}, html(`i.dot.${color}`), label),
+      html("b", {}, value),
+      html("small.muted", {}, note),
+    ),
   );
 }
 
@@ -79,7 +111,10 @@ function createNodeTable(status) {
     ],
     html("code", {}, node.kafka_address, node.rack && ` · ${node.rack}`),
     `${node.leader_count} of ${node.replica_count}`,
-    [formatBytes(node.disk_used_bytes), createMeter(node.disk_used_bytes / maxBytes, "Relative to the fullest node")],
+    [
+      formatBytes(node.disk_used_bytes),
+      createMeter(node.disk_used_bytes / maxBytes, "Relative to the fullest node"),
+    ],
     formatBytes(node.fork_held_bytes),
   ];
   const headings = ["Node", "Address", "Leads>", "Disk>", "Held by forks>"];
@@ -111,8 +146,19 @@ export function showOverview(main, _parameters, signal) {
   const charts = new ChartGroup();
   const [notice, heading, tiles] = [html("div"), html("div.stack"), html("div.tiles")];
   const [nodes, shards] = [html("section.card.scroll"), html("section.card.stack")];
-  const chartRow = html("div.columns", {}, [LATENCY_CHART, FORK_CHART].map((chart) => charts.createChart(chart)));
-  setChildren(main, notice, heading, tiles, chartRow, html("div.columns.uneven", {}, nodes, shards));
+  const chartRow = html(
+    "div.columns",
+    {},
+    [LATENCY_CHART, FORK_CHART].map((chart) => charts.createChart(chart)),
+  );
+  setChildren(
+    main,
+    notice,
+    heading,
+    tiles,
+    chartRow,
+    html("div.columns.uneven", {}, nodes, shards),
+  );
   addEventListener("resize", () => charts.draw(), { signal });
 
   let samples = [];
@@ -123,9 +169,14 @@ export function showOverview(main, _parameters, signal) {
         callApi(["cluster"], { signal }),
         callApi(["cluster", "traffic"], { query: { after_ms: afterMs }, signal }),
       ]);
-      const added = traffic.samples.map((sample) => ({ ...sample, interval_ms: traffic.interval_ms }));
+      const added = traffic.samples.map((sample) => ({
+        ...sample,
+        interval_ms: traffic.interval_ms,
+      }));
       const startMs = (added.at(-1)?.time_ms ?? afterMs) - HISTORY_MS;
-      samples = samples.filter(({ time_ms }) => time_ms > startMs && time_ms <= afterMs).concat(added);
+      samples = samples
+        .filter(({ time_ms }) => time_ms > startMs && time_ms <= afterMs)
+        .concat(added);
       setChildren(notice);
       setChildren(heading, createHeading(status));
       setChildren(tiles, createTiles(status, samples));

@@ -11,7 +11,12 @@ const STATUS_TONES = { promoted: "good", ready: "good", refused: "bad", incomple
 function createReport({ status, message, partitions }) {
   const conflicts = partitions.flatMap((entry) => entry.conflicts).slice(0, MAX_LISTED_CONFLICTS);
   const createConflict = ({ key, parent_offset }) =>
-    html("div.change.bad", {}, createPreview(key), `changed in the parent at offset ${formatCount(parent_offset)}`);
+    html(
+      "div.change.bad",
+      {},
+      createPreview(key),
+      `changed in the parent at offset ${formatCount(parent_offset)}`,
+    );
   return [html(`div.notice.${STATUS_TONES[status]}`, {}, message), conflicts.map(createConflict)];
 }
 

@@ -10,11 +10,19 @@ const MAX_VALUE_BYTES = 64_000;
 const MAX_LIVE_ROW_COUNT = 200;
 const LIVE_INTERVAL_MS = 250;
 /** The console's reads are fork work, whoever is signed in. */
-const READ_QUERY = { limit: PAGE_SIZE, max_bytes: 4 << 20, max_value_bytes: MAX_VALUE_BYTES, low_priority: true };
+const READ_QUERY = {
+  limit: PAGE_SIZE,
+  max_bytes: 4 << 20,
+  max_value_bytes: MAX_VALUE_BYTES,
+  low_priority: true,
+};
 const COLUMNS = ["Partition", "Offset", "Time (UTC)", "Key", "Value", "Size"];
 
 function createRecordDetails({ key, value, value_size: size, headers }) {
-  const createHeader = (header) => [html("dt", {}, "Header"), html("dd.pair", {}, createFullView(header.key), createFullView(header.value))];
+  const createHeader = (header) => [
+    html("dt", {}, "Header"),
+    html("dd.pair", {}, createFullView(header.key), createFullView(header.value)),
+  ];
   return html(
     "dl",
     {},
@@ -22,7 +30,13 @@ function createRecordDetails({ key, value, value_size: size, headers }) {
     html("dd", {}, createFullView(key)),
     headers.map(createHeader),
     html("dt", {}, "Value"),
-    html("dd", {}, createFullView(value), size > MAX_VALUE_BYTES && html("p.muted", {}, `The first ${formatBytes(MAX_VALUE_BYTES)} of ${formatBytes(size)}.`)),
+    html(
+      "dd",
+      {},
+      createFullView(value),
+      size > MAX_VALUE_BYTES &&
+        html("p.muted", {}, `The first ${formatBytes(MAX_VALUE_BYTES)} of ${formatBytes(size)}.`),
+    ),
   );
 }
 
@@ -35,8 +49,13 @@ function createRecordRow(record) {
     createPreview(record.value),
     formatBytes(record.value_size),
   ];
-  const summary = html("summary.row", {}, cells.map((cell) => html("span", {}, cell)));
-  const addDetails = ({ target }) => setChildren(target, summary, target.open && createRecordDetails(record));
+  const summary = html(
+    "summary.row",
+    {},
+    cells.map((cell) => html("span", {}, cell)),
+  );
+  const addDetails = ({ target }) =>
+    setChildren(target, summary, target.open && createRecordDetails(record));
   return html("details.record", { ontoggle: addDetails }, summary);
 }
 
@@ -47,7 +66,8 @@ function createForm(parameters, topicList) {
     if (url === location.hash) dispatchEvent(new Event("hashchange"));
     else location.hash = url;
   };
-  const createInput = (label, name, attributes) => createField(label, name, { value: parameters[name], ...attributes });
+  const createInput = (label, name, attributes) =>
+    createField(label, name, { value: parameters[name], ...attributes });
   return html(
     "form.card.query",
     { onsubmit: handleSubmit },
@@ -71,12 +91,25 @@ class RecordView {
   constructor(main, parameters, signal) {
     Object.assign(this, { parameters, signal });
     const topicList = html("datalist", { id: "topics" });
-    const header = html("div.row.header", {}, COLUMNS.map((text) => html("span", {}, text)));
+    const header = html(
+      "div.row.header",
+      {},
+      COLUMNS.map((text) => html("span", {}, text)),
+    );
     const title = html("div.title", {}, html("h1", {}, "Records"), this.summary, this.controls);
-    setChildren(main, title, createForm(parameters, topicList), this.notice, html("section.card.list", {}, header, this.list));
+    setChildren(
+      main,
+      title,
+      createForm(parameters, topicList),
+      this.notice,
+      html("section.card.list", {}, header, this.list),
+    );
     this.reportErrors(this.loadTopics(topicList));
     const { name, key, header: headerFilter, since, until } = parameters;
-    if (name) this.reportErrors(key || headerFilter || since || until ? this.searchRecords() : this.browsePartition());
+    if (name)
+      this.reportErrors(
+        key || headerFilter || since || until ? this.searchRecords() : this.browsePartition(),
+      );
   }
 
   reportErrors(promise) {
@@ -93,23 +126,43 @@ class RecordView {
 
   async loadTopics(topicList) {
     const { topics } = await this.call(["topics"]);
-    setChildren(topicList, topics.map(({ name }) => html("option", { value: name })));
-    const createLink = ({ name }) => html("a.button", { href: createViewUrl("records", { name }) }, name);
+    setChildren(
+      topicList,
+      topics.map(({ name }) => html("option", { value: name })),
+    );
+    const createLink = ({ name }) =>
+      html("a.button", { href: createViewUrl("records", { name }) }, name);
     if (this.parameters.name) return;
-    this.showEmptyText(topics.length ? "Choose a topic, or type the name of a fork." : "No topics yet.", html("span.actions", {}, topics.slice(0, 20).map(createLink)));
+    this.showEmptyText(
+      topics.length ? "Choose a topic, or type the name of a fork." : "No topics yet.",
+      html("span.actions", {}, topics.slice(0, 20).map(createLink)),
+    );
   }
 
   async searchRecords(cursor = null, scannedBytes = 0) {
     const { name, partition: partitions, key, header, since, until } = this.parameters;
-    const query = { partitions, key, header, since, until, limit: PAGE_SIZE, max_value_bytes: MAX_VALUE_BYTES };
+    const query = {
+      partitions,
+      key,
+      header,
+      since,
+      until,
+      limit: PAGE_SIZE,
+      max_value_bytes: MAX_VALUE_BYTES,
+    };
     const goalCount = this.list.childElementCount + PAGE_SIZE;
     setChildren(this.controls);
     do {
       const page = await this.call(["topics", name, "search"], { ...query, cursor });
       this.list.append(...page.records.map(createRecordRow));
       [cursor, scannedBytes] = [page.next_cursor, scannedBytes + page.scanned_bytes];
-      const progress = cursor ? `${formatQuantity(page.remaining_partition_count, "partition")} to go` : "complete";
-      setChildren(this.summary, `${formatQuantity(this.list.childElementCount, "record")} · ${formatBytes(scannedBytes)} examined · ${progress}`);
+      const progress = cursor
+        ? `${formatQuantity(page.remaining_partition_count, "partition")} to go`
+        : "complete";
+      setChildren(
+        this.summary,
+        `${formatQuantity(this.list.childElementCount, "record")} · ${formatBytes(scannedBytes)} examined · ${progress}`,
+      );
     } while (cursor && this.list.childElementCount < goalCount);
     const findMore = () => this.reportErrors(this.searchRecords(cursor, scannedBytes));
     if (cursor) setChildren(this.controls, html("button", { onclick: findMore }, "Find more"));
@@ -121,20 +174,33 @@ class RecordView {
     const { name, offset, live } = this.parameters;
     const topic = await this.call(["topics", name]);
     const getLength = (entry) => entry.end_offset - entry.start_offset;
-    const partition = Number(this.parameters.partition ?? topic.partitions.reduce((a, b) => (getLength(b) > getLength(a) ? b : a)).partition);
+    const partition = Number(
+      this.parameters.partition ??
+        topic.partitions.reduce((a, b) => (getLength(b) > getLength(a) ? b : a)).partition,
+    );
     const path = ["topics", name, "partitions", partition, "records"];
     const [page, diff] = await Promise.all([
       this.call(path, { ...READ_QUERY, offset: offset ?? -PAGE_SIZE }),
-      topic.is_fork && this.call(["forks", name, "diff"], { first_partition: partition, partition_limit: 1, record_limit: 0 }),
+      topic.is_fork &&
+        this.call(["forks", name, "diff"], {
+          first_partition: partition,
+          partition_limit: 1,
+          record_limit: 0,
+        }),
     ]);
     const showRange = ({ start_offset, end_offset }) =>
-      setChildren(this.summary, `Partition ${partition} of ${formatCount(topic.partition_count)} · offsets ${formatCount(start_offset)} to ${formatCount(end_offset)}`);
+      setChildren(
+        this.summary,
+        `Partition ${partition} of ${formatCount(topic.partition_count)} · offsets ${formatCount(start_offset)} to ${formatCount(end_offset)}`,
+      );
     showRange(page);
     this.showControls(partition, page);
     if (live) return this.followPartition(path, page, showRange);
     const change = diff && diff.partitions.find((entry) => entry.partition === partition);
     const createRows = (record) => [
-      change && record.offset === change.fork_offset && html("div.fork-point", {}, `Fork point: diverges from ${diff.parent_name}`),
+      change &&
+        record.offset === change.fork_offset &&
+        html("div.fork-point", {}, `Fork point: diverges from ${diff.parent_name}`),
       createRecordRow(record),
     ];
     setChildren(this.list, page.records.map(createRows));
@@ -144,16 +210,27 @@ class RecordView {
   showControls(partition, page) {
     const { name, live } = this.parameters;
     const firstOffset = page.next_offset - page.records.length;
-    const [hasOlder, hasNewer] = [firstOffset > page.start_offset, page.next_offset < page.end_offset];
+    const [hasOlder, hasNewer] = [
+      firstOffset > page.start_offset,
+      page.next_offset < page.end_offset,
+    ];
     const createLink = (text, isEnabled, parameters) =>
-      html("a.button", { href: isEnabled && createViewUrl("records", { name, partition, ...parameters }) }, text);
+      html(
+        "a.button",
+        { href: isEnabled && createViewUrl("records", { name, partition, ...parameters }) },
+        text,
+      );
     setChildren(
       this.controls,
       createLink("Oldest", hasOlder, { offset: Number.MIN_SAFE_INTEGER }),
-      createLink("Older", hasOlder, { offset: Math.max(firstOffset - PAGE_SIZE, page.start_offset) }),
+      createLink("Older", hasOlder, {
+        offset: Math.max(firstOffset - PAGE_SIZE, page.start_offset),
+      }),
       createLink("Newer", hasNewer, { offset: page.next_offset }),
       createLink("Newest", hasNewer, {}),
-      live ? createLink([html("i.dot.good"), "Stop"], true, {}) : createLink("Follow", true, { live: 1 }),
+      live
+        ? createLink([html("i.dot.good"), "Stop"], true, {})
+        : createLink("Follow", true, { live: 1 }),
     );
   }
 

@@ -1,0 +1,207 @@
+"""The console in Chromium. With CONSOLE_SCREENSHOTS=DIR, each test saves its last screen there."""
+
+import json
+import os
+import re
+import shutil
+from collections.abc import Iterator
+from pathlib import Path
+
+import confluent_kafka.admin
+import pytest
+from playwright.sync_api import Browser, Page, expect, sync_playwright
+
+from support.clients import ConfluentClient, make_values
+from support.cluster import Cluster, run_cluster
+from support.http import HttpClient
+from support.waiting import TIMEOUT_S
+
+BROWSER_NAMES = ["chromium", "chromium-browser", "google-chrome"]
+MARKUP = [
+    "<img src=x onerror=\"document.title='injected'\">",
+    "</code></pre><script>document.title='injected'</script>",
+    '{"note": "<b>bold</b>", "id": 12345678901234567890}',
+]
+FORK_COUNT = 30_000
+
+expect.set_options(timeout=TIMEOUT_S * 1000)
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Cluster]:
+    with run_cluster(tmp_path_factory.mktemp("console")) as cluster:
+        yield cluster
+
+
+@pytest.fixture(scope="module")
+def browser() -> Iterator[Browser]:
+    path = next(filter(None, map(shutil.which, BROWSER_NAMES)), None)
+    if path is None:
+        pytest.skip(f"none of {BROWSER_NAMES} is on PATH")
+    with sync_playwright() as playwright:
+        yield playwright.chromium.launch(executable_path=path)
+
+
+@pytest.fixture
+def page(browser: Browser, cluster: Cluster, request: pytest.FixtureRequest) -> Iterator[Page]:
+    """Fails the test on a script error, a policy violation or a request to another origin."""
+    origin, problems = f"http://{cluster.nodes[1].http_address}", []
+    context = browser.new_context(base_url=origin, ignore_https_errors=True)
+    page = context.new_page()
+    page.on("pageerror", problems.append)
+    page.on("console", lambda m: "Failed to load resource" in m.text or problems.append(m.text))
+    page.on("request", lambda r: "://127.0.0.1:" in r.url or problems.append(r.url))
+    yield page
+    if directory := os.environ.get("CONSOLE_SCREENSHOTS"):
+        page.screenshot(path=Path(directory) / f"{request.node.name}.png")
+    assert (page.title(), problems) == ("forklog", [])
+    context.close()
+
+
+def test_shows_markup_in_records_as_text(
+    page: Page, api: HttpClient, topic: str, fork: str
+) -> None:
+    records = [{"key": t, "value": t, "headers": [{"key": t, "value": t}]} for t in MARKUP]
+    api.append_records(topic, [*records, {"value": {"base64": "/wA8Yj4="}}])
+    HttpClient(api.address, {"X-Client-Id": "<i>owner</i>"}).create_fork(fork, topic)
+    api.append_records(fork, records)
+
+    page.goto(f"/#/forks?name={fork}")
+    expect(page.locator("aside")).to_contain_text("<i>owner</i>")
+    expect(page.locator(".change code + code")).to_have_text(MARKUP)
+    expect(page.locator("main :is(img, script, code b, .text i)")).to_have_count(0)
+
+    page.get_by_role("link", name="Browse").click()
+    expect(page.locator(".fork-point + .record")).to_contain_text(MARKUP[0])
+    rows = page.locator(".record")
+    for index in range(4):
+        rows.nth(index).locator("summary").click()
+    expect(rows.nth(0).locator("pre")).to_have_text([MARKUP[0]] * 4)
+    expect(rows.nth(1).locator("pre")).to_have_text([MARKUP[1]] * 4)
+    expect(rows.nth(2).locator("pre").last).to_contain_text('"id": 12345678901234567890')
+    expect(rows.nth(3).locator("pre")).to_contain_text("ff 00 3c 62 3e")
+    expect(page.locator("main :is(img, script, pre b, code b)")).to_have_count(0)
+    policy = api.send_request("GET", "/").headers["Content-Security-Policy"]
+    assert "default-src 'none'" in policy and "unsafe" not in policy
+
+
+def test_pages_searches_and_follows_records(page: Page, api: HttpClient, topic: str) -> None:
+    api.append_records(topic, [{"key": f"k{i % 2}", "value": f"value-{i}"} for i in range(160)])
+    page.goto("/#/records")
+    page.get_by_role("link", name=topic).click()
+    rows = page.locator(".record")
+    expect(rows.last).to_contain_text("value-159")
+    page.get_by_role("link", name="Older").click()
+    expect(rows.first).to_contain_text("value-60")
+    page.get_by_role("link", name="Oldest").click()
+    expect(rows.first).to_contain_text("value-0")
+    page.get_by_role("link", name="Follow").click()
+    expect(rows.first).to_contain_text("value-159")
+    api.append_values(topic, ["arrived later"])
+    expect(rows.first).to_contain_text("arrived later")
+
+    page.get_by_label("Key").fill("k1")
+    page.get_by_role("button", name="Show").click()
+    page.get_by_role("button", name="Find more").click()
+    expect(page.get_by_role("status")).to_contain_text(re.compile("80 records.*complete"))
+    page.get_by_label("Since").fill("<noon>")
+    page.get_by_role("button", name="Show").click()
+    expect(page.get_by_role("alert")).to_contain_text('"<noon>"')
+
+
+def test_creates_promotes_and_drops_a_fork(
+    page: Page, confluent: ConfluentClient, api: HttpClient, name: str, fork: str
+) -> None:
+    confluent.create_topic(name, 1, {"fork.promote.enable": "true"})
+    page.goto("/#/forks")
+    page.get_by_role("button", name="New fork").click()
+    dialog, details = page.get_by_role("dialog"), page.locator("aside")
+    dialog.get_by_label("Name").fill(fork)
+    dialog.get_by_label("Parent").fill("missing")
+    dialog.get_by_role("button", name="Create").click()
+    expect(dialog.get_by_role("alert")).to_contain_text("missing")
+    dialog.get_by_label("Parent").fill(name)
+    dialog.get_by_label("Mode").select_option("continuous")
+    dialog.get_by_role("button", name="Create").click()
+    expect(page.get_by_role("row").filter(has_text=fork)).to_contain_text("continuous")
+
+    api.append_values(fork, ["reviewed"])
+    details.get_by_role("button", name="Promote").click()
+    expect(dialog).to_contain_text(f"Appends 1 record to {name}")
+    dialog.get_by_role("button", name="Promote").click()
+    expect(dialog).to_have_count(0)
+    assert api.read_values(name) == ["reviewed"]
+
+    details.get_by_role("button", name="Drop").click()
+    dialog.get_by_role("button", name="Drop fork").click()
+    expect(page.get_by_role("row").filter(has_text=fork)).to_have_count(0)
+    assert api.send_request("GET", f"/v1/forks/{fork}").status == 404
+
+
+def test_keeps_few_elements_for_many_forks(
+    page: Page, cluster: Cluster, api: HttpClient, topic: str
+) -> None:
+    administrator = confluent_kafka.admin.AdminClient(
+        {"bootstrap.servers": cluster.bootstrap_servers}
+    )
+    names = [f"bulk-{index:05}" for index in range(FORK_COUNT)]
+    for start in range(0, FORK_COUNT, 5000):
+        forks = [
+            confluent_kafka.admin.NewTopic(n, config={"fork.parent": topic})
+            for n in names[start : start + 5000]
+        ]
+        for future in administrator.create_topics(forks).values():
+            future.result()
+    api.create_fork("grandchild", api.create_fork("child", "bulk-29999")["name"])
+
+    page.goto("/#/forks")
+    expect(page.get_by_role("status")).to_have_text(re.compile(r"30,0\d\d forks$"))
+    page.get_by_label("Filter").fill(topic)
+    page.locator(".viewport").evaluate("element => element.scrollTop = element.scrollHeight")
+    rows = page.locator(".rows .row")
+    expect(rows.last).to_contain_text("grandchild")
+    assert rows.count() < 100
+    page.get_by_label("Filter").fill("grandchild")
+    expect(rows).to_contain_text([topic, "bulk-29999", "child", "grandchild"])
+    assert [row.get_attribute("aria-level") for row in rows.all()] == ["1", "2", "3", "4"]
+    rows.nth(1).get_by_role("button", name="Collapse").click()
+    expect(rows).to_have_count(2)
+
+    # So many forks make the cluster reuse a measurement, which must not hide a fork's own bytes.
+    api.append_values("grandchild", ["x" * 1000])
+    description = api.fetch_json("GET", "/v1/forks/grandchild")
+    assert description["exclusive_bytes"] == description["tail_bytes"] > 1000
+
+
+def test_shows_latency_and_a_failed_node(
+    page: Page, cluster: Cluster, confluent: ConfluentClient, topic: str
+) -> None:
+    confluent.produce_values(topic, {0: make_values("event", 10)})
+    page.goto("/")
+    expect(page.locator(".health")).to_have_text("healthy")
+    expect(page.get_by_role("img", name="Production latency").locator(".line")).not_to_have_count(0)
+    cluster.kill_nodes([3])
+    expect(page.locator(".health")).to_have_text("degraded")
+    expect(page.get_by_role("row").filter(has_text="Node 3")).to_contain_text("down")
+    cluster.restart_nodes([3])
+
+
+def test_signs_in_with_a_token(page: Page, tmp_path: Path) -> None:
+    with run_cluster(tmp_path, is_secure=True) as cluster:
+        for name in ("shipments", "payroll"):
+            cluster.run_command("topic", "create", name)
+        user = cluster.run_command("user", "create", "planner", "--role=agent", "--read=shipments")
+        page.goto(f"https://{cluster.nodes[1].http_address}/#/records")
+        page.get_by_label("Token").fill("planner:wrong")
+        page.keyboard.press("Enter")
+        expect(page.get_by_role("alert")).to_contain_text("wrong or was revoked")
+        page.get_by_label("Token").fill(user["token"])
+        page.keyboard.press("Enter")
+        expect(page.locator("#principal")).to_contain_text("planner")
+        expect(page.locator(".empty a")).to_have_text(["shipments"])
+        assert user["token"] not in page.url + json.dumps(page.context.cookies())
+
+        page.get_by_role("link", name="Overview").click()
+        expect(page.locator(".health")).to_be_visible()
+        cluster.run_command("user", "drop", "planner")
+        expect(page.get_by_role("heading", name="Sign in")).to_be_visible()
