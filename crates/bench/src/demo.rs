@@ -12,6 +12,7 @@ use crate::target::{TargetArguments, run_with_target};
 use crate::workload::{Profile, Workload};
 
 #[derive(Args, Clone, Debug)]
+#[command(after_help = "Example:\n  forklog demo")]
 pub struct DemoArguments {
     /// Where the cluster's temporary directory is created [default: $TMPDIR]
     #[arg(long, value_name = "DIR")]

@@ -46,6 +46,10 @@ use crate::workload::{Profile, WorkloadOverrides};
 
 #[derive(Args, Clone, Debug)]
 #[command(args_conflicts_with_subcommands = true)]
+#[command(after_help = "\
+Examples:
+  forklog bench --profile small
+  forklog bench --profile freight --nodes 6 --json")]
 pub struct BenchArguments {
     #[command(subcommand)]
     command: Option<BenchCommand>,
@@ -84,8 +88,10 @@ struct DistributionArguments {
 #[derive(Subcommand, Clone, Debug)]
 enum BenchCommand {
     /// Measure fork creation, deep forks and idle forks, without production load
+    #[command(after_help = "Example:\n  forklog bench forks --only depth,rate")]
     Forks(Box<ForkArguments>),
     /// Combine the JSON reports of the machines of one run
+    #[command(after_help = "Example:\n  forklog bench merge worker-0.json worker-1.json")]
     Merge {
         #[arg(required = true)]
         files: Vec<PathBuf>,

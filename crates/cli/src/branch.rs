@@ -31,10 +31,13 @@ Examples:
   forklog branch create worse-storm --parent storm")]
     Create(CreateArguments),
     /// List branches
+    #[command(after_help = "Example:\n  forklog branch list")]
     List,
     /// Show a branch's topics and lease
+    #[command(after_help = "Example:\n  forklog branch describe storm")]
     Describe { name: String },
     /// Restart a branch's lease
+    #[command(after_help = "Example:\n  forklog branch renew storm --lease 2h")]
     Renew {
         name: String,
         /// A new length for the lease, such as 2h or never
@@ -44,6 +47,7 @@ Examples:
     },
     /// Drop a branch with its topics and its credential; its children stay whole
     #[command(alias = "delete")]
+    #[command(after_help = "Example:\n  forklog branch drop storm")]
     Drop { name: String },
 }
 

@@ -13,6 +13,7 @@ use crate::connection::execute_admin;
 use crate::fork_promotion::{PromoteArguments, promote_fork};
 use crate::fork_tree::{build_tree, format_tree};
 use crate::output::{Output, format_fields, format_list, format_table};
+use crate::progress::Progress;
 use crate::topic::{TopicKind, drop_topics};
 use crate::values::{
     format_duration_ms, format_expiry, format_size, format_time_ms, parse_duration_limit_ms,
@@ -38,6 +39,7 @@ Examples:
   forklog fork create shadow --parent shipments --mode continuous")]
     Create(CreateArguments),
     /// List forks
+    #[command(after_help = "Example:\n  forklog fork list --topic shipments")]
     List {
         /// Only the forks that descend from this topic
         #[arg(long = "topic", value_name = "TOPIC")]
@@ -50,6 +52,7 @@ Examples:
         name: Option<String>,
     },
     /// Show a fork's lease, disk usage and offsets
+    #[command(after_help = "Example:\n  forklog fork describe what-if")]
     Describe { name: String },
     /// Show where a fork diverges, its own records, and what its parent has received since
     Diff(crate::fork_diff::DiffArguments),
@@ -58,7 +61,10 @@ Examples:
 Sizes are those of one replica.
   PINNED     History that the fork can read and that retention has passed
   EXCLUSIVE  What dropping this fork alone would free
-  TAIL       The fork's own records")]
+  TAIL       The fork's own records
+
+Example:
+  forklog fork usage --limit 5")]
     Usage {
         /// The number of forks to list
         #[arg(long, value_name = "COUNT", default_value_t = 20)]
@@ -90,6 +96,7 @@ Sizes are those of one replica.
     },
     /// Drop forks; their children stay whole
     #[command(alias = "delete")]
+    #[command(after_help = "Example:\n  forklog fork drop what-if variant")]
     Drop {
         #[arg(required = true)]
         names: Vec<String>,
@@ -160,7 +167,9 @@ pub async fn run_fork(
             crate::fork_diff::print_diff(client, arguments, output).await
         }
         ForkCommand::Usage { limit } => {
+            let progress = Progress::start_waiting("measuring forks");
             let usages = execute_admin!(client, GetForkUsage { limit })?;
+            drop(progress);
             output.print_result(&usages, || format_usages(&usages))
         }
         ForkCommand::Share { name, added_users, removed_users } => {
@@ -213,9 +222,11 @@ async fn list_forks(
     root_topic: Option<String>,
 ) -> anyhow::Result<Vec<ForkSummary>> {
     let (mut forks, mut after_name) = (Vec::new(), None);
+    let progress = Progress::start("forks listed", None);
     loop {
         let root_topic = root_topic.clone();
         let page = execute_admin!(client, ListForks { root_topic, after_name, limit: PAGE_SIZE })?;
+        progress.add_items(page.forks.len());
         forks.extend(page.forks);
         after_name = page.next_name;
         if after_name.is_none() {

@@ -8,6 +8,7 @@ use forklog_api::{
 use forklog_client::Client;
 
 use crate::output::{Output, format_table};
+use crate::progress::Progress;
 
 #[derive(Clone, Copy, clap::ValueEnum)]
 enum Check {
@@ -53,7 +54,9 @@ pub async fn promote_fork(
         Check::None => ConflictCheck::None,
     };
     let request = PromotionRequest { name, check, is_dry_run, expected_record_count };
+    let progress = Progress::start_waiting("checking and promoting records");
     let report = client.promote_fork(&request).await;
+    drop(progress);
     let report = report.with_context(|| format!("cannot promote fork {}", request.name))?;
     output.print_result(&report, || format_report(&report))?;
     match report.status {

@@ -12,11 +12,13 @@ mod fork_diff;
 mod fork_promotion;
 mod fork_tree;
 mod group;
+mod help;
 mod mcp;
 mod membership;
 mod output;
 mod process;
 mod produce;
+mod progress;
 mod security;
 mod server;
 mod topic;
@@ -26,7 +28,7 @@ mod values;
 use std::io::{self, Write};
 use std::process::ExitCode;
 
-use clap::{Parser, Subcommand};
+use clap::{CommandFactory, FromArgMatches, Parser, Subcommand};
 
 use crate::connection::ClientCommand;
 use crate::output::OutputClosed;
@@ -59,7 +61,7 @@ enum Command {
     Server(server::ServerArguments),
     /// Create, inspect, change and drop topics
     Topic(ClientCommand<topic::TopicArguments>),
-    /// Create, inspect, renew and drop forks
+    /// Create, inspect, compare, promote and drop forks
     Fork(ClientCommand<fork::ForkArguments>),
     /// Inspect consumer groups, and change their offsets
     Group(ClientCommand<group::GroupArguments>),
@@ -69,7 +71,7 @@ enum Command {
     Produce(ClientCommand<produce::ProduceArguments>),
     /// Print the records of a topic or fork
     Consume(ClientCommand<consume::ConsumeArguments>),
-    /// Inspect the cluster
+    /// Inspect the cluster, and drain or remove nodes
     Cluster(ClientCommand<cluster::ClusterArguments>),
     /// Serve the Model Context Protocol on standard input and output
     Mcp(ClientCommand<mcp::McpArguments>),
@@ -84,10 +86,17 @@ enum Command {
     Bench(Box<forklog_bench::BenchArguments>),
     /// Run a workload while nodes fail, and check the recorded history
     Verify(forklog_verify::VerifyArguments),
+    /// Print a completion script for a shell
+    Completions(help::CompletionArguments),
+}
+
+fn build_command() -> clap::Command {
+    help::add_inherited_examples(Arguments::command())
 }
 
 fn main() -> ExitCode {
-    match run_command(Arguments::parse().command) {
+    let arguments = Arguments::from_arg_matches(&build_command().get_matches());
+    match run_command(arguments.unwrap_or_else(|error| error.exit()).command) {
         Err(error) if !error.is::<OutputClosed>() => {
             let _ = writeln!(io::stderr(), "error: {error:#}");
             ExitCode::FAILURE
@@ -125,15 +134,14 @@ fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Security(command) => security::run_security(command),
         Command::Bench(arguments) => forklog_bench::run_bench(*arguments),
         Command::Verify(arguments) => forklog_verify::run_verify(arguments),
+        Command::Completions(arguments) => help::print_completions(arguments, build_command()),
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use clap::CommandFactory;
-
     #[test]
     fn defines_consistent_arguments() {
-        super::Arguments::command().debug_assert();
+        super::build_command().debug_assert();
     }
 }

@@ -78,7 +78,17 @@ pub fn format_list(values: &[impl Display]) -> String {
     if items.is_empty() { "-".into() } else { items.join(",") }
 }
 
-fn format_columns<const N: usize>(rows: Vec<[String; N]>) -> String {
+/// Clients choose group IDs and client IDs, which must not break a row or control the terminal.
+fn escape_control_characters(cell: &mut String) {
+    if cell.contains(char::is_control) {
+        let escape =
+            |c: char| if c.is_control() { c.escape_default().to_string() } else { c.into() };
+        *cell = cell.chars().map(escape).collect();
+    }
+}
+
+fn format_columns<const N: usize>(mut rows: Vec<[String; N]>) -> String {
+    rows.iter_mut().flatten().for_each(escape_control_characters);
     let widths: [usize; N] = std::array::from_fn(|column| {
         rows.iter().map(|row| row[column].chars().count()).max().unwrap_or(0)
     });
@@ -92,4 +102,13 @@ fn format_columns<const N: usize>(rows: Vec<[String; N]>) -> String {
         text.push('\n');
     }
     text
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn escapes_control_characters_in_tables() {
+        let table = super::format_table(["GROUP", "STATE"], [["a\n\x1bé".into(), "Empty".into()]]);
+        assert_eq!(table, "GROUP       STATE\na\\n\\u{1b}é  Empty\n");
+    }
 }

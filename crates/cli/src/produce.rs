@@ -1,7 +1,7 @@
 //! `forklog produce`: one record for each line of standard input.
 
 use std::collections::BTreeMap;
-use std::io::{self, BufRead, Read};
+use std::io::{self, BufRead, IsTerminal, Read};
 use std::sync::Arc;
 
 use anyhow::{Context, ensure};
@@ -11,6 +11,7 @@ use parking_lot::Mutex;
 use serde::Serialize;
 
 use crate::output::Output;
+use crate::progress::Progress;
 
 /// Bounds the memory that input without line breaks takes. The server has its own limit.
 const MAX_LINE_BYTES: u64 = 32 << 20;
@@ -70,15 +71,25 @@ pub async fn run_produce(
 
     let summary = Arc::new(Mutex::new(DeliverySummary::default()));
     let callback_summary = summary.clone();
+    let progress = (!io::stdin().is_terminal()).then(|| Progress::start("records appended", None));
+    let progress = Arc::new(Mutex::new(progress));
+    let callback_progress = progress.clone();
     let config = ProducerConfig {
         compression: arguments.compression,
         delivery_timeout: client.get_config().operation_timeout,
-        on_delivery: Some(Arc::new(move |report| callback_summary.lock().add_report(report))),
+        on_delivery: Some(Arc::new(move |report| {
+            callback_summary.lock().add_report(report);
+            callback_progress
+                .lock()
+                .iter()
+                .for_each(|progress| progress.add_items(report.record_count));
+        })),
         ..ProducerConfig::default()
     };
     let producer = Producer::new(client, config);
     let send_result = send_lines(&arguments, &producer, &summary).await;
     let flush_result = producer.flush().await.map_err(anyhow::Error::from);
+    progress.lock().take();
 
     let summary = summary.lock();
     let noun = if summary.record_count == 1 { "record" } else { "records" };

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use anyhow::{Context, anyhow, bail, ensure};
+use anyhow::{Context, anyhow, ensure};
 use forklog_api::{
     FORK_PARENT, RETENTION_BYTES, RETENTION_MS, parse_fork_offsets, parse_partitions,
 };
@@ -12,7 +12,11 @@ use futures::future::try_join_all;
 use serde_json::json;
 
 use crate::output::{Output, format_list, format_optional, format_table};
+use crate::progress::Progress;
 use crate::values::{parse_assignment, parse_duration_limit_ms, parse_size_limit};
+
+/// The requests that a drop of many names has in flight.
+const DROP_BATCH_SIZE: usize = 200;
 
 #[derive(clap::Args)]
 pub struct TopicArguments {
@@ -39,8 +43,10 @@ enum TopicCommand {
         configs: ConfigArguments,
     },
     /// List topics, without forks
+    #[command(after_help = "Example:\n  forklog topic list")]
     List,
     /// Show a topic's configs, leaders, replicas and offsets
+    #[command(after_help = "Example:\n  forklog topic describe shipments")]
     Describe { name: String },
     /// Change a topic's configs
     #[command(
@@ -69,6 +75,7 @@ Example:
     },
     /// Drop topics; their forks stay whole
     #[command(alias = "delete")]
+    #[command(after_help = "Example:\n  forklog topic drop shipments sensors")]
     Drop {
         #[arg(required = true)]
         names: Vec<String>,
@@ -316,6 +323,20 @@ pub async fn fetch_offset_ranges(
     Ok(partitions.iter().copied().zip(ranges).collect())
 }
 
+async fn check_kind(client: &Client, name: &str, expected: TopicKind) -> anyhow::Result<()> {
+    let parent = client.describe_config(name, FORK_PARENT).await;
+    let kind = match parent.with_context(|| format!("cannot drop {name}"))? {
+        Some(_) => TopicKind::Fork,
+        None => TopicKind::Topic,
+    };
+    let (noun, expected_noun) = (kind.get_noun(), expected.get_noun());
+    ensure!(
+        kind == expected,
+        "{name} is a {noun}, not a {expected_noun}; `forklog {noun} drop` drops it"
+    );
+    Ok(())
+}
+
 /// Kafka's `DeleteTopics` takes both kinds, so a mistyped `fork drop` could drop a production topic.
 /// Nothing is dropped unless every name has `expected_kind`.
 pub async fn drop_topics(
@@ -327,19 +348,25 @@ pub async fn drop_topics(
     names.sort();
     names.dedup();
     let noun = expected_kind.get_noun();
-    for name in &names {
-        let configs = client.describe_configs(name).await.context(format!("cannot drop {name}"))?;
-        let is_fork = configs.get(FORK_PARENT).is_some_and(|entry| entry.value.is_some());
-        let kind = if is_fork { TopicKind::Fork } else { TopicKind::Topic };
-        if kind != expected_kind {
-            bail!("{name} is a {0}, not a {noun}; `forklog {0} drop` drops it", kind.get_noun());
+    let progress = Progress::start("names checked", Some(names.len() as u64));
+    for batch in names.chunks(DROP_BATCH_SIZE) {
+        try_join_all(batch.iter().map(|name| check_kind(client, name, expected_kind))).await?;
+        progress.add_items(batch.len());
+    }
+    drop(progress);
+    let progress = Progress::start("dropped", Some(names.len() as u64));
+    let mut dropped_count = 0;
+    for batch in names.chunks(DROP_BATCH_SIZE) {
+        let results = client.delete_topics(batch).await;
+        dropped_count += results.iter().filter(|result| result.is_ok()).count();
+        for (name, result) in batch.iter().zip(results) {
+            result.with_context(|| {
+                format!("cannot drop {name} ({dropped_count} of {} dropped)", names.len())
+            })?;
         }
+        progress.add_items(batch.len());
     }
-    for (count, name) in names.iter().enumerate() {
-        client.delete_topic(name).await.with_context(|| {
-            format!("cannot drop {name} ({count} of {} dropped, in name order)", names.len())
-        })?;
-    }
+    drop(progress);
     output.print_result(&json!({"dropped": names}), || {
         names.iter().map(|name| format!("Dropped {noun} {name}.\n")).collect()
     })

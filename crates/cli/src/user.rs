@@ -35,8 +35,10 @@ Examples:
         password: PasswordArguments,
     },
     /// List users
+    #[command(after_help = "Example:\n  forklog user list")]
     List,
     /// Show a user's grants, quotas and usage
+    #[command(after_help = "Example:\n  forklog user describe planner")]
     Describe {
         /// [default: the sender]
         name: Option<String>,
@@ -53,6 +55,7 @@ Examples:
         changes: SettingChanges,
     },
     /// Replace a user's password, and print its credential; its connections are closed
+    #[command(after_help = "Example:\n  forklog user reset-password planner")]
     ResetPassword {
         name: String,
         #[command(flatten)]
@@ -60,6 +63,7 @@ Examples:
     },
     /// Drop a user; its connections are closed, and the credentials of its branches end
     #[command(alias = "delete")]
+    #[command(after_help = "Example:\n  forklog user drop planner")]
     Drop { name: String },
 }
 

@@ -72,7 +72,7 @@ async fn print_group_records(
                 Err(error) if error.error.get_code() == Some(ResponseError::OffsetOutOfRange) => {
                     tracing::warn!("{error}; continuing at the partition's start");
                 }
-                records => printer.print_records(&records?)?,
+                records => _ = printer.print_records(&records?)?,
             },
             _ = commit_timer.tick() => {
                 // A commit would cancel a join in progress.

@@ -4,6 +4,7 @@ mod group;
 mod printer;
 
 use std::collections::BTreeMap;
+use std::io::{self, IsTerminal};
 use std::ops::Range;
 
 use anyhow::{Context, ensure};
@@ -12,6 +13,7 @@ use forklog_client::{Assignment, Client, Consumer, ConsumerConfig, StartOffset, 
 use tokio::time::timeout;
 
 use crate::output::Output;
+use crate::progress::Progress;
 use crate::topic::{check_offset_range, fetch_offset_ranges, select_partitions};
 use crate::values::{parse_start_offset, parse_time_ms};
 use printer::{PrintOptions, RecordPrinter};
@@ -85,6 +87,9 @@ async fn consume_partitions(
     printer: &mut RecordPrinter<'_>,
 ) -> anyhow::Result<()> {
     let assignments = create_assignments(arguments, ranges)?;
+    // Records on a terminal show the progress themselves.
+    let progress = (arguments.until_end && !io::stdout().is_terminal())
+        .then(|| Progress::start("records read", count_records(&assignments, ranges)));
     let mut consumer = Consumer::new(client, ConsumerConfig::default(), assignments);
     let progress_timeout = client.get_config().operation_timeout;
     while !printer.is_complete() {
@@ -100,9 +105,21 @@ async fn consume_partitions(
             false => consumer.receive().await,
         };
         let Some(records) = records else { break };
-        printer.print_records(&records?)?;
+        let printed_count = printer.print_records(&records?)?;
+        progress.iter().for_each(|progress| progress.add_items(printed_count));
     }
     Ok(())
+}
+
+/// `None` if a partition starts at a time.
+fn count_records(assignments: &[Assignment], ranges: &BTreeMap<u32, Range<i64>>) -> Option<u64> {
+    let counts =
+        assignments.iter().zip(ranges.values()).map(|(assignment, range)| match assignment.start {
+            StartOffset::Earliest => Some(range.end.abs_diff(range.start)),
+            StartOffset::Offset(offset) => Some(range.end.abs_diff(offset)),
+            _ => None,
+        });
+    counts.sum()
 }
 
 fn create_assignments(

@@ -47,8 +47,9 @@ impl<'a> RecordPrinter<'a> {
         self.remaining_count == 0
     }
 
-    /// Prints `records`, up to `--count`.
-    pub fn print_records(&mut self, records: &FetchedRecords) -> anyhow::Result<()> {
+    /// Prints `records`, up to `--count`, and returns how many.
+    pub fn print_records(&mut self, records: &FetchedRecords) -> anyhow::Result<usize> {
+        let initial_count = self.remaining_count;
         self.has_unprinted_records = true;
         let (partition, is_json) = (records.partition.partition, self.output.is_json);
         let mut next_offset = records.next_offset;
@@ -71,7 +72,7 @@ impl<'a> RecordPrinter<'a> {
         decode_result?;
         self.next_offsets.insert(records.partition.clone(), next_offset);
         self.has_unprinted_records = next_offset < records.next_offset;
-        Ok(())
+        Ok((initial_count - self.remaining_count) as usize)
     }
 }
 

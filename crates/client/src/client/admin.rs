@@ -164,10 +164,24 @@ impl Client {
 
     /// Returns the configs of a topic or fork, by name.
     pub async fn describe_configs(&self, topic: &str) -> Result<BTreeMap<String, ConfigEntry>> {
+        self.request_configs(topic, None).await
+    }
+
+    /// Returns the value of one config, if the topic or fork has it.
+    pub async fn describe_config(&self, topic: &str, name: &str) -> Result<Option<String>> {
+        let mut configs = self.request_configs(topic, Some(name)).await?;
+        Ok(configs.remove(name).and_then(|entry| entry.value))
+    }
+
+    async fn request_configs(
+        &self,
+        topic: &str,
+        name: Option<&str>,
+    ) -> Result<BTreeMap<String, ConfigEntry>> {
         let resource = DescribeConfigsResource::default()
             .with_resource_type(TOPIC_RESOURCE_TYPE)
             .with_resource_name(copy_string(topic))
-            .with_configuration_keys(None);
+            .with_configuration_keys(name.map(|name| vec![copy_string(name)]));
         let request = &DescribeConfigsRequest::default().with_resources(vec![resource]);
         self.retry_on_any_node(|connection| async move {
             let entry = connection.send(request).await?.results.pop();

@@ -17,6 +17,7 @@ use forklog_kafka::protocol::messages::{
     IncrementalAlterConfigsRequest, IncrementalAlterConfigsResponse, alter_configs_response,
     incremental_alter_configs_response,
 };
+use forklog_kafka::protocol::protocol::StrBytes;
 
 use super::produce::get_max_batch_size;
 use super::{Client, split_error};
@@ -49,35 +50,46 @@ fn create_entry(
         .with_documentation(None)
 }
 
+/// An empty list of `keys` requests all configs.
+fn is_requested(keys: &[StrBytes], name: &str) -> bool {
+    keys.is_empty() || keys.iter().any(|key| key.as_str() == name)
+}
+
+/// Leaves out the configs that are costly to derive and not among `keys`.
 async fn describe_fork(
     node: &Arc<Node>,
     principal: &Principal,
     target: &Target,
     fork: &ForkDescriptor,
+    keys: &[StrBytes],
 ) -> Result<Vec<(String, String)>> {
     let (mut configs, partitions) =
         (fork.configs.clone(), crate::forks::list_inherited_partitions(fork));
     if !configs.iter().any(|(name, _)| name == FORK_PARTITIONS) {
         configs.push((FORK_PARTITIONS.into(), format_partitions(&partitions)));
     }
-    let mut prefixes: std::collections::BTreeMap<_, _> =
-        partitions.into_iter().map(|partition| (partition, fork.prefixes.get(partition))).collect();
-    let unresolved = prefixes.iter().filter(|(_, prefix)| !prefix.is_resolved());
-    let points: Vec<_> =
-        unresolved.map(|(partition, _)| (*partition, PointRequest::ResolvedForkPoint)).collect();
-    prefixes.extend(query_points(node, principal, target, &points, None).await?);
-    let offsets = prefixes.into_iter().map(|(partition, prefix)| (partition, prefix.end)).collect();
-    let summary: ForkSummary = node
-        .call_controller(TrafficClass::Fork, ControllerRequest::GetForkSummary { fork_id: fork.id })
-        .await?;
-    let derived = [
-        (FORK_PARENT, fork.parent_name.clone()),
-        (FORK_OFFSETS, format_fork_offsets(&offsets)),
-        (FORK_MODE, crate::forks::get_mode(fork).to_string()),
-        (FORK_LEASE_MS, summary.lease_ms.to_string()),
-        (FORK_EXPIRES_AT_MS, summary.expires_at_ms.unwrap_or(-1).to_string()),
-    ];
-    configs.extend(derived.map(|(name, value)| (name.to_owned(), value)));
+    configs.push((FORK_PARENT.into(), fork.parent_name.clone()));
+    configs.push((FORK_MODE.into(), crate::forks::get_mode(fork).to_string()));
+    if is_requested(keys, FORK_OFFSETS) {
+        let mut prefixes: std::collections::BTreeMap<_, _> = partitions
+            .into_iter()
+            .map(|partition| (partition, fork.prefixes.get(partition)))
+            .collect();
+        let unresolved = prefixes.iter().filter(|(_, prefix)| !prefix.is_resolved());
+        let points: Vec<_> = unresolved
+            .map(|(partition, _)| (*partition, PointRequest::ResolvedForkPoint))
+            .collect();
+        prefixes.extend(query_points(node, principal, target, &points, None).await?);
+        let offsets =
+            prefixes.into_iter().map(|(partition, prefix)| (partition, prefix.end)).collect();
+        configs.push((FORK_OFFSETS.into(), format_fork_offsets(&offsets)));
+    }
+    if is_requested(keys, FORK_LEASE_MS) || is_requested(keys, FORK_EXPIRES_AT_MS) {
+        let request = ControllerRequest::GetForkSummary { fork_id: fork.id };
+        let summary: ForkSummary = node.call_controller(TrafficClass::Fork, request).await?;
+        configs.push((FORK_LEASE_MS.into(), summary.lease_ms.to_string()));
+        configs.push((FORK_EXPIRES_AT_MS.into(), summary.expires_at_ms.unwrap_or(-1).to_string()));
+    }
     Ok(configs)
 }
 
@@ -85,6 +97,7 @@ async fn describe_topic(
     node: Arc<Node>,
     principal: Principal,
     name: String,
+    keys: Vec<StrBytes>,
 ) -> Result<Vec<DescribeConfigsResourceResult>> {
     let target = node.resolve_name(&principal, &name, Access::Inspect).await?;
     let idempotence = target.get_idempotence_override();
@@ -128,7 +141,7 @@ async fn describe_topic(
             ));
         }
         Target::Fork { descriptor, .. } => {
-            let configs = describe_fork(&node, &principal, &target, descriptor).await?;
+            let configs = describe_fork(&node, &principal, &target, descriptor, &keys).await?;
             entries
                 .extend(configs.iter().map(|(name, value)| create_entry(name, value, false, true)));
         }
@@ -163,6 +176,7 @@ impl Client {
     ) -> DescribeConfigsResponse {
         let mut response = DescribeConfigsResponse::default();
         for (index, resource) in request.resources.into_iter().enumerate() {
+            let keys = resource.configuration_keys.unwrap_or_default();
             let result = match check_topic_resource(resource.resource_type) {
                 _ if index >= MAX_DESCRIBED_RESOURCES => {
                     let message =
@@ -176,8 +190,12 @@ impl Client {
                     } else {
                         TrafficClass::Fork
                     };
-                    let description =
-                        describe_topic(self.node.clone(), self.principal.clone(), name);
+                    let description = describe_topic(
+                        self.node.clone(),
+                        self.principal.clone(),
+                        name,
+                        keys.clone(),
+                    );
                     self.node
                         .environment
                         .spawn_with_handle(class.get_worker_pool(), description)
@@ -193,9 +211,7 @@ impl Client {
                 .with_resource_name(resource.resource_name);
             (entry.error_code, entry.error_message) = split_error(&result);
             entry.configs = result.unwrap_or_default();
-            if let Some(names) = resource.configuration_keys.filter(|names| !names.is_empty()) {
-                entry.configs.retain(|config| names.contains(&config.name));
-            }
+            entry.configs.retain(|config| is_requested(&keys, &config.name));
             response.results.push(entry);
         }
         response

@@ -8,6 +8,10 @@ use super::faults::FaultKind;
 /// Runs clients while nodes fail, records what they send and receive, and checks each guarantee.
 #[derive(Clone, Debug, clap::Args)]
 #[command(args_conflicts_with_subcommands = true)]
+#[command(after_help = "\
+Examples:
+  forklog verify --duration 2m
+  forklog verify --nodes 5 --faults kill,pause --seed 7")]
 pub struct VerifyArguments {
     #[command(subcommand)]
     pub command: Option<VerifyCommand>,
@@ -53,6 +57,7 @@ pub struct VerifyArguments {
 #[derive(Clone, Debug, clap::Subcommand)]
 pub enum VerifyCommand {
     /// Checks recorded histories, each by itself.
+    #[command(after_help = "Example:\n  forklog verify check history.jsonl")]
     Check {
         #[arg(required = true, value_name = "FILE")]
         files: Vec<PathBuf>,
