@@ -111,6 +111,8 @@ def test_invalid_fork_is_refused(
 def test_errors_have_types(agent: forklog.Client, shipments: forklog.Topic) -> None:
     with pytest.raises(forklog.NotFoundError):
         agent.fork("missing")
+    with pytest.raises(forklog.NotFoundError):
+        agent.get_topic("missing").append_record("value")
     with pytest.raises(forklog.AlreadyExistsError):
         agent.fork(shipments.name, name=shipments.name)
     with pytest.raises(forklog.InvalidArgumentError, match="ends at 5"):

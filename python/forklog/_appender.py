@@ -33,6 +33,10 @@ class Appender:
                 "on_delivery": record_failure,
             }
         )
+        # librdkafka asks for its producer ID after 500 ms, or at the first Metadata response that
+        # does not come from its bootstrap connection.
+        for _ in range(2):
+            self._check_existence(settings.timeout_s)
 
     def append_record(self, value: bytes | str | None, **fields: Any) -> None:
         """Blocks while the queue is full."""
@@ -54,6 +58,14 @@ class Appender:
         self._producer.purge()
         self._producer.poll(0)
         self._errors.clear()
+
+    def _check_existence(self, timeout_s: float) -> None:
+        try:
+            error = self._producer.list_topics(self._name, timeout_s).topics[self._name].error
+        except KafkaException as failure:
+            raise convert_kafka_error(failure.args[0], self._name) from failure
+        if error and error.code() != KafkaError.LEADER_NOT_AVAILABLE:
+            raise convert_kafka_error(error, self._name)
 
     def _raise_failures(self) -> None:
         if errors := self._errors.copy():

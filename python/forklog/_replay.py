@@ -67,10 +67,11 @@ def replay_ranges(
                     raise convert_kafka_error(error, name)
                 index, offset = message.partition(), message.offset()
                 if (end_offset := end_offsets.get(index)) is None:
+                    if offset == ranges[index].stop:
+                        consumer.pause([TopicPartition(name, index)])
                     continue
                 # Offsets are dense, so the record before the end always arrives.
                 if offset + 1 == end_offset:
                     del end_offsets[index]
-                    consumer.pause([TopicPartition(name, index)])
                 timestamp_ms, headers = message.timestamp()[1], message.headers() or []
                 yield Record(index, offset, timestamp_ms, message.key(), message.value(), headers)

@@ -11,6 +11,8 @@ from forklog.errors import InvalidArgumentError
 _DEFAULT_CONFIG = {
     "client.id": "agent-python",
     "socket.nagle.disable": True,
+    # Half of this is also the least time between two connections to any nodes.
+    "reconnect.backoff.ms": 20,
     "reconnect.backoff.max.ms": 1000,
     # Failures surface as exceptions, so librdkafka need not print them.
     "log_level": 0,
