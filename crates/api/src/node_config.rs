@@ -49,6 +49,8 @@ pub struct NodeConfig {
     pub disk_limit_mb: Option<u64>,
     pub production_threads: usize,
     pub fork_threads: usize,
+    /// How much fork work may add to the mean latency of production appends.
+    pub max_fork_delay_us: u64,
     /// See [`NodeConfig::get_initial_shard_count`].
     pub initial_shard_count: Option<u32>,
     /// Derived from `memory_limit_mb` by default.
@@ -101,6 +103,7 @@ impl Default for NodeConfig {
             rack: None,
             rebuild_timeout_ms: 300_000,
             move_rate_mb: 64,
+            max_fork_delay_us: 600,
             balancing_enabled: true,
             load_window_ms: 600_000,
             memory_limit_mb: 1024,
@@ -221,6 +224,7 @@ impl NodeConfig {
             10..=session_timeout_ms / 2,
         )?;
         check_range("rebuild_timeout_ms", self.rebuild_timeout_ms, 1000..=MAX_DURATION_MS)?;
+        check_range("max_fork_delay_us", self.max_fork_delay_us, 1..=1_000_000)?;
         check_range("move_rate_mb", self.move_rate_mb, 1..=1 << 20)?;
         check_range("load_window_ms", self.load_window_ms, 1000..=MAX_DURATION_MS)?;
         check_range("max_connections", self.max_connections, 16..=1 << 30)?;

@@ -41,6 +41,20 @@ struct State {
 }
 
 impl State {
+    fn get_flow(&mut self, principal: u64, credit: u64) -> &mut Flow {
+        let (now, finish_tag) = (Instant::now(), self.virtual_time);
+        if self.flows.len() >= self.cleanup_length {
+            self.flows.retain(|_, flow| !flow.is_idle(now));
+            self.cleanup_length = 2 * self.flows.len() + 64;
+        }
+        let create_flow = || Flow { finish_tag, credit, turn_count: 0, last_turn_time: now };
+        let flow = self.flows.entry(principal).or_insert_with(create_flow);
+        if flow.is_idle(now) {
+            *flow = create_flow();
+        }
+        flow
+    }
+
     /// Gives the turn to the first waiter.
     fn pass_turn(&mut self) -> Option<Waker> {
         let next = self.waiters.pop_first();
@@ -77,6 +91,17 @@ impl FairQueue {
         self.state.lock().holder.is_some()
     }
 
+    /// Passes even the holder of the turn, if `principal` has the credit and `try_start` succeeds.
+    pub fn try_bypass(&self, principal: u64, cost: u64, try_start: impl FnOnce() -> bool) -> bool {
+        let state = &mut *self.state.lock();
+        let flow = state.get_flow(principal, self.credit);
+        let is_started = flow.credit >= cost && try_start();
+        if is_started {
+            (flow.credit, flow.last_turn_time) = (flow.credit - cost, Instant::now());
+        }
+        is_started
+    }
+
     /// Cancel-safe: a turn that is not reached costs nothing.
     pub async fn wait_for_turn(&self, principal: u64, cost: u64) -> Turn<'_> {
         let turn = self.enqueue_turn(principal, cost);
@@ -92,20 +117,11 @@ impl FairQueue {
     }
 
     fn enqueue_turn(&self, principal: u64, cost: u64) -> Turn<'_> {
-        let (now, state) = (Instant::now(), &mut *self.state.lock());
-        if state.flows.len() >= state.cleanup_length {
-            state.flows.retain(|_, flow| !flow.is_idle(now));
-            state.cleanup_length = 2 * state.flows.len() + 64;
-        }
-        let finish_tag = state.virtual_time;
-        let create_flow =
-            || Flow { finish_tag, credit: self.credit, turn_count: 0, last_turn_time: now };
-        let flow = state.flows.entry(principal).or_insert_with(create_flow);
-        if flow.is_idle(now) {
-            *flow = create_flow();
-        }
+        let state = &mut *self.state.lock();
+        let virtual_time = state.virtual_time;
+        let flow = state.get_flow(principal, self.credit);
         // Others can take turns between two of a principal's requests, and it may catch up with them.
-        let start_tag = flow.finish_tag.max(state.virtual_time.saturating_sub(self.credit));
+        let start_tag = flow.finish_tag.max(virtual_time.saturating_sub(self.credit));
         let is_on_credit = flow.credit >= cost;
         flow.credit = flow.credit.saturating_sub(cost);
         flow.finish_tag = start_tag + cost;

@@ -16,6 +16,8 @@ const GAIN: f64 = 0.06;
 const ERROR_RANGE: (f64, f64) = (-3.0, 1.0);
 /// A low limit has a larger allowance, so that nodes that share a device converge to equal limits.
 const FAIRNESS_EXPONENT: f64 = -0.15;
+/// On slow hardware the margin tends to a share of the baseline.
+const MARGIN_DOUBLING_BASELINE: Duration = Duration::from_millis(5);
 /// The share of the limit that applies during a probe.
 const PROBE_SHARE: f64 = 1.0 / 16.0;
 
@@ -26,9 +28,8 @@ pub struct FeedbackOptions {
     /// The limit starts here, and passes it only while work waits for it.
     pub initial_limit: f64,
     pub max_limit: f64,
-    /// The mean latency may exceed its baseline by `margin + baseline * margin_ratio`.
+    /// The mean latency may exceed its baseline by this much, and by more if the baseline is long.
     pub margin: Duration,
-    pub margin_ratio: f64,
 }
 
 /// An integral controller. It runs only when there is work to admit, so it needs no timer.
@@ -69,8 +70,7 @@ impl FeedbackLimit {
     }
 
     fn adjust_limit(&mut self, now: Instant, monitor: &LatencyMonitor) {
-        let FeedbackOptions { min_limit, initial_limit, max_limit, margin, margin_ratio } =
-            self.options;
+        let FeedbackOptions { min_limit, initial_limit, max_limit, margin } = self.options;
         let totals = monitor.get_totals();
         let (count, sum_us) = (totals.0 - self.totals.0, totals.1 - self.totals.1);
         if now - self.adjustment_time >= MAX_SAMPLE_AGE {
@@ -78,7 +78,8 @@ impl FeedbackLimit {
         } else if count < MIN_SAMPLE_COUNT {
             return;
         } else if let Some(baseline) = monitor.compute_baseline() {
-            let allowance = (margin + baseline.mul_f64(margin_ratio)).as_secs_f64()
+            let allowance = margin.as_secs_f64()
+                * (1.0 + baseline.div_duration_f64(MARGIN_DOUBLING_BASELINE))
                 * (self.limit / initial_limit).powf(FAIRNESS_EXPONENT);
             let excess = sum_us as f64 / count as f64 / 1e6 - baseline.as_secs_f64();
             let error = (1.0 - excess / allowance).clamp(ERROR_RANGE.0, ERROR_RANGE.1);

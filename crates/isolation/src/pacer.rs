@@ -9,19 +9,35 @@ use crate::ProbeSchedule;
 /// Timers fire up to this late, and the following operations make up for it.
 const TIMER_SLACK: Duration = Duration::from_millis(2);
 
+/// Operations that start out of turn get at most this part of the limit, in bursts of this length.
+const EARLY_SHARE_DIVISOR: u32 = 4;
+const MAX_EARLY_BURST: Duration = Duration::from_millis(20);
+
 pub struct Pacer {
     next_start_time: Instant,
+    /// Until when the operations that started out of turn have used their share.
+    early_end_time: Instant,
 }
 
 impl Default for Pacer {
     fn default() -> Self {
-        Self { next_start_time: Instant::now() }
+        Self { next_start_time: Instant::now(), early_end_time: Instant::now() }
     }
 }
 
 impl Pacer {
     pub fn get_next_start_time(&self) -> Instant {
         self.next_start_time
+    }
+
+    /// Starts an operation out of turn, if few others have. The next one in turn makes up for it.
+    pub fn try_start_early(&mut self, now: Instant, interval: Duration) -> bool {
+        let has_room = self.early_end_time < now + MAX_EARLY_BURST;
+        if has_room {
+            self.early_end_time = self.early_end_time.max(now) + interval * EARLY_SHARE_DIVISOR;
+            self.next_start_time += interval;
+        }
+        has_room
     }
 
     /// Records an operation that starts at `now`, and whose share of the limit lasts `interval`. The

@@ -3,7 +3,9 @@
 use std::cell::{Cell, RefCell};
 use std::time::Duration;
 
-use forklog_isolation::{FairQueue, FeedbackLimit, FeedbackOptions, LatencyMonitor, ProbeSchedule};
+use forklog_isolation::{
+    FairQueue, FeedbackLimit, FeedbackOptions, LatencyMonitor, Pacer, ProbeSchedule,
+};
 use forklog_simenv::run_test;
 use futures::FutureExt;
 use futures::future::{join, join_all};
@@ -15,7 +17,6 @@ const OPTIONS: FeedbackOptions = FeedbackOptions {
     initial_limit: 1.0,
     max_limit: 8.0,
     margin: Duration::from_micros(500),
-    margin_ratio: 0.0,
 };
 
 /// Runs backlogged nodes on one device for a minute, and returns their limits. `compute_latency_ms`
@@ -42,7 +43,7 @@ fn compute_limits(node_count: usize, compute_latency_ms: fn(u64, f64) -> f64) ->
 #[test]
 fn limit_settles_where_the_latency_has_risen_by_the_margin() {
     let limit = compute_limits(1, |_, load| 2.0 + 0.5 * load)[0];
-    assert!((0.9..1.2).contains(&limit), "{limit}");
+    assert!((1.2..1.5).contains(&limit), "{limit}");
 }
 
 #[test]
@@ -60,7 +61,7 @@ fn baseline_does_not_follow_a_lasting_load() {
 #[test]
 fn nodes_on_one_device_converge_to_equal_limits() {
     let limits = compute_limits(4, |_, load| 1.0 + load);
-    assert!(limits.iter().all(|limit| (0.14..0.22).contains(limit)), "{limits:?}");
+    assert!(limits.iter().all(|limit| (0.16..0.25).contains(limit)), "{limits:?}");
 }
 
 #[test]
@@ -106,6 +107,21 @@ fn principal_goes_first_after_an_idle_time_until_its_credit_is_used() {
         waits.into_inner()
     });
     assert_eq!(waits, [true, true, false, true, true, false]);
+}
+
+#[test]
+fn work_on_credit_passes_a_waiting_turn_within_a_share_of_the_limit() {
+    run_test(1, async |_| {
+        let (queue, mut pacer) = (FairQueue::new(2), Pacer::default());
+        let _holder = queue.wait_for_turn(0, 1).await;
+        let mut try_start = |principal| {
+            queue.try_bypass(principal, 1, || pacer.try_start_early(Instant::now(), 2 * STEP))
+        };
+        assert_eq!([1, 1, 1].map(&mut try_start), [true, true, false], "the credit is 2");
+        assert_eq!([2, 3].map(&mut try_start), [true, false], "the burst is 20 ms");
+        sleep(8 * STEP).await;
+        assert_eq!([3, 4].map(&mut try_start), [true, false]);
+    });
 }
 
 #[test]

@@ -96,7 +96,8 @@ async fn open_node(
     let peer_addresses = membership::list_peer_addresses(&config, &topology);
     let peers = Arc::new(Peers::new(dialer.clone(), &peer_addresses));
     let probe_schedule = ProbeSchedule::new(environment.get_wall_time_ms());
-    let sync_monitor = Arc::new(SyncMonitor::new(probe_schedule));
+    let sync_monitor =
+        Arc::new(SyncMonitor::new(probe_schedule, Duration::from_micros(config.max_fork_delay_us)));
     let work_pacer = WorkPacer::new(sync_monitor.clone(), probe_schedule);
     let segment_options = SegmentStoreOptions {
         directory: config.data_dir.join("segments"),

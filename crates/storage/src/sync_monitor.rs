@@ -13,6 +13,8 @@ const NO_SYNC_IN_PROGRESS: u64 = u64::MAX;
 pub struct SyncMonitor {
     /// The WAL also syncs for forks, so its owner reports when production appends.
     pub production: ActivityMonitor,
+    /// How much fork work may add to the mean latency of production appends.
+    pub max_fork_delay: Duration,
     pub(crate) latencies: LatencyMonitor,
     creation_time: Instant,
     /// Microseconds since `creation_time`.
@@ -23,13 +25,14 @@ pub struct SyncMonitor {
 
 impl Default for SyncMonitor {
     fn default() -> Self {
-        Self::new(ProbeSchedule::new(0))
+        Self::new(ProbeSchedule::new(0), Duration::from_micros(600))
     }
 }
 
 impl SyncMonitor {
-    pub fn new(schedule: ProbeSchedule) -> Self {
+    pub fn new(schedule: ProbeSchedule, max_fork_delay: Duration) -> Self {
         Self {
+            max_fork_delay,
             production: ActivityMonitor::default(),
             latencies: LatencyMonitor::new(schedule),
             creation_time: Instant::now(),

@@ -12,16 +12,12 @@ use forklog_storage::SyncMonitor;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep_until};
 
-/// The unit of cost is one byte that is sent to a client. Limits are in cost a second.
-const RATE_OPTIONS: FeedbackOptions = FeedbackOptions {
-    min_limit: 16e6,
-    initial_limit: 200e6,
-    max_limit: 12.5e9,
-    margin: Duration::from_micros(500),
-    margin_ratio: 0.1,
-};
+/// The unit of cost is one byte that is sent to a client. Rates are in cost a second.
+const MIN_RATE: f64 = 16e6;
+const INITIAL_RATE: f64 = 200e6;
+const MAX_RATE: f64 = 12.5e9;
 /// Covers a fork's creation and its first response.
-const CREDIT: u64 = 1 << 20;
+const CREDIT: u64 = 512 << 10;
 const REQUEST_COST: usize = 16 << 10;
 /// Quorum rounds in every shard, and a commit of the controller.
 const CATALOG_CHANGE_COST: usize = 128 << 10;
@@ -59,13 +55,19 @@ pub(crate) struct WorkPacer {
 
 impl WorkPacer {
     pub fn new(sync_monitor: Arc<SyncMonitor>, schedule: ProbeSchedule) -> Self {
+        let options = FeedbackOptions {
+            min_limit: MIN_RATE,
+            initial_limit: INITIAL_RATE,
+            max_limit: MAX_RATE,
+            margin: sync_monitor.max_fork_delay,
+        };
         Self {
             sync_monitor,
             append_latencies: LatencyMonitor::new(schedule),
             turns: FairQueue::new(CREDIT),
-            rate: AtomicU64::new(RATE_OPTIONS.initial_limit as u64),
+            rate: AtomicU64::new(INITIAL_RATE as u64),
             delay_us: AtomicU64::new(0),
-            pacing: Mutex::new((FeedbackLimit::new(RATE_OPTIONS), Pacer::default())),
+            pacing: Mutex::new((FeedbackLimit::new(options), Pacer::default())),
         }
     }
 
@@ -96,6 +98,16 @@ impl WorkPacer {
             return;
         }
         let cost = work.get_cost();
+        let try_start_early = || {
+            let (rate, pacer) = &mut *self.pacing.lock();
+            pacer.try_start_early(
+                Instant::now(),
+                Duration::from_secs_f64(cost as f64 / rate.get_limit()),
+            )
+        };
+        if self.turns.try_bypass(principal_key, cost, try_start_early) {
+            return;
+        }
         let _turn = self.turns.wait_for_turn(principal_key, cost).await;
         while let Some(start_time) = self.try_start(cost) {
             self.delay_us

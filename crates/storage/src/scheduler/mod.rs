@@ -73,8 +73,7 @@ struct ClassQueue {
 }
 
 impl ClassQueue {
-    fn new(class: IoClass) -> Self {
-        let limits = get_class_limits(class);
+    fn new(limits: ClassLimits) -> Self {
         let (depth, pacer) = (FeedbackLimit::new(limits.feedback), Pacer::default());
         Self {
             limits,
@@ -85,6 +84,18 @@ impl ClassQueue {
             in_flight_count: AtomicUsize::new(0),
             depth_bits: limits.idle_depth.to_bits().into(),
         }
+    }
+
+    fn try_start_early(&self) -> bool {
+        let pacing = &mut *self.pacing.lock();
+        let interval = pacing.mean_duration.div_f64(pacing.depth.get_limit()).min(MAX_PAUSE);
+        (self.in_flight_count.load(Relaxed) as f64) < self.limits.idle_depth
+            && pacing.pacer.try_start_early(Instant::now(), interval)
+    }
+
+    fn create_permit(&self, start_time: Instant) -> Permit<'_> {
+        self.in_flight_count.fetch_add(1, Relaxed);
+        Permit { queue: self, start_time }
     }
 }
 
@@ -128,9 +139,9 @@ pub(crate) struct IoScheduler {
 impl IoScheduler {
     pub fn new(monitor: Arc<SyncMonitor>) -> Self {
         Self {
-            monitor,
             queues: [IoClass::Flush, IoClass::CatchUp, IoClass::Repair, IoClass::Fork]
-                .map(ClassQueue::new),
+                .map(|class| ClassQueue::new(get_class_limits(class, monitor.max_fork_delay))),
+            monitor,
             principal_reads: KeyedSemaphore::new(MAX_QUEUE_LENGTH_PER_PRINCIPAL),
             fork_heads: KeyedSemaphore::new(2),
         }
@@ -147,6 +158,9 @@ impl IoScheduler {
         }
         let (principal, _permits) = match requester {
             Requester::Reader(ReadClass::Fork { principal, fork_id }) => {
+                if queue.turns.try_bypass(principal, 1, || queue.try_start_early()) {
+                    return Ok(queue.create_permit(Instant::now()));
+                }
                 let read = self.principal_reads.try_acquire_permit(principal).ok_or(QueueFull)?;
                 let head = self.fork_heads.acquire_permits((principal, fork_id), 1).await;
                 (principal, Some((read, head)))
@@ -179,8 +193,7 @@ impl IoScheduler {
             let interval = pacing.mean_duration.div_f64(depth).min(MAX_PAUSE);
             pacing.pacer.record_start(now, interval, &self.monitor.latencies.schedule);
         }
-        queue.in_flight_count.fetch_add(1, Relaxed);
-        Ok(Permit { queue, start_time: now })
+        Ok(queue.create_permit(now))
     }
 
     fn compute_depth(&self, class: IoClass, feedback: &mut FeedbackLimit, now: Instant) -> f64 {

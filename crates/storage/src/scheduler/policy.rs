@@ -18,7 +18,7 @@ pub(crate) const PACED_FLUSH_PAUSE: Duration = Duration::from_millis(6);
 pub(super) const MAX_PAUSE: Duration = Duration::from_millis(100);
 pub(super) const MAX_QUEUE_LENGTH_PER_PRINCIPAL: u32 = 1024;
 /// A first read takes a segment's root, an index group and a block.
-pub(super) const READ_CREDIT: u64 = 8;
+pub(super) const READ_CREDIT: u64 = 6;
 /// The weight of each operation in the mean duration.
 pub(super) const DURATION_WEIGHT: f64 = 1.0 / 8.0;
 /// A sync in progress for this many times its baseline holds a class to one operation at a time.
@@ -34,17 +34,18 @@ pub(super) struct ClassLimits {
     pub idle_depth: f64,
 }
 
-/// A higher class has a larger margin, so it still grows when a lower one has to shrink.
-pub(super) fn get_class_limits(class: IoClass) -> ClassLimits {
-    let (max_queue_length, [min_limit, initial_limit, max_limit, idle_depth], margin_us) =
+/// An append waits for one and a half syncs on average, so forks may add two thirds of
+/// `max_fork_delay` to one. A higher class has a larger margin, so it grows while a lower one shrinks.
+pub(super) fn get_class_limits(class: IoClass, max_fork_delay: Duration) -> ClassLimits {
+    let (max_queue_length, [min_limit, initial_limit, max_limit, idle_depth], margin_share) =
         match class {
             // Each segment write has one operation at a time, so its callers bound the queue.
-            IoClass::Flush => (usize::MAX, [2.0, 2.0, 4.0, 8.0], 1000),
-            IoClass::CatchUp => (4096, [0.5, 1.0, 8.0, 16.0], 500),
-            IoClass::Repair => (1024, [0.25, 0.5, 4.0, 4.0], 400),
-            IoClass::Fork => (4096, [1.0 / 64.0, 1.0, 8.0, 16.0], 300),
+            IoClass::Flush => (usize::MAX, [2.0, 2.0, 4.0, 8.0], 2.0),
+            IoClass::CatchUp => (4096, [0.5, 1.0, 8.0, 16.0], 1.0),
+            IoClass::Repair => (1024, [0.25, 0.5, 4.0, 4.0], 0.83),
+            IoClass::Fork => (4096, [1.0 / 64.0, 1.0, 8.0, 16.0], 0.67),
         };
-    let (margin, margin_ratio) = (Duration::from_micros(margin_us), margin_us as f64 / 3000.0);
-    let feedback = FeedbackOptions { min_limit, initial_limit, max_limit, margin, margin_ratio };
+    let margin = max_fork_delay.mul_f64(margin_share);
+    let feedback = FeedbackOptions { min_limit, initial_limit, max_limit, margin };
     ClassLimits { max_queue_length, feedback, idle_depth }
 }
