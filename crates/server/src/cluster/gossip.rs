@@ -1,14 +1,14 @@
-//! Each node tells every other what it leads, at once after a change and otherwise every second.
-//! So clients find new leaders while the controller is down.
+//! Builds this node's view from the reports of all nodes. They come straight from each node, so
+//! clients find new leaders while the controller is down.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
 use arc_swap::{ArcSwap, Guard};
-use forklog_core::{NodeId, encode};
-use forklog_env::Environment;
+use forklog_core::NodeId;
+use forklog_env::{Environment, Pool};
 use forklog_replication::Channel;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
@@ -16,14 +16,14 @@ use tokio::time::{Instant, sleep, timeout_at};
 
 use super::clock::ClusterClock;
 use super::liveness::ReceivedReport;
-use super::view::LedShard;
 use super::{ClusterView, DiskReport, NodeReport, Request};
 use crate::membership::is_only_node;
 use crate::node::Node;
 
-const REPORT_INTERVAL: Duration = Duration::from_secs(1);
-/// A failover changes several shards within this time.
-const MIN_REPORT_INTERVAL: Duration = Duration::from_millis(10);
+/// The cluster's clock is updated with each view.
+const MAX_VIEW_AGE: Duration = Duration::from_secs(1);
+/// Below the time for which the cluster's clock distrusts a step.
+const MAX_CLOCK_SAMPLE_AGE: Duration = Duration::from_secs(3);
 /// About 25 times what a view takes to build.
 const VIEW_INTERVAL_PER_NODE: Duration = Duration::from_micros(50);
 
@@ -69,30 +69,53 @@ pub(super) fn handle_report(node: &Node, sender: NodeId, report: NodeReport, wal
     if node.map.load().topology.is_removed(sender) {
         return;
     }
-    // Other figures change with every report, and can wait for this node's own next one.
-    let is_urgent = sender == node.config.node_id
-        || node.gossip.get_view().live_nodes.get(&sender).is_none_or(|known| {
-            (&known.led_shards, known.controller_term, known.map_version)
-                != (&report.led_shards, report.controller_term, report.map_version)
-        });
-    node.gossip.reports.lock().insert(sender, ReceivedReport::new(report, wall_time_ms));
+    let received = ReceivedReport::new(report, wall_time_ms);
+    // The disk figures change with every report, and can wait for the next periodic view.
+    let is_urgent = node.gossip.get_view().live_nodes.get(&sender).is_none_or(|known| {
+        let report = &received.report;
+        report.has_urgent_change(known) || report.has_minor_change(known)
+    });
+    node.gossip.reports.lock().insert(sender, received);
     if is_urgent {
         node.gossip.view_outdated.notify_one();
     }
 }
 
-/// The connection that carries a peer's reports ends as soon as its process does.
-pub(super) fn handle_disconnection(node: &Node, peer: NodeId) {
-    node.gossip.reports.lock().entry(peer).and_modify(ReceivedReport::mark_disconnected);
-    node.gossip.view_outdated.notify_one();
+/// Asks `peer` for its report, if this node has none or has lost the connection that carries them.
+pub(super) fn request_missing_report(node: &Arc<Node>, peer: NodeId) {
+    let is_missing = move |node: &Node| {
+        node.gossip.reports.lock().get(&peer).is_none_or(ReceivedReport::is_disconnected)
+    };
+    if !is_missing(node) {
+        return;
+    }
+    let node = node.clone();
+    node.environment.clone().spawn(Pool::Background, async move {
+        let response = node.peers.call(peer, Channel::ControlRpc, &Request::GetReport).await;
+        // A report that the peer has sent meanwhile can be newer.
+        if let Ok((report, wall_time_ms)) = response
+            && is_missing(&node)
+        {
+            handle_report(&node, peer, report, wall_time_ms);
+        }
+    });
 }
 
-/// Returns the next time at which a node would count as absent.
-fn publish_view(node: &Node) -> Option<Instant> {
+/// The connection that carries a peer's reports ends as soon as its process does. If the process
+/// still runs, it answers the request.
+pub(super) fn handle_disconnection(node: &Arc<Node>, peer: NodeId) {
+    node.gossip.reports.lock().entry(peer).and_modify(ReceivedReport::mark_disconnected);
+    node.gossip.view_outdated.notify_one();
+    request_missing_report(node, peer);
+}
+
+/// Returns when the next view is due, such as when a node would count as absent.
+fn publish_view(node: &Node) -> Instant {
     let (now, own_time_ms) = (Instant::now(), node.environment.get_wall_time_ms());
     let mut reports = node.gossip.reports.lock();
     let (mut live_nodes, mut absent_nodes, mut clock_offsets_ms) =
         <(BTreeMap<_, _>, BTreeMap<_, _>, BTreeMap<_, _>)>::default();
+    let mut peer_times_ms = Vec::new();
     for (&node_id, received) in reports.iter() {
         let is_own = node_id == node.config.node_id;
         if let Some(absence) = received.find_absence(now).filter(|_| !is_own) {
@@ -101,98 +124,33 @@ fn publish_view(node: &Node) -> Option<Instant> {
         }
         live_nodes.insert(node_id, received.report.clone());
         if !is_own {
-            clock_offsets_ms.insert(node_id, received.estimate_wall_time_ms(now) - own_time_ms);
+            let time_ms = received.estimate_wall_time_ms(now);
+            clock_offsets_ms.insert(node_id, time_ms - own_time_ms);
+            peer_times_ms.extend((received.get_age(now) < MAX_CLOCK_SAMPLE_AGE).then_some(time_ms));
         }
     }
     let (previous, has_peers) =
         (node.gossip.get_view(), !is_only_node(&node.config, &node.map.load().topology));
-    let peer_times = clock_offsets_ms.values().map(|offset_ms| own_time_ms + offset_ms);
-    let clock = previous.clock.update(own_time_ms, peer_times.collect(), has_peers);
+    let clock = previous.clock.update(own_time_ms, peer_times_ms, has_peers);
     let mut view = ClusterView::new(Some(&previous), live_nodes, clock);
     (view.absent_nodes, view.clock_offsets_ms) = (absent_nodes, clock_offsets_ms);
     let deadlines = reports.iter_mut().map(|(&node_id, received)| {
         received.check_claims(node_id, &view, now);
         received.get_deadline()
     });
-    let next_deadline = deadlines.filter(|deadline| *deadline > now).min();
+    let next_deadline =
+        deadlines.filter(|deadline| *deadline > now).fold(now + MAX_VIEW_AGE, Instant::min);
     node.gossip.view.store(Arc::new(view));
     node.gossip.view_changed.notify_waiters();
     next_deadline
 }
 
-/// A view costs time in proportion to the cluster, and a new map makes every node report at once. So
-/// reports that arrive together share one view.
+/// A view costs time in proportion to the cluster, so reports that arrive together share one.
 pub(super) async fn publish_views(node: Arc<Node>) {
     loop {
-        let deadline = publish_view(&node).unwrap_or_else(|| Instant::now() + REPORT_INTERVAL);
+        let deadline = publish_view(&node);
         let node_count = node.gossip.get_view().live_nodes.len() as u32;
         sleep(VIEW_INTERVAL_PER_NODE * node_count).await;
         let _ = timeout_at(deadline, node.gossip.view_outdated.notified()).await;
-    }
-}
-
-fn create_report(node: &Node) -> NodeReport {
-    let shards = node.shards.get_status();
-    let controller =
-        node.controller.get().map(|controller| controller.host.get_status()).unwrap_or_default();
-    let led_shards = shards.iter().filter(|(_, status)| status.is_established_leader).map(
-        |(&shard_id, status)| LedShard {
-            shard_id,
-            term: status.term,
-            in_sync_replicas: status.in_sync_replicas.clone(),
-        },
-    );
-    let map_version = node.map.load().version;
-    NodeReport {
-        kafka_address: node.config.get_advertised_kafka_address().to_owned(),
-        rack: node.config.rack.clone(),
-        release: env!("CARGO_PKG_VERSION").to_owned(),
-        max_protocol_version: node.config.get_max_protocol_version(),
-        damaged_segment_count: node.metrics.damaged_segments.get() as u32,
-        led_shards: led_shards.collect(),
-        controller_term: controller
-            .values()
-            .find(|status| status.is_established_leader)
-            .map(|status| status.term),
-        map_version,
-        catalog_index: map_version.max(node.gossip.shard_catalog_index.load(Ordering::Relaxed)),
-        recovering_replica_count: shards
-            .values()
-            .chain(controller.values())
-            .filter(|s| s.is_recovering && s.configuration.is_voter(node.config.node_id))
-            .count() as u32,
-        disk: DiskReport::clone(&node.gossip.disk.load()),
-        is_memory_exhausted: node.memory.is_exhausted(),
-    }
-}
-
-pub(super) async fn send_reports(node: Arc<Node>) {
-    // The report, and when the next one is due.
-    let mut last_sent: Option<(Instant, NodeReport)> = None;
-    loop {
-        super::upgrade::check_protocol_version(&node).await;
-        let (report, wall_time_ms) = (create_report(&node), node.environment.get_wall_time_ms());
-        if last_sent
-            .as_ref()
-            .is_none_or(|(due_time, sent)| Instant::now() >= *due_time || *sent != report)
-        {
-            let previous = last_sent.as_ref().map_or(&[][..], |(_, sent)| &sent.led_shards);
-            let is_new = |led: &&LedShard| {
-                !previous.iter().any(|old| (old.shard_id, old.term) == (led.shard_id, led.term))
-            };
-            let gained_count = report.led_shards.iter().filter(is_new).count();
-            node.metrics.gained_leaderships.inc_by(gained_count as u64);
-            let request = encode(&Request::Report { report: report.clone(), wall_time_ms });
-            node.peers.broadcast(Channel::ControlRpc, &request);
-            handle_report(&node, node.config.node_id, report.clone(), wall_time_ms);
-            // One change makes all nodes report. Without jitter they would stay in phase, and every
-            // node would get all its reports in one burst.
-            let jitter =
-                REPORT_INTERVAL / 4096 * (node.environment.generate_random_u64() % 1024) as u32;
-            last_sent = Some((Instant::now() + REPORT_INTERVAL - jitter, report));
-            sleep(MIN_REPORT_INTERVAL).await;
-        }
-        let due_time = last_sent.as_ref().map_or_else(Instant::now, |(due_time, _)| *due_time);
-        let _ = timeout_at(due_time, node.gossip.report_changed.notified()).await;
     }
 }

@@ -8,9 +8,10 @@ use tokio::time::Instant;
 
 use super::{ClusterView, NodeReport};
 
-const LIVENESS_TIMEOUT: Duration = Duration::from_secs(3);
-/// A running node reports the loss of a leadership well within this time. One that does not is
-/// paused or cut off, which an election thus reveals long before [`LIVENESS_TIMEOUT`].
+/// A peer is absent after this many of its report intervals.
+const MAX_SILENT_INTERVALS: u32 = 3;
+/// A running node reports the loss of its leaderships well within this time. One that does not is
+/// paused or cut off, which elections thus reveal long before its reports are overdue.
 const STALE_CLAIM_TIMEOUT: Duration = Duration::from_millis(150);
 
 /// Why a peer does not count as alive.
@@ -26,7 +27,7 @@ pub(super) struct ReceivedReport {
     wall_time_ms: i64,
     received_at: Instant,
     is_disconnected: bool,
-    /// Since when another node has led a shard that this report claims.
+    /// Since when other nodes have led most of the shards that this report claims.
     stale_since: Option<Instant>,
 }
 
@@ -45,22 +46,30 @@ impl ReceivedReport {
         self.is_disconnected = true;
     }
 
-    pub fn estimate_wall_time_ms(&self, now: Instant) -> i64 {
-        self.wall_time_ms + (now - self.received_at).as_millis() as i64
+    pub fn is_disconnected(&self) -> bool {
+        self.is_disconnected
     }
 
-    /// Records whether `view` has another leader for a shard that `sender` claims.
+    pub fn get_age(&self, now: Instant) -> Duration {
+        now - self.received_at
+    }
+
+    pub fn estimate_wall_time_ms(&self, now: Instant) -> i64 {
+        self.wall_time_ms + self.get_age(now).as_millis() as i64
+    }
+
+    /// Records whether `view` has other leaders for most of the shards that `sender` claims.
     pub fn check_claims(&mut self, sender: NodeId, view: &ClusterView, now: Instant) {
-        let mut leaders =
-            self.report.led_shards.iter().map(|led| view.get_shard(led.shard_id).leader);
-        if leaders.any(|leader| leader.is_some_and(|leader| leader != sender)) {
+        let leaders = self.report.led_shards.iter().map(|led| view.get_shard(led.shard_id).leader);
+        let stale_count = leaders.flatten().filter(|&leader| leader != sender).count();
+        if 2 * stale_count > self.report.led_shards.len() {
             self.stale_since.get_or_insert(now);
         }
     }
 
     /// The time by which the next report must arrive.
     pub fn get_deadline(&self) -> Instant {
-        let deadline = self.received_at + LIVENESS_TIMEOUT;
+        let deadline = self.received_at + self.report.interval * MAX_SILENT_INTERVALS;
         self.stale_since.map_or(deadline, |since| deadline.min(since + STALE_CLAIM_TIMEOUT))
     }
 

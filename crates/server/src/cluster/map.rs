@@ -14,10 +14,10 @@ use forklog_env::Environment;
 use forklog_replication::Channel;
 use forklog_storage::{read_checked_file, retry_while_full, write_checked_file};
 use serde::de::DeserializeOwned;
-use tokio::time::{Instant, sleep};
+use tokio::time::{sleep, timeout};
 
 use super::Request;
-use crate::node::Node;
+use crate::node::{Node, TrafficClass};
 
 const RETRY_DELAY: Duration = Duration::from_millis(200);
 const PROPAGATION_TIMEOUT: Duration = Duration::from_secs(1);
@@ -116,12 +116,20 @@ pub(super) async fn fetch_newer_maps(node: Arc<Node>) {
     }
 }
 
+pub(super) async fn wait_for_map(node: &Node, version: u64) -> crate::error::Result<()> {
+    let poll_version = async {
+        while node.map.load().version < version {
+            sleep(Duration::from_millis(2)).await;
+        }
+    };
+    Ok(timeout(PROPAGATION_TIMEOUT, poll_version).await?)
+}
+
 /// Waits briefly until all live nodes have `version`, so that a client sees its change on any node.
-pub(crate) async fn wait_for_map_everywhere(node: &Node, version: u64) {
-    let deadline = Instant::now() + PROPAGATION_TIMEOUT;
-    while Instant::now() < deadline
-        && node.gossip.get_view().live_nodes.values().any(|r| r.map_version < version)
-    {
-        sleep(Duration::from_millis(2)).await;
-    }
+pub(crate) async fn wait_for_map_everywhere(node: &Arc<Node>, version: u64) {
+    let (view, request) = (node.gossip.get_view().clone(), Request::AwaitMap { version });
+    let node_ids = view.live_nodes.keys();
+    let calls =
+        node_ids.map(|&node_id| node.call::<()>(node_id, TrafficClass::Production, &request));
+    let _ = timeout(PROPAGATION_TIMEOUT, futures::future::join_all(calls)).await;
 }

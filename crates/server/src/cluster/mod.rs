@@ -5,6 +5,7 @@ mod gossip;
 mod handover;
 mod liveness;
 mod map;
+mod reports;
 mod rpc;
 mod upgrade;
 mod view;
@@ -23,7 +24,8 @@ pub(crate) use self::view::{ClusterView, DiskReport, NodeReport};
 use crate::node::Node;
 
 pub(crate) fn spawn_tasks(node: &Arc<Node>) {
-    node.environment.spawn(Pool::Background, gossip::send_reports(node.clone()));
+    reports::request_initial_reports(node);
+    node.environment.spawn(Pool::Background, reports::send_reports(node.clone()));
     node.environment.spawn(Pool::Background, gossip::publish_views(node.clone()));
     node.environment.spawn(Pool::Fork, crate::lag::update_lag_metrics(node.clone()));
     node.environment.spawn(Pool::Background, map::fetch_newer_maps(node.clone()));

@@ -38,6 +38,12 @@ pub(crate) enum Request {
         report: NodeReport,
         wall_time_ms: i64,
     },
+    /// Returns the fields of [`Request::Report`].
+    GetReport,
+    /// Returns `()` once the node has that version of the map, or after a timeout.
+    AwaitMap {
+        version: u64,
+    },
     /// Returns the `ClusterMap`.
     GetMap,
     Controller(ControllerRequest),
@@ -96,6 +102,11 @@ impl Peers {
 
     pub fn has_address(&self, peer: NodeId) -> bool {
         self.clients.load().contains_key(&(Channel::ControlRpc, peer))
+    }
+
+    pub fn list_ids(&self) -> Vec<NodeId> {
+        let (clients, channel) = (self.clients.load(), Channel::ControlRpc);
+        clients.range((channel, 0)..=(channel, NodeId::MAX)).map(|((_, peer), _)| *peer).collect()
     }
 
     /// Sends `request` to every peer, and ignores the responses.
@@ -215,6 +226,13 @@ impl RpcHandler for Node {
             }
             Request::GetTraffic { after_ms } => {
                 encode(&Result::<_>::Ok(self.metrics.traffic.list_samples(after_ms)))
+            }
+            Request::GetReport => {
+                let report = super::reports::create_report(&self);
+                encode(&Result::<_>::Ok((report, self.environment.get_wall_time_ms())))
+            }
+            Request::AwaitMap { version } => {
+                encode(&super::map::wait_for_map(&self, version).await)
             }
             Request::GetMap => encode(&Result::<_>::Ok(self.map.load_full())),
             Request::Controller(request) => controller::handle_request(&self, request).await,

@@ -28,10 +28,12 @@ pub(crate) struct LedShard {
     pub in_sync_replicas: Vec<NodeId>,
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct NodeReport {
     pub kafka_address: String,
     pub rack: Option<String>,
+    /// Its next report follows within this time.
+    pub interval: std::time::Duration,
     /// The version of its binary.
     pub release: String,
     pub max_protocol_version: u32,

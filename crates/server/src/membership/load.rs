@@ -54,18 +54,15 @@ pub(super) async fn measure_load(node: Arc<Node>) {
             (monitor.get_sync_count(), monitor.get_total_latency());
         sleep(SAMPLE_INTERVAL).await;
         let mut shards = BTreeMap::new();
-        for (&shard_id, status) in node.shards.get_status().iter() {
-            let take_sample = |machine: &mut ShardMachine| {
-                (std::mem::take(&mut machine.applied_bytes), machine.shard.get_segment_bytes())
-            };
-            let Ok((applied_bytes, disk_bytes)) =
-                node.access_shard(Priority::Low, shard_id, take_sample).await
-            else {
-                continue;
-            };
+        let take_sample = |machine: &mut ShardMachine| {
+            (std::mem::take(&mut machine.applied_bytes), machine.shard.get_segment_bytes())
+        };
+        let status = node.shards.get_status();
+        for (shard_id, (applied_bytes, disk_bytes)) in node.access_local_shards(take_sample).await {
+            let is_recovering = status.get(&shard_id).is_none_or(|status| status.is_recovering);
             let mut load = ShardLoad::default();
             // A replica's first sample includes its replay or its catch-up.
-            if let Some(known) = previous.get(&shard_id).filter(|_| !status.is_recovering) {
+            if let Some(known) = previous.get(&shard_id).filter(|_| !is_recovering) {
                 let elapsed = start_time.elapsed();
                 load.measured_time = known.measured_time + elapsed;
                 let weight = elapsed.div_duration_f64(load.measured_time.min(window)).min(1.0);

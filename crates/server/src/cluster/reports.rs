@@ -1,0 +1,204 @@
+//! Tells every other node what this one leads. A broadcast costs a message for each peer, so the
+//! intervals grow with the cluster, and a node's rate of messages does not.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use forklog_core::encode;
+use forklog_replication::Channel;
+use tokio::time::{Instant, sleep, timeout_at};
+
+use super::gossip::{handle_report, request_missing_report};
+use super::view::LedShard;
+use super::{DiskReport, NodeReport, Request};
+use crate::node::Node;
+
+/// A failover changes several shards within this time.
+const MIN_INTERVAL: Duration = Duration::from_millis(10);
+const MIN_PERIODIC_INTERVAL: Duration = Duration::from_secs(1);
+/// 50 messages a second without a change.
+const PERIODIC_INTERVAL_PER_PEER: Duration = Duration::from_millis(20);
+/// 100 messages a second while replicas fall behind and catch up.
+const MINOR_INTERVAL_PER_PEER: Duration = Duration::from_millis(10);
+/// 200 messages a second while leaders keep changing. Without a limit, the reports of elections
+/// congest the network and cause more elections: see `journal/cluster-scale.md`.
+const URGENT_INTERVAL_PER_PEER: Duration = Duration::from_millis(5);
+/// Urgent broadcasts that can follow each other before their interval applies.
+const URGENT_BURST_COUNT: u32 = 6;
+
+fn get_periodic_interval(peer_count: u32) -> Duration {
+    (PERIODIC_INTERVAL_PER_PEER * peer_count).max(MIN_PERIODIC_INTERVAL)
+}
+
+impl NodeReport {
+    /// Whether routing or admission depends on a difference from `previous`.
+    pub(super) fn has_urgent_change(&self, previous: &Self) -> bool {
+        let get_flags = |report: &Self| {
+            (report.disk.is_full, report.disk.is_over_fork_budget, report.is_memory_exhausted)
+        };
+        // The other nodes fetch a new map from the controller's leader.
+        let get_controller = |report: &Self| Some((report.controller_term?, report.map_version));
+        !self.iter_terms().eq(previous.iter_terms())
+            || get_controller(self) != get_controller(previous)
+            || get_flags(self) != get_flags(previous)
+    }
+
+    pub(super) fn has_minor_change(&self, previous: &Self) -> bool {
+        (&self.led_shards, self.map_version, self.recovering_replica_count)
+            != (&previous.led_shards, previous.map_version, previous.recovering_replica_count)
+    }
+
+    fn iter_terms(&self) -> impl Iterator<Item = (u32, u64)> {
+        self.led_shards.iter().map(|led| (led.shard_id, led.term))
+    }
+}
+
+pub(super) fn create_report(node: &Node) -> NodeReport {
+    let shards = node.shards.get_status();
+    let controller =
+        node.controller.get().map(|controller| controller.host.get_status()).unwrap_or_default();
+    let led_shards = shards.iter().filter(|(_, status)| status.is_established_leader).map(
+        |(&shard_id, status)| LedShard {
+            shard_id,
+            term: status.term,
+            in_sync_replicas: status.in_sync_replicas.clone(),
+        },
+    );
+    let map_version = node.map.load().version;
+    NodeReport {
+        kafka_address: node.config.get_advertised_kafka_address().to_owned(),
+        rack: node.config.rack.clone(),
+        interval: get_periodic_interval(node.peers.list_ids().len() as u32),
+        release: env!("CARGO_PKG_VERSION").to_owned(),
+        max_protocol_version: node.config.get_max_protocol_version(),
+        damaged_segment_count: node.metrics.damaged_segments.get() as u32,
+        led_shards: led_shards.collect(),
+        controller_term: controller
+            .values()
+            .find(|status| status.is_established_leader)
+            .map(|status| status.term),
+        map_version,
+        catalog_index: map_version.max(node.gossip.shard_catalog_index.load(Ordering::Relaxed)),
+        recovering_replica_count: shards
+            .values()
+            .chain(controller.values())
+            .filter(|s| s.is_recovering && s.configuration.is_voter(node.config.node_id))
+            .count() as u32,
+        disk: DiskReport::clone(&node.gossip.disk.load()),
+        is_memory_exhausted: node.memory.is_exhausted(),
+    }
+}
+
+/// Decides when the next broadcast is due.
+struct Schedule {
+    last_report: NodeReport,
+    last_time: Instant,
+    /// When the urgent broadcasts so far would have ended, had each waited for its interval.
+    urgent_end_time: Instant,
+    /// How early the next periodic broadcast is. One event can make all nodes report; in phase, every
+    /// node would get all its reports in one burst.
+    jitter: Duration,
+}
+
+impl Schedule {
+    fn new(last_report: NodeReport, now: Instant) -> Self {
+        Self { last_report, last_time: now, urgent_end_time: now, jitter: Duration::ZERO }
+    }
+
+    fn get_due_time(&self, report: &NodeReport, peer_count: u32) -> Instant {
+        if report.has_urgent_change(&self.last_report) {
+            let burst = URGENT_INTERVAL_PER_PEER * peer_count * (URGENT_BURST_COUNT - 1);
+            self.last_time + (self.urgent_end_time - self.last_time).saturating_sub(burst)
+        } else if report.has_minor_change(&self.last_report) {
+            self.last_time + MINOR_INTERVAL_PER_PEER * peer_count
+        } else {
+            self.last_time + self.last_report.interval - self.jitter
+        }
+    }
+
+    fn record_broadcast(&mut self, report: NodeReport, peer_count: u32, now: Instant) {
+        if report.has_urgent_change(&self.last_report) {
+            self.urgent_end_time =
+                self.urgent_end_time.max(now) + URGENT_INTERVAL_PER_PEER * peer_count;
+        }
+        (self.last_report, self.last_time) = (report, now);
+    }
+}
+
+fn broadcast_report(node: &Node, report: NodeReport) {
+    let request = Request::Report { report, wall_time_ms: node.environment.get_wall_time_ms() };
+    node.peers.broadcast(Channel::ControlRpc, &encode(&request));
+}
+
+pub(super) async fn send_reports(node: Arc<Node>) {
+    let mut previous = create_report(&node);
+    broadcast_report(&node, previous.clone());
+    let mut schedule = Schedule::new(previous.clone(), Instant::now());
+    loop {
+        super::upgrade::check_protocol_version(&node).await;
+        let (report, peer_count) = (create_report(&node), node.peers.list_ids().len() as u32);
+        let is_new = |term: &(u32, u64)| previous.iter_terms().all(|known| known != *term);
+        node.metrics.gained_leaderships.inc_by(report.iter_terms().filter(is_new).count() as u64);
+        handle_report(
+            &node,
+            node.config.node_id,
+            report.clone(),
+            node.environment.get_wall_time_ms(),
+        );
+        if Instant::now() >= schedule.get_due_time(&report, peer_count) {
+            broadcast_report(&node, report.clone());
+            schedule.record_broadcast(report.clone(), peer_count, Instant::now());
+            schedule.jitter =
+                report.interval / 4096 * (node.environment.generate_random_u64() % 1024) as u32;
+        }
+        let due_time = schedule.get_due_time(&report, peer_count);
+        previous = report;
+        let _ = timeout_at(due_time, node.gossip.report_changed.notified()).await;
+        let elapsed = schedule.last_time.elapsed();
+        if elapsed < MIN_INTERVAL {
+            sleep(MIN_INTERVAL - elapsed).await;
+        }
+    }
+}
+
+/// A node that has just started would otherwise tell clients of no leader until its peers' next
+/// periodic reports.
+pub(super) fn request_initial_reports(node: &Arc<Node>) {
+    node.peers.list_ids().into_iter().for_each(|peer| request_missing_report(node, peer));
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Returns the messages of a minute in which `change` alters the report every 10 ms.
+    fn count_messages(peer_count: u32, change: impl Fn(&mut LedShard)) -> u32 {
+        let start_time = Instant::now();
+        let mut report = NodeReport {
+            interval: get_periodic_interval(peer_count),
+            led_shards: vec![LedShard { shard_id: 0, term: 1, in_sync_replicas: Vec::new() }],
+            ..NodeReport::default()
+        };
+        let mut schedule = Schedule::new(report.clone(), start_time);
+        let mut message_count = 0;
+        for now in (1..=6000).map(|step| start_time + MIN_INTERVAL * step) {
+            change(&mut report.led_shards[0]);
+            if now >= schedule.get_due_time(&report, peer_count) {
+                schedule.record_broadcast(report.clone(), peer_count, now);
+                message_count += peer_count;
+            }
+        }
+        message_count
+    }
+
+    #[test]
+    fn rate_of_messages_does_not_grow_with_the_cluster() {
+        for peer_count in [50, 200, 1000] {
+            assert_eq!(count_messages(peer_count, |_| ()), 60 * 50);
+            assert_eq!(count_messages(peer_count, |led| led.in_sync_replicas.push(1)), 60 * 100);
+            let burst_count = count_messages(peer_count, |led| led.term += 1) - 60 * 200;
+            assert_eq!(burst_count, (URGENT_BURST_COUNT - 1) * peer_count);
+        }
+    }
+}
