@@ -89,9 +89,13 @@ impl Client {
         }
         candidates.sort_by_cached_key(|_| environment.generate_random_u64());
         let request = &MetadataRequest::default().with_topics(Some(Vec::new()));
+        let known_count = addresses.len();
         let queries = candidates.into_iter().take(QUERIED_NODE_COUNT).map(|address| {
             Box::pin(async move {
-                Connection::open(environment, address, config.clone()).await?.send(request).await
+                let connection = Connection::open(environment, address, config.clone()).await;
+                let response = connection.map_err(drop)?.send(request).await.map_err(drop)?;
+                // A node that lists a minority is itself cut off.
+                (2 * response.brokers.len() >= known_count).then_some(response).ok_or(())
             })
         });
         let answer = timeout(interval, select_ok(queries)).await;
