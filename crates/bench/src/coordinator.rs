@@ -44,14 +44,15 @@ pub fn get_local_requirements(workload: &Workload) -> LocalRequirements {
     // Compressed history counts as nothing, so the ratio holds whatever the codecs achieve.
     let memory_mb = history_mb * (1.0 - workload.compressed_share) / HISTORY_TO_MEMORY_RATIO;
     let node_memory_mb = (memory_mb / f64::from(workload.nodes)) as u64;
-    if workload.agents > 0 && node_memory_mb < MIN_NODE_MEMORY_MB {
-        eprintln!(
-            "warning: --history-mb {history_mb} is less than {HISTORY_TO_MEMORY_RATIO} times the \
+    let warning = (workload.agents > 0 && node_memory_mb < MIN_NODE_MEMORY_MB).then(|| {
+        format!(
+            "--history-mb {history_mb} is less than {HISTORY_TO_MEMORY_RATIO} times the \
              smallest memory of {} nodes, so replays may hit the caches",
             workload.nodes
-        );
-    }
+        )
+    });
     LocalRequirements {
+        warning,
         node_count: workload.nodes,
         memory_limit_mb: (workload.agents > 0).then_some(node_memory_mb.max(MIN_NODE_MEMORY_MB)),
         data_mb: history_mb + workload.ingest_mb_s * timeline.get_end().as_secs_f64(),

@@ -96,8 +96,12 @@ pub fn run_fork_benchmarks(arguments: &ForkArguments) -> anyhow::Result<()> {
         [ForkBenchmark::History, ForkBenchmark::Search].iter().any(|b| arguments.only.contains(b));
     let history_mb = if has_history { arguments.history_mb } else { 0 };
     let data_mb = (history_mb + DEPTH_HISTORY_MB + 3 * WIDE_HISTORY_MB) as f64;
-    let requirements =
-        LocalRequirements { node_count: arguments.nodes, memory_limit_mb: None, data_mb };
+    let requirements = LocalRequirements {
+        warning: None,
+        node_count: arguments.nodes,
+        memory_limit_mb: None,
+        data_mb,
+    };
     let run_benchmarks = async |target: &Target| {
         let create_agent =
             |index| create_client(&target.bootstrap_servers, &format!("agent-{index}"));

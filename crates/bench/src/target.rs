@@ -52,6 +52,8 @@ pub struct TargetArguments {
 
 /// What a local cluster must provide.
 pub struct LocalRequirements {
+    /// Printed if a local cluster is started.
+    pub warning: Option<String>,
     pub node_count: u16,
     /// `--set` overrides it. `None` leaves the launcher's default.
     pub memory_limit_mb: Option<u64>,
@@ -137,6 +139,9 @@ impl Target {
         options.ports = arguments.base_port.map(PortSelection::Fixed).unwrap_or_default();
         let memory_setting = requirements.memory_limit_mb.map(|mb| format!("memory_limit_mb={mb}"));
         options.settings = memory_setting.into_iter().chain(arguments.settings.clone()).collect();
+        if let Some(warning) = &requirements.warning {
+            eprintln!("warning: {warning}");
+        }
         eprintln!("Starting {node_count} nodes in {}", directory.path().display());
         let cluster = LocalCluster::start(&options)?;
         let target = Self::from_description(cluster.get_description())?;

@@ -60,6 +60,8 @@ pub struct PhaseSummary {
     pub duration_s: f64,
     pub latencies: BTreeMap<Latency, LatencySummary>,
     pub interval_p99_ms: Vec<Option<f64>>,
+    /// The slowest delivery of each interval, which bounds what a fault in it cost.
+    pub interval_max_ms: Vec<Option<f64>>,
     pub worst_interval_p99_ms: Option<f64>,
     pub ingest_mb_s: f64,
     pub production_errors: u64,
@@ -83,9 +85,11 @@ impl PhaseSummary {
         let mut total = PhaseMeasurements::default();
         phases.iter().for_each(|phase| total.merge(phase));
         let get_rate = |name| total.get_count(name) as f64 / duration_s.max(f64::EPSILON);
-        let get_p99 = |histogram: &LatencyHistogram| Some(histogram.summarize()?.p99_ms);
-        let interval_p99_ms: Vec<_> =
-            phases.iter().flat_map(|phase| &phase.delivery_intervals).map(get_p99).collect();
+        let intervals = phases.iter().flat_map(|phase| &phase.delivery_intervals);
+        let (interval_p99_ms, interval_max_ms): (Vec<_>, Vec<_>) = intervals
+            .map(LatencyHistogram::summarize)
+            .map(|summary| summary.map(|summary| (summary.p99_ms, summary.max_ms)).unzip())
+            .unzip();
         let peaks = phases.iter().map(|phase| phase.get_count(Counter::ServerPeakMemoryBytes));
         let peak_bytes = peaks.max().filter(|bytes| *bytes > 0);
         let latencies = total.latencies.iter();
@@ -99,6 +103,7 @@ impl PhaseSummary {
                 .collect(),
             worst_interval_p99_ms: interval_p99_ms.iter().flatten().copied().reduce(f64::max),
             interval_p99_ms,
+            interval_max_ms,
             ingest_mb_s: get_rate(Counter::AcknowledgedBytes) / BYTES_PER_MB,
             production_errors: total.get_count(Counter::ProductionErrors),
             replay_mb_s: get_rate(Counter::ReplayBytes) / BYTES_PER_MB,
