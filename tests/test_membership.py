@@ -11,11 +11,11 @@ from pathlib import Path
 from typing import Any
 
 import pytest
-from test_recovery import run_loads, wait_for_progress
 
 from support.clients import ConfluentClient, Record
 from support.cluster import Cluster, Node, find_free_base_port, run_cluster
 from support.waiting import TIMEOUT_S, wait_until
+from test_recovery import run_loads, wait_for_progress
 
 SHARD_COUNT = 12
 # Small files, so that the moves copy segments.
