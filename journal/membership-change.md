@@ -96,3 +96,17 @@ Nothing in the Raft layer. All failures were about finding the cluster map:
 | --- | --- |
 | A node never got a newer map, and new shards never formed. | It always asked the peer with the highest ID, which had joined later and had no known address. |
 | Two removed nodes never stopped. | Each heard the other, so neither counted as isolated and asked for the map. |
+
+## Can the scenarios fail?
+
+Each bug was planted in a scratch build of `584b473`, and the 19 membership scenarios were run.
+
+| Planted bug | Scenarios that failed |
+| --- | --- |
+| Voters are swapped without a joint configuration | 5, among them the partition during a change |
+| A learner is promoted before it has caught up | 6 |
+| A new replica that is not a voter skips recovery | 1: the stale leader whose followers moved away and back |
+| Recovery keeps to the configuration on its own disk | 1: the restore to an earlier configuration |
+| One answer completes a recovery after a move | The same one |
+| A node deletes its replica when the target excludes it | 4 |
+| An overwritten configuration stays in effect | None, and none of 164 seeds. The next leader almost always appends the same configuration. A unit test now covers it. |

@@ -3,6 +3,8 @@
 //! Each move lowers one potential, the sum of the squares of the nodes' loads, by more than a margin.
 //! So under a steady load the moves end, and noise within the margin cannot reverse one.
 
+use std::collections::BTreeMap;
+
 use super::Group;
 use super::layout::{Layout, Load, NodeLayout};
 use super::planner::MAX_OPTIONAL_INCOMING_REPLICAS;
@@ -83,17 +85,22 @@ fn list_movable_shards(layout: &Layout) -> Vec<Group> {
 
 pub(super) fn balance_replicas(layout: &mut Layout) {
     let scale = Scale::for_replicas(layout);
-    let mut groups = list_movable_shards(layout);
+    let mut groups_by_node = BTreeMap::<NodeId, Vec<Group>>::new();
+    for group in list_movable_shards(layout) {
+        layout.targets[&group]
+            .iter()
+            .for_each(|&id| groups_by_node.entry(id).or_default().push(group));
+    }
     let candidates = layout.nodes.iter().filter(|(_, node)| node.can_lead());
     let mut destinations: Vec<_> =
         candidates.map(|(id, node)| (scale.get_level(node), *id)).collect();
     destinations.sort_by(|left, right| left.0.total_cmp(&right.0));
     for (_, to) in destinations {
         while layout.nodes[&to].incoming_count < MAX_OPTIONAL_INCOMING_REPLICAS
-            && let Some((group, from)) = find_replica_move(layout, &scale, &groups, to)
+            && let Some((group, from)) = find_replica_move(layout, &scale, &groups_by_node, to)
         {
             layout.replace_voter(group, from, to);
-            groups.retain(|&other| other != group);
+            groups_by_node.values_mut().for_each(|groups| groups.retain(|&other| other != group));
         }
     }
 }
@@ -102,28 +109,29 @@ pub(super) fn balance_replicas(layout: &mut Layout) {
 fn find_replica_move(
     layout: &Layout,
     scale: &Scale,
-    groups: &[Group],
+    groups_by_node: &BTreeMap<NodeId, Vec<Group>>,
     to: NodeId,
 ) -> Option<(Group, NodeId)> {
-    let destination = &layout.nodes[&to];
+    let (destination, mut best) = (&layout.nodes[&to], None);
     let levels = scale.get_levels(destination);
-    let exceeds_destination = |source: &NodeLayout| {
-        scale.get_levels(source).into_iter().zip(levels).any(|(from, to)| from - to > MARGIN)
-    };
-    if !layout.nodes.values().any(exceeds_destination) {
-        return None;
+    for (&from, groups) in groups_by_node {
+        let source = &layout.nodes[&from];
+        if scale.get_levels(source).into_iter().zip(levels).all(|(from, to)| from - to <= MARGIN) {
+            continue;
+        }
+        for &group in groups {
+            let is_rate_mature = layout.get_observation(group).is_rate_mature;
+            let count_rack_peers = |node_id| layout.count_rack_peers(group, node_id, Some(from));
+            if let Some(gain) =
+                scale.compute_gain(layout.get_load(group), is_rate_mature, [source, destination])
+                && best.is_none_or(|(best_gain, _)| gain >= best_gain)
+                && layout.can_hold(group, to)
+                && count_rack_peers(to) <= count_rack_peers(from)
+            {
+                best = Some((gain, (group, from)));
+            }
+        }
     }
-    let evaluate_move = |(group, from): (Group, NodeId)| {
-        let is_rate_mature = layout.get_observation(group).is_rate_mature;
-        let nodes = [&layout.nodes[&from], destination];
-        let gain = scale.compute_gain(layout.get_load(group), is_rate_mature, nodes)?;
-        let count_rack_peers = |node_id| layout.count_rack_peers(group, node_id, Some(from));
-        (layout.can_hold(group, to) && count_rack_peers(to) <= count_rack_peers(from))
-            .then_some((gain, (group, from)))
-    };
-    let moves =
-        groups.iter().flat_map(|group| layout.targets[group].iter().map(|&from| (*group, from)));
-    let best = moves.filter_map(evaluate_move).max_by(|left, right| left.0.total_cmp(&right.0));
     best.map(|(_, best)| best)
 }
 

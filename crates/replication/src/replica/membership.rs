@@ -1,4 +1,4 @@
-//! A replica's configurations, and how a leader changes them.
+//! Puts configurations into effect, and changes them on the leader.
 //!
 //! As in the Raft paper, a configuration takes effect when it is appended, and voters change through
 //! a joint one. So the configuration in effect depends on the log alone. raft-rs, which would wait
@@ -6,89 +6,19 @@
 
 use std::time::Duration;
 
-use forklog_core::membership::{Assignment, Configuration, Target};
+use forklog_core::membership::{Assignment, Configuration};
 use raft::eraftpb::{ConfChangeSingle, ConfChangeType, Entry};
 use raft::{Changer, ProgressTracker};
 use serde::{Deserialize, Serialize};
 
+use super::configurations::{LoggedConfiguration, Membership};
 use super::election::LAGGING_INFLIGHT_MESSAGES;
-use super::log::{LogPosition, ReplicaLog, create_configuration_entry, decode_configuration};
+use super::log::{LogPosition, create_configuration_entry};
 use super::{Context, MAX_INFLIGHT_MESSAGES, Replica};
 use crate::{NodeId, StateMachine};
 
 /// Election timeouts after which a joint configuration whose new voter is not in sync is undone.
 const JOINT_CONFIGURATION_TIMEOUTS: u32 = 5;
-
-type LoggedConfiguration = (LogPosition, Configuration);
-
-pub(super) fn list_configurations<'a>(
-    entries: impl Iterator<Item = &'a Entry>,
-) -> Vec<LoggedConfiguration> {
-    let decode_entry = |entry: &Entry| {
-        Some((LogPosition { term: entry.term, index: entry.index }, decode_configuration(entry)?))
-    };
-    entries.filter_map(decode_entry).collect()
-}
-
-pub(super) struct Membership {
-    /// The latest one known to be committed. A new replica has it from its assignment, before its log.
-    pub committed: Configuration,
-    /// The later ones in the log.
-    pending: Vec<LoggedConfiguration>,
-    target: Option<Target>,
-}
-
-impl Membership {
-    pub fn new(committed: Configuration) -> Self {
-        Self { committed, pending: Vec::new(), target: None }
-    }
-
-    /// Continues from a checkpoint's configuration and the `log` that follows it.
-    pub fn restore(&mut self, checkpointed: Configuration, log: &ReplicaLog) {
-        if checkpointed.version > self.committed.version {
-            self.committed = checkpointed;
-        }
-        self.pending = list_configurations(log.iter_after(log.get_start().index));
-        self.pending.retain(|(_, configuration)| configuration.version > self.committed.version);
-    }
-
-    /// The configuration in effect.
-    pub fn get_latest(&self) -> &Configuration {
-        self.pending.last().map_or(&self.committed, |(_, configuration)| configuration)
-    }
-
-    /// The committed configuration, and then the later ones.
-    pub fn list_all(&self) -> Vec<Configuration> {
-        let pending = self.pending.iter().map(|(_, configuration)| configuration);
-        [&self.committed].into_iter().chain(pending).cloned().collect()
-    }
-
-    pub fn commit_through(&mut self, index: u64) {
-        let committed = self.pending.extract_if(.., |(position, _)| position.index <= index);
-        if let Some((_, configuration)) = committed.last() {
-            self.committed = configuration;
-        }
-    }
-
-    fn get_preferences(&self) -> &[NodeId] {
-        let target = self.target.as_ref();
-        let target = target.filter(|target| target.epoch >= self.get_latest().target_epoch);
-        target.map_or(&[], |target| &target.voters)
-    }
-
-    /// The voters that stay, in their order of preference for leadership.
-    pub fn iter_candidates(&self) -> impl Iterator<Item = NodeId> + '_ {
-        let (preferences, voters) = (self.get_preferences(), &self.get_latest().voters);
-        let preferred = preferences.iter().filter(|node_id| voters.contains(node_id));
-        preferred.chain(voters.iter().filter(|voter| !preferences.contains(voter))).copied()
-    }
-
-    /// A leader keeps its role during a joint configuration, which it may have to undo.
-    pub fn get_preferred_leader(&self) -> Option<NodeId> {
-        let has_preference = !self.get_preferences().is_empty() && !self.get_latest().is_joint();
-        self.iter_candidates().next().filter(|_| has_preference)
-    }
-}
 
 /// What decides from which replica a group without a quorum can continue.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -164,18 +94,11 @@ impl<M: StateMachine> Replica<M> {
         context: &mut Context,
         candidates: Vec<LoggedConfiguration>,
     ) {
-        let (membership, log) = (&mut self.membership, &self.raft.raft.raft_log);
-        let is_in_log = |position: &LogPosition| log.match_term(position.index, position.term);
-        let previous_count = membership.pending.len();
-        membership.pending.retain(|(position, _)| is_in_log(position));
-        let mut has_changed = membership.pending.len() != previous_count;
-        for (position, configuration) in candidates {
-            if is_in_log(&position) && configuration.version > membership.get_latest().version {
-                membership.pending.push((position, configuration));
-                has_changed = true;
-            }
-        }
-        if has_changed {
+        let log = &self.raft.raft.raft_log;
+        if self
+            .membership
+            .follow_log(candidates, |position| log.match_term(position.index, position.term))
+        {
             self.install_configuration(context);
         }
     }
@@ -204,7 +127,7 @@ impl<M: StateMachine> Replica<M> {
         let (raft, node_id) = (&self.raft.raft, self.options.node_id);
         if !leadership.is_established
             || leadership.is_lease_revoked
-            || !self.membership.pending.is_empty()
+            || self.membership.is_change_pending()
             || !self.is_fit_to_lead(context)
         {
             return;
@@ -268,8 +191,9 @@ impl<M: StateMachine> Replica<M> {
         tracing::warn!(group_id = self.group_id, ?latest, "forced to be the only voter");
         self.raft.raft.become_follower(term.max(self.raft.raft.term), raft::INVALID_ID);
         self.update_leadership(context);
-        self.membership.pending.clear();
-        self.membership.committed = configuration;
+        let target = self.membership.target.take();
+        self.membership = Membership::new(configuration);
+        self.membership.target = target;
         self.install_configuration(context);
         (self.recovery, self.known_commit_index) = (None, 0);
         self.election_deadline = context.now;

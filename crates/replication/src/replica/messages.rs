@@ -4,8 +4,8 @@ use bytes::Bytes;
 use raft::SnapshotStatus;
 use raft::eraftpb::{Message, MessageType};
 
+use super::configurations::list_configurations;
 use super::log::LogPosition;
-use super::membership::list_configurations;
 use super::{Context, Replica};
 use crate::transport::GroupMessage;
 use crate::{NodeId, StateMachine};

@@ -2,6 +2,7 @@
 
 pub(crate) mod blobs;
 mod commands;
+mod configurations;
 mod election;
 mod leadership;
 pub(crate) mod log;
@@ -22,10 +23,10 @@ use raft::{RaftState, RawNode};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::Instant;
 
+use self::configurations::Membership;
 pub use self::leadership::Lease;
 use self::leadership::{Leadership, ProposalReply};
 use self::log::{LogPosition, ReplicaLog};
-use self::membership::Membership;
 pub use self::membership::ReplicaSummary;
 use self::recovery::Recovery;
 use crate::checkpointer::{Job, RestoredMachine};

@@ -70,7 +70,7 @@ impl Observer {
                     *up_time = now;
                     NodeObservation {
                         health: Health::Up,
-                        is_slow: self.slowness.is_slow(node_id),
+                        is_slow: node.config.balancing_enabled && self.slowness.is_slow(node_id),
                         disk_used_bytes: report.disk_used_bytes,
                         disk_capacity_bytes: report.disk_capacity_bytes,
                     }

@@ -158,7 +158,10 @@ fn leader_refuses_appends_while_its_followers_answer_heartbeats_but_sync_nothing
 #[test]
 fn each_retry_of_a_wide_append_progresses_while_timestamp_lookups_outlast_the_request() {
     const PARTITION_COUNT: i32 = 500;
-    run_scenario(async |scenario| {
+    // Otherwise leadership would leave the node whose disk this test slows.
+    let mut settings = ClusterSettings::default();
+    settings.node_config.balancing_enabled = false;
+    run_scenario_with(&settings, async |scenario| {
         scenario.client.create_topic("wide", PARTITION_COUNT, &[]).await?;
         // The batch is larger than a segment, so each partition has a file of its own.
         let history = scenario.prepare_batch(0..50).await?;
