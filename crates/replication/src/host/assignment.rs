@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::io;
 use std::path::PathBuf;
+use std::time::Duration;
 
 use forklog_core::membership::Assignment;
 use forklog_env::{Environment, Pool};
@@ -11,7 +12,9 @@ use futures::future::{AbortHandle, RemoteHandle, abortable};
 
 use super::{Host, Priority, Replicas};
 use crate::wal_record::{StoredGroup, encode_removal_record};
-use crate::{GroupId, NodeId, ReplicaError, StateMachine};
+use crate::{GroupId, NodeId, Replica, ReplicaError, StateMachine};
+
+const SYNC_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 pub(super) struct CheckpointerHandle {
     abort: AbortHandle,
@@ -39,12 +42,20 @@ impl CheckpointerHandle {
 /// The replica's log has a configuration that the assignment does not know yet.
 struct StillMember;
 
+struct RemovedReplica<M: StateMachine> {
+    /// It holds blobs that its WAL records refer to.
+    replica: Replica<M>,
+    checkpointer: CheckpointerHandle,
+    /// The WAL record that voids those records.
+    removal_sequence: u64,
+}
+
 impl<M: StateMachine> Replicas<M> {
     fn remove(
         &mut self,
         group_id: GroupId,
         assignment: &Assignment,
-    ) -> Result<Option<CheckpointerHandle>, StillMember> {
+    ) -> Result<Option<RemovedReplica<M>>, StillMember> {
         let Some(replica) = self.replicas.get_mut(&group_id) else { return Ok(None) };
         if replica.is_voter_after(assignment.configuration.version) {
             // As the leader, it has to move itself away.
@@ -52,12 +63,16 @@ impl<M: StateMachine> Replicas<M> {
             return Err(StillMember);
         }
         replica.step_down(&mut self.context);
-        let (replica, context) = (self.replicas.remove(&group_id), &mut self.context);
-        context.environment.spawn(Pool::Background, async move { drop(replica) });
-        context.last_appended_sequence = context.wal.append(encode_removal_record(group_id));
+        let removed = self.replicas.remove(&group_id).zip(self.checkpointers.remove(&group_id));
+        let removal_sequence = self.context.wal.append(encode_removal_record(group_id));
+        self.context.last_appended_sequence = removal_sequence;
         self.handle_replica_count_change();
         tracing::info!(group_id, channel = ?self.host.0.options.channel, "deleting a replica");
-        Ok(self.checkpointers.remove(&group_id))
+        Ok(removed.map(|(replica, checkpointer)| RemovedReplica {
+            replica,
+            checkpointer,
+            removal_sequence,
+        }))
     }
 }
 
@@ -95,9 +110,16 @@ impl<M: StateMachine> Host<M> {
         let dialer = &self.0.options.dialer;
         assert!(!assignment.includes(dialer.node_id), "group {group_id} needs this replica");
         let remove = move |replicas: &mut Replicas<M>| replicas.remove(group_id, &assignment);
-        let Ok(checkpointer) = self.call(Priority::High, remove).await else { return Ok(()) };
-        if let Some(checkpointer) = checkpointer {
+        let Ok(removed) = self.call(Priority::High, remove).await else { return Ok(()) };
+        if let Some(RemovedReplica { replica, checkpointer, removal_sequence }) = removed {
             checkpointer.stop().await;
+            // After a crash, missing files of a replica that is still in the WAL would count as damage.
+            while self.call(Priority::Low, |replicas| replicas.durable_sequence).await
+                < removal_sequence
+            {
+                tokio::time::sleep(SYNC_POLL_INTERVAL).await;
+            }
+            drop(replica);
         }
         // The checkpoint goes first, so that none ever refers to a deleted file.
         CheckpointFile::remove(&dialer.environment, &self.get_checkpoint_path(group_id)).await?;

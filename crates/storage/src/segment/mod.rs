@@ -115,7 +115,10 @@ impl SegmentStore {
         let (disk, path) =
             (&self.directory.environment.disk, self.directory.get_shard_path(shard_id));
         for name in allow_not_found(disk.list_directory(&path).await)?.unwrap_or_default() {
-            allow_not_found(disk.remove_file(&path.join(name)).await)?;
+            // A tombstone is removed once its blobs are free.
+            if !name.ends_with(directory::TOMBSTONE_EXTENSION) {
+                allow_not_found(disk.remove_file(&path.join(name)).await)?;
+            }
         }
         Ok(())
     }
