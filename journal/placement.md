@@ -21,6 +21,16 @@ For the first `load_window_ms` after a start, the rates are too short to justify
 in that time would undo the earlier moves by load after each restart of the cluster. So a move must then lower both
 the whole potential and that of the counts.
 
+In the model of the planner's property tests (seed 1, three racks, shard rates from 1 to 33 MB/s, test profile):
+
+| Nodes | Busiest node over the mean, before and after: rate; disk; led rate | Replicas moved | One plan: balanced; skewed; a zone lost |
+| --- | --- | --- | --- |
+| 60 | 1.64 to 1.20; 1.65 to 1.19; 1.80 to 1.48 | 31 of 1,440 | 4 ms; 6 ms; 7 ms |
+| 200 | 1.85 to 1.17; 2.03 to 1.27; 2.90 to 1.63 | 155 of 4,800 | 27 ms; 44 ms; 81 ms |
+
+Leaders stay less even, because one hot shard is a large part of a node's eight. A plan takes time in proportion to
+nodes times shards, and runs every 2 s and after each change of the map.
+
 ## Rebuilding
 
 | Option for a lost zone | Assessment |

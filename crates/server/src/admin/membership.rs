@@ -3,12 +3,12 @@
 use std::sync::Arc;
 
 use forklog_api::{NodeState, ReplicaMove};
-use forklog_core::membership::{self, Assignment, Group, Topology, TopologyCommand};
+use forklog_core::membership::{self, Assignment, Group, Topology};
 
-use crate::cluster::wait_for_map_everywhere;
 use crate::error::Result;
-use crate::membership::change_topology;
+use crate::membership::commit_node_state;
 use crate::node::Node;
+use crate::security::Principal;
 
 pub(super) fn convert_state(state: membership::NodeState) -> NodeState {
     match state {
@@ -32,11 +32,11 @@ pub(super) fn list_moves(topology: &Topology) -> Vec<ReplicaMove> {
 /// Returns the resulting state, since a node that holds no replica is removed at once.
 pub(super) async fn set_node_state(
     node: &Arc<Node>,
+    principal: &Principal,
     node_id: u32,
     state: membership::NodeState,
 ) -> Result<NodeState> {
-    let version = change_topology(node, TopologyCommand::SetNodeState { node_id, state }).await?;
-    wait_for_map_everywhere(node, version).await;
+    commit_node_state(node, principal, node_id, state).await?;
     let is_removed = node.map.load().topology.is_removed(node_id);
     Ok(if is_removed { NodeState::Removed } else { convert_state(state) })
 }

@@ -105,17 +105,19 @@ pub(crate) async fn execute(
             AdminResponse::ClusterStatus(cluster::get_cluster_status(node).await)
         }
         AdminRequest::DrainNode { node_id } => AdminResponse::DrainNode(
-            membership::set_node_state(node, node_id, NodeState::Draining).await?,
+            membership::set_node_state(node, principal, node_id, NodeState::Draining).await?,
         ),
         AdminRequest::ResumeNode { node_id } => AdminResponse::ResumeNode(
-            membership::set_node_state(node, node_id, NodeState::Active).await?,
+            membership::set_node_state(node, principal, node_id, NodeState::Active).await?,
         ),
         AdminRequest::RemoveNode { node_id } => AdminResponse::RemoveNode(
-            membership::set_node_state(node, node_id, NodeState::Removing).await?,
+            membership::set_node_state(node, principal, node_id, NodeState::Removing).await?,
         ),
         AdminRequest::RecoverCluster { lost_node_ids, accepts_data_loss } => {
             let lost_ids = lost_node_ids.into_iter().collect();
-            AdminResponse::RecoverCluster(recover_groups(node, lost_ids, accepts_data_loss).await?)
+            AdminResponse::RecoverCluster(
+                recover_groups(node, principal, lost_ids, accepts_data_loss).await?,
+            )
         }
         AdminRequest::ListTopics { after_name, limit } => AdminResponse::ListTopics(
             topics::list_topics(node, principal, after_name, limit).await?,

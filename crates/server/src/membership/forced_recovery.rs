@@ -7,16 +7,16 @@ use std::sync::Arc;
 
 use forklog_api::RecoveredGroup;
 use forklog_core::catalog::{CatalogCommand, CatalogError, ClusterMap};
-use forklog_core::membership::{Assignment, Group, NodeState, TopologyCommand, TopologyError};
+use forklog_core::membership::{Assignment, Group, NodeState, TopologyError};
 use forklog_core::{LogId, NodeId, ShardId};
 use forklog_kafka::protocol::ResponseError;
 use forklog_replication::{GroupId, Host, Priority, ReplicaSummary, StateMachine};
 
-use super::{MembershipRequest, call_node, change_topology};
-use crate::cluster::wait_for_map_everywhere;
+use super::{MembershipRequest, call_node, commit_node_state};
 use crate::controller::{self, commit_command};
 use crate::error::{RequestError, Result};
 use crate::node::{Node, TrafficClass};
+use crate::security::Principal;
 use crate::shards::ShardMachine;
 
 /// The lost replicas can have reached terms and versions that no survivor has seen. Leader epochs
@@ -126,6 +126,7 @@ fn choose_survivor<'a>(
 /// them to, and removes those nodes. It can be repeated after a failure.
 pub(crate) async fn recover_groups(
     node: &Arc<Node>,
+    principal: &Principal,
     lost_ids: BTreeSet<NodeId>,
     accepts_data_loss: bool,
 ) -> Result<Vec<RecoveredGroup>> {
@@ -183,8 +184,7 @@ pub(crate) async fn recover_groups(
         call_node::<()>(node, group.survivor_id, request).await?;
     }
     for node_id in lost_ids {
-        let command = TopologyCommand::SetNodeState { node_id, state: NodeState::Removed };
-        wait_for_map_everywhere(node, change_topology(node, command).await?).await;
+        commit_node_state(node, principal, node_id, NodeState::Removed).await?;
     }
     Ok(groups)
 }

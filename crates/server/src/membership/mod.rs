@@ -13,7 +13,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use forklog_api::NodeConfig;
 use forklog_core::catalog::CatalogCommand;
-use forklog_core::membership::{Group, Topology, TopologyCommand};
+use forklog_core::membership::{Group, NodeState, Topology, TopologyCommand};
 use forklog_core::{NodeId, ShardId, encode};
 use forklog_env::Pool;
 use forklog_replication::HostOptions;
@@ -24,10 +24,11 @@ use serde::{Deserialize, Serialize};
 
 pub(crate) use self::forced_recovery::recover_groups;
 pub(crate) use self::planning::plan_placement;
-use crate::cluster::Request;
+use crate::cluster::{Request, wait_for_map_everywhere};
 use crate::controller::commit_command;
 use crate::error::Result;
 use crate::node::{Node, TrafficClass};
+use crate::security::{AuditedAction, Principal};
 
 pub(crate) struct Membership {
     /// For a node that becomes a voter of the controller.
@@ -86,8 +87,31 @@ async fn call_node<T: DeserializeOwned>(
 }
 
 /// Returns the version of the resulting cluster map.
-pub(crate) async fn change_topology(node: &Arc<Node>, command: TopologyCommand) -> Result<u64> {
-    let command = CatalogCommand::Topology(command);
+async fn change_topology(node: &Arc<Node>, command: TopologyCommand) -> Result<u64> {
+    commit_change(node, CatalogCommand::Topology(command)).await
+}
+
+/// Commits an operator's request with its audit event, and waits until the nodes have the new map.
+pub(crate) async fn commit_node_state(
+    node: &Arc<Node>,
+    principal: &Principal,
+    node_id: NodeId,
+    state: NodeState,
+) -> Result<()> {
+    let action = match state {
+        NodeState::Active => "node.resume",
+        NodeState::Draining => "node.drain",
+        NodeState::Removing => "node.remove",
+        NodeState::Removed => "node.declare_lost",
+    };
+    let command = CatalogCommand::Topology(TopologyCommand::SetNodeState { node_id, state });
+    let command =
+        node.audit_command(principal, AuditedAction::new(action, &node_id.to_string()), command);
+    wait_for_map_everywhere(node, commit_change(node, command).await?).await;
+    Ok(())
+}
+
+async fn commit_change(node: &Arc<Node>, command: CatalogCommand) -> Result<u64> {
     let committed = commit_command(node, TrafficClass::Production, command).await?;
     committed.result?;
     Ok(committed.map_version)
