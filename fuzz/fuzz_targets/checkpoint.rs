@@ -1,5 +1,4 @@
 //! Snapshot decoding does not panic, and an accepted snapshot survives a round trip.
-//! Run it with `-malloc_limit_mb=20` to check the memory bound too.
 
 #![no_main]
 

@@ -25,7 +25,12 @@ libfuzzer_sys::fuzz_target!(|text: &str| {
         );
     }
     assert!(parse_timestamp(text).unwrap_or(0) >= 0);
-    let _ = (parse_address(text), text.parse::<InitialNode>());
+    let _ = (
+        parse_time(text, 1 << 40),
+        Blob::from_base64(text),
+        parse_address(text),
+        text.parse::<InitialNode>(),
+    );
 
     NodeConfig::from_toml(text).iter().for_each(check_node_config);
     let mut config = NodeConfig::default();

@@ -1,5 +1,4 @@
 //! Request decoding does not panic, and an accepted request equals `kafka-protocol`'s own result.
-//! Run it with `-malloc_limit_mb=20` to check the memory bound too.
 
 #![no_main]
 
@@ -25,13 +24,17 @@ libfuzzer_sys::fuzz_target!(|frame: &[u8]| {
     let checks = [
         check_request::<AlterConfigsRequest>,
         check_request::<ApiVersionsRequest>,
+        check_request::<ConsumerGroupDescribeRequest>,
+        check_request::<ConsumerGroupHeartbeatRequest>,
         check_request::<CreatePartitionsRequest>,
         check_request::<CreateTopicsRequest>,
         check_request::<DeleteGroupsRequest>,
         check_request::<DeleteRecordsRequest>,
         check_request::<DeleteTopicsRequest>,
+        check_request::<DescribeClusterRequest>,
         check_request::<DescribeConfigsRequest>,
         check_request::<DescribeGroupsRequest>,
+        check_request::<DescribeLogDirsRequest>,
         check_request::<FetchRequest>,
         check_request::<FindCoordinatorRequest>,
         check_request::<HeartbeatRequest>,
@@ -47,6 +50,8 @@ libfuzzer_sys::fuzz_target!(|frame: &[u8]| {
         check_request::<OffsetFetchRequest>,
         check_request::<OffsetForLeaderEpochRequest>,
         check_request::<ProduceRequest>,
+        check_request::<SaslAuthenticateRequest>,
+        check_request::<SaslHandshakeRequest>,
         check_request::<SyncGroupRequest>,
     ];
     checks.iter().for_each(|check| check(&header, &body));

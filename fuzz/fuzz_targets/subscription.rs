@@ -1,5 +1,4 @@
 //! The parsers of the consumer protocol do not panic, and return no more than their input holds.
-//! Run it with `-malloc_limit_mb=20` to check the memory bound too.
 
 #![no_main]
 

@@ -255,20 +255,25 @@ pub fn fetch_http(http_address: &str, path: &str) -> anyhow::Result<String> {
     send_get_request(http_address, path, None)
 }
 
+/// Returns a client that trusts only `ca_file`, uses no proxy, and returns a response of any status.
+pub fn create_http_agent(ca_file: Option<&Path>, timeout: Duration) -> anyhow::Result<ureq::Agent> {
+    let authority = ca_file.map(|path| anyhow::Ok(Certificate::from_pem(&std::fs::read(path)?)?));
+    let tls = TlsConfig::builder()
+        .unversioned_rustls_crypto_provider(forklog_security::create_crypto_provider())
+        .root_certs(authority.transpose()?.into());
+    let config = ureq::Agent::config_builder().proxy(None).http_status_as_error(false);
+    Ok(config.timeout_global(Some(timeout)).tls_config(tls.build()).build().new_agent())
+}
+
 fn send_get_request(
     http_address: &str,
     path: &str,
     ca_file: Option<&Path>,
 ) -> anyhow::Result<String> {
     let scheme = if ca_file.is_some() { "https" } else { "http" };
-    let mut request = ureq::get(format!("{scheme}://{http_address}{path}")).config();
-    if let Some(ca_file) = ca_file {
-        let authority = Certificate::from_pem(&std::fs::read(ca_file)?)?;
-        request = request.tls_config(TlsConfig::builder().root_certs([authority].into()).build());
-    }
-    let request =
-        request.proxy(None).http_status_as_error(false).timeout_global(Some(HTTP_TIMEOUT));
-    let mut response = request.build().call()?;
+    let mut response = create_http_agent(ca_file, HTTP_TIMEOUT)?
+        .get(format!("{scheme}://{http_address}{path}"))
+        .call()?;
     let body = response.body_mut().read_to_string()?;
     ensure!(response.status().is_success(), "{}: {}", response.status(), body.trim());
     Ok(body)

@@ -21,7 +21,7 @@ mod ports;
 mod process;
 mod security_files;
 
-pub use cluster::{LocalCluster, NodeExit, fetch_http};
+pub use cluster::{LocalCluster, NodeExit, create_http_agent, fetch_http};
 pub use directory::read_node_count;
 pub use options::{ClusterOptions, NodeCustomizer};
 pub use ports::{PortRange, PortSelection};

@@ -5,6 +5,8 @@
 //! closure, so no state is shared and no lock is taken.
 
 mod checkpointer;
+#[cfg(fuzzing)]
+pub mod fuzzing;
 mod host;
 mod identity;
 mod machine;

@@ -10,4 +10,4 @@ mod tls;
 
 pub use certificates::{CertificateAuthority, CertifiedKey};
 pub use password::{PasswordHash, generate_password};
-pub use tls::{ClientTls, NodeTls};
+pub use tls::{ClientTls, NodeTls, create_crypto_provider};

@@ -212,7 +212,7 @@ pub(crate) async fn add_partitions(
     partition_count: u32,
     is_dry_run: bool,
 ) -> Result<()> {
-    check_name(name)?;
+    check_reference(name)?;
     let Target::Topic(topic) = node.resolve_name(principal, name, Access::Manage).await? else {
         let message = format!("{name} is a fork, whose partition count cannot change");
         return Err(RequestError::new(ResponseError::InvalidPartitions, message));

@@ -8,7 +8,7 @@ use bytes::{BufMut, Bytes, BytesMut};
 
 use crate::format::{PAGE_SIZE, compute_checksum, read_u32};
 
-const SECTOR_SIZE: usize = 512;
+pub(crate) const SECTOR_SIZE: usize = 512;
 const SECTOR_HEADER_LENGTH: usize = 20;
 const SECTORS_PER_PAGE: usize = PAGE_SIZE / SECTOR_SIZE;
 pub(crate) const PAYLOAD_PER_PAGE: usize = (SECTOR_SIZE - SECTOR_HEADER_LENGTH) * SECTORS_PER_PAGE;
@@ -41,7 +41,7 @@ impl CommitTag {
 }
 
 /// Covers the sector's index too, so that a misdirected write is not intact.
-fn compute_sector_checksum(sector: &[u8], sector_index: usize) -> u32 {
+pub(crate) fn compute_sector_checksum(sector: &[u8], sector_index: usize) -> u32 {
     compute_checksum(&sector[4..]) ^ sector_index as u32
 }
 

@@ -21,3 +21,5 @@ pub use segment::{
 };
 pub use sync_monitor::SyncMonitor;
 pub use wal::{Wal, WalOptions, WalRecovery};
+#[cfg(fuzzing)]
+pub use {segment::fuzzing::decode_segment_index, wal::fuzzing::decode_wal_file};

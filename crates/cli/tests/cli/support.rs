@@ -135,7 +135,7 @@ impl CommandRunner {
     }
 }
 
-/// Three small nodes in a temporary directory.
+/// Small nodes in a temporary directory.
 pub struct TestCluster {
     pub nodes: LocalCluster,
     pub runner: CommandRunner,
@@ -144,12 +144,22 @@ pub struct TestCluster {
 
 impl TestCluster {
     pub fn start(settings: &[&str]) -> Self {
+        Self::start_nodes(3, false, settings)
+    }
+
+    /// With TLS and authentication, for which `runner` has no credential.
+    pub fn start_secure(node_count: u16, settings: &[&str]) -> Self {
+        Self::start_nodes(node_count, true, settings)
+    }
+
+    fn start_nodes(node_count: u16, is_secure: bool, settings: &[&str]) -> Self {
         let directory = create_directory();
         let nodes = LocalCluster::start(&ClusterOptions {
             binary: Some(BINARY.into()),
             settings: SMALL_NODE_SETTINGS.iter().chain(settings).map(|&text| text.into()).collect(),
             ready_timeout: TIMEOUT,
-            ..ClusterOptions::new(directory.path(), 3)
+            is_secure,
+            ..ClusterOptions::new(directory.path(), node_count)
         })
         .unwrap();
         let runner = CommandRunner { bootstrap_servers: nodes.get_bootstrap_servers().into() };

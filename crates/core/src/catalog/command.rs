@@ -125,6 +125,8 @@ pub enum CatalogCommand {
     DropUser {
         name: String,
     },
+    /// Changes nothing. It carries the audit event of a change outside the catalog.
+    NoChange,
     /// Applies `command`, and appends `event` to the audit log if that succeeds.
     Audited {
         event: AuditEvent,

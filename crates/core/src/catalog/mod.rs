@@ -28,7 +28,7 @@ pub use self::forks::{ForkEntry, MAX_TICK_MS};
 pub use self::pins::{CatalogSnapshot, PinTable};
 pub use self::quotas::TailUsage;
 pub use self::usage::{ForkBytes, ShardHoldings, measure_forks};
-pub use self::users::{ForkScope, User, UserReference};
+pub use self::users::{ForkScope, MAX_SHARES_PER_FORK, User, UserReference};
 use crate::{LogId, Placement, TopicId};
 
 /// Names that share a bucket share a floor for their leader epochs.
@@ -157,6 +157,7 @@ impl Catalog {
                 return self.set_password(&name, password_hash);
             }
             CatalogCommand::DropUser { name } => return self.drop_user(&name),
+            CatalogCommand::NoChange => {}
             CatalogCommand::Audited { event, command } => {
                 return self.apply(index, *command).inspect(|_| self.append_audit_event(event));
             }

@@ -12,8 +12,8 @@ use crate::TopicId;
 use crate::fork::ForkDescriptor;
 
 /// Every node receives all users after each change of the map.
-pub const MAX_USER_COUNT: usize = 10_000;
-const MAX_SHARES_PER_FORK: usize = 64;
+const MAX_USER_COUNT: usize = 10_000;
+pub const MAX_SHARES_PER_FORK: usize = 64;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct User {

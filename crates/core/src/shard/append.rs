@@ -37,7 +37,7 @@ impl Shard {
         if let Some(key) = &idempotency_key {
             let start_offset = self.get_writable_log(item)?.map_or(0, Log::get_start_offset);
             if let Some(base_offset) = self.idempotency_keys.check_key(key, &mut self.changes)? {
-                return Ok(Appended { base_offset, start_offset });
+                return Ok(Appended { base_offset, start_offset, is_first: false });
             }
         }
         expected_offset.map(|offset| self.check_end_offset(item, offset)).transpose()?;
@@ -101,7 +101,8 @@ impl Shard {
         }
         let log = self.get_log_for_update(item.log_id).expect("the log exists");
         let own_end = log.end_offset;
-        let mut appended = log.append(batch.clone(), append_time_ms)?;
+        let mut appended =
+            Appended { is_first: is_new, ..log.append(batch.clone(), append_time_ms)? };
         if let Some(parent_end) = parent_end {
             // A retry has a lower offset, and keeps its position.
             if appended.base_offset == own_end {

@@ -134,6 +134,8 @@ pub fn find_topic_batches(entry: &[u8]) -> Vec<Range<usize>> {
 pub struct Appended {
     pub base_offset: i64,
     pub start_offset: i64,
+    /// The append created the log.
+    pub is_first: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]

@@ -47,7 +47,7 @@ pub enum Channel {
 /// The first frame of a connection. Its encoding is the same in every protocol version, and a later
 /// version may append to it. The answer is `Result<(negotiated version, greeting), String>`.
 #[derive(Serialize, Deserialize)]
-struct Hello {
+pub(crate) struct Hello {
     versions: VersionRange,
     cluster_id: String,
     from: NodeId,
@@ -70,7 +70,7 @@ fn encode_frame<'a>(
 }
 
 /// Splits a frame into its header and the bytes after it.
-fn decode_frame<T: DeserializeOwned>(frame: Option<Bytes>) -> io::Result<(T, Bytes)> {
+pub(crate) fn decode_frame<T: DeserializeOwned>(frame: Option<Bytes>) -> io::Result<(T, Bytes)> {
     let frame = frame.ok_or(io::ErrorKind::UnexpectedEof)?;
     let Some((&CONTROL_FRAME, body)) = frame.split_first() else {
         return Err(io::Error::other("unknown frame kind"));

@@ -22,7 +22,8 @@ use self::stream::{Socket, TlsStream};
 /// Only a certificate with this DNS name is a node's, so the authority may also sign others.
 pub(crate) const PEER_NAME: &str = "forklog-peer";
 
-fn create_provider() -> Arc<CryptoProvider> {
+/// For libraries that make their own TLS connections.
+pub fn create_crypto_provider() -> Arc<CryptoProvider> {
     #[allow(deprecated, reason = "it lacks only post-quantum key exchange")]
     let mut provider = rustls::crypto::ring::default_provider();
     // AES-128 has 10 rounds, and AES-256 has 14.
@@ -64,7 +65,7 @@ pub struct ClientTls(TlsConnector);
 
 impl ClientTls {
     pub fn new(authorities_pem: &[u8]) -> anyhow::Result<Self> {
-        let builder = ClientConfig::builder_with_provider(create_provider())
+        let builder = ClientConfig::builder_with_provider(create_crypto_provider())
             .with_safe_default_protocol_versions()?;
         let authorities = parse_authorities(authorities_pem)?;
         Ok(Self::from_config(builder.with_root_certificates(authorities).with_no_client_auth()))
@@ -115,7 +116,7 @@ impl NodeTls {
             .ok()
             .context("tls_key_file has no unencrypted private key in PEM format")?;
         let authorities = parse_authorities(authorities_pem).context("tls_ca_file")?;
-        let provider = create_provider();
+        let provider = create_crypto_provider();
         let verifier =
             WebPkiClientVerifier::builder_with_provider(authorities.clone(), provider.clone())
                 .build()?;

@@ -31,7 +31,7 @@ impl TestAuthority {
 
     /// A client that trusts this authority and presents `identity`.
     fn create_connector(&self, identity: &CertifiedKey) -> ClientTls {
-        let builder = ClientConfig::builder_with_provider(create_provider())
+        let builder = ClientConfig::builder_with_provider(create_crypto_provider())
             .with_safe_default_protocol_versions()
             .unwrap();
         let chain = parse_certificates(identity.certificate_pem.as_bytes()).unwrap();

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use forklog_api::{
     CONFIG_ADMIN_NAME, Credential, ForkSummary, Grants, Role, Secret, UserDescription, UserSettings,
 };
-use forklog_core::catalog::{CatalogCommand, CatalogError};
+use forklog_core::catalog::{CatalogCommand, CatalogError, MAX_SHARES_PER_FORK};
 use forklog_kafka::protocol::ResponseError;
 
 use super::forks::{resolve_fork, summarize_fork};
@@ -16,8 +16,8 @@ use crate::node::{Node, TrafficClass};
 use crate::security::{Access, AuditedAction, Principal};
 use crate::topics::{change_map, check_name};
 
-/// Every node keeps every user in memory.
-const MAX_GRANT_BYTES: usize = 4096;
+/// Every node keeps every user in memory, and compares names with each pattern.
+const MAX_PATTERN_BYTES: usize = 4096;
 
 fn check_user_name(name: &str) -> Result<()> {
     if name == CONFIG_ADMIN_NAME {
@@ -28,7 +28,14 @@ fn check_user_name(name: &str) -> Result<()> {
     check_name(name)
 }
 
-pub(crate) fn check_patterns<'a>(mut patterns: impl Iterator<Item = &'a String>) -> Result<()> {
+pub(crate) fn check_patterns<'a>(
+    mut patterns: impl Iterator<Item = &'a String> + Clone,
+) -> Result<()> {
+    if patterns.clone().map(String::len).sum::<usize>() > MAX_PATTERN_BYTES {
+        return Err(RequestError::invalid_config(format!(
+            "the patterns exceed {MAX_PATTERN_BYTES} bytes"
+        )));
+    }
     match patterns.find(|pattern| {
         pattern.is_empty() || pattern.strip_suffix('*').unwrap_or(pattern).contains('*')
     }) {
@@ -45,16 +52,11 @@ fn check_settings(settings: &UserSettings) -> Result<()> {
     let production_patterns = || write.iter().chain(manage).chain(groups);
     let patterns = || read.iter().chain(production_patterns());
     check_patterns(patterns())?;
-    let message: String = match settings.role {
+    let message = match settings.role {
         Role::Admin if patterns().next().is_some() => {
-            "an administrator may do anything, and takes no grants".into()
+            "an administrator may do anything, and takes no grants"
         }
-        Role::Agent if production_patterns().next().is_some() => {
-            "an agent takes only read grants".into()
-        }
-        _ if patterns().map(String::len).sum::<usize>() > MAX_GRANT_BYTES => {
-            format!("a user's patterns have at most {MAX_GRANT_BYTES} bytes")
-        }
+        Role::Agent if production_patterns().next().is_some() => "an agent takes only read grants",
         _ => return Ok(()),
     };
     Err(RequestError::invalid_config(message))
@@ -185,6 +187,12 @@ pub(super) async fn share_fork(
     added_users: Vec<String>,
     removed_users: Vec<String>,
 ) -> Result<ForkSummary> {
+    if added_users.len().max(removed_users.len()) > MAX_SHARES_PER_FORK {
+        return Err(RequestError::invalid_config(format!(
+            "a request adds or removes at most {MAX_SHARES_PER_FORK} users"
+        )));
+    }
+    added_users.iter().chain(&removed_users).try_for_each(|name| check_name(name))?;
     let target = resolve_fork(node, principal, name, Access::Manage).await?;
     let is_owner =
         matches!(&target, Target::Fork { descriptor, .. } if descriptor.owner == *principal.name);

@@ -16,11 +16,19 @@ use super::versions::{is_supported, list_versions};
 use crate::security::Principal;
 
 /// The largest batch of a fork fits, even if JSON takes six bytes for each of its bytes.
-const MAX_ADMIN_REQUEST_SIZE: usize = 8 << 20;
+const MAX_APPEND_REQUEST_SIZE: usize = 8 << 20;
+/// The arrays of other requests have no limit of their own while they are decoded.
+const MAX_ADMIN_REQUEST_SIZE: usize = 1 << 20;
 
 fn parse_admin_request(body: &[u8]) -> Result<forklog_api::AdminRequest, AdminError> {
-    if body.len() > MAX_ADMIN_REQUEST_SIZE {
-        let message = format!("the request exceeds {MAX_ADMIN_REQUEST_SIZE} bytes");
+    let first_key = body.split(|&byte| byte == b'"').nth(1);
+    let max_size = if first_key == Some(b"append_records") {
+        MAX_APPEND_REQUEST_SIZE
+    } else {
+        MAX_ADMIN_REQUEST_SIZE
+    };
+    if body.len() > max_size {
+        let message = format!("the request exceeds {max_size} bytes");
         return Err(AdminError::new(AdminErrorKind::TooLarge, message));
     }
     serde_json::from_slice(body).map_err(|error| {

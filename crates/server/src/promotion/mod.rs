@@ -17,6 +17,7 @@ use std::time::Duration;
 use forklog_api::{
     ConflictCheck, FORK_PROMOTE_ENABLE, PartitionState, PromotionReport, PromotionRequest,
 };
+use forklog_core::catalog::CatalogCommand;
 use forklog_core::{NodeId, ShardId};
 use forklog_env::Pool;
 use forklog_kafka::protocol::ResponseError;
@@ -28,9 +29,11 @@ pub(crate) use self::leader::{PromotionQuery, PromotionResources, answer_promoti
 use self::report::{create_report, find_obstacle};
 use crate::admin::resolve_fork;
 use crate::cluster::Request;
+use crate::controller::commit_command;
 use crate::error::{RequestError, Result};
 use crate::forks::{Access, Principal, Target};
 use crate::node::{Node, TrafficClass};
+use crate::security::AuditedAction;
 use crate::shards::ShardRequest;
 
 /// Leaders start no step after this time. With the next, it is below the clients' timeouts.
@@ -95,16 +98,23 @@ pub(crate) async fn promote_fork(
         let node = &task_node;
         let fork = resolve_fork(node, &principal, &request.name, Access::Use).await?;
         let parent = resolve_parent(node, &principal, &fork).await?;
+        let action = AuditedAction::new("fork.promote", fork.get_name())
+            .with_detail(format!("parent={}", parent.get_name()));
+        let audit_command = node.audit_command(&principal, action, CatalogCommand::NoChange);
         let (principal_key, check, results) = (principal.key, request.check, BTreeMap::new());
         Coordinator { node, principal_key, fork, parent, check, deadline, results }
-            .run(request)
+            .run(request, audit_command)
             .await
     };
     node.environment.spawn_with_handle(Pool::Fork, promote).await
 }
 
 impl Coordinator<'_> {
-    async fn run(mut self, request: PromotionRequest) -> Result<PromotionReport> {
+    async fn run(
+        mut self,
+        request: PromotionRequest,
+        audit_command: CatalogCommand,
+    ) -> Result<PromotionReport> {
         let partitions = 0..self.fork.get_placement().partition_count;
         self.ask_until_answered(partitions.map(|partition| (partition, None)).collect()).await?;
         let obstacle = find_obstacle(&request, &self.results);
@@ -115,7 +125,11 @@ impl Coordinator<'_> {
         if !request.is_dry_run && obstacle.is_none() && !self.results.values().any(is_stopped) {
             let ready = self.results.values().filter(|r| r.report.state == PartitionState::Ready);
             let selection = ready.map(|result| (result.report.partition, Some(result.own_end)));
-            interruption = self.promote_partitions(selection.collect()).await.err();
+            let selection: Selection = selection.collect();
+            if !selection.is_empty() {
+                commit_command(self.node, TrafficClass::Fork, audit_command).await?;
+            }
+            interruption = self.promote_partitions(selection).await.err();
         }
         let parent_name = self.parent.get_name().to_owned();
         Ok(create_report(request, parent_name, self.results, obstacle, interruption))

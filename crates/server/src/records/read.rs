@@ -22,10 +22,14 @@ const MAX_QUOTA_DELAY: Duration = Duration::from_secs(8);
 
 impl TargetReader<'_> {
     pub async fn scan_partition(self, partition: u32, scan: Scan) -> Result<RecordPage> {
-        let page: RecordPage = self.call_leader(partition, RecordRequest::Scan(scan)).await?;
-        if self.class == TrafficClass::Fork {
+        let is_replay = self.class == TrafficClass::Fork;
+        if is_replay {
             let deadline = tokio::time::Instant::now() + MAX_QUOTA_DELAY;
-            self.node.admit_replay(self.principal, page.scanned_bytes as usize, deadline).await?;
+            self.node.admit_replay(self.principal, deadline).await?;
+        }
+        let page: RecordPage = self.call_leader(partition, RecordRequest::Scan(scan)).await?;
+        if is_replay {
+            self.node.charge_replay(self.principal, page.scanned_bytes);
         }
         let byte_count: usize = page.records.iter().map(forklog_api::Record::get_size).sum();
         self.node.metrics.get_class(self.class).fetched_bytes.inc_by(byte_count as u64);

@@ -17,6 +17,8 @@ use crate::error::{RequestError, Result};
 use crate::forks::Target;
 use crate::node::Node;
 
+const REPLAY_PERIOD: Duration = Duration::from_secs(1);
+
 /// What one owner and its branches use of this node.
 #[derive(Default)]
 pub(super) struct Account {
@@ -52,21 +54,28 @@ impl Node {
         if role == Role::Admin { quotas } else { quotas.or(self.config.get_default_quotas()) }
     }
 
-    /// Waits until `principal` may read `byte_count` bytes as fork traffic, at most until `deadline`.
+    /// Returns the bucket of `principal`, and its rate in MiB a second.
+    fn find_replay_quota<'a>(&self, principal: &'a Principal) -> Option<(&'a RateLimiter, u64)> {
+        let limiter = &principal.account.as_ref()?.replay;
+        Some((limiter, self.get_quotas(principal.get_owner_name()).replay_mb_per_second?))
+    }
+
+    /// Counts the bytes that `principal` has read as fork traffic.
+    pub(crate) fn charge_replay(&self, principal: &Principal, byte_count: u64) {
+        if let Some((limiter, limit_mb)) = self.find_replay_quota(principal) {
+            limiter.charge_amount(byte_count, limit_mb.saturating_mul(1 << 20), REPLAY_PERIOD);
+        }
+    }
+
+    /// Waits until the earlier reads of `principal` are within its quota, at most until `deadline`.
     pub(crate) async fn admit_replay(
         &self,
         principal: &Principal,
-        byte_count: usize,
         deadline: Instant,
     ) -> Result<()> {
+        let Some((limiter, limit_mb)) = self.find_replay_quota(principal) else { return Ok(()) };
         let owner = principal.get_owner_name();
-        let (Some(account), Some(limit_mb)) =
-            (&principal.account, self.get_quotas(owner).replay_mb_per_second)
-        else {
-            return Ok(());
-        };
-        let (limit, period) = (limit_mb.saturating_mul(1 << 20), Duration::from_secs(1));
-        while let Err(delay) = account.replay.try_acquire(byte_count as u64, limit, period) {
+        while let Err(delay) = limiter.try_acquire(0, limit_mb, REPLAY_PERIOD) {
             self.metrics.security.replay_delays.inc();
             let remaining_time = deadline.saturating_duration_since(Instant::now());
             sleep(delay.min(remaining_time)).await;

@@ -31,16 +31,29 @@ impl RateLimiter {
     /// Takes `amount` from a bucket that holds `limit` and refills in `period`, or returns the time
     /// until it can. An `amount` above `limit` takes a full bucket, and leaves a debt.
     pub fn try_acquire(&self, amount: u64, limit: u64, period: Duration) -> Result<(), Duration> {
-        let cost_ns =
-            (period.as_nanos() * u128::from(amount)).checked_div(limit.into()).ok_or(period)?;
-        let (cost_ns, period_ns) =
-            (u64::try_from(cost_ns).unwrap_or(u64::MAX), period.as_nanos() as u64);
+        let cost_ns = compute_cost_ns(amount, limit, period).ok_or(period)?;
+        let latest_ns = self.get_time_ns() + (period.as_nanos() as u64).saturating_sub(cost_ns);
+        self.add_cost(cost_ns, latest_ns)
+            .map_err(|paid_until_ns| Duration::from_nanos(paid_until_ns - latest_ns))
+    }
+
+    /// Takes `amount` whatever the bucket holds, for work whose size is known only afterwards.
+    pub fn charge_amount(&self, amount: u64, limit: u64, period: Duration) {
+        let _ = self.add_cost(compute_cost_ns(amount, limit, period).unwrap_or(0), u64::MAX);
+    }
+
+    /// Fails with `paid_until_ns` if that is after `latest_ns`.
+    fn add_cost(&self, cost_ns: u64, latest_ns: u64) -> Result<(), u64> {
         let now_ns = self.get_time_ns();
-        let latest_ns = now_ns + period_ns.saturating_sub(cost_ns);
-        let charge = |paid_until_ns: u64| {
+        let add = |paid_until_ns: u64| {
             (paid_until_ns <= latest_ns).then(|| paid_until_ns.max(now_ns).saturating_add(cost_ns))
         };
-        let result = self.paid_until_ns.fetch_update(Ordering::Relaxed, Ordering::Relaxed, charge);
-        result.map(drop).map_err(|paid_until_ns| Duration::from_nanos(paid_until_ns - latest_ns))
+        self.paid_until_ns.fetch_update(Ordering::Relaxed, Ordering::Relaxed, add).map(drop)
     }
+}
+
+/// Returns `None` if `limit` is 0.
+fn compute_cost_ns(amount: u64, limit: u64, period: Duration) -> Option<u64> {
+    let cost_ns = (period.as_nanos() * u128::from(amount)).checked_div(limit.into())?;
+    Some(cost_ns.try_into().unwrap_or(u64::MAX))
 }

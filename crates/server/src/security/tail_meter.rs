@@ -19,15 +19,14 @@ const REPORT_INTERVAL: Duration = Duration::from_secs(1);
 /// One batch for a fork.
 pub(crate) struct TailAppend {
     fork_id: TopicId,
-    fork_offset: i64,
     byte_count: u32,
 }
 
 impl TailAppend {
     /// Returns `None` for an append to a topic.
     pub fn from_item(item: &AppendItem) -> Option<Self> {
-        let fork_offset = item.tail_origin.as_ref()?.inherited.end;
-        Some(Self { fork_id: item.log_id.owner_id, fork_offset, byte_count: item.batch_size })
+        let append = Self { fork_id: item.log_id.owner_id, byte_count: item.batch_size };
+        item.tail_origin.is_some().then_some(append)
     }
 }
 
@@ -50,7 +49,7 @@ impl Node {
     ) {
         for (append, result) in appends.iter().zip(results) {
             if let (Some(append), Ok(appended)) = (append, result) {
-                let tail_count = (appended.base_offset == append.fork_offset).into();
+                let tail_count = appended.is_first.into();
                 let usage = TailUsage { tail_count, byte_count: append.byte_count.into() };
                 let _ = self.security.tail_meter.0.send((append.fork_id, usage));
             }

@@ -1,5 +1,6 @@
 //! Directed scenarios: each drives a simulated cluster into one known fault of replicated logs.
 
+mod branches;
 mod capacity;
 mod collection;
 mod consumer_protocol;
@@ -20,4 +21,5 @@ mod promotion;
 mod requests;
 mod retention;
 mod scenario;
+mod security;
 mod upgrades;

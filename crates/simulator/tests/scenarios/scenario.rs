@@ -1,28 +1,34 @@
 //! A cluster with one topic, and a client whose records are identified by numbers.
 
 use std::ops::Range;
+use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
+use forklog_api::AdminErrorKind;
 use forklog_client::protocol::messages::metadata_request::MetadataRequestTopic;
 use forklog_client::protocol::messages::{MetadataRequest, TopicName};
 use forklog_client::{
-    BatchBuilder, Client, ClientConfig, Compression, Connection, FetchOptions, FetchedRecords,
-    ForkOptions, OffsetQuery, ProducerIdentity, TopicPartition,
+    BatchBuilder, Client, ClientConfig, ClientError, ClientLogin, Compression, Connection,
+    FetchOptions, FetchedRecords, ForkOptions, OffsetQuery, ProducerIdentity, ResponseError,
+    TopicPartition,
 };
 use forklog_simulator::{Cluster, ClusterSettings, Node, enable_tracing, wait_until};
+use serde_json::{Value, json};
 
 pub const TOPIC: &str = "events";
 pub const FORK: &str = "what-if";
 pub const TIMEOUT: Duration = Duration::from_secs(60);
 /// Data that nothing retains or pins leaves the disks within this time.
 pub const COLLECTION_TIMEOUT: Duration = Duration::from_secs(30);
+/// That of every user and branch.
+pub const PASSWORD: &str = "0123456789abcdef";
 const SEED_COUNT: u64 = 5;
 
 pub struct Scenario {
-    pub cluster: Cluster,
+    pub cluster: Rc<Cluster>,
     pub client: Client,
 }
 
@@ -38,7 +44,7 @@ pub fn run_scenario_with(settings: &ClusterSettings, test: impl AsyncFn(&Scenari
             let filter = std::env::var("SIMULATOR_TRACE").ok();
             let _guard = filter.map(|filter| enable_tracing(&filter)).transpose()?;
             let environment = simulation.add_host("client").start_process();
-            let cluster = Cluster::start(simulation, settings)?;
+            let cluster = Rc::new(Cluster::start(simulation, settings)?);
             let config = ClientConfig::new(&cluster.list_kafka_addresses().join(","), "service");
             let scenario = Scenario { cluster, client: Client::new(environment, config) };
             let run_test = async {
@@ -81,9 +87,64 @@ pub fn parse_record_ids(records: &FetchedRecords) -> Result<Vec<i64>> {
     values.into_iter().map(parse_value).collect()
 }
 
+pub fn get_error_kind(error: &anyhow::Error) -> Option<AdminErrorKind> {
+    match error.downcast_ref()? {
+        ClientError::Admin(error) => Some(error.kind),
+        ClientError::AfterUnknownOutcome(error) => get_error_kind(&error.as_ref().clone().into()),
+        _ => None,
+    }
+}
+
 impl Scenario {
+    /// Sends the JSON of an `AdminRequest`, and returns the content of its response.
+    pub async fn execute_json(&self, request: Value) -> Result<Value> {
+        let response = json!(self.client.execute_admin(serde_json::from_value(request)?).await?);
+        response
+            .as_object()
+            .and_then(|fields| fields.values().next())
+            .cloned()
+            .context("no content")
+    }
+
+    /// Returns this scenario with a client that authenticates as `user_name`.
+    pub fn log_in(&self, user_name: &str) -> Self {
+        let login = Some(ClientLogin::new(user_name, PASSWORD));
+        let config = ClientConfig { login, ..ClientConfig::clone(self.client.get_config()) };
+        Self {
+            cluster: self.cluster.clone(),
+            client: Client::new(self.client.get_environment().clone(), config),
+        }
+    }
+
+    /// Creates a user, and logs in as it.
+    pub async fn create_user(&self, name: &str, mut settings: Value) -> Result<Self> {
+        settings["name"] = name.into();
+        self.execute_json(json!({"create_user": {"settings": settings, "password": PASSWORD}}))
+            .await?;
+        Ok(self.log_in(name))
+    }
+
+    /// Waits until a node decides on a new login, and checks that it refuses.
+    pub async fn expect_refused_login(&self) -> Result<()> {
+        let is_accepted = wait_until(TIMEOUT, async || {
+            let config = Arc::new(ClientConfig::clone(self.client.get_config()));
+            let address = &self.cluster.list_members()[0].config.kafka_address;
+            match Connection::open(self.client.get_environment(), address, config).await {
+                Err(error) if error.get_code() == Some(ResponseError::SaslAuthenticationFailed) => {
+                    Ok(false)
+                }
+                result => Ok(result.map(|_| true)?),
+            }
+        });
+        ensure!(!is_accepted.await?, "the credential is still valid");
+        Ok(())
+    }
+
     pub async fn connect(&self, node: &Node) -> Result<Connection> {
-        let config = Arc::new(ClientConfig::new("", "service"));
+        let config = Arc::new(ClientConfig {
+            login: self.client.get_config().login.clone(),
+            ..ClientConfig::new("", "service")
+        });
         let environment = self.client.get_environment();
         Ok(Connection::open(environment, &node.config.kafka_address, config).await?)
     }

@@ -1,5 +1,6 @@
 //! Rolling upgrades. `max_protocol_version` stands for the release of a node.
 
+use std::rc::Rc;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
@@ -11,7 +12,8 @@ use tokio::time::sleep;
 use crate::scenario::*;
 
 async fn restart_node(scenario: &mut Scenario, index: usize, max_version: u32) -> Result<()> {
-    let node = &mut scenario.cluster.nodes[index];
+    let cluster = Rc::get_mut(&mut scenario.cluster).expect("the scenario has one client");
+    let node = &mut cluster.nodes[index];
     node.shut_down().await;
     node.config.max_protocol_version = Some(max_version);
     node.start_server()
@@ -29,7 +31,7 @@ fn version_rises_with_the_last_node_and_then_excludes_older_nodes() {
         let environment = simulation.add_host("client").start_process();
         let mut settings = ClusterSettings::default();
         settings.node_config.max_protocol_version = Some(2);
-        let cluster = Cluster::start(simulation, &settings)?;
+        let cluster = Rc::new(Cluster::start(simulation, &settings)?);
         let config = ClientConfig::new(&cluster.list_kafka_addresses().join(","), "service");
         let mut scenario = Scenario { cluster, client: Client::new(environment, config) };
         scenario.cluster.wait_until_healthy().await?;

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use super::{AppendMark, SegmentError, SegmentId};
 use crate::format::{Format, HEADER_LENGTH, PAGE_SIZE, compute_checksum, serialize_value};
 
-const FORMAT: Format = Format { name: "segment", magic: b"FLOG_SEG", version: 1 };
+pub(super) const FORMAT: Format = Format { name: "segment", magic: b"FLOG_SEG", version: 1 };
 const MIN_GROUP_LENGTH: usize = 16 << 10;
 /// A [`GroupEntry`] takes at most 25 bytes, so the root always fits in its page.
 const MAX_FULL_GROUP_COUNT: usize = 128;

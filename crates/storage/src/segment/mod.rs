@@ -5,6 +5,8 @@ mod builder;
 mod cache;
 mod directory;
 mod file;
+#[cfg(fuzzing)]
+pub mod fuzzing;
 mod index;
 mod output;
 mod reader;

@@ -6,6 +6,8 @@
 
 mod allocator;
 mod fragment;
+#[cfg(fuzzing)]
+pub mod fuzzing;
 mod manifest;
 mod recovery;
 mod writer;

@@ -26,7 +26,11 @@ impl Connection {
         slot.reported_offsets = Some(slot.offsets.clone());
         match content {
             Content::Batches(batches) => {
-                metrics.fetched_bytes.inc_by(count_bytes(&batches) as u64);
+                let byte_count = count_bytes(&batches) as u64;
+                metrics.fetched_bytes.inc_by(byte_count);
+                if class == crate::node::TrafficClass::Fork {
+                    self.client.node.charge_replay(&self.client.principal, byte_count);
+                }
                 partition.batches = batches;
             }
             Content::Failed(error) => {

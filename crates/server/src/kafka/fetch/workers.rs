@@ -152,7 +152,7 @@ impl Connection {
         let principal = client.principal.clone();
         let admission = client.node.environment.spawn_with_handle(Pool::Fork, async move {
             // Clients retry a partition only after an error that they know from Kafka's fetches.
-            let within_quota = node.admit_replay(&principal, byte_count, fork_deadline).await;
+            let within_quota = node.admit_replay(&principal, fork_deadline).await;
             within_quota.map_err(|error| RequestError::not_leader(error.message))?;
             if is_shared {
                 // Production's records must not wait between slices, so the cost is paid in advance.

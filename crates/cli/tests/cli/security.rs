@@ -1,0 +1,65 @@
+//! The commands for users and branches, and failover, with TLS on every port.
+
+use serde_json::json;
+
+use crate::support::{CommandRunner, TestCluster, expect_success, set_input};
+
+fn create_runner(cluster: &TestCluster, token_file: &std::path::Path) -> CommandRunner {
+    let description = cluster.nodes.get_description();
+    let ca_file = description.ca_file.as_ref().unwrap().display();
+    let (servers, token_file) = (&description.bootstrap_servers, token_file.display());
+    CommandRunner {
+        bootstrap_servers: format!("{servers} --ca-file {ca_file} --token-file {token_file}"),
+    }
+}
+
+#[test]
+fn secure_cluster_serves_users_through_the_loss_of_each_node() {
+    let mut cluster = TestCluster::start_secure(3, &[]);
+    let admin =
+        create_runner(&cluster, cluster.nodes.get_description().admin_token_file.as_ref().unwrap());
+    cluster.runner.expect_error("topic list", "--ca-file");
+    admin.run_text("topic create events");
+    admin.expect_error("user create planner --role agent --write events", "only read grants");
+    admin.expect_error("user create admin --role admin", "admin_password_hash");
+    admin.expect_error("user create router --role service --read a*b", "a pattern is");
+    admin.expect_error("user create router --role service --quota tail=1", "no quota is named");
+    let mut create =
+        admin.create_command("user create router --role service --read events --password-stdin");
+    expect_success(set_input(&mut create, "a-password-from-the-vault\r\n"));
+    let token_path = cluster.nodes.get_directory().join("router.token");
+    std::fs::write(&token_path, "router:a-password-from-the-vault\n").unwrap();
+    let service = create_runner(&cluster, &token_path);
+    service.expect_error("user list", "takes an administrator");
+
+    admin.run_text("user alter router --write event* --quota tails=5");
+    let user = service.run_json("user describe");
+    assert_eq!(
+        user["settings"]["grants"],
+        json!({"read": ["events"], "write": ["event*"], "manage": [], "groups": []})
+    );
+    assert_eq!(user["effective_quotas"]["tails"], 5);
+
+    for node_id in 1..=3 {
+        cluster.nodes.kill_node(node_id).unwrap();
+        service.produce_lines("events", format!("{node_id}\n"));
+        std::fs::remove_dir_all(
+            &cluster.nodes.get_description().nodes[node_id as usize - 1].data_dir,
+        )
+        .unwrap();
+        cluster.nodes.restart_node(node_id).unwrap();
+        cluster.nodes.wait_until_ready().unwrap();
+    }
+    service.run_text("branch create storm --topics events --offsets events=0:2");
+    assert_eq!(service.consume_lines("storm:events"), "1\n2\n");
+    assert_eq!(service.run_json("branch list")[0]["owner"], "router");
+
+    admin.run_text("user drop router");
+    service.expect_error("topic list", "the user name or the password is wrong");
+    let log = admin.run_text("audit");
+    let actions: Vec<_> = log.lines().map(|line| line.split("  ").nth(3).unwrap()).collect();
+    assert_eq!(
+        actions,
+        ["topic.create", "user.create", "user.alter", "branch.create", "user.drop"]
+    );
+}

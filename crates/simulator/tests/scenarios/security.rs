@@ -1,0 +1,310 @@
+//! Authentication without the controller, revocation, ownership, quotas and connection limits.
+
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use forklog_api::AdminErrorKind;
+use forklog_client::protocol::messages::DescribeClusterRequest;
+use forklog_client::{FetchOptions, ForkOptions, ResponseError};
+use forklog_simulator::{ClusterSettings, wait_until};
+use serde_json::{Value, json};
+use tokio::time::{Instant, sleep};
+
+use crate::scenario::*;
+
+/// A changed user's connections close within this time.
+const REVOCATION_TIME: Duration = Duration::from_millis(500);
+/// A quota on tails applies, or is lifted, within this time.
+const METERING_TIME: Duration = Duration::from_secs(2);
+
+async fn create_agent(scenario: &Scenario, name: &str, quotas: Value) -> Result<Scenario> {
+    scenario
+        .create_user(name, json!({"role": "agent", "grants": {"read": [TOPIC]}, "quotas": quotas}))
+        .await
+}
+
+async fn create_service(scenario: &Scenario) -> Result<Scenario> {
+    scenario
+        .create_user(
+            "router",
+            json!({"role": "service", "grants": {"read": [TOPIC], "write": [TOPIC]}}),
+        )
+        .await
+}
+
+async fn can_see_fork(scenario: &Scenario) -> Result<bool> {
+    match scenario.execute_json(json!({"describe_fork": {"name": FORK}})).await {
+        Err(error) if get_error_kind(&error) == Some(AdminErrorKind::NotFound) => Ok(false),
+        result => result.map(|_| true),
+    }
+}
+
+#[track_caller]
+fn check_message<T>(result: Result<T, impl ToString>, expected: &str) {
+    let message = result.err().map(|error| error.to_string());
+    assert!(
+        message.as_ref().is_some_and(|message| message.contains(expected)),
+        "expected {expected:?}, got {message:?}"
+    );
+}
+
+#[test]
+fn restarted_node_authenticates_and_authorizes_without_the_controller() {
+    run_scenario(async |scenario| {
+        scenario.client.create_topic("hidden", 1, &[]).await?;
+        let service = create_service(scenario).await?;
+        service.append_records(TOPIC, 0..10).await?;
+        sleep(Duration::from_secs(1)).await;
+        scenario.cluster.nodes.iter().for_each(|node| node.host.cut_power());
+        let node = &scenario.cluster.nodes[0];
+        node.start_server()?;
+        let connection = wait_until(TIMEOUT, async || service.connect(node).await).await?;
+        let request = serde_json::from_value(json!({"list_topics": {"limit": 9}}))?;
+        let topics =
+            json!(connection.execute_admin(&request).await?)["list_topics"]["topics"].take();
+        assert_eq!((topics[0]["name"].as_str(), topics.get(1)), (Some(TOPIC), None));
+        check_message(scenario.log_in("nobody").connect(node).await, "the password is wrong");
+        Ok(())
+    });
+}
+
+#[test]
+fn node_with_an_empty_disk_does_not_call_a_password_wrong() {
+    run_scenario(async |scenario| {
+        let service = create_service(scenario).await?;
+        let node = &scenario.cluster.nodes[2];
+        scenario.cluster.isolate_node(node);
+        node.host.cut_power();
+        node.host.erase_disk();
+        node.start_server()?;
+        sleep(Duration::from_secs(2)).await;
+        check_message(service.connect(node).await, "closed the connection");
+        Ok(())
+    });
+}
+
+#[test]
+fn each_change_of_a_user_closes_its_connections_during_a_long_poll() {
+    run_scenario(async |scenario| {
+        let (service, partition) = (create_service(scenario).await?, get_partition(TOPIC));
+        let bystander = create_agent(scenario, "planner", json!({}))
+            .await?
+            .connect(&scenario.cluster.nodes[0])
+            .await?;
+        let changes = [
+            json!({"alter_user": {"settings": {"name": "router", "role": "service", "grants": {"read": [TOPIC]}}}}),
+            json!({"reset_password": {"name": "router", "password": PASSWORD}}),
+            json!({"drop_user": {"name": "router"}}),
+        ];
+        for (index, change) in (0..).zip(changes) {
+            let connection = service.client.get_leader_connection(&partition).await?;
+            let options =
+                FetchOptions { max_wait: Duration::from_secs(20), ..FetchOptions::default() };
+            let fetch = connection.fetch(&partition, 10 * index, options);
+            scenario.execute_json(change).await?;
+            sleep(REVOCATION_TIME).await;
+            scenario.append_records(TOPIC, 0..10).await?;
+            assert!(fetch.await.is_err() && connection.is_closed());
+        }
+        assert!(!bystander.is_closed());
+        service.expect_refused_login().await
+    });
+}
+
+#[test]
+fn dropping_a_user_ends_its_branches_and_a_successor_inherits_nothing() {
+    run_scenario(async |scenario| {
+        let agent = create_agent(scenario, "planner", json!({})).await?;
+        agent.create_fork(FORK, TOPIC).await?;
+        agent.execute_json(json!({"create_branch": {"name": "storm", "topics": [TOPIC], "password": PASSWORD}})).await?;
+        let branch = scenario.log_in("branch/storm");
+        let connection = branch.connect(&scenario.cluster.nodes[0]).await?;
+        scenario.execute_json(json!({"drop_user": {"name": "planner"}})).await?;
+        let successor = create_agent(scenario, "planner", json!({})).await?;
+        sleep(REVOCATION_TIME).await;
+        assert!(connection.is_closed());
+        assert!(can_see_fork(scenario).await? && !can_see_fork(&successor).await?);
+        branch.expect_refused_login().await
+    });
+}
+
+#[test]
+fn sharing_applies_at_once_and_only_entitled_use_renews_a_lease() {
+    const LEASE: Duration = Duration::from_secs(10);
+    run_scenario(async |scenario| {
+        let (owner, other) = (
+            create_agent(scenario, "planner", json!({})).await?,
+            create_agent(scenario, "reviewer", json!({})).await?,
+        );
+        let lease_ms = Some(LEASE.as_millis() as i64);
+        owner
+            .client
+            .create_fork(FORK, &ForkOptions { lease_ms, ..ForkOptions::new(TOPIC) })
+            .await?;
+        let share = |added: &[&str], removed: &[&str]| json!({"share_fork": {"name": FORK, "added_users": added, "removed_users": removed}});
+        assert!(!can_see_fork(&other).await?);
+        owner.execute_json(share(&["reviewer"], &[])).await?;
+        check_message(other.execute_json(share(&[], &["reviewer"])).await, "only the owner");
+        scenario.restart_cluster().await?;
+        for index in 0..4 {
+            other.append_records(FORK, 10 * index..10 * index + 10).await?;
+            sleep(LEASE / 2).await;
+        }
+        owner.check_records(FORK, 0..40).await?;
+
+        let partition = get_partition(FORK);
+        let connection = other.client.get_leader_connection(&partition).await?;
+        owner.execute_json(share(&[], &["reviewer"])).await?;
+        for _ in 0..15 {
+            assert!(
+                connection
+                    .fetch(&partition, 0, FetchOptions::default())
+                    .await
+                    .is_err_and(|error| error.is_unknown_topic())
+            );
+            sleep(LEASE / 10).await;
+        }
+        assert!(!can_see_fork(&owner).await?);
+        Ok(())
+    });
+}
+
+#[test]
+fn quotas_limit_live_forks_and_their_creation_rate() {
+    run_scenario(async |scenario| {
+        let agent =
+            create_agent(scenario, "planner", json!({"live_forks": 3, "forks_per_minute": 10}))
+                .await?;
+        // The requests overlap, on different nodes.
+        let create = async |index: usize| {
+            let connection = agent.connect(&scenario.cluster.nodes[index % 3]).await?;
+            let request =
+                json!({"create_fork": {"name": format!("fork-{index}"), "parent": TOPIC}});
+            anyhow::Ok(connection.execute_admin(&serde_json::from_value(request)?).await?)
+        };
+        let results = futures::future::join_all((0..10).map(create)).await;
+        let created = Vec::from_iter((0..10).filter(|&index| results[index].is_ok()));
+        assert_eq!(created.len(), 3);
+        results
+            .into_iter()
+            .filter(Result::is_err)
+            .for_each(|result| check_message(result, "live_forks=3"));
+        agent.client.delete_topic(&format!("fork-{}", created[0])).await?;
+        check_message(create(10).await, "forks_per_minute=10");
+        sleep(Duration::from_secs(6)).await;
+        create(10).await?;
+        create_agent(scenario, "reviewer", json!({})).await?.create_fork(FORK, TOPIC).await
+    });
+}
+
+#[test]
+fn quotas_limit_tails_and_their_bytes_until_a_fork_is_dropped() {
+    run_scenario(async |scenario| {
+        for (name, quotas, record_count, expected) in [
+            ("planner", json!({"tails": 1}), 10, "tails=1"),
+            ("reviewer", json!({"tail_mb": 1}), 3000, "tail_mb=1"),
+        ] {
+            let (agent, other_fork) =
+                (create_agent(scenario, name, quotas).await?, format!("{name}-fork"));
+            agent.create_fork(FORK, TOPIC).await?;
+            // A branch counts against its owner.
+            agent.execute_json(json!({"create_branch": {"name": other_fork, "topics": [TOPIC], "password": PASSWORD}})).await?;
+            let (branch, partition) =
+                (scenario.log_in(&format!("branch/{other_fork}")), get_partition(TOPIC));
+            for (writer, topic) in [(&agent, FORK), (&branch, TOPIC)] {
+                writer
+                    .append_batch(
+                        &get_partition(topic),
+                        &writer.prepare_batch(0..record_count).await?,
+                    )
+                    .await?;
+            }
+            sleep(METERING_TIME).await;
+            scenario.restart_cluster().await?;
+            sleep(METERING_TIME).await;
+            let usage = agent.execute_json(json!({"describe_user": {}})).await?["usage"].take();
+            assert_eq!((&usage["live_forks"], &usage["tails"]), (&json!(3), &json!(2)));
+            let branch = scenario.log_in(&format!("branch/{other_fork}"));
+            let batch = branch.prepare_batch(0..1).await?;
+            let append = async || {
+                branch
+                    .client
+                    .get_leader_connection(&partition)
+                    .await?
+                    .produce(&partition, batch.clone())
+                    .await
+            };
+            check_message(append().await, expected);
+            agent.client.delete_topic(FORK).await?;
+            sleep(METERING_TIME).await;
+            append().await?;
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn replay_quota_delays_only_its_principal() {
+    const RECORD_COUNT: i64 = 2000;
+    run_scenario(async |scenario| {
+        let partition = get_partition(TOPIC);
+        scenario.append_batch(&partition, &scenario.prepare_batch(0..RECORD_COUNT).await?).await?;
+        let measure_rate = async |reader: Scenario| {
+            let connection = reader.client.get_leader_connection(&partition).await?;
+            let (start_time, mut byte_count) = (Instant::now(), 0);
+            let fetch = || connection.fetch(&partition, 0, FetchOptions::default());
+            while byte_count < 10 << 20 {
+                byte_count += fetch().await?.get_byte_count();
+            }
+            // It waits until the earlier responses are within the quota.
+            fetch().await?;
+            // The bucket starts with one second of the quota.
+            anyhow::Ok(
+                byte_count as f64 / f64::from(1 << 20) / (start_time.elapsed().as_secs_f64() + 1.0),
+            )
+        };
+        let limited = create_agent(scenario, "planner", json!({"replay_mb_per_second": 1})).await?;
+        let other = create_agent(scenario, "reviewer", json!({})).await?;
+        let (limited_rate, other_rate) =
+            tokio::try_join!(measure_rate(limited), measure_rate(other))?;
+        ensure!(
+            (0.9..=1.0).contains(&limited_rate) && other_rate > 2.0,
+            "the rates are {limited_rate} and {other_rate} MiB/s"
+        );
+        Ok(())
+    });
+}
+
+#[test]
+fn connection_limits_leave_room_for_production_and_idle_connections_close() {
+    let mut settings = ClusterSettings::default();
+    (settings.node_config.max_connections, settings.node_config.connection_idle_timeout_ms) =
+        (16, 8000);
+    run_scenario_with(&settings, async |scenario| {
+        let limited = create_agent(scenario, "planner", json!({"connections": 2})).await?;
+        let (other, service) =
+            (create_agent(scenario, "reviewer", json!({})).await?, create_service(scenario).await?);
+        let node = &scenario.cluster.nodes[0];
+        sleep(Duration::from_secs(13)).await;
+        let mut connections = Vec::new();
+        for (principal, count, expected) in [
+            (&limited, 2, "quota connections=2"),
+            (&other, 10, "their share of max_connections"),
+            (&service, 4, "cannot reach"),
+        ] {
+            for _ in 0..count {
+                connections.push(principal.connect(node).await?);
+            }
+            check_message(principal.connect(node).await, expected);
+            sleep(Duration::from_millis(100)).await;
+        }
+        let active = connections.pop().expect("there are 16");
+        for _ in 0..13 {
+            sleep(Duration::from_secs(1)).await;
+            let code = active.send(&DescribeClusterRequest::default()).await?.error_code;
+            assert_eq!(ResponseError::try_from_code(code), None);
+        }
+        assert!(connections.iter().all(forklog_client::Connection::is_closed));
+        limited.connect(node).await.map(drop)
+    });
+}

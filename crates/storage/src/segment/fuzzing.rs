@@ -1,0 +1,26 @@
+//! The parsers of a segment's index, for the fuzz target.
+
+use bytes::Bytes;
+
+use super::SegmentId;
+use super::index::{FORMAT, Root, decode_group, split_into_runs};
+
+/// Decodes a root and an index group whose checksums are valid, and follows their extents.
+pub fn decode_segment_index(root: &[u8], group: &[u8], ordinal: u32, offset: i64) {
+    let id = SegmentId { shard_id: 0, seal_index: 0 };
+    let _ = Root::decode_page(id, &Bytes::copy_from_slice(root));
+    for chunk in decode_group(id, group).unwrap_or_default() {
+        assert!(chunk.find_blocks(offset, i64::MAX).count() <= chunk.blocks.len());
+    }
+    let Ok(root) = Root::decode_page(id, &FORMAT.encode_envelope(root)) else { return };
+    let Ok(entry) = root.find_group(ordinal) else { return };
+    let _ = (
+        root.check_ordinals(&[0, ordinal]),
+        root.get_data_end(),
+        entry.extent.check_content(id, group),
+    );
+    let extents = entry.decode_live_extents(id, group, &[0, 1, ordinal.max(2)]).unwrap_or_default();
+    for run in split_into_runs(&extents, 1 << 20) {
+        run.split_content(&Bytes::copy_from_slice(group)).for_each(drop);
+    }
+}
