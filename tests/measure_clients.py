@@ -1,12 +1,13 @@
 """Times the Python package, the `forklog` command and stock clients on small and large inputs.
 
-    FORKLOG_BINARY=target/release/forklog .venv/bin/python tests/measure_clients.py [FILTER]
+    FORKLOG_BINARY=target/release/forklog .venv/bin/python tests/measure_clients.py [PATTERN]
 
-Prints the median and the range of three runs of each case whose name contains FILTER, against a
+Prints the median and the range of three runs of each case whose name matches PATTERN, against a
 new three-node cluster in $TMPDIR. Records have 200 bytes.
 """
 
 import os
+import re
 import statistics
 import subprocess
 import sys
@@ -150,7 +151,7 @@ def measure_ms(run: Callable[[], object]) -> float:
 def main() -> None:
     with tempfile.TemporaryDirectory() as directory, run_cluster(Path(directory)) as cluster:
         for name, run in Workloads(cluster.bootstrap_servers).list_cases():
-            if "".join(sys.argv[1:]) in name:
+            if re.search("".join(sys.argv[1:]), name):
                 times = sorted(measure_ms(run) for _ in range(3))
                 median = statistics.median(times)
                 print(f"{name:42} {median:7.0f} ms ({times[0]:.0f} to {times[-1]:.0f})", flush=True)

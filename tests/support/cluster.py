@@ -8,6 +8,7 @@ import random
 import shutil
 import signal
 import socket
+import ssl
 import subprocess
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
@@ -31,6 +32,7 @@ class Node:
     http_address: str
     data_dir: str
     command: list[str]
+    ca_file: str | None
     # Set if the test restarted the node; otherwise it is a child of `forklog dev`.
     process: subprocess.Popen[bytes] | None = None
 
@@ -45,6 +47,9 @@ class Node:
 
     def is_ready(self) -> bool:
         connection = http.client.HTTPConnection(self.http_address, timeout=5)
+        if self.ca_file:
+            context = ssl.create_default_context(cafile=self.ca_file)
+            connection = http.client.HTTPSConnection(self.http_address, timeout=5, context=context)
         with contextlib.closing(connection), contextlib.suppress(OSError):
             connection.request("GET", "/readyz")
             return connection.getresponse().status == 200
@@ -60,7 +65,7 @@ class Cluster:
         self.admin_token_file: str | None = description.get("admin_token_file")
         fields = ("node_id", "pid", "kafka_address", "http_address", "data_dir", "command")
         self.nodes: dict[int, Node] = {
-            node["node_id"]: Node(*(node[field] for field in fields))
+            node["node_id"]: Node(*(node[field] for field in fields), self.ca_file)
             for node in description["nodes"]
         }
 
