@@ -36,6 +36,8 @@ const DEPTH_HISTORY_MB: u64 = 100;
 const IDLE_PERIOD: Duration = Duration::from_secs(5);
 const IDLE_RETENTION_MS: u64 = 1000;
 const WAIT_TIMEOUT: Duration = Duration::from_secs(180);
+/// Nodes pace fork work for this long after the last append to a topic.
+const PACING_TIME: Duration = Duration::from_secs(5);
 const MAX_FLUSH_WAIT_S: u32 = 30;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
@@ -193,6 +195,7 @@ impl Runner<'_> {
             setup::detect_fork_support(&self.administrator, &plan, Share::ALL).await?;
         ensure!(supports_forks, "the cluster does not support forks");
         setup::preload_history(&plan, Share::ALL).await?;
+        tokio::time::sleep(PACING_TIME).await;
         Ok(plan)
     }
 
