@@ -9,12 +9,12 @@ static ALLOCATOR: Jemalloc = Jemalloc;
 
 /// jemalloc reads this symbol before `main`. The variable `_RJEM_MALLOC_CONF` overrides it.
 ///
-/// - A background thread returns freed pages within 2 s, so no request waits for `madvise`.
+/// - A background thread returns freed pages within 0.5 s, so no request waits for `madvise`.
 /// - With 64 arenas, a fork thread allocates from another arena than a production thread, also on
 ///   a machine of few cores.
 /// - Transparent huge pages would keep 2 MiB resident for each live allocation.
 #[unsafe(export_name = "_rjem_malloc_conf")]
-static OPTIONS: &u8 = &c"background_thread:true,max_background_threads:1,dirty_decay_ms:2000,\
+static OPTIONS: &u8 = &c"background_thread:true,max_background_threads:1,dirty_decay_ms:500,\
                          muzzy_decay_ms:0,narenas:64,thp:never"
     .to_bytes_with_nul()[0];
 
