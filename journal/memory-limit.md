@@ -60,7 +60,7 @@ Transparent huge pages are off for the heap at every limit.
 | Option | Assessment |
 | --- | --- |
 | A budget for each structure | Estimates missed about 130 MB of fragmentation, queues and requests, and each new feature would need one. Kept only for the descriptor cache, which one client could fill with 22 KB for each wide fork. |
-| Shrink the caches by resident memory alone | Freed pages stay resident for 2 s, so the loop would keep shrinking after it had done enough. Not measured. |
+| Shrink the caches by resident memory alone | Freed pages stay resident for a while, so the loop would keep shrinking after it had done enough. Not measured. |
 | Shrink them by resident memory less the allocator's freed pages | Chosen. |
 | Page idle tails out to disk | Would free 60 MB a node in `freight`, for a disk read on the replication thread's path. Not built. |
 
