@@ -39,6 +39,9 @@ pub enum Latency {
     BurstCreation,
     /// From the scheduled drop of the idle forks to one fork's drop.
     IdleForkDrop,
+    /// From a production record's scheduled send time to its receipt on a continuous fork.
+    ContinuousDelivery,
+    Promotion,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

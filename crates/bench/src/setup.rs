@@ -14,6 +14,7 @@ use tokio::task::JoinSet;
 use crate::operations::{create_client, send_record};
 use crate::plan::{Plan, Share};
 use crate::record::{RecordIdentity, Source, select_compression};
+use crate::workload::Behavior;
 
 const REPLICA_COUNT: usize = 3;
 const PRELOAD_PRODUCERS_PER_CODEC: u32 = 5;
@@ -28,7 +29,13 @@ pub async fn create_topic(client: &Client, plan: &Plan) -> anyhow::Result<usize>
     let connections = addresses.iter().map(|address| Box::pin(client.get_connection_to(address)));
     futures::future::select_ok(connections).await?;
 
-    match client.create_topic(&plan.topic, plan.workload.partitions as i32, &[]).await {
+    let accepts_promotions = plan.workload.behavior == Behavior::Promotion;
+    let configs =
+        accepts_promotions.then(|| (forklog_api::FORK_PROMOTE_ENABLE.into(), true.to_string()));
+    match client
+        .create_topic(&plan.topic, plan.workload.partitions as i32, configs.as_slice())
+        .await
+    {
         Err(error) if error.get_code() == Some(ResponseError::TopicAlreadyExists) => {}
         result => drop(result.with_context(|| format!("cannot create {}", plan.topic))?),
     }

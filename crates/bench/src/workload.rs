@@ -55,6 +55,12 @@ pub enum Behavior {
     Interfaces,
     /// Replays history from the production topic, as a production client.
     Backfill,
+    /// Holds its share of --idle-forks as continuous forks of all partitions, while agents run.
+    ContinuousIdle,
+    /// Reads the new records of a continuous fork, and appends one of its own each second.
+    ContinuousRead,
+    /// Forks, writes --fork-records, and has them promoted into the production topic.
+    Promotion,
 }
 
 /// Declares each parameter once, as a field of `Workload` and as an optional flag.
@@ -127,6 +133,8 @@ define_workload! {
     wide_share: f64,
     /// Share of the forks that are abandoned instead of dropped
     abandon_share: f64,
+    /// Partitions that each agent reads with --behavior continuous-read
+    followed_partitions: u32,
     /// What agents do
     behavior: Behavior,
     /// Forks that are created at once, a third into the agents' phase
@@ -177,6 +185,7 @@ const FREIGHT: Workload = Workload {
     nested_share: 1.0 / 3.0,
     wide_share: 0.2,
     abandon_share: 0.2,
+    followed_partitions: 1,
     behavior: Behavior::Replay,
     burst_forks: 0,
     drop_idle_forks: false,
@@ -288,6 +297,7 @@ impl Workload {
             ("agents", self.agents.into(), 0.0, 1e6),
             ("forks-per-minute", self.forks_per_minute, 0.01, 1e7),
             ("fork-records", self.fork_records.into(), 1.0, 1e6),
+            ("followed-partitions", self.followed_partitions.into(), 1.0, self.partitions.into()),
             ("nested-share", self.nested_share, 0.0, 1.0),
             ("wide-share", self.wide_share, 0.0, 1.0),
             ("abandon-share", self.abandon_share, 0.0, 1.0),

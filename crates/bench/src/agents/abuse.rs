@@ -15,6 +15,7 @@ use tokio::io::AsyncWriteExt;
 use tokio::net::TcpStream;
 
 use super::Agent;
+use super::continuous::is_continuous;
 use crate::checker::{ExpectedLog, ReplayChecker, Violation};
 use crate::measurements::Counter;
 use crate::operations::{LogEnd, classify_read_error, create_fork, fetch_first_batch, send_record};
@@ -34,6 +35,7 @@ const ZERO_RECORD_COUNT: i64 = 1024;
 
 pub(super) fn is_abusive(behavior: Behavior) -> bool {
     !matches!(behavior, Behavior::Replay | Behavior::HotPartition | Behavior::Backfill)
+        && !is_continuous(behavior)
 }
 
 pub(super) fn requires_forks(behavior: Behavior) -> bool {
@@ -43,7 +45,7 @@ pub(super) fn requires_forks(behavior: Behavior) -> bool {
             | Behavior::CompressedForkPoints
             | Behavior::CreateStorm
             | Behavior::Interfaces
-    )
+    ) || is_continuous(behavior)
 }
 
 impl Agent {
@@ -88,7 +90,7 @@ impl Agent {
             }
             Behavior::Interfaces => self.use_interfaces(clock).await,
             Behavior::ConnectionStorm => Ok(self.create_client().list_topics().await.map(drop)?),
-            behavior @ (Behavior::Replay | Behavior::HotPartition | Behavior::Backfill) => {
+            behavior => {
                 unreachable!("{behavior:?} is not abusive")
             }
         }

@@ -1,6 +1,7 @@
 //! The agents of one process: their preparation, their schedule and their idle polling.
 
 mod abuse;
+mod continuous;
 mod events;
 mod interfaces;
 mod retention;
@@ -173,13 +174,17 @@ impl Agent {
         let is_abusive = abuse::is_abusive(workload.behavior);
         for period in timeline.list_agent_periods() {
             clock.sleep_until(period.arrivals.start).await;
-            let task_limit = if is_abusive { 1 } else { usize::MAX };
+            let is_lasting =
+                matches!(workload.behavior, Behavior::ContinuousIdle | Behavior::ContinuousRead);
+            let task_limit = if is_abusive || is_lasting { 1 } else { usize::MAX };
             for time in list_task_times(workload, &period, self.index).take(task_limit) {
                 self.poll_until(clock, time).await;
                 recorder.add_count(time, Counter::TasksStarted, 1);
                 let task = async {
                     if is_abusive {
                         self.repeat_abuse(clock, period.arrivals.end).await
+                    } else if continuous::is_continuous(workload.behavior) {
+                        self.run_continuous_task(clock, time, period.arrivals.end).await
                     } else {
                         self.run_task(clock, time).await
                     }

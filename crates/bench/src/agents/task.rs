@@ -40,7 +40,7 @@ struct TaskTimes {
 
 impl Agent {
     pub(super) async fn prepare_forks(&mut self) -> anyhow::Result<()> {
-        if !self.uses_forks() {
+        if !self.uses_forks() || super::continuous::is_continuous(self.get_workload().behavior) {
             return Ok(());
         }
         let (client, shared) = (self.create_client(), self.shared.clone());

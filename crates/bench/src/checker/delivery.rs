@@ -5,6 +5,7 @@ use std::ops::Range;
 
 use forklog_kafka::records::Record;
 
+use super::continuous::PromotionChecker;
 use super::{Digest, PartitionCursor, Violation};
 use crate::record::{RecordFormat, RecordIdentity, Source};
 
@@ -43,6 +44,8 @@ pub struct DeliveryChecker {
     /// Skipped sequences and their producer. Only failed sends can explain them.
     gaps: Vec<(usize, Range<u64>)>,
     digest: Digest,
+    /// Present if forks are promoted.
+    promotions: Option<PromotionChecker>,
 }
 
 impl DeliveryChecker {
@@ -58,7 +61,12 @@ impl DeliveryChecker {
             offset_digests: vec![Digest::default(); producer_count as usize],
             gaps: Vec::new(),
             digest: Digest::default(),
+            promotions: None,
         }
+    }
+
+    pub fn accept_promotions(&mut self) {
+        self.promotions = Some(PromotionChecker::default());
     }
 
     pub fn get_next_offset(&self) -> i64 {
@@ -67,6 +75,12 @@ impl DeliveryChecker {
 
     pub fn check_record(&mut self, record: &Record<'_>) -> Result<RecordIdentity, Violation> {
         let (offset, identity) = (record.offset, self.cursor.advance(record)?);
+        if let Some(promotions) = &mut self.promotions
+            && promotions.check_record(offset, identity)?
+        {
+            self.digest.add(identity.compute_hash());
+            return Ok(identity);
+        }
         let producer = match identity.source {
             Source::Producer(index) if (index as usize) < self.next_sequences.len() => {
                 index as usize

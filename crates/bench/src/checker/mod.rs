@@ -1,5 +1,6 @@
 //! Checks of the records that consumers and agents read. No I/O.
 
+mod continuous;
 mod delivery;
 mod fork;
 #[cfg(test)]
@@ -9,6 +10,7 @@ use std::ops::RangeInclusive;
 
 use forklog_kafka::records::Record;
 
+pub use continuous::FollowerChecker;
 pub use delivery::{DeliveryChecker, SendLog};
 pub use fork::{ExpectedLog, ReplayChecker};
 
@@ -33,6 +35,8 @@ pub enum Violation {
     WrongEndOffset { minimum: i64, maximum: i64, actual: i64 },
     #[error("the offsets acknowledged to {writer:?} are not those of its delivered records")]
     WrongAcknowledgement { writer: Source },
+    #[error("expected {expected} promoted records, but the report has {actual}")]
+    WrongPromotion { expected: i64, actual: i64 },
     #[error("committed records are unreadable: {0}")]
     Unreadable(String),
     #[error("committed records are outside the log's range: {0}")]

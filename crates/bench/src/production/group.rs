@@ -14,7 +14,9 @@ use crate::checker::{DeliveryChecker, Violation};
 use crate::measurements::Recorder;
 use crate::operations::create_client;
 use crate::plan::Plan;
+use crate::record::Source;
 use crate::timeline::RunClock;
+use crate::workload::Behavior;
 
 const JOIN_TIMEOUT: Duration = Duration::from_secs(180);
 /// An acknowledged record that has not arrived this long after the last send is lost.
@@ -64,7 +66,11 @@ impl GroupReader {
         client.close_connections();
         let create_checker = |partition| {
             let start_offset = layout.get_record_count(partition);
-            (partition, DeliveryChecker::new(format, partition, start_offset, producer_count))
+            let mut checker = DeliveryChecker::new(format, partition, start_offset, producer_count);
+            if plan.workload.behavior == Behavior::Promotion {
+                checker.accept_promotions();
+            }
+            (partition, checker)
         };
         Ok(Self { consumer, checkers: partitions.map(create_checker).collect() })
     }
@@ -124,6 +130,8 @@ impl GroupReader {
             records.start_offset = records.start_offset.max(checker.get_next_offset());
         }
         let result = records.for_each_record(|record| match checker.check_record(&record) {
+            // A promoted record has no scheduled time.
+            Ok(identity) if matches!(identity.source, Source::Fork(_)) => {}
             Ok(identity) => {
                 let scheduled_time = Duration::from_nanos(identity.scheduled_ns);
                 recorder.record_delivery(scheduled_time, now.saturating_sub(scheduled_time));

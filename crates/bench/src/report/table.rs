@@ -14,7 +14,7 @@ const P99: Statistic = ("p99", |summary| summary.p99_ms);
 const P999: Statistic = ("p99.9", |summary| summary.p999_ms);
 const MAX: Statistic = ("max", |summary| summary.max_ms);
 
-const LATENCY_ROWS: [(&str, Latency, &[Statistic]); 11] = [
+const LATENCY_ROWS: [(&str, Latency, &[Statistic]); 13] = [
     ("delivery", Latency::Delivery, &[P50, P99, P999, MAX]),
     ("acknowledgement", Latency::Acknowledgement, &[P50, P99]),
     ("append gap", Latency::AppendGap, &[MAX]),
@@ -23,6 +23,8 @@ const LATENCY_ROWS: [(&str, Latency, &[Statistic]); 11] = [
     ("fork creation, all partitions", Latency::WideForkCreation, &[P50, P99]),
     ("fork creation, all by timestamp", Latency::TimestampForkCreation, &[P50, P99]),
     ("fork creation to first record", Latency::ForkFirstRecord, &[P50, P99]),
+    ("delivery on a continuous fork", Latency::ContinuousDelivery, &[P50, P99]),
+    ("promotion", Latency::Promotion, &[P50, P99]),
     ("agent task", Latency::Task, &[P50, P99]),
     ("burst start to fork creation", Latency::BurstCreation, &[P50, MAX]),
     ("drop start to idle fork's drop", Latency::IdleForkDrop, &[P50, MAX]),
