@@ -22,6 +22,16 @@ pub struct Merge {
 }
 
 impl Prefix {
+    /// How many of a fork's records are its own. `self` is its contents, and `inherited` its
+    /// resolved prefix.
+    pub fn count_own_records(&self, fork_id: TopicId, inherited: &Prefix) -> i64 {
+        match self.merges.last() {
+            Some(merge) if merge.owner_id == fork_id => merge.record_count,
+            _ if inherited.is_continuous => 0,
+            _ => self.end - inherited.end,
+        }
+    }
+
     /// A lower bound on the offsets that the prefix reads at the level of the log `owner_id`.
     pub(super) fn get_lowest_offset(&self, owner_id: TopicId) -> i64 {
         let merges = self.merges.iter().filter(|merge| merge.owner_id > owner_id);

@@ -77,6 +77,21 @@ impl MergeList {
         Origin::Parent(parent_offset..parent_offset.saturating_add(next_offset - fork_offset))
     }
 
+    /// The fork offsets of the first own records at or after `fork_offset`, as far as they are
+    /// contiguous.
+    pub fn find_own_records(&self, mut fork_offset: i64, own_end: i64) -> Option<Range<i64>> {
+        loop {
+            match self.find_origin(fork_offset, own_end) {
+                Origin::Own(own) => return Some(fork_offset..fork_offset + (own.end - own.start)),
+                // A run without own records follows a promotion, and those are limited.
+                Origin::Parent(_) => {
+                    let index = self.runs.partition_point(|run| run.fork_offset <= fork_offset);
+                    fork_offset = self.runs.get(index)?.fork_offset;
+                }
+            }
+        }
+    }
+
     /// The non-empty runs from `own_offset`, which is at or above the fork point.
     pub fn iter_own_runs(&self, own_offset: i64, own_end: i64) -> impl Iterator<Item = OwnRun> {
         let started_count = self.runs.partition_point(|run| run.own_offset <= own_offset);

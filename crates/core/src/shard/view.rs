@@ -124,6 +124,11 @@ impl Shard {
         merged_runs.into_iter().flatten().chain(severed_run)
     }
 
+    /// Where readers see a continuous fork's first contiguous own records at or after `offset`.
+    pub fn find_own_records(&self, log_id: LogId, offset: i64) -> Option<Range<i64>> {
+        self.merge_lists.get(log_id)?.find_own_records(offset, self.get_log(log_id)?.end_offset)
+    }
+
     /// The span of `source` from `offset`, which is readable.
     pub(super) fn find_source_span(
         &self,

@@ -125,11 +125,7 @@ pub(super) async fn describe_fork(
         start_offset: prefix.start,
         fork_offset: prefix.end,
         end_offset: contents.end,
-        own_record_count: match contents.merges.last() {
-            Some(merge) if merge.owner_id == fork_id => merge.record_count,
-            _ if prefix.is_continuous => 0,
-            _ => contents.end - prefix.end,
-        },
+        own_record_count: contents.count_own_records(fork_id, &prefix),
     });
     let mut usages = measure_forks(node, principal, Some(fork_id), 1).await?;
     Ok(ForkDescription {

@@ -11,6 +11,7 @@ use forklog_kafka::records::{BatchBuilder, Compression, ProducerStamp, Record, S
 use super::conflicts::{ConflictFinder, KeyWrite};
 use crate::error::{RequestError, Result};
 use crate::forks::ForkWork;
+use crate::records::SCANNED_BYTES_PER_SENT_BYTE;
 use crate::shards::{LogReader, ReadPlan, ShardMachine, convert_batch_error};
 
 /// A promoted batch ends after this many bytes before compression. With the fork's own batches,
@@ -30,7 +31,7 @@ pub(super) struct OwnRecords {
 
 pub(super) async fn read_paced(reader: &LogReader<'_>, plan: ReadPlan) -> Result<Vec<StoredBatch>> {
     if plan.byte_count > 0 {
-        let work = ForkWork::Response { byte_count: plan.byte_count };
+        let work = ForkWork::Response { byte_count: plan.byte_count / SCANNED_BYTES_PER_SENT_BYTE };
         reader.node.admission.pacer.admit_work(reader.principal_key, work).await;
     }
     reader.read_batches(plan).await

@@ -8,6 +8,7 @@ use forklog_api::{
     DiffRequest, DiffSide, ForkDiff, MAX_PAGE_BYTES, MAX_PAGE_RECORD_COUNT, PageLimits,
     PartitionDiff, Record,
 };
+use forklog_core::fork::Prefix;
 use forklog_kafka::protocol::ResponseError;
 use futures::{StreamExt, TryStreamExt};
 
@@ -16,7 +17,9 @@ use super::routing::{TargetReader, query_offsets};
 use super::scan::{MAX_SCAN_BYTES, Scan, check_range};
 use crate::controller::TopicKey;
 use crate::error::Result;
-use crate::forks::{Access, PointRequest, Principal, Target, list_inherited_partitions};
+use crate::forks::{
+    Access, PointRequest, Principal, Target, list_inherited_partitions, query_points,
+};
 use crate::node::{Node, TrafficClass};
 
 const MAX_PARTITION_LIMIT: u32 = 10_000;
@@ -32,8 +35,9 @@ async fn read_first_records(
     partition: u32,
     side: &mut DiffSide,
     limits: PageLimits,
+    is_own_only: bool,
 ) -> Result<usize> {
-    if side.start_offset >= side.end_offset || limits.record_count == 0 {
+    if side.start_offset >= side.end_offset || side.record_count == 0 || limits.record_count == 0 {
         return Ok(0);
     }
     let mut scan = Scan {
@@ -42,6 +46,7 @@ async fn read_first_records(
         filter: Filter::ALL,
         limits,
         max_scan_bytes: MAX_SCAN_BYTES,
+        is_own_only,
     };
     side.records = match reader.scan_partition(partition, scan.clone()).await {
         // Retention has advanced since the offsets were queried.
@@ -77,25 +82,31 @@ pub(crate) async fn diff_fork(
     let parent = resolve_parent(node, principal, descriptor.parent_id).await?;
 
     let partitions = 0..fork.get_placement().partition_count;
-    let query_fork = |point| query_offsets(node, principal, fork, partitions.clone(), point);
+    let query_fork = async |point| {
+        let points = Vec::from_iter(partitions.clone().map(|partition| (partition, point)));
+        query_points(node, principal, fork, &points, None).await
+    };
     let query_parent = async {
         let Some(parent) = &parent else { return Ok(Vec::new()) };
         let inherited = list_inherited_partitions(descriptor);
         query_offsets(node, principal, parent, inherited, PointRequest::ResolvedEnd).await
     };
-    let (prefixes, fork_ranges, parent_ranges) = futures::try_join!(
+    let (prefixes, fork_contents, parent_ranges) = futures::try_join!(
         query_fork(PointRequest::ResolvedForkPoint),
         query_fork(PointRequest::ResolvedEnd),
         query_parent
     )?;
     let parent_ranges = BTreeMap::from_iter(parent_ranges);
-    let compare = |((partition, prefix), (_, readable)): ((u32, Range<i64>), (u32, Range<i64>))| {
-        let (fork_offset, fork) = (prefix.end, create_side(&readable, prefix.end));
+    let compare = |((partition, prefix), (_, contents)): ((u32, Prefix), (u32, Prefix))| {
+        let (fork_offset, record_count) =
+            (prefix.end, contents.count_own_records(descriptor.id, &prefix));
+        let fork =
+            DiffSide { record_count, ..create_side(&(contents.start..contents.end), fork_offset) };
         let parent = parent_ranges.get(&partition).map(|range| create_side(range, fork_offset));
         (fork.record_count > 0 || parent.as_ref().is_some_and(|side| side.record_count > 0))
             .then_some(PartitionDiff { partition, fork_offset, fork, parent })
     };
-    let mut changes: Vec<_> = prefixes.into_iter().zip(fork_ranges).filter_map(compare).collect();
+    let mut changes: Vec<_> = prefixes.into_iter().zip(fork_contents).filter_map(compare).collect();
     let mut diff = ForkDiff {
         name: request.name,
         parent_name: descriptor.parent_name.clone(),
@@ -117,9 +128,10 @@ pub(crate) async fn diff_fork(
     let fork = TargetReader { node, principal, target: fork, class: TrafficClass::Fork };
     let parent = parent.as_ref().map(|target| TargetReader { target, ..fork });
     let add_records = |mut change: PartitionDiff| async move {
-        let mut size = read_first_records(fork, change.partition, &mut change.fork, limits).await?;
+        let mut size =
+            read_first_records(fork, change.partition, &mut change.fork, limits, true).await?;
         if let (Some(parent), Some(side)) = (parent, &mut change.parent) {
-            size += read_first_records(parent, change.partition, side, limits).await?;
+            size += read_first_records(parent, change.partition, side, limits, false).await?;
         }
         Result::<_>::Ok((change, size))
     };

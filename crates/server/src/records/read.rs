@@ -54,7 +54,14 @@ pub(crate) async fn read_records(
         true => TrafficClass::Fork,
         false => principal.get_class(target),
     };
-    let scan = Scan { offset, end_offset, filter, limits, max_scan_bytes: MAX_SCAN_BYTES };
+    let scan = Scan {
+        offset,
+        end_offset,
+        filter,
+        limits,
+        max_scan_bytes: MAX_SCAN_BYTES,
+        is_own_only: false,
+    };
     TargetReader { node, principal, target, class }.scan_partition(partition, scan).await
 }
 

@@ -26,7 +26,7 @@ pub(super) const MAX_SCAN_TIME: Duration = Duration::from_secs(1);
 const MIN_STEP_BYTES: usize = 64 << 10;
 const MAX_STEP_BYTES: usize = 2 << 20;
 /// An examined byte does not use the network, and the I/O scheduler paces its read.
-const SCANNED_BYTES_PER_SENT_BYTE: usize = 8;
+pub(crate) const SCANNED_BYTES_PER_SENT_BYTE: usize = 8;
 /// For each traffic class.
 const CONCURRENT_STEP_COUNT: usize = 8;
 
@@ -48,6 +48,8 @@ pub(crate) struct Scan {
     pub filter: Filter,
     pub limits: PageLimits,
     pub max_scan_bytes: u64,
+    /// Skips the records that a continuous fork inherits.
+    pub is_own_only: bool,
 }
 
 pub(super) fn check_limits(limits: &PageLimits) -> Result<()> {
@@ -219,6 +221,21 @@ impl Scanner<'_> {
         Ok(true)
     }
 
+    async fn examine_own_records(&mut self) -> Result<()> {
+        loop {
+            let Range { start, end } = self.builder.offsets;
+            let find = move |shard: &Shard, source: &LogSource| {
+                Ok(shard.find_own_records(source.log_id, start))
+            };
+            let own_offsets = self.access_shard(find).await?.unwrap_or(end..end);
+            self.builder.skip_to(own_offsets.start);
+            if self.builder.is_complete() || !self.examine_records(own_offsets.end.min(end)).await?
+            {
+                return Ok(());
+            }
+        }
+    }
+
     /// Examines only the blocks whose summaries admit a match.
     async fn examine_candidates(&mut self, query: BlockQuery, min_timestamp: i64) -> Result<()> {
         loop {
@@ -280,6 +297,9 @@ pub(super) async fn scan_partition(
         (step_bytes.clamp(MIN_STEP_BYTES, MAX_STEP_BYTES), builder.offsets.end);
     let mut scanner = Scanner { reader, catalog_index, deadline, step_bytes, builder };
     match query {
+        _ if scanner.builder.scan.is_own_only && scanner.reader.source.prefix.is_continuous => {
+            scanner.examine_own_records().await?
+        }
         Some(query) => scanner.examine_candidates(query, min_timestamp).await?,
         None => drop(scanner.examine_records(end_offset).await?),
     }

@@ -82,7 +82,14 @@ async fn fill_page(
         let max_scan_bytes = (MAX_SCAN_BYTES - page.scanned_bytes).div_ceil(width as u64);
         let scan_partition = |&(partition, offset, end_offset): &(u32, Option<i64>, i64)| {
             let (end_offset, filter) = (Some(end_offset), filter.clone());
-            let scan = Scan { offset, end_offset, filter, limits: share, max_scan_bytes };
+            let scan = Scan {
+                offset,
+                end_offset,
+                filter,
+                limits: share,
+                max_scan_bytes,
+                is_own_only: false,
+            };
             reader.scan_partition(partition, scan)
         };
         let scans: Vec<_> = pending.iter().take(width).map(scan_partition).collect();

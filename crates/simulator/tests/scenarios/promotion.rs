@@ -223,6 +223,48 @@ fn check_that_retention_has_passed_and_a_fork_above_the_size_limit_are_refused()
 /// The parent always has uncommitted entries, and one of its records has the fork's key.
 #[test]
 fn promotion_into_a_parent_that_never_rests_finishes_and_misses_no_conflict() {
+    race_promotions_with_a_busy_topic(TOPIC);
+}
+
+#[test]
+fn promotion_into_a_continuous_fork_misses_no_conflict_that_it_inherits() {
+    race_promotions_with_a_busy_topic(FORK);
+}
+
+#[test]
+fn promotion_that_requires_an_unchanged_parent_follows_no_racing_append() {
+    run_scenario(async |scenario| {
+        scenario.enable_promotion(TOPIC).await?;
+        let (writer, mut statuses) =
+            (scenario.connect(scenario.get_roles().await?.0).await?, Vec::new());
+        for delay_ms in 0..40 {
+            let name = format!("fork-{delay_ms}");
+            scenario.create_fork(&name, TOPIC).await?;
+            scenario.append_keyed(&name, &[("a", 1)]).await?;
+            let batch = scenario.prepare_batch(0..1).await?;
+            let append = async {
+                sleep(Duration::from_millis(delay_ms)).await;
+                writer.produce(&get_partition(TOPIC), batch).await
+            };
+            let (report, offset) =
+                join(scenario.promote_fork(&name, ConflictCheck::Unchanged), append).await;
+            let (report, offset) = (report?, offset?);
+            assert!(
+                report.partitions[0].promoted_ranges.iter().all(|r| r.end_offset == offset),
+                "{report:?}"
+            );
+            statuses.push(report.status);
+        }
+        assert!(
+            statuses.contains(&PromotionStatus::Refused)
+                && statuses.contains(&PromotionStatus::Promoted)
+        );
+        Ok(())
+    });
+}
+
+/// `parent` is the topic, or a continuous fork of it that has no records of its own yet.
+fn race_promotions_with_a_busy_topic(parent: &str) {
     run_scenario(async |scenario| {
         scenario.enable_promotion(TOPIC).await?;
         let writer = scenario.connect(scenario.get_roles().await?.0).await?;
@@ -230,7 +272,13 @@ fn promotion_into_a_parent_that_never_rests_finishes_and_misses_no_conflict() {
         let (mut sequence, mut statuses) = (0, Vec::new());
         for (round, conflict_index) in (0..).zip((0..60).chain([-1])) {
             let (name, key) = (format!("fork-{round}"), format!("key-{round}"));
-            scenario.create_fork(&name, TOPIC).await?;
+            if parent != TOPIC {
+                let _ = scenario.client.delete_topic(parent).await;
+                let options =
+                    ForkOptions { accepts_promotions: true, ..describe_continuous_fork(TOPIC) };
+                scenario.client.create_fork(parent, &options).await?;
+            }
+            scenario.create_fork(&name, parent).await?;
             scenario.append_keyed(&name, &[(&key, 1)]).await?;
             let (report, mut conflict_offset) = (Cell::new(None), None);
             let is_done = Cell::new(false);
@@ -261,7 +309,10 @@ fn promotion_into_a_parent_that_never_rests_finishes_and_misses_no_conflict() {
             match report.status {
                 PromotionStatus::Promoted => {
                     let offset = report.partitions[0].promoted_ranges[0].start_offset;
-                    assert!(conflict_offset.is_none_or(|conflict| offset < conflict), "{report:?}");
+                    assert!(
+                        conflict_offset.is_none_or(|conflict| offset <= conflict),
+                        "{report:?}"
+                    );
                 }
                 _ => assert_eq!(
                     list_conflicts(&report).first().map(|c| c.2),

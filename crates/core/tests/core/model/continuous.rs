@@ -155,6 +155,15 @@ impl Simulation {
         });
         let pending = &own_records[indexes.clone()];
         assert!(positions.eq(pending.iter().map(|own| (own.record.offset, own.parent_offset))));
+        if fork.get_source(partition).prefix.is_continuous {
+            let offset = self.random.random_range(0..=self.logs[&log_id].get_end());
+            let expected =
+                own_records.iter().map(|own| own.record.offset).find(|&own| own >= offset);
+            assert_eq!(
+                replica.shard.find_own_records(log_id, offset).map(|own| own.start),
+                expected
+            );
+        }
         if pending.is_empty() {
             return;
         }
