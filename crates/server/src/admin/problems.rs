@@ -109,6 +109,12 @@ fn explain_live_node(
             "the pin budget of node {node_id} is exhausted: forks are refused; see `forklog fork usage`"
         ));
     }
+    if report.is_memory_exhausted {
+        add_problem(format!(
+            "the memory of node {node_id} is exhausted: forks are refused; drop forks, or raise \
+             memory_limit_mb"
+        ));
+    }
     if report.recovering_replica_count > 0 {
         add_problem(format!(
             "node {node_id} has {} replicas that are catching up, and do not vote until then",

@@ -11,7 +11,9 @@ use crate::node::Node;
 pub(super) fn register_cluster_metrics(registry: &mut Registry, node: &Node) {
     let view = node.gossip.get_view().clone();
     let status = describe_cluster(node, &view);
-    let leaderless_shards = status.shards.iter().filter(|shard| shard.leader.is_none());
+    let active_shards =
+        status.shards.iter().take(node.map.load().topology.active_shard_count as usize);
+    let leaderless_shards = active_shards.filter(|shard| shard.leader.is_none());
     let under_replicated_shards = status
         .shards
         .iter()
