@@ -14,6 +14,9 @@ pub(crate) fn check_readiness(node: &Node) -> Result<(), String> {
             "the cluster has not formed: it waits for all initial nodes".into()
         });
     }
+    if map.topology.is_removed(node.config.node_id) {
+        return Err("the node was removed from the cluster".into());
+    }
     // A replica that is moving in or out takes nothing away from the node.
     let is_lasting_voter = |assignment: &Assignment| {
         [&assignment.configuration.voters, &assignment.target.voters]

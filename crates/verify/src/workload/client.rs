@@ -16,6 +16,8 @@ use crate::history::Outcome;
 const RETRY_DELAY: Duration = Duration::from_millis(40);
 /// One request in this many goes to a node that is probably not the leader.
 const MISDIRECTION_PERIOD: u32 = 20;
+/// All known nodes can have left the cluster, so a client bootstraps again, as stock clients do.
+const FAILURES_PER_BOOTSTRAP: u32 = 20;
 
 pub struct Client {
     pub shared: Arc<Shared>,
@@ -84,20 +86,22 @@ impl Client {
     /// Retries until some node has reported the addresses of the nodes.
     pub async fn discover_nodes(&mut self) {
         while self.shared.registry.lock().nodes.is_empty() {
-            let address =
-                self.shared.bootstrap_servers.choose(&mut self.random).cloned().unwrap_or_default();
-            let connection =
-                NodeConnection::connect(&self.shared, &self.id, -1, &address, self.timeout).await;
-            let is_discovered = match connection {
-                Some(connection) => connection
-                    .send_metadata(None)
-                    .await
-                    .is_ok_and(|response| !response.brokers.is_empty()),
-                None => false,
-            };
-            if !is_discovered {
+            if !self.query_bootstrap_server().await {
                 self.wait_before_retry().await;
             }
+        }
+    }
+
+    /// Returns whether a random bootstrap server reported the address of any node.
+    async fn query_bootstrap_server(&mut self) -> bool {
+        let address =
+            self.shared.bootstrap_servers.choose(&mut self.random).cloned().unwrap_or_default();
+        match NodeConnection::connect(&self.shared, &self.id, -1, &address, self.timeout).await {
+            Some(connection) => connection
+                .send_metadata(None)
+                .await
+                .is_ok_and(|response| !response.brokers.is_empty()),
+            None => false,
         }
     }
 
@@ -115,11 +119,16 @@ impl Client {
 
     /// Retries until a node accepts the connection.
     pub async fn connect_to_any_node(&mut self) -> NodeConnection {
+        let mut failure_count = 0_u32;
         loop {
             let node_id =
                 self.shared.registry.lock().nodes.keys().choose(&mut self.random).copied();
             if let Some(connection) = self.connect_to_node(node_id.unwrap_or(-1)).await {
                 return connection;
+            }
+            failure_count += 1;
+            if failure_count.is_multiple_of(FAILURES_PER_BOOTSTRAP) {
+                self.query_bootstrap_server().await;
             }
             self.wait_before_retry().await;
         }
