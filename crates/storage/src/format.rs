@@ -8,6 +8,7 @@ use forklog_env::{DIRECT_IO_ALIGNMENT, allocate_aligned};
 /// The unit of direct I/O and of file system allocation.
 pub(crate) const PAGE_SIZE: usize = DIRECT_IO_ALIGNMENT;
 pub(crate) const HEADER_LENGTH: usize = 16;
+const MAX_FILE_POSITION: u64 = 1 << 48;
 
 pub(crate) fn compute_checksum(bytes: &[u8]) -> u32 {
     crc_fast::crc32_iscsi(bytes)
@@ -16,6 +17,19 @@ pub(crate) fn compute_checksum(bytes: &[u8]) -> u32 {
 /// Panics if `bytes` ends before `position + 4`.
 pub(crate) fn read_u32(bytes: &[u8], position: usize) -> u32 {
     u32::from_le_bytes(bytes[position..position + 4].try_into().expect("the slice has 4 bytes"))
+}
+
+/// Refuses a position that no file has, so that sums of positions and lengths cannot overflow.
+pub(crate) fn deserialize_position<'de, D: serde::Deserializer<'de>>(
+    deserializer: D,
+) -> Result<u64, D::Error> {
+    let position = serde::Deserialize::deserialize(deserializer)?;
+    if position > MAX_FILE_POSITION {
+        return Err(serde::de::Error::custom(format!(
+            "the position {position} is beyond any file"
+        )));
+    }
+    Ok(position)
 }
 
 pub(crate) fn create_corruption_error(message: impl ToString) -> io::Error {

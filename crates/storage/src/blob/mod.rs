@@ -44,6 +44,7 @@ pub struct BlobOptions {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct BlobLocation {
     pub(crate) file_id: u64,
+    #[serde(deserialize_with = "crate::format::deserialize_position")]
     pub(crate) position: u64,
     length: u32,
     checksum: u32,

@@ -14,8 +14,10 @@ pub(super) const PREFIX_LENGTH: usize = 16;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 struct BlobExtent {
+    #[serde(deserialize_with = "crate::format::deserialize_position")]
     logical_position: u64,
     /// Where the bytes after this blob are in the local file.
+    #[serde(deserialize_with = "crate::format::deserialize_position")]
     local_position: u64,
     location: BlobLocation,
     prefix: [u8; PREFIX_LENGTH],
@@ -42,6 +44,22 @@ pub(super) struct BlobMap(Vec<BlobExtent>);
 
 impl BlobMap {
     pub const EMPTY: &Self = &Self(Vec::new());
+
+    /// Returns `None` unless each blob is where [`Self::push_blob`] would have put it.
+    pub fn decode(bytes: &[u8]) -> Option<Self> {
+        let map: Self = postcard::from_bytes(bytes).ok()?;
+        let (mut local_position, mut blob_bytes) = (0, 0);
+        for extent in &map.0 {
+            if extent.local_position < local_position
+                || extent.logical_position != extent.local_position + blob_bytes
+            {
+                return None;
+            }
+            local_position = extent.local_position;
+            blob_bytes += extent.location.get_length() as u64;
+        }
+        Some(map)
+    }
 
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()

@@ -94,10 +94,8 @@ impl SegmentFile<'_> {
 
     /// Call it while `blob_map` is `None`.
     pub async fn read_blob_map(&self, extent: Extent) -> Result<Arc<BlobMap>, SegmentError> {
-        let blob_map = postcard::from_bytes(&self.read_extent(extent).await?);
-        let create_error =
-            |error| SegmentError::Corrupt(format!("{}: malformed blob map: {error}", self.id));
-        blob_map.map(Arc::new).map_err(create_error)
+        let blob_map = BlobMap::decode(&self.read_extent(extent).await?).map(Arc::new);
+        blob_map.ok_or_else(|| SegmentError::Corrupt(format!("{}: malformed blob map", self.id)))
     }
 
     /// Reads the root and the blob map. After it, positions are logical.

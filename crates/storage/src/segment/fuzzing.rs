@@ -3,12 +3,21 @@
 use bytes::Bytes;
 
 use super::SegmentId;
+use super::blob_map::BlobMap;
 use super::index::{FORMAT, Root, decode_group, split_into_runs};
 
-/// Decodes a root and an index group whose checksums are valid, and follows their extents.
+/// Decodes a root, an index group and a blob map whose checksums are valid, and follows their extents.
 pub fn decode_segment_index(root: &[u8], group: &[u8], ordinal: u32, offset: i64) {
     let id = SegmentId { shard_id: 0, seal_index: 0 };
     let _ = Root::decode_page(id, &Bytes::copy_from_slice(root));
+    if let Some(blob_map) = BlobMap::decode(group) {
+        let range = u64::from(offset as u32)..u64::from(offset as u32) + u64::from(ordinal);
+        let lengths = blob_map
+            .split_range(range)
+            .into_iter()
+            .map(|piece| piece.range.end - piece.range.start);
+        assert_eq!(lengths.sum::<u64>(), u64::from(ordinal));
+    }
     for chunk in decode_group(id, group).unwrap_or_default() {
         assert!(chunk.find_blocks(offset, i64::MAX).count() <= chunk.blocks.len());
     }

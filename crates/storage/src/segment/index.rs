@@ -18,6 +18,7 @@ const MAX_FULL_GROUP_COUNT: usize = 128;
 /// A checksummed range of a segment file.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(super) struct Extent {
+    #[serde(deserialize_with = "crate::format::deserialize_position")]
     pub position: u64,
     pub length: u32,
     checksum: u32,
@@ -170,7 +171,7 @@ impl GroupEntry {
         group_bytes: &[u8],
         live_ordinals: &[u32],
     ) -> Result<Vec<Extent>, SegmentError> {
-        Ok((self.first_ordinal..)
+        Ok((self.first_ordinal..=u32::MAX)
             .zip(decode_group(id, group_bytes)?)
             .filter(|(ordinal, _)| live_ordinals.binary_search(ordinal).is_ok())
             .flat_map(|(_, chunk)| chunk.blocks)
