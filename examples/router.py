@@ -21,6 +21,16 @@ def check_delivery(error: KafkaError | None, _message: Message) -> None:
         raise KafkaException(error)
 
 
+def is_record(message: Message) -> bool:
+    """The consumer also returns errors, and recovers by itself from those that are not fatal."""
+    error = message.error()
+    if error and error.fatal():
+        raise KafkaException(error)
+    if error:
+        print(error.str(), file=sys.stderr)
+    return not error
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description="Writes a route for each shipment.")
     parser.add_argument("--group-protocol", choices=["classic", "consumer"], default="classic")
@@ -42,9 +52,8 @@ def main() -> None:
     )
     consumer.subscribe(["shipments"])
     while not termination.is_set():
-        shipments = consumer.consume(100, timeout=0.1)
+        shipments = list(filter(is_record, consumer.consume(100, timeout=0.1)))
         for shipment in shipments:
-            check_delivery(shipment.error(), shipment)
             route = b"route of " + (shipment.value() or b"")
             producer.produce("routes", route, shipment.key(), on_delivery=check_delivery)
         if shipments:
