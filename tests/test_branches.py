@@ -11,6 +11,7 @@ from typing import Any
 import confluent_kafka
 import confluent_kafka.admin
 import pytest
+
 from support.cluster import Cluster, run_cluster
 from support.waiting import TIMEOUT_S, wait_until
 

@@ -14,6 +14,7 @@ import confluent_kafka
 import confluent_kafka.admin
 import kafka
 import pytest
+
 from support.cluster import Cluster, get_binary, run_cluster
 from support.http import HttpClient
 from support.waiting import TIMEOUT_S, wait_until
@@ -52,7 +53,9 @@ def test_librdkafka_authenticates(service: Any, name: str, mechanism: str) -> No
     producer = confluent_kafka.Producer({**config, "enable.idempotence": True})
     producer.produce(name, value)
     assert producer.flush(TIMEOUT_S) == 0
-    consumer = confluent_kafka.Consumer(config | {"group.id": name, "auto.offset.reset": "earliest"})
+    consumer = confluent_kafka.Consumer(
+        config | {"group.id": name, "auto.offset.reset": "earliest"}
+    )
     consumer.subscribe([name])
     message = consumer.poll(TIMEOUT_S)
     consumer.close()
