@@ -1,7 +1,7 @@
 //! Branches: their names, their lease, their groups, and their atomicity under faults.
 
 use std::cell::Cell;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
@@ -320,10 +320,16 @@ fn branches_are_atomic_and_private_under_faults() {
                 break;
             }
         }
-        assert_eq!(
-            (events.len(), BTreeSet::from_iter(&events).len()),
-            (4 * life_count.get(), 4 * life_count.get())
-        );
+        // The injected membership changes are audited too.
+        events.retain(|(action, _)| !action.starts_with("node."));
+        events.sort();
+        let names = (0..life_count.get())
+            .flat_map(|index| [format!("b{index}"), format!("b{index}-child")]);
+        let mut expected = Vec::from_iter(names.flat_map(|name| {
+            ["branch.create", "branch.drop"].map(|action| (action.to_owned(), name.clone()))
+        }));
+        expected.sort();
+        assert_eq!(events, expected);
         Ok(())
     });
 }
