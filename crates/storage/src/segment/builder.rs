@@ -8,6 +8,7 @@ use forklog_env::HashMap;
 use super::blob_map::BlobMap;
 use super::index::{BlockIndex, ChunkIndex, Extent, GroupEntry, Root, build_groups};
 use super::output::SegmentOutput;
+use super::summary::BlockSummary;
 use super::{AppendMark, ChunkBatch, SegmentError, SegmentId};
 use crate::blob::{Blob, StoredBlob};
 use crate::format::serialize_value;
@@ -73,6 +74,7 @@ pub(super) async fn write_chunks(
                 base_offset: batches[0].batch.base_offset,
                 end_offset: batches[batches.len() - 1].batch.get_end_offset(),
                 max_timestamp,
+                summary: BlockSummary::create_if_cheap(batches, block_bytes.len()).map(Box::new),
             });
             index.marks.extend(build_marks(batches));
             write_block(output, &mut blob_map, &blobs, batches, &block_bytes).await?;

@@ -66,6 +66,12 @@ fn get_group_weight(group: &Arc<[ChunkIndex]>) -> usize {
     let get_chunk_weight = |chunk: &ChunkIndex| {
         size_of::<ChunkIndex>()
             + chunk.blocks.capacity() * size_of::<BlockIndex>()
+            + chunk
+                .blocks
+                .iter()
+                .flat_map(|block| &block.summary)
+                .map(|summary| size_of_val(&**summary) + summary.get_heap_size())
+                .sum::<usize>()
             + chunk.marks.capacity() * size_of::<AppendMark>()
     };
     ENTRY_OVERHEAD_BYTES + group.iter().map(get_chunk_weight).sum::<usize>()

@@ -7,6 +7,7 @@ use bytes::{BufMut, Bytes};
 use forklog_env::allocate_aligned;
 use serde::{Deserialize, Serialize};
 
+use super::summary::BlockSummary;
 use super::{AppendMark, SegmentError, SegmentId};
 use crate::format::{Format, HEADER_LENGTH, PAGE_SIZE, compute_checksum, serialize_value};
 
@@ -51,6 +52,7 @@ pub(super) struct BlockIndex {
     pub base_offset: i64,
     pub end_offset: i64,
     pub max_timestamp: i64,
+    pub summary: Option<Box<BlockSummary>>,
 }
 
 #[derive(Debug, Default, Serialize, Deserialize)]

@@ -163,7 +163,8 @@ impl SegmentStore {
     }
 
     /// Returns the offsets of each block that overlaps `part` and may have a record for `query`. The
-    /// first call for a `part` reads its blocks. `class` must be [`ReadClass::Fork`].
+    /// first call for a `part` reads its blocks that have no stored summary.
+    /// `class` must be [`ReadClass::Fork`].
     pub async fn select_blocks(
         &self,
         class: ReadClass,
@@ -172,7 +173,11 @@ impl SegmentStore {
         query: &BlockQuery,
     ) -> Result<Vec<Range<i64>>, SegmentError> {
         let summaries = self.summaries.get_or_build(&self.fork_reader, class, chunk, part).await?;
-        Ok(summaries.iter().filter_map(|block| block.select_offsets(query)).collect())
+        Ok(summaries
+            .iter()
+            .filter(|(_, summary)| summary.may_match(query))
+            .map(|(offsets, _)| offsets.clone())
+            .collect())
     }
 
     /// Reads in the catch-up class.
