@@ -159,7 +159,7 @@ def test_followed_stream_fails_when_its_fork_is_replaced(
     api: HttpClient, topic: str, fork: str
 ) -> None:
     api.create_fork(fork, topic)
-    with api.open_response("GET", get_records_path(fork) + "/stream", follow="true") as stream:
+    with api.open_response("GET", get_records_path(fork) + "/stream", follow=True) as stream:
         for value in ("first", "second"):
             api.append_values(fork, [value])
             assert json.loads(stream.readline())["value"] == value
@@ -210,6 +210,7 @@ def test_refuses_bad_requests(api: HttpClient, topic: str, fork: str) -> None:
         (api.send_request("GET", path, offset="x"), 400),
         (api.send_request("GET", path, ofset=0), 400),
         (api.send_request("GET", path, limit=0), 400),
+        (api.send_request("GET", "/v1/forks", limit=10_001), 400),
         (api.send_request("GET", path, since="yesterday"), 400),
         (api.send_request("GET", get_records_path(topic, 1)), 404),
         (api.send_request("GET", get_records_path("missing")), 404),

@@ -59,7 +59,9 @@ impl<S: Sync, T: DeserializeOwned> FromRequestParts<S> for FilteredQuery<T> {
                     false
                 }
                 _ => {
-                    other_pairs.push(pair);
+                    // Python writes its booleans in title case.
+                    let is_boolean = matches!(&value[..], b"True" | b"False");
+                    other_pairs.push(if is_boolean { pair.to_lowercase() } else { pair.into() });
                     false
                 }
             };
@@ -71,9 +73,9 @@ impl<S: Sync, T: DeserializeOwned> FromRequestParts<S> for FilteredQuery<T> {
     }
 }
 
-/// An empty body is an empty object. The content type is ignored, so `curl -d` works.
+/// An empty or null body is an empty object. The content type is ignored, so `curl -d` works.
 pub(crate) fn parse_json<T: DeserializeOwned>(body: &[u8]) -> Result<T, AdminError> {
-    let body = if body.is_empty() { b"{}" } else { body };
+    let body = if matches!(body.trim_ascii(), b"" | b"null") { b"{}" } else { body };
     // Serde would also take an array for a struct.
     if !body.trim_ascii_start().starts_with(b"{") {
         return Err(create_invalid_argument("the body must be a JSON object"));

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
 use super::forks::Renewal;
-use super::topics::{DEFAULT_LIST_LIMIT, ListParameters};
+use super::topics::{ListParameters, check_list_limit};
 use crate::caller::{Caller, execute};
 use crate::error::ApiResult;
 use crate::extract::{JsonBody, Path, Query};
@@ -46,7 +46,7 @@ pub(super) async fn list_branches(
     Extension(caller): Extension<Caller>,
     Query(ListParameters { cursor, limit }): Query<ListParameters>,
 ) -> ApiResult<Json<BranchList>> {
-    let limit = limit.unwrap_or(DEFAULT_LIST_LIMIT);
+    let limit = check_list_limit(limit)?;
     let page = execute!(caller, ListBranches { after_name: cursor, limit })?;
     Ok(Json(BranchList { branches: page.branches, next_cursor: page.next_name }))
 }

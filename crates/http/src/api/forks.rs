@@ -12,7 +12,7 @@ use utoipa::{IntoParams, ToSchema};
 
 use super::create_reserved_response;
 use super::reads::DEFAULT_PAGE_BYTES;
-use super::topics::{DEFAULT_LIST_LIMIT, NamePath};
+use super::topics::{NamePath, check_list_limit};
 use crate::caller::{Caller, execute};
 use crate::error::ApiResult;
 use crate::extract::{JsonBody, Path, Query};
@@ -113,7 +113,7 @@ pub(super) async fn list_forks(
     Query(ListParameters { topic, cursor, limit }): Query<ListParameters>,
 ) -> ApiResult<Response> {
     const SUMMARY_BYTES: u32 = 400;
-    let limit = limit.unwrap_or(DEFAULT_LIST_LIMIT);
+    let limit = check_list_limit(limit)?;
     let byte_count = limit.saturating_mul(SUMMARY_BYTES);
     let reservation = caller.reserve_bytes(byte_count).await?;
     let page = execute!(caller, ListForks { root_topic: topic, after_name: cursor, limit })?;
@@ -187,6 +187,6 @@ pub(super) async fn list_fork_usage(
     Extension(caller): Extension<Caller>,
     Query(UsageParameters { limit }): Query<UsageParameters>,
 ) -> ApiResult<Json<UsageList>> {
-    let limit = limit.unwrap_or(DEFAULT_LIST_LIMIT);
+    let limit = check_list_limit(limit)?;
     Ok(Json(UsageList { forks: execute!(caller, GetForkUsage { limit })? }))
 }

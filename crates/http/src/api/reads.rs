@@ -12,8 +12,10 @@ use forklog_api::{
     AdminError, MAX_PAGE_RECORD_COUNT, MAX_WAIT_MS, PageLimits, ReadRequest, Record, RecordFilter,
     RecordPage, parse_time,
 };
-use futures::{StreamExt, stream};
-use serde::{Deserialize, Serialize};
+use futures::future::{self, BoxFuture};
+use futures::{FutureExt, StreamExt, stream};
+use serde::Deserialize;
+use serde_json::json;
 use tokio::sync::mpsc;
 use tokio::time::Instant;
 use utoipa::IntoParams;
@@ -151,14 +153,11 @@ impl PageReader {
         self.request.offset.zip(self.request.end_offset).is_some_and(|(offset, end)| offset >= end)
     }
 
-    async fn read_lines(&mut self) -> Result<Bytes, AdminError> {
+    async fn read_stream_page(&mut self) -> Result<(RecordPage, Reservation), AdminError> {
         let mut first_failure_time = None;
         loop {
             self.caller.reauthenticate().await?;
             match self.read_page(Instant::now() + Duration::from_millis(MAX_WAIT_MS.into())).await {
-                Ok((page, reservation)) => {
-                    return Ok(reservation.attach_to(encode_lines(&page.records)));
-                }
                 Err(error)
                     if error.kind.is_retriable()
                         && first_failure_time.get_or_insert_with(Instant::now).elapsed()
@@ -166,35 +165,42 @@ impl PageReader {
                 {
                     tokio::time::sleep(STREAM_RETRY_DELAY).await
                 }
-                Err(error) => return Err(error),
+                result => return result,
             }
         }
     }
 
-    /// After a failure the response lacks its last chunk, so no client takes it for complete.
-    async fn send_pages(mut self, sender: mpsc::Sender<io::Result<Bytes>>) {
+    /// Each page is encoded on a task of its own, while the next one is read. After a failure the
+    /// response lacks its last chunk, so no client takes it for complete.
+    async fn send_pages(mut self, sender: mpsc::Sender<BoxFuture<'static, io::Result<Bytes>>>) {
         while !self.is_done() {
             let Ok(slot) = sender.reserve().await else { return };
-            match self.read_lines().await {
-                Ok(lines) => slot.send(Ok(lines)),
+            match self.read_stream_page().await {
+                Ok(page) => {
+                    slot.send(self.caller.spawn_work(async { Ok(encode_lines(page)) }).boxed())
+                }
                 Err(error) => {
-                    slot.send(Ok(encode_lines(&[ErrorBody::from(error.clone())]).into()));
+                    let line = format!("{}\n", json!(ErrorBody::from(error.clone())));
+                    slot.send(future::ok(line.into()).boxed());
                     // The connection discards what it has not flushed when the body fails.
-                    tokio::time::sleep(STREAM_RETRY_DELAY).await;
-                    return drop(sender.send(Err(io::Error::other(error))).await);
+                    let failure = tokio::time::sleep(STREAM_RETRY_DELAY)
+                        .map(|()| Err(io::Error::other(error)));
+                    return drop(sender.send(failure.boxed()).await);
                 }
             }
         }
     }
 }
 
-fn encode_lines(values: &[impl Serialize]) -> Vec<u8> {
-    let mut lines = Vec::new();
-    for value in values {
-        serde_json::to_writer(&mut lines, value).expect("a line is serializable");
+fn encode_lines((page, reservation): (RecordPage, Reservation)) -> Bytes {
+    // Base64 adds a third.
+    let mut lines =
+        Vec::with_capacity(page.records.iter().map(Record::get_size).sum::<usize>() * 4 / 3);
+    for record in page.records {
+        serde_json::to_writer(&mut lines, &record).expect("a record is serializable");
         lines.push(b'\n');
     }
-    lines
+    reservation.attach_to(lines)
 }
 
 /// Read a page of a partition of a topic or fork
@@ -262,7 +268,7 @@ pub(super) async fn stream_records(
             let end_offset = reader.request.end_offset.unwrap_or(i64::MAX).min(page.end_offset);
             reader.request.end_offset = Some(end_offset);
         }
-        ApiResult::Ok((reservation.attach_to(encode_lines(&page.records)), reader))
+        ApiResult::Ok((encode_lines((page, reservation)), reader))
     });
     let (first_lines, reader) = first_page.await?;
     let (sender, mut receiver) = mpsc::channel(1);
@@ -272,6 +278,7 @@ pub(super) async fn stream_records(
         let _ = &task;
         receiver.poll_recv(context)
     });
-    let body = Body::from_stream(stream::iter([Ok(first_lines)]).chain(later_lines));
+    let body =
+        Body::from_stream(stream::iter([Ok(first_lines)]).chain(later_lines.then(|lines| lines)));
     Ok(caller.pace_response(([(header::CONTENT_TYPE, STREAM_CONTENT_TYPE)], body).into_response()))
 }

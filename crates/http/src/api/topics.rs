@@ -9,10 +9,21 @@ use utoipa::IntoParams;
 use super::create_reserved_response;
 use super::reads::{FilterParameters, create_limits};
 use crate::caller::{Caller, execute};
-use crate::error::ApiResult;
+use crate::error::{ApiResult, create_invalid_argument};
 use crate::extract::{FilteredQuery, Path, Query};
 
-pub(super) const DEFAULT_LIST_LIMIT: u32 = 1000;
+const DEFAULT_LIST_LIMIT: u32 = 1000;
+const MAX_LIST_LIMIT: u32 = 10_000;
+
+pub(super) fn check_list_limit(limit: Option<u32>) -> ApiResult<u32> {
+    match limit.unwrap_or(DEFAULT_LIST_LIMIT) {
+        limit @ 1..=MAX_LIST_LIMIT => Ok(limit),
+        limit => {
+            let message = format!("limit must be from 1 to {MAX_LIST_LIMIT}, but is {limit}");
+            Err(create_invalid_argument(message).into())
+        }
+    }
+}
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Path)]
@@ -59,7 +70,7 @@ pub(super) async fn list_topics(
     Extension(caller): Extension<Caller>,
     Query(ListParameters { cursor, limit }): Query<ListParameters>,
 ) -> ApiResult<Json<TopicPage>> {
-    let limit = limit.unwrap_or(DEFAULT_LIST_LIMIT);
+    let limit = check_list_limit(limit)?;
     Ok(Json(execute!(caller, ListTopics { after_name: cursor, limit })?))
 }
 

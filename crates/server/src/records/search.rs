@@ -130,7 +130,7 @@ pub(crate) async fn search_records(
 ) -> Result<SearchPage> {
     check_limits(&request.limits)?;
     let target = &node.resolve_name(principal, &request.name, Access::Use).await?;
-    let mut cursor = match &request.cursor {
+    let mut cursor = match request.cursor.as_ref().filter(|text| !text.is_empty()) {
         Some(text) => Cursor::parse(text, target)?,
         None => Cursor {
             target_id: target.get_id(),
