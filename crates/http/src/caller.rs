@@ -122,6 +122,13 @@ impl Caller {
                 | AdminRequest::RenewBranch { .. }
                 | AdminRequest::DropFork { .. }
                 | AdminRequest::RenewFork { .. } => ForkWork::CatalogChange,
+                // These ask every shard, or walk many forks on the controller's thread.
+                AdminRequest::DescribeTopic { .. }
+                | AdminRequest::DescribeFork { .. }
+                | AdminRequest::DiffFork(_)
+                | AdminRequest::SearchRecords(_)
+                | AdminRequest::GetForkUsage { .. }
+                | AdminRequest::ListForks { .. } => ForkWork::CatalogChange,
                 _ => ForkWork::Request,
             };
             self.node.admit_fork_work(&self.principal, work).await;

@@ -11,9 +11,10 @@ use forklog_kafka::records::{BatchBuilder, Compression, ProducerStamp, Record, S
 use super::conflicts::{ConflictFinder, KeyWrite};
 use crate::error::{RequestError, Result};
 use crate::forks::ForkWork;
-use crate::records::SCANNED_BYTES_PER_SENT_BYTE;
 use crate::shards::{LogReader, ReadPlan, ShardMachine, convert_batch_error};
 
+/// An examined byte does not use the network, and the I/O scheduler paces its read.
+const SCANNED_BYTES_PER_SENT_BYTE: usize = 8;
 /// A promoted batch ends after this many bytes before compression. With the fork's own batches,
 /// apply would do work for each of up to 100,000.
 const BATCH_BYTES: usize = 128 << 10;

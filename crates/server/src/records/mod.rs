@@ -21,7 +21,7 @@ pub(crate) use self::diff::diff_fork;
 pub(crate) use self::read::{read_records, wait_for_records};
 use self::routing::PartitionAddress;
 pub(crate) use self::routing::query_offsets;
-pub(crate) use self::scan::{SCANNED_BYTES_PER_SENT_BYTE, ScanPermits};
+pub(crate) use self::scan::ScanPermits;
 pub(crate) use self::search::search_records;
 use crate::node::Node;
 

@@ -25,8 +25,8 @@ pub(super) const MAX_SCAN_TIME: Duration = Duration::from_secs(1);
 /// A scan reads in steps, whose size doubles between these two.
 const MIN_STEP_BYTES: usize = 64 << 10;
 const MAX_STEP_BYTES: usize = 2 << 20;
-/// An examined byte does not use the network, and the I/O scheduler paces its read.
-pub(crate) const SCANNED_BYTES_PER_SENT_BYTE: usize = 8;
+/// The pacer delays all other fork work by the cost that it admits at once.
+const MAX_ADMITTED_BYTES: usize = 256 << 10;
 /// For each traffic class.
 const CONCURRENT_STEP_COUNT: usize = 8;
 
@@ -106,9 +106,9 @@ impl PageBuilder {
             || self.page.scanned_bytes >= self.scan.max_scan_bytes
     }
 
-    /// The work so far, in bytes sent.
+    /// The work so far. A byte counts once for being examined, and once for being returned.
     fn get_cost(&self) -> usize {
-        self.byte_count + self.page.scanned_bytes as usize / SCANNED_BYTES_PER_SENT_BYTE
+        self.byte_count + self.page.scanned_bytes as usize
     }
 
     fn add_record(&mut self, record: Record) {
@@ -174,6 +174,8 @@ struct Scanner<'a> {
     catalog_index: u64,
     deadline: Instant,
     step_bytes: usize,
+    /// Only the deadline bounds these, so that they cannot end a page before it has advanced.
+    summarized_bytes: u64,
     builder: PageBuilder,
 }
 
@@ -186,6 +188,15 @@ impl Scanner<'_> {
         let source = self.reader.source.clone();
         let access = move |machine: &mut ShardMachine| access(&machine.shard, &source);
         Ok(node.access_shard(class.get_priority(), shard_id, access).await??)
+    }
+
+    async fn pay_for_work(&self, mut cost: usize) {
+        let LogReader { node, class, principal_key, .. } = self.reader;
+        while class == TrafficClass::Fork && cost > 0 {
+            let byte_count = cost.min(MAX_ADMITTED_BYTES);
+            node.admission.pacer.admit_work(principal_key, ForkWork::Response { byte_count }).await;
+            cost -= byte_count;
+        }
     }
 
     /// Every page advances, however slow its first step is.
@@ -211,11 +222,7 @@ impl Scanner<'_> {
                 self.builder.examine_batch(&batch)?;
             }
             drop(permit);
-            if self.reader.class == TrafficClass::Fork {
-                let work =
-                    ForkWork::Response { byte_count: self.builder.get_cost() - earlier_cost };
-                self.reader.node.admission.pacer.admit_work(self.reader.principal_key, work).await;
-            }
+            self.pay_for_work(self.builder.get_cost() - earlier_cost).await;
             self.step_bytes = (2 * max_bytes).min(MAX_STEP_BYTES);
         }
         Ok(true)
@@ -252,16 +259,17 @@ impl Scanner<'_> {
             }
             let permit = begin_step(self.reader.node, self.reader.class).await;
             let offsets = self.builder.offsets.clone();
-            let (candidates, examined_end) =
-                self.reader.select_candidates(offsets, &query, self.deadline).await?;
+            let selection = self.reader.select_candidates(offsets, &query, self.deadline).await?;
             drop(permit);
-            for candidate in candidates {
+            self.pay_for_work(selection.read_bytes).await;
+            self.summarized_bytes += selection.read_bytes as u64;
+            for candidate in selection.candidates {
                 self.builder.skip_to(candidate.start);
                 if !self.examine_records(candidate.end).await? {
                     return Ok(());
                 }
             }
-            self.builder.skip_to(examined_end);
+            self.builder.skip_to(selection.examined_end);
             if Instant::now() >= self.deadline {
                 return Ok(());
             }
@@ -295,7 +303,8 @@ pub(super) async fn scan_partition(
     let builder = PageBuilder::new(scan, reader.source.log_id.partition, readable)?;
     let (step_bytes, end_offset) =
         (step_bytes.clamp(MIN_STEP_BYTES, MAX_STEP_BYTES), builder.offsets.end);
-    let mut scanner = Scanner { reader, catalog_index, deadline, step_bytes, builder };
+    let mut scanner =
+        Scanner { reader, catalog_index, deadline, step_bytes, summarized_bytes: 0, builder };
     match query {
         _ if scanner.builder.scan.is_own_only && scanner.reader.source.prefix.is_continuous => {
             scanner.examine_own_records().await?
@@ -303,5 +312,6 @@ pub(super) async fn scan_partition(
         Some(query) => scanner.examine_candidates(query, min_timestamp).await?,
         None => drop(scanner.examine_records(end_offset).await?),
     }
+    scanner.builder.page.scanned_bytes += scanner.summarized_bytes;
     Ok(RecordPage { next_offset: scanner.builder.offsets.start, ..scanner.builder.page })
 }

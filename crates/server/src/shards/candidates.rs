@@ -1,6 +1,7 @@
 //! Finds the offsets that a search must read, from the summaries of blocks.
 
 use std::ops::Range;
+use std::sync::atomic::{AtomicUsize, Ordering};
 
 use forklog_core::shard::{Chunk, Location, LogSource, ReadError, Shard};
 use forklog_storage::BlockQuery;
@@ -18,6 +19,14 @@ const CONCURRENT_PARTS: usize = 8;
 
 /// Consecutive offsets and, if they are sealed, their chunk and the shift of its offsets.
 type Span = (Range<i64>, Option<(Chunk, i64)>);
+
+pub(crate) struct Selection {
+    /// The ascending ranges below `examined_end` that may have a record for the query.
+    pub candidates: Vec<Range<i64>>,
+    pub examined_end: i64,
+    /// Of the blocks that had no summary.
+    pub read_bytes: usize,
+}
 
 /// Lists spans from the start of `offsets`, up to the first that is in memory.
 fn list_spans(
@@ -61,12 +70,16 @@ impl LogReader<'_> {
         &self,
         (offsets, sealed): Span,
         query: &BlockQuery,
+        read_bytes: &AtomicUsize,
     ) -> Result<(Vec<Range<i64>>, i64)> {
         let Some((part, shift)) = sealed else { return Ok((vec![offsets.clone()], offsets.end)) };
         let (chunk_id, stored) =
             (self.get_chunk_id(&part), part.base_offset - shift..part.end_offset - shift);
-        let blocks =
-            self.node.segments.select_blocks(self.get_read_class(), chunk_id, stored, query).await;
+        let blocks = self
+            .node
+            .segments
+            .select_blocks(self.get_read_class(), chunk_id, stored, query, read_bytes)
+            .await;
         let blocks =
             blocks.map_err(|error| self.node.report_segment_error(chunk_id.segment_id, error))?;
         let clip = |block: Range<i64>| {
@@ -75,21 +88,26 @@ impl LogReader<'_> {
         Ok((blocks.into_iter().map(clip).filter(|range| !range.is_empty()).collect(), offsets.end))
     }
 
-    /// Examines a non-empty first part of `offsets`. Returns the ascending ranges in it that may
-    /// have a record for `query`, and its end.
+    /// Examines a non-empty first part of `offsets`. It ends soon after it has had to read a block.
     pub async fn select_candidates(
         &self,
         offsets: Range<i64>,
         query: &BlockQuery,
         deadline: Instant,
-    ) -> Result<(Vec<Range<i64>>, i64)> {
+    ) -> Result<Selection> {
+        let read_bytes = AtomicUsize::new(0);
         let (source, mut examined_end) = (self.source.clone(), offsets.start);
         let list = move |machine: &mut ShardMachine| list_spans(&machine.shard, &source, offsets);
         let spans =
             self.node.access_shard(self.class.get_priority(), self.shard_id, list).await??;
-        let mut selections = stream::iter(spans.into_iter().flat_map(split_span))
-            .map(|span| self.select_in_span(span, query))
-            .buffered(CONCURRENT_PARTS);
+        let mut selections = stream::iter(
+            spans
+                .into_iter()
+                .flat_map(split_span)
+                .take_while(|_| read_bytes.load(Ordering::Relaxed) == 0),
+        )
+        .map(|span| self.select_in_span(span, query, &read_bytes))
+        .buffered(CONCURRENT_PARTS);
         let mut candidates = Vec::<Range<i64>>::new();
         while let Some(selection) = selections.next().await {
             let ranges;
@@ -104,6 +122,6 @@ impl LogReader<'_> {
                 break;
             }
         }
-        Ok((candidates, examined_end))
+        Ok(Selection { candidates, examined_end, read_bytes: read_bytes.load(Ordering::Relaxed) })
     }
 }

@@ -18,6 +18,7 @@ mod types;
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
@@ -163,16 +164,18 @@ impl SegmentStore {
     }
 
     /// Returns the offsets of each block that overlaps `part` and may have a record for `query`. The
-    /// first call for a `part` reads its blocks that have no stored summary.
-    /// `class` must be [`ReadClass::Fork`].
+    /// first call for a `part` reads its blocks that have no stored summary, and adds their
+    /// length to `read_bytes`. `class` must be [`ReadClass::Fork`].
     pub async fn select_blocks(
         &self,
         class: ReadClass,
         chunk: ChunkId,
         part: Range<i64>,
         query: &BlockQuery,
+        read_bytes: &AtomicUsize,
     ) -> Result<Vec<Range<i64>>, SegmentError> {
-        let summaries = self.summaries.get_or_build(&self.fork_reader, class, chunk, part).await?;
+        let summaries =
+            self.summaries.get_or_build(&self.fork_reader, class, chunk, part, read_bytes).await?;
         Ok(summaries
             .iter()
             .filter(|(_, summary)| summary.may_match(query))

@@ -4,6 +4,7 @@
 
 use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 
 use forklog_kafka::records::{BatchError, Compression, StoredBatch, split_batches};
 use serde::{Deserialize, Serialize};
@@ -144,6 +145,7 @@ impl SummaryCache {
         class: ReadClass,
         chunk: ChunkId,
         part: Range<i64>,
+        read_bytes: &AtomicUsize,
     ) -> Result<PartSummary, SegmentError> {
         let build_summaries = async {
             let index = reader.read_chunk_index(class, chunk).await?;
@@ -155,6 +157,7 @@ impl SummaryCache {
                         tokio::task::yield_now().await;
                         let bytes =
                             reader.read_block(class, chunk.segment_id, block.extent).await?;
+                        read_bytes.fetch_add(bytes.len(), Ordering::Relaxed);
                         let max_length = bytes.len().div_ceil(BUILT_FILTER_DIVISOR);
                         BlockSummary::new(split_batches(bytes), max_length, &mut remaining_bytes)?
                     }
