@@ -44,3 +44,5 @@ cause is a guess; [Performance](../docs/performance.md) has the later measuremen
 - The MCP client's test showed that NUL bytes are valid UTF-8 and take six bytes each in JSON, which broke
   the bound on a result and the request limit of standard input. MCP now shows such text as base64.
 - A parsed `{}` is 30 times its JSON, so an append's parser stops at 100,000 records.
+- A screenshot of a fork of a live topic showed a diff without the fork's own records: partitions that only
+  the parent had written came first. MCP and the console now list the partitions that the fork wrote.

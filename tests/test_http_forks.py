@@ -89,6 +89,7 @@ def test_diff(confluent: ConfluentClient, api: HttpClient, name: str, fork: str)
 
     expected = [(0, 1, ["x", "y"], ["later"]), (2, 2, [], ["new"]), (3, 0, ["own"], None)]
     assert read_changes(record_limit=2) == (expected, None)
+    assert read_changes(record_limit=2, own_only=True) == (expected[::2], None)
     assert read_changes(first_partition=1, partition_limit=1) == (expected[1:2], 3)
     assert read_changes(max_bytes=1) == ([(0, 1, ["x"], ["later"])], 2)
     diff = api.fetch_json("GET", f"/v1/forks/{fork}/diff", record_limit=0)

@@ -106,7 +106,7 @@ async def test_runs_a_what_if_task(
 
     diff = await agent.call_tool("diff_fork", name=fork)
     assert (diff["fork_record_count"], diff["parent_record_count"]) == (1, 150)
-    assert diff["partitions"][partition]["fork"]["records"] == page["records"]
+    assert [change["fork"]["records"] for change in diff["partitions"]] == [page["records"]]
     assert (await agent.call_tool("describe_topic", name=fork))["record_count"] == 301
     assert await agent.collect_pages("list_forks", "forks", topic=name) == [
         {**created, "expires_at": ANY}

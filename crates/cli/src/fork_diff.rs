@@ -25,15 +25,19 @@ pub struct DiffArguments {
     /// The most records to show from each side of each partition
     #[arg(long = "records", value_name = "COUNT", default_value_t = 5)]
     record_limit: u32,
+    /// Show only the partitions in which the fork has own records
+    #[arg(long = "own-only")]
+    is_own_only: bool,
 }
 
 pub async fn print_diff(
     client: &Client,
-    DiffArguments { name, record_limit }: DiffArguments,
+    DiffArguments { name, record_limit, is_own_only }: DiffArguments,
     output: &mut Output,
 ) -> anyhow::Result<()> {
     let request = DiffRequest {
         name,
+        is_own_only,
         first_partition: 0,
         partition_limit: PARTITIONS_PER_PAGE,
         record_limit,

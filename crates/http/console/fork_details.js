@@ -6,7 +6,7 @@ import { createErrorNotice, createViewUrl, html, setChildren, showDialog } from 
 import { formatBytes, formatCount, formatDuration, formatQuantity, formatTime } from "./format.js";
 import { showPromotionDialog } from "./promotion.js";
 
-const DIFF_QUERY = { partition_limit: 10, record_limit: 4, max_value_bytes: 200 };
+const DIFF_QUERY = { own_only: true, partition_limit: 10, record_limit: 4, max_value_bytes: 200 };
 
 function createFacts(fork) {
   const lease =
@@ -74,7 +74,6 @@ function createDiff(diff) {
   const parentText = diff.is_parent_readable
     ? `${formatCount(diff.parent_record_count)} in the parent since`
     : "Parent dropped or not readable";
-  const hiddenCount = diff.changed_partition_count - diff.partitions.length;
   return [
     html(
       "div.legend",
@@ -83,7 +82,7 @@ function createDiff(diff) {
       html("span", {}, html("i.dot.production"), parentText),
     ),
     diff.partitions.map(createHunk),
-    hiddenCount > 0 && html("p.muted", {}, `And ${formatQuantity(hiddenCount, "more partition")}.`),
+    diff.next_partition !== null && html("p.muted", {}, "More partitions have own records."),
   ];
 }
 

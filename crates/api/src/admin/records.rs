@@ -139,6 +139,9 @@ pub struct AppendReceipt {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct DiffRequest {
     pub name: String,
+    /// Lists only the partitions in which the fork has own records.
+    #[serde(default)]
+    pub is_own_only: bool,
     /// The page starts at this partition.
     pub first_partition: u32,
     /// The most partitions in the page.

@@ -41,6 +41,8 @@ pub(super) struct UsageParameters {
 #[serde(deny_unknown_fields)]
 #[into_params(parameter_in = Query)]
 pub(super) struct DiffParameters {
+    /// Lists only the partitions in which the fork has own records. The totals cover all.
+    own_only: Option<bool>,
     /// The `next_partition` of the previous page.
     #[param(maximum = 4294967295_u32)]
     first_partition: Option<u32>,
@@ -170,6 +172,7 @@ pub(super) async fn diff_fork(
     let max_bytes = parameters.max_bytes.unwrap_or(DEFAULT_PAGE_BYTES);
     let request = DiffRequest {
         name,
+        is_own_only: parameters.own_only.unwrap_or(false),
         first_partition: parameters.first_partition.unwrap_or(0),
         partition_limit: parameters.partition_limit.unwrap_or(100),
         record_limit: parameters.record_limit.unwrap_or(10),

@@ -222,6 +222,9 @@ pub(super) struct DiffFork {
     /// The next_partition of the previous page.
     #[serde(default)]
     pub first_partition: u32,
+    /// Also list the partitions in which only the parent has new records. The totals always count them.
+    #[serde(default)]
+    pub all_partitions: bool,
     /// The most records from each side of each partition. The default is 5; 0 gives only counts.
     pub record_limit: Option<u32>,
 }

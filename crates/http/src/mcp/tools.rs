@@ -164,6 +164,7 @@ impl McpServer {
     async fn diff_fork(&self, Parameters(diff): Parameters<parameters::DiffFork>) -> ToolResult {
         let request = DiffRequest {
             name: diff.name,
+            is_own_only: !diff.all_partitions,
             first_partition: diff.first_partition,
             partition_limit: DIFF_PARTITION_LIMIT,
             record_limit: diff.record_limit.unwrap_or(DEFAULT_DIFF_RECORD_LIMIT),

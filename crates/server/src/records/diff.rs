@@ -116,7 +116,10 @@ pub(crate) async fn diff_fork(
         changed_partition_count: changes.len() as u32,
         ..ForkDiff::default()
     };
-    changes.retain(|change| change.partition >= request.first_partition);
+    changes.retain(|change| {
+        change.partition >= request.first_partition
+            && (change.fork.record_count > 0 || !request.is_own_only)
+    });
     let partitions: Vec<_> = changes.iter().map(|change| change.partition).collect();
     changes.truncate(request.partition_limit as usize);
 
