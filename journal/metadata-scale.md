@@ -130,8 +130,7 @@ shared nothing.
 What remains:
 
 - The heap meets the goal in every case. Resident memory is up to 15% over it in three.
-- A restart peaks at three times the checkpoint, because the file, its frame and the map of entries
-  are all in memory at once. A compaction reads the file in the same way.
+- A restart peaked at three times the checkpoint. That is [since fixed](memory-limit.md#checkpoints).
 - The pin table takes 10 to 17 ns for each fork and partition. Reading extents straight from the
   columns only made up for the slower decoding. While retention advances, it is rebuilt every 6 to
   10 s, which is a tenth of a background thread.

@@ -66,7 +66,7 @@ After all forks are dropped, a node with a 512 MiB limit held 854 to 885 MB, aga
 whether the allocator keeps the rest, each pool called `mi_collect` every 2 s (128 MiB limit, one run each, 20 s after
 the drop): 224 to 240 MB without it, 190 to 201 MB with it, and 178 to 194 MB when forced. That is too little to explain
 the gap, and it would run on the replication thread, so it was not kept. Fragmentation by 1 KB entries among short-lived
-buffers is the next suspect; no heap profile was taken.
+buffers is the next suspect; [the heap profile](memory-limit.md) came later.
 
 ## Huge pages
 
