@@ -16,8 +16,9 @@ pub use blob::{Blob, BlobLocation, BlobOptions, BlobStore};
 pub use checkpoint::{Change, Checkpoint, CheckpointFile, CheckpointRecovery};
 pub use files::{read_checked_file, retry_while_full, write_checked_file};
 pub use segment::{
-    AppendMark, BlockQuery, ChunkBatch, ChunkId, ClassStatistics, MAX_TRANSFER_LENGTH, ReadClass,
-    SegmentError, SegmentId, SegmentManifest, SegmentStatistics, SegmentStore, SegmentStoreOptions,
+    AppendMark, BlockQuery, ChunkBatch, ChunkId, ClassStatistics, MAX_BLOCK_LENGTH,
+    MAX_TRANSFER_LENGTH, ReadClass, SegmentError, SegmentId, SegmentManifest, SegmentStatistics,
+    SegmentStore, SegmentStoreOptions,
 };
 pub use sync_monitor::SyncMonitor;
 pub use wal::{Wal, WalOptions, WalRecovery};

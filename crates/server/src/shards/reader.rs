@@ -8,7 +8,7 @@ use forklog_core::fork::Prefix;
 use forklog_core::shard::{Chunk, Location, LogSource, ReadError, Shard};
 use forklog_kafka::protocol::ResponseError;
 use forklog_kafka::records::{BatchError, RecordPosition, StoredBatch};
-use forklog_storage::{ChunkId, ReadClass, SegmentError, SegmentId};
+use forklog_storage::{ChunkId, MAX_BLOCK_LENGTH, ReadClass, SegmentError, SegmentId};
 use smallvec::SmallVec;
 
 use super::ShardMachine;
@@ -57,9 +57,12 @@ impl ReadPlan {
                 Location::Sealed { chunk, .. } => {
                     let share = (chunk.end_offset.min(end_offset) - offset) as f64
                         / (chunk.end_offset - chunk.base_offset) as f64;
+                    let byte_count = (f64::from(chunk.byte_count) * share) as usize;
+                    // A later piece is left for the next fetch if its first block might not fit.
+                    let has_room = plan.pieces.is_empty() || max_bytes >= MAX_BLOCK_LENGTH;
                     (
                         chunk.end_offset,
-                        ((f64::from(chunk.byte_count) * share) as usize).clamp(1, max_bytes.max(1)),
+                        if has_room { byte_count.min(max_bytes) } else { byte_count }.max(1),
                     )
                 }
             };

@@ -14,7 +14,7 @@ use crate::blob::{Blob, StoredBlob};
 use crate::format::serialize_value;
 
 /// Only a block of one batch is longer.
-const MAX_BLOCK_LENGTH: usize = 128 << 10;
+pub const MAX_BLOCK_LENGTH: usize = 128 << 10;
 const MARK_INTERVAL_MS: u64 = 4000;
 
 /// Two live `Bytes` with the same address and length are the same immutable bytes.

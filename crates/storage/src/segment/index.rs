@@ -72,6 +72,14 @@ impl ChunkIndex {
         let first_index = self.blocks.partition_point(|block| block.end_offset <= start_offset);
         self.blocks[first_index..].iter().take_while(move |block| block.base_offset < end_offset)
     }
+
+    /// Includes the batches that `block` only refers to.
+    pub fn count_batch_bytes(&self, block: &BlockIndex) -> usize {
+        let first_index = self.marks.partition_point(|mark| mark.end_offset <= block.base_offset);
+        let marks =
+            self.marks[first_index..].iter().take_while(|mark| mark.end_offset <= block.end_offset);
+        marks.map(|mark| mark.byte_count as usize).sum()
+    }
 }
 
 /// Concatenates serialized [`ChunkIndex`]es into groups, each with its first ordinal.

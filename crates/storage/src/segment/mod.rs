@@ -26,6 +26,7 @@ use forklog_env::{Environment, Pool};
 use forklog_kafka::records::{RecordPosition, StoredBatch};
 use parking_lot::Mutex;
 
+pub use self::builder::MAX_BLOCK_LENGTH;
 use self::directory::SegmentDirectory;
 use self::file::MAX_STEP_LENGTH;
 use self::index::{Root, split_into_runs};
@@ -141,6 +142,7 @@ impl SegmentStore {
 
     /// Returns whole batches from the one that holds `offset`, up to `max_bytes` but at least one,
     /// and none whose base offset is at or above `end_offset`. They are slices of cached blocks.
+    /// After the first block, it returns only blocks that fit whole.
     pub async fn read_batches(
         &self,
         class: ReadClass,

@@ -77,6 +77,10 @@ impl CachedReader {
         let mut batches = Vec::new();
         let mut byte_count = 0;
         for block in index.find_blocks(offsets.start, offsets.end) {
+            // The caller's next read would need this block again, and the cache may not keep it.
+            if !batches.is_empty() && byte_count + index.count_batch_bytes(block) > max_bytes {
+                break;
+            }
             let bytes = match self.read_block(class, chunk.segment_id, block.extent).await {
                 // The caller's next read starts at this block, and gets the error.
                 Err(_) if !batches.is_empty() => break,
@@ -94,9 +98,6 @@ impl CachedReader {
                     return Ok(batches);
                 }
                 batches.push(batch);
-            }
-            if byte_count >= max_bytes {
-                break;
             }
         }
         Ok(batches)

@@ -5,8 +5,8 @@ use forklog_env::Environment;
 use forklog_kafka::records::{BatchBuilder, Compression, ProducerStamp, StoredBatch};
 use forklog_simenv::run_test;
 use forklog_storage::{
-    BlobOptions, ChunkBatch, ChunkId, ReadClass, SegmentError, SegmentId, SegmentStore,
-    SegmentStoreOptions,
+    BlobOptions, ChunkBatch, ChunkId, MAX_BLOCK_LENGTH, ReadClass, SegmentError, SegmentId,
+    SegmentStore, SegmentStoreOptions,
 };
 use futures::future::join_all;
 use rand::Rng;
@@ -118,7 +118,9 @@ fn reads_and_searches_any_range() {
                     byte_count <= max_bytes.max(batch.bytes.len())
                 });
             let batches = store.read_batches(class, chunk_id, start, end, max_bytes).await.unwrap();
-            assert!(encode_batches(&batches) == encode_batches(expected));
+            let (actual, expected) = (encode_batches(&batches), encode_batches(expected));
+            assert!(expected.starts_with(&actual) && actual.is_empty() == expected.is_empty());
+            assert!(expected.len() - actual.len() < MAX_BLOCK_LENGTH, "a whole block was left out");
 
             let timestamp = random.random_range(start * 10..chunk_end * 10 + 600);
             let expected = (start..end.min(chunk_end))
@@ -128,6 +130,23 @@ fn reads_and_searches_any_range() {
         }
         let error = store.read_batches(FORK, get_chunk_id(6), 0, 1, 1).await.unwrap_err();
         assert!(error.to_string().contains("none with ordinal 6"), "{error}");
+    });
+}
+
+#[test]
+fn replay_looks_up_each_block_once() {
+    run_test(1, async |simulation| {
+        let store = open_store(&simulation.add_host("node").start_process()).await;
+        let chunks = [build_chunk(0, 100, 20_000)];
+        store.write_segment(ID, &chunks).await.unwrap();
+        let mut offset = BASE_OFFSET;
+        while offset < BASE_OFFSET + 200 {
+            let read =
+                store.read_batches(FORK, get_chunk_id(0), offset, i64::MAX, MAX_BLOCK_LENGTH);
+            offset = read.await.unwrap().last().unwrap().get_end_offset();
+        }
+        let statistics = store.get_statistics().fork;
+        assert_eq!((statistics.cache_miss_count, statistics.cache_hit_count), (17, 0));
     });
 }
 
