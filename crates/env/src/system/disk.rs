@@ -11,6 +11,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use rustix::fs::FallocateFlags;
 
+use super::durable_write::{Rings, WAL_IO, WalIo, write_with_dsync};
 use super::runtime::IS_DEDICATED_THREAD;
 use crate::{Disk, DiskSpace, File, OpenMode, allocate_aligned};
 
@@ -54,7 +55,7 @@ impl Disk for SystemDisk {
         options.read(true).write(true).create(mode.create).truncate(mode.create).mode(0o600);
         options.custom_flags(if mode.direct { libc::O_DIRECT } else { 0 });
         let file = run_on_path(path, move |path| options.open(path)).await?;
-        Ok(Arc::new(SystemFile(Arc::new(file))))
+        Ok(Arc::new(SystemFile(Arc::new(file), Rings::default())))
     }
 
     async fn create_directory(&self, path: &Path) -> io::Result<()> {
@@ -106,6 +107,14 @@ impl Disk for SystemDisk {
         })
     }
 
+    fn get_asynchronous_write_depth(&self) -> Option<usize> {
+        match *WAL_IO {
+            WalIo::Fdatasync | WalIo::Dsync => None,
+            WalIo::UringLinked => Some(1),
+            WalIo::UringDsync { depth } => Some(depth),
+        }
+    }
+
     async fn lock_directory(&self, path: &Path) -> io::Result<Box<dyn Any + Send + Sync>> {
         let directory = run_on_path(path, |path| fs::File::open(path)).await?;
         directory.try_lock()?;
@@ -113,7 +122,7 @@ impl Disk for SystemDisk {
     }
 }
 
-struct SystemFile(Arc<fs::File>);
+struct SystemFile(Arc<fs::File>, Rings);
 
 impl SystemFile {
     async fn run<T: Send + 'static>(
@@ -153,6 +162,14 @@ impl File for SystemFile {
 
     async fn sync(&self) -> io::Result<()> {
         self.run(fs::File::sync_data).await
+    }
+
+    async fn write_durably(&self, position: u64, data: Bytes) -> Option<io::Result<()>> {
+        Some(match *WAL_IO {
+            WalIo::Fdatasync => return None,
+            WalIo::Dsync => self.run(move |file| write_with_dsync(file, position, &data)).await,
+            _ => self.1.write_durably(&self.0, position, data).await,
+        })
     }
 
     async fn get_length(&self) -> io::Result<u64> {

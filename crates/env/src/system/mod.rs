@@ -1,6 +1,7 @@
 //! The environment of a real process on Linux.
 
 mod disk;
+mod durable_write;
 mod network;
 mod runtime;
 

@@ -143,9 +143,14 @@ impl Wal {
             ..State::default()
         };
         let shared = Arc::new(Shared { state: Mutex::new(state), ..Shared::default() });
+        let pool = match (environment.disk.get_asynchronous_write_depth(), &sync_monitor) {
+            (None, _) => Pool::Dedicated,
+            (Some(_), Some(_)) => Pool::Replication,
+            (Some(_), None) => Pool::Background,
+        };
         let writer =
             Writer::new(environment.clone(), shared.clone(), sync_monitor, log.active_file);
-        environment.spawn(Pool::Dedicated, writer.run());
+        environment.spawn(pool, writer.run());
         let allocator = Allocator {
             environment: environment.clone(),
             shared: shared.clone(),
