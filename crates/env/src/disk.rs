@@ -44,9 +44,9 @@ pub trait Disk: Send + Sync {
     /// Returns the wall time of the file's last change, which a tool that restores it cannot set.
     async fn get_change_time_ms(&self, path: &Path) -> io::Result<i64>;
     async fn get_space(&self, path: &Path) -> io::Result<DiskSpace>;
-    /// Returns how many [`File::write_durably`] calls a WAL keeps in flight, if they block no thread.
-    fn get_asynchronous_write_depth(&self) -> Option<usize> {
-        None
+    /// Whether [`File::write_durably`] runs without a thread that waits for it.
+    fn has_asynchronous_writes(&self) -> bool {
+        false
     }
     /// Locks a directory until the guard is dropped. Fails with `WouldBlock` if it is locked.
     async fn lock_directory(&self, path: &Path) -> io::Result<Box<dyn Any + Send + Sync>>;
@@ -59,9 +59,11 @@ pub trait File: Send + Sync {
     async fn write_at(&self, position: u64, data: Bytes) -> io::Result<()>;
     /// After an error, durability is unknown: stop the node without retrying.
     async fn sync(&self) -> io::Result<()>;
-    /// Writes and syncs in one operation, or returns `None` if that is not enabled.
-    async fn write_durably(&self, _position: u64, _data: Bytes) -> Option<io::Result<()>> {
-        None
+    /// Writes `data` and makes it durable. It may be repeated after `StorageFull`; any other error
+    /// is a failed sync.
+    async fn write_durably(&self, position: u64, data: Bytes) -> io::Result<()> {
+        self.write_at(position, data).await?;
+        self.sync().await.map_err(io::Error::other)
     }
     async fn get_length(&self) -> io::Result<u64>;
     async fn set_length(&self, length: u64) -> io::Result<()>;

@@ -56,6 +56,7 @@ async fn run_measurements(environment: Environment, directory: &Path) -> io::Res
         directory: directory.join("wal"),
         file_size: FILE_SIZE,
         retained_file_count: 5,
+        pool: forklog_env::Pool::Background,
         sync_monitor: None,
     };
     let start_time = Instant::now();

@@ -3,7 +3,7 @@
 use std::any::Any;
 use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::Path;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 use std::time::UNIX_EPOCH;
 use std::{fs, io};
 
@@ -11,7 +11,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use rustix::fs::FallocateFlags;
 
-use super::durable_write::{Rings, WAL_IO, WalIo, write_with_dsync};
+use super::durable_write::{IS_IO_URING_AVAILABLE, Ring, write_blocking};
 use super::runtime::IS_DEDICATED_THREAD;
 use crate::{Disk, DiskSpace, File, OpenMode, allocate_aligned};
 
@@ -55,7 +55,7 @@ impl Disk for SystemDisk {
         options.read(true).write(true).create(mode.create).truncate(mode.create).mode(0o600);
         options.custom_flags(if mode.direct { libc::O_DIRECT } else { 0 });
         let file = run_on_path(path, move |path| options.open(path)).await?;
-        Ok(Arc::new(SystemFile(Arc::new(file), Rings::default())))
+        Ok(Arc::new(SystemFile { file: Arc::new(file), idle_ring: Mutex::default() }))
     }
 
     async fn create_directory(&self, path: &Path) -> io::Result<()> {
@@ -107,12 +107,8 @@ impl Disk for SystemDisk {
         })
     }
 
-    fn get_asynchronous_write_depth(&self) -> Option<usize> {
-        match *WAL_IO {
-            WalIo::Fdatasync | WalIo::Dsync => None,
-            WalIo::UringLinked => Some(1),
-            WalIo::UringDsync { depth } => Some(depth),
-        }
+    fn has_asynchronous_writes(&self) -> bool {
+        *IS_IO_URING_AVAILABLE
     }
 
     async fn lock_directory(&self, path: &Path) -> io::Result<Box<dyn Any + Send + Sync>> {
@@ -122,14 +118,17 @@ impl Disk for SystemDisk {
     }
 }
 
-struct SystemFile(Arc<fs::File>, Rings);
+struct SystemFile {
+    file: Arc<fs::File>,
+    idle_ring: Mutex<Option<Ring>>,
+}
 
 impl SystemFile {
     async fn run<T: Send + 'static>(
         &self,
         operation: impl FnOnce(&fs::File) -> io::Result<T> + Send + 'static,
     ) -> io::Result<T> {
-        let file = self.0.clone();
+        let file = self.file.clone();
         run_blocking(move || operation(&file)).await
     }
 }
@@ -164,12 +163,15 @@ impl File for SystemFile {
         self.run(fs::File::sync_data).await
     }
 
-    async fn write_durably(&self, position: u64, data: Bytes) -> Option<io::Result<()>> {
-        Some(match *WAL_IO {
-            WalIo::Fdatasync => return None,
-            WalIo::Dsync => self.run(move |file| write_with_dsync(file, position, &data)).await,
-            _ => self.1.write_durably(&self.0, position, data).await,
-        })
+    async fn write_durably(&self, position: u64, data: Bytes) -> io::Result<()> {
+        let idle_ring = self.idle_ring.lock().expect("no holder panics").take();
+        let ring = if IS_DEDICATED_THREAD.get() { None } else { idle_ring.or_else(Ring::create) };
+        let Some(ring) = ring else {
+            return self.run(move |file| write_blocking(file, position, &data)).await;
+        };
+        let ring = ring.write_durably(&self.file, position, data).await?;
+        *self.idle_ring.lock().expect("no holder panics") = Some(ring);
+        Ok(())
     }
 
     async fn get_length(&self) -> io::Result<u64> {

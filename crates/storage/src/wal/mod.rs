@@ -43,6 +43,8 @@ pub struct WalOptions {
     /// Released files are recycled while the log has at most this many files, and otherwise removed.
     /// Removing a file and zero-filling another both delay syncs, so it should cover the usual peak.
     pub retained_file_count: usize,
+    /// Runs the commits, unless they would block it. The caller's own pool saves wake-ups.
+    pub pool: Pool,
     pub sync_monitor: Option<Arc<SyncMonitor>>,
 }
 
@@ -128,7 +130,7 @@ impl Wal {
         options: WalOptions,
         on_record: impl FnMut(u64, Bytes) + Send,
     ) -> io::Result<(Wal, WalRecovery)> {
-        let WalOptions { directory, file_size, retained_file_count, sync_monitor } = options;
+        let WalOptions { directory, file_size, retained_file_count, pool, sync_monitor } = options;
         if file_size <= FIRST_COMMIT_POSITION || !file_size.is_multiple_of(PAGE_SIZE as u64) {
             let message = format!("file_size {file_size} is not a multiple of 4096 above 4096");
             return Err(io::Error::new(io::ErrorKind::InvalidInput, message));
@@ -143,11 +145,7 @@ impl Wal {
             ..State::default()
         };
         let shared = Arc::new(Shared { state: Mutex::new(state), ..Shared::default() });
-        let pool = match (environment.disk.get_asynchronous_write_depth(), &sync_monitor) {
-            (None, _) => Pool::Dedicated,
-            (Some(_), Some(_)) => Pool::Replication,
-            (Some(_), None) => Pool::Background,
-        };
+        let pool = if environment.disk.has_asynchronous_writes() { pool } else { Pool::Dedicated };
         let writer =
             Writer::new(environment.clone(), shared.clone(), sync_monitor, log.active_file);
         environment.spawn(pool, writer.run());
@@ -179,8 +177,8 @@ impl Wal {
         self.enqueue_record(RecordParts::Ready(parts))
     }
 
-    /// Like [`Self::append`]. This record and all later ones wait for `parts`, which runs on the
-    /// WAL's thread.
+    /// Like [`Self::append`]. This record and all later ones wait for `parts`, which runs in the
+    /// writer's task.
     pub fn append_deferred(
         &mut self,
         parts: impl Future<Output = Vec<Bytes>> + Send + 'static,

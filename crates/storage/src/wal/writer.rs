@@ -1,4 +1,4 @@
-//! Group commit: all queued records in one direct write and one sync.
+//! Group commit: all queued records in one direct, durable write.
 
 use std::collections::VecDeque;
 use std::future::poll_fn;
@@ -8,8 +8,6 @@ use std::task::{Context, Poll};
 
 use bytes::{Bytes, BytesMut};
 use forklog_env::{Environment, allocate_aligned};
-use futures::StreamExt;
-use futures::stream::FuturesOrdered;
 
 use super::fragment::PendingRecord;
 use super::{
@@ -18,7 +16,7 @@ use super::{
 };
 use crate::SyncMonitor;
 use crate::commit::{CommitEncoder, CommitTag, PAYLOAD_PER_PAGE};
-use crate::files::{is_disk_full, sync_file};
+use crate::files::is_disk_full;
 use crate::format::PAGE_SIZE;
 
 /// Bounds the commit buffer, and the wait of the first record in a backlog.
@@ -69,47 +67,7 @@ impl Writer {
         }
     }
 
-    /// Keeps up to `depth` commits in flight, and reports them in order.
-    async fn run_asynchronously(mut self, depth: usize) {
-        let mut commits = FuturesOrdered::new();
-        loop {
-            tokio::select! {
-                biased;
-                Some((commit, completed_sequence)) = commits.next() => {
-                    if self.sync_monitor.get_current_sync_duration().is_some() {
-                        self.sync_monitor.record_sync_end();
-                    }
-                    let mut state = self.shared.state.lock();
-                    state.durable_sequence = state.durable_sequence.max(completed_sequence);
-                    self.shared.sync_event.notify_one();
-                    self.buffer = Bytes::try_into_mut(commit).unwrap_or_default();
-                }
-                active_file = self.wait_for_work(), if commits.len() < depth => {
-                    let Some(mut active_file) = active_file else { return };
-                    let (commit, completed_sequence) = self.encode_commit(&mut active_file);
-                    let (file, position) = (active_file.file.file.clone(), active_file.position);
-                    active_file.position += commit.len() as u64;
-                    self.shared.state.lock().active_file_position = active_file.position;
-                    self.active_file = Some(active_file);
-                    if self.sync_monitor.get_current_sync_duration().is_none() {
-                        self.sync_monitor.record_sync_start();
-                    }
-                    let environment = self.environment.clone();
-                    commits.push_back(async move {
-                        if let Some(Err(error)) = file.write_durably(position, commit.clone()).await {
-                            environment.stop_node(&format!("a WAL commit failed: {error}")).await
-                        }
-                        (commit, completed_sequence.unwrap_or(0))
-                    });
-                }
-            }
-        }
-    }
-
     pub async fn run(mut self) {
-        if let Some(depth) = self.environment.disk.get_asynchronous_write_depth() {
-            return self.run_asynchronously(depth).await;
-        }
         while let Some(mut active_file) = self.wait_for_work().await {
             let (commit, completed_sequence) = self.encode_commit(&mut active_file);
             if !self.write_commit(&active_file, &commit).await {
@@ -214,17 +172,10 @@ impl Writer {
     async fn write_commit(&mut self, active_file: &ActiveFile, commit: &Bytes) -> bool {
         let OpenFile { file, path, .. } = &active_file.file;
         self.sync_monitor.record_sync_start();
-        if let Some(result) = file.write_durably(active_file.position, commit.clone()).await {
-            if let Err(error) = result {
-                self.environment.stop_node(&format!("a WAL commit failed: {error}")).await
-            }
-            self.sync_monitor.record_sync_end();
-            return true;
-        }
         // An overwrite can need space on a copy-on-write file system.
-        while let Err(error) = file.write_at(active_file.position, commit.clone()).await {
+        while let Err(error) = file.write_durably(active_file.position, commit.clone()).await {
             if !is_disk_full(&error) {
-                let reason = format!("write to {} failed: {error}", path.display());
+                let reason = format!("write or sync of {} failed: {error}", path.display());
                 return self.environment.stop_node(&reason).await;
             }
             tokio::time::sleep(DISK_FULL_RETRY_DELAY).await;
@@ -232,7 +183,6 @@ impl Writer {
                 return false;
             }
         }
-        sync_file(&self.environment, &**file, path).await;
         self.sync_monitor.record_sync_end();
         true
     }

@@ -17,6 +17,7 @@ async fn reads_back_each_kind_of_file() {
         directory: directory.path().join("wal"),
         file_size: 1 << 20,
         retained_file_count: 5,
+        pool: forklog_env::Pool::Background,
         sync_monitor: None,
     };
     let (mut wal, _) = Wal::open(&environment, options.clone(), |_, _| ()).await.unwrap();

@@ -25,6 +25,7 @@ fn get_options() -> WalOptions {
         directory: DIRECTORY.into(),
         file_size: FILE_SIZE,
         retained_file_count: 5,
+        pool: forklog_env::Pool::Background,
         sync_monitor: None,
     }
 }
