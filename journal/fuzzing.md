@@ -1,0 +1,39 @@
+# Fuzzing
+
+## Problem
+
+A panic aborts the node, and agents are not trusted. Most parsers are private, and the stored formats are behind
+checksums that no mutation passes.
+
+## Choices
+
+- **Private parsers** have entry points under `cfg(fuzzing)`. Making them public would have widened each crate's
+  interface, and including their files by path breaks with every import.
+- **Checksums** are computed by the harness. Turning them off under `cfg(fuzzing)` would have put a second behaviour
+  into the code that ships.
+- **Handlers** are reached through one simulated node that serves 500 inputs. Its seeds are the requests of the
+  authorization matrix, in every version, so a new API gets both from one line.
+- **AddressSanitizer** stays on although the parsers are safe Rust, because libFuzzer's limit on one allocation needs
+  its hooks. Leak detection is off: it reported the `node` target's cluster, which outlives an input.
+
+## Results
+
+Each run took 10 minutes at low priority on a 32-core machine with a load average near 90, so it had a small part of
+one core. None panicked, hung or passed a memory limit.
+
+| Target | Inputs |
+| --- | --- |
+| `peer_frame` | 1,378,435 |
+| `subscription` | 638,085 |
+| `admin_json` | 567,884 |
+| `request` | 349,428 |
+| `sasl` | 225,796 |
+| `batch` | 67,890 |
+| `config` | 45,390 |
+| `node` | 3,843 |
+
+The `node` run did little more than replay its seeds, and needs hours on an idle machine.
+
+Writing the targets found more than running them. A segment's index and blob map accepted positions whose sums
+overflow, and an administration request could hold millions of empty strings, which one request then put into a
+Raft entry. Both are now refused.
