@@ -55,6 +55,11 @@ pub trait StateMachine: Sized + Send + Sync + 'static {
         false
     }
 
+    /// The applied bytes that a checkpoint would discard. While memory is ample, they delay it.
+    fn get_transient_bytes(&self) -> u64 {
+        0
+    }
+
     fn handle_leadership_loss(&mut self) {}
 }
 

@@ -106,7 +106,9 @@ impl From<AppendError> for RequestError {
             AppendError::TooManyIdempotencyKeys => ResponseError::NotEnoughReplicas,
             // Retriable, since the batch can be the retry of one that was appended.
             AppendError::TooManyRuns => ResponseError::KafkaStorageError,
-            AppendError::AlreadyPromoted => ResponseError::NotLeaderOrFollower,
+            AppendError::AlreadyPromoted | AppendError::StagedBatchesDiscarded => {
+                ResponseError::NotLeaderOrFollower
+            }
             AppendError::TooManyPromotions => ResponseError::PolicyViolation,
         };
         Self::new(code, error)

@@ -48,6 +48,7 @@ impl Shard {
     /// Seals the batches appended since the last call. The result is the same on every replica.
     pub fn take_checkpoint(&mut self, seal_index: u64) -> (Vec<Change>, SealedChunks) {
         self.has_deleted_batches = false;
+        self.staged = Default::default();
         self.dirty_logs.sort_unstable();
         self.changes.reserve(3 * self.dirty_logs.len() + 1);
         let mut chunks = Vec::with_capacity(self.dirty_logs.len());

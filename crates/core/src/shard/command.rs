@@ -79,6 +79,10 @@ pub enum ShardCommand {
         topic_ids: Vec<TopicId>,
         before_ms: i64,
     },
+    /// Keeps the batch that follows the command for a later promotion.
+    StageBatch {
+        attempt_id: u64,
+    },
     /// Appends the batches that follow the command to a fork's parent, all or none.
     Promote(Box<PromotionCommand>),
     /// Appends the batch that follows the command, if `condition` holds.
@@ -158,6 +162,8 @@ pub enum AppendError {
     TooManyRuns,
     #[error("another promotion of the fork has already appended these records")]
     AlreadyPromoted,
+    #[error("a checkpoint discarded the batches that the promotion had sent ahead; retry")]
+    StagedBatchesDiscarded,
     #[error(
         "this partition of the fork was promoted {MAX_PROMOTION_COUNT} times, which is the limit"
     )]

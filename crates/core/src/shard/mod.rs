@@ -87,6 +87,7 @@ pub struct Shard {
     groups: GroupStore,
     idempotency_keys: idempotency::IdempotencyKeys,
     merge_lists: MergeLists,
+    staged: promotion::StagedBatches,
     /// By the fork's log, oldest first.
     promotions: BTreeMap<LogId, Vec<Promotion>>,
     /// The live chunk ordinals of each segment, sorted, by seal index.
@@ -136,6 +137,10 @@ impl Shard {
                 let result =
                     self.append_if(&item, condition, batch, append_time_ms, &mut on_change);
                 return ShardOutput::Appended([result].into_iter().collect());
+            }
+            ShardCommand::StageBatch { attempt_id } => {
+                self.stage_batch(attempt_id, entry.slice_ref(rest));
+                return ShardOutput::Appended(SmallVec::new());
             }
             ShardCommand::Promote(command) => {
                 let result = self.promote(&command, term, entry.slice_ref(rest), &mut on_change);

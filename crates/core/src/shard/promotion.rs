@@ -25,7 +25,17 @@ pub struct Promotion {
     pub parent_offsets: Range<i64>,
 }
 
-/// The batches that follow it hold the records of `own_offsets`, and have no producer ID.
+/// Batches that were sent ahead of their promotion, since one large entry would delay production's
+/// commits. A checkpoint or another attempt discards them, on every replica at the same entry.
+#[derive(Default)]
+pub(super) struct StagedBatches {
+    attempt_id: u64,
+    batches: Vec<Bytes>,
+    byte_count: u64,
+}
+
+/// The staged batches and those that follow it hold the records of `own_offsets`, and have no
+/// producer ID.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct PromotionCommand {
     pub append_time_ms: i64,
@@ -36,6 +46,8 @@ pub struct PromotionCommand {
     pub parent: AppendItem,
     /// Refuses the promotion unless the parent ends here.
     pub expected_offset: Option<i64>,
+    /// The ID of the attempt that staged batches, and their number.
+    pub staged: Option<(u64, usize)>,
 }
 
 fn iter_batches(bytes: Bytes) -> impl Iterator<Item = Bytes> {
@@ -43,11 +55,14 @@ fn iter_batches(bytes: Bytes) -> impl Iterator<Item = Bytes> {
 }
 
 /// The batches that a shard's entry would append to the logs that `is_selected` accepts, if apply
-/// refused none of them.
-pub fn list_appended_batches(entry: &Bytes, is_selected: impl Fn(LogId) -> bool) -> Vec<Bytes> {
+/// refused none of them. Returns `None` if they include staged ones.
+pub fn list_appended_batches(
+    entry: &Bytes,
+    is_selected: impl Fn(LogId) -> bool,
+) -> Option<Vec<Bytes>> {
     let (command, rest) = postcard::take_from_bytes(entry).expect("a proposed entry is a command");
     let mut bytes = entry.slice_ref(rest);
-    match command {
+    Some(match command {
         ShardCommand::Append { items, .. } => {
             let take_batch = |item: &AppendItem| {
                 Some(bytes.split_to(item.batch_size as usize)).filter(|_| is_selected(item.log_id))
@@ -58,17 +73,18 @@ pub fn list_appended_batches(entry: &Bytes, is_selected: impl Fn(LogId) -> bool)
             Vec::from_iter(is_selected(item.log_id).then_some(bytes))
         }
         ShardCommand::Promote(command) if is_selected(command.parent.log_id) => {
-            iter_batches(bytes).collect()
+            command.staged.is_none().then(|| iter_batches(bytes).collect())?
         }
         // A new command that appends must be handled above, or promotions would miss conflicts.
         ShardCommand::Promote(_)
+        | ShardCommand::StageBatch { .. }
         | ShardCommand::AllocateProducerId { .. }
         | ShardCommand::Group { .. }
         | ShardCommand::CloseTopic { .. }
         | ShardCommand::TrimLogs { .. }
         | ShardCommand::DropOwners { .. }
         | ShardCommand::ExpireProducers { .. } => Vec::new(),
-    }
+    })
 }
 
 impl Shard {
@@ -89,6 +105,32 @@ impl Shard {
         }
     }
 
+    pub(super) fn stage_batch(&mut self, attempt_id: u64, batch: Bytes) {
+        if self.staged.attempt_id != attempt_id {
+            self.staged = StagedBatches { attempt_id, ..StagedBatches::default() };
+        }
+        self.staged.byte_count += batch.len() as u64;
+        self.staged.batches.push(batch);
+    }
+
+    /// What a checkpoint would discard.
+    pub fn get_staged_bytes(&self) -> u64 {
+        self.staged.byte_count
+    }
+
+    fn take_staged_batches(
+        &mut self,
+        command: &PromotionCommand,
+    ) -> Result<Vec<Bytes>, AppendError> {
+        match command.staged {
+            None => Ok(Vec::new()),
+            Some(staged) if staged == (self.staged.attempt_id, self.staged.batches.len()) => {
+                Ok(std::mem::take(&mut self.staged).batches)
+            }
+            Some(_) => Err(AppendError::StagedBatchesDiscarded),
+        }
+    }
+
     /// Returns the parent's offset of the first record.
     pub(super) fn promote(
         &mut self,
@@ -98,6 +140,7 @@ impl Shard {
         on_change: &mut impl FnMut((LogId, Option<&StoredBatch>)),
     ) -> AppendResult {
         let PromotionCommand { fork_log_id, ref own_offsets, ref parent, .. } = *command;
+        let staged_batches = self.take_staged_batches(command)?;
         let unpromoted = self.get_unpromoted_offsets(fork_log_id);
         let unpromoted = unpromoted.filter(|_| !self.is_dropped(fork_log_id.owner_id));
         let unpromoted = unpromoted.ok_or(AppendError::Dropped)?;
@@ -111,7 +154,7 @@ impl Shard {
             self.check_end_offset(parent, expected_offset)?;
         }
         let mut first: Option<Appended> = None;
-        for bytes in iter_batches(batches) {
+        for bytes in staged_batches.into_iter().chain(iter_batches(batches)) {
             let batch = create_batch(term, bytes);
             // Without a producer ID, whatever accepts the first batch accepts the others.
             first = first.or(Some(self.append_batch(

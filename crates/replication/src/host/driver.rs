@@ -94,6 +94,7 @@ impl<M: StateMachine> Replicas<M> {
             last_appended_sequence: last_sequence,
             is_unfit_to_lead: false,
             checkpoint_bytes: u64::MAX,
+            is_memory_ample: true,
             has_status_changed: true,
             has_evidence_of_loss: false,
         };

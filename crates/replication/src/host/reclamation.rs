@@ -54,6 +54,7 @@ impl<M: StateMachine> Replicas<M> {
         };
         self.unflushed_bytes = self.replicas.values().map(Replica::get_unflushed_bytes).sum();
         shared.statistics.memory_bytes.store(memory_bytes, Ordering::Relaxed);
+        self.context.is_memory_ample = self.unflushed_bytes < shared.options.memory_bytes / 5 * 2;
         shared.statistics.unflushed_bytes.store(self.unflushed_bytes, Ordering::Relaxed);
     }
 

@@ -58,6 +58,8 @@ pub(crate) struct Context {
     pub is_unfit_to_lead: bool,
     /// Applied bytes after which a leader proposes a checkpoint.
     pub checkpoint_bytes: u64,
+    /// Unflushed entries take less than 40% of the budget.
+    pub is_memory_ample: bool,
     pub has_status_changed: bool,
     /// A leader counts on entries that this disk does not have.
     pub has_evidence_of_loss: bool,

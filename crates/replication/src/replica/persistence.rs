@@ -186,9 +186,12 @@ impl<M: StateMachine> Replica<M> {
         }
         // Groups of equal load would otherwise all flush at the same moment.
         let spread_percent = 75 + u64::from(self.group_id.wrapping_mul(37) % 50);
-        if self.checkpoints.applied_bytes_since >= context.checkpoint_bytes * spread_percent / 100
-            || self.machine.is_checkpoint_due()
-        {
+        let (mut max_bytes, transient_bytes) =
+            (context.checkpoint_bytes * spread_percent / 100, self.machine.get_transient_bytes());
+        if transient_bytes > 0 && context.is_memory_ample {
+            max_bytes = 2 * max_bytes + transient_bytes;
+        }
+        if self.checkpoints.applied_bytes_since >= max_bytes || self.machine.is_checkpoint_due() {
             self.propose_checkpoint();
         }
     }

@@ -7,10 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use forklog_api::{ConflictCheck, OffsetRange, PartitionPromotion, PartitionState};
 use forklog_core::fork::Prefix;
-use forklog_core::shard::{
-    AppendError, AppendItem, LogSource, Promotion, PromotionCommand, Shard, ShardCommand,
-    encode_with_batches,
-};
+use forklog_core::shard::{AppendError, AppendItem, LogSource, Promotion, PromotionCommand, Shard};
 use forklog_core::{LogId, ShardId, TopicId};
 use forklog_env::HashMap;
 use forklog_kafka::protocol::ResponseError;
@@ -19,11 +16,11 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, timeout_at};
 
+use super::commit::Committer;
 use super::own_records::OwnRecords;
 use super::report::truncate_conflicts;
 use super::scan::ParentScan;
 use crate::error::{RequestError, Result};
-use crate::kafka::{check_replica_capacity, propose_entry, wait_for_results};
 use crate::node::{Node, TrafficClass};
 use crate::shards::{LogReader, ShardMachine};
 
@@ -33,6 +30,7 @@ const MAX_REMEMBERED_SCAN_COUNT: usize = 32_768;
 
 pub(crate) struct PromotionResources {
     partition_permits: Semaphore,
+    pub(super) staging_turn: tokio::sync::Mutex<()>,
     /// By a fork's log and own offsets: the parent's offset below which they have no conflict. A
     /// scan resumes there. Only the fork threads take this lock.
     scanned_offsets: Mutex<HashMap<(LogId, Range<i64>), i64>>,
@@ -41,7 +39,11 @@ pub(crate) struct PromotionResources {
 impl Default for PromotionResources {
     fn default() -> Self {
         let partition_permits = Semaphore::new(CONCURRENT_PARTITION_COUNT);
-        Self { partition_permits, scanned_offsets: Mutex::default() }
+        Self {
+            partition_permits,
+            staging_turn: Default::default(),
+            scanned_offsets: Mutex::default(),
+        }
     }
 }
 
@@ -219,6 +221,7 @@ impl<'a> PartitionWork<'a> {
             own_offsets,
             parent: AppendItem::new(&parent.source, self.query.parent_catalog_index, &Bytes::new()),
             expected_offset: self.check_unchanged(&parent, &records).await?,
+            staged: None,
         };
         let first_offset = records.finder.get_first_offset();
         let Some(first_offset) = first_offset.filter(|_| self.query.check == ConflictCheck::Keys)
@@ -298,25 +301,15 @@ impl<'a> PartitionWork<'a> {
         if self.task.own_end.is_none() {
             return Ok(PartitionState::Ready);
         }
-        let (node, class, shard_id) = (self.node, TrafficClass::Fork, self.shard_id);
-        let entry =
-            encode_with_batches(&ShardCommand::Promote(Box::new(command)), &records.take_batches());
-        node.check_cluster_time()?;
-        check_replica_capacity(node, class, shard_id)?;
-        let admission = node.admission.admit_append(self.query.principal_key, 1, entry.len());
-        let Ok(_permit) = timeout_at(self.deadline, admission).await else {
+        let Self { node, shard_id, deadline, .. } = *self;
+        let committer =
+            Committer { node, shard_id, principal_key: self.query.principal_key, deadline };
+        let Some(result) =
+            committer.commit_promotion(command, &records.take_batches(), scan).await?
+        else {
             return Ok(PartitionState::Unchecked);
         };
-        let output = match scan {
-            Some(scan) => scan.propose_checked(&entry).await?,
-            None => {
-                let propose =
-                    move |replicas: &mut _| propose_entry(replicas, class, shard_id, entry);
-                Some(node.shards.call(class.get_priority(), propose).await?)
-            }
-        };
-        let Some(output) = output else { return Ok(PartitionState::Unchecked) };
-        let start_offset = match wait_for_results(output).await?[0] {
+        let start_offset = match result {
             Err(AppendError::UnexpectedOffset { expected_offset, end_offset }) => {
                 return Err(create_change_refusal(expected_offset, end_offset));
             }

@@ -4,6 +4,7 @@
 //! shard remembers what was promoted, so the coordinator keeps no state and a request can be
 //! repeated. All of it is fork work. See `journal/promotion.md`.
 
+mod commit;
 mod conflicts;
 mod leader;
 mod own_records;

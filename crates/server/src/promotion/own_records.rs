@@ -17,7 +17,7 @@ use crate::shards::{LogReader, ReadPlan, ShardMachine, convert_batch_error};
 const SCANNED_BYTES_PER_SENT_BYTE: usize = 8;
 /// A promoted batch ends after this many bytes before compression. With the fork's own batches,
 /// apply would do work for each of up to 100,000.
-const BATCH_BYTES: usize = 128 << 10;
+const BATCH_BYTES: usize = 64 << 10;
 pub(super) const READ_BYTES: usize = 256 << 10;
 const RUNS_PER_READ: usize = 1024;
 

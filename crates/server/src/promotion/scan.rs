@@ -57,9 +57,10 @@ pub(super) struct ParentScan<'a> {
     pub deadline: Instant,
 }
 
-fn list_batches(commands: &[Bytes], log_ids: &[LogId]) -> Vec<Bytes> {
+/// Returns `None` if one of them promotes staged batches, which can be examined once it is applied.
+fn list_batches(commands: &[Bytes], log_ids: &[LogId]) -> Option<Vec<Bytes>> {
     let list = |command| list_appended_batches(command, |log_id| log_ids.contains(&log_id));
-    commands.iter().flat_map(list).collect()
+    Some(commands.iter().map(list).collect::<Option<Vec<_>>>()?.concat())
 }
 
 fn get_cost(batch: &Bytes) -> usize {
@@ -126,7 +127,8 @@ impl ParentScan<'_> {
                     Step::Proposed(output) => return Ok(Some(output)),
                     Step::Commands(commands, next_position) => {
                         let log_ids = self.reader.source.list_growing_logs();
-                        if self.finder.has_written_key(list_batches(&commands, &log_ids))? {
+                        let Some(batches) = list_batches(&commands, &log_ids) else { break };
+                        if self.finder.has_written_key(batches)? {
                             break;
                         }
                         position = next_position;
@@ -151,7 +153,10 @@ impl ParentScan<'_> {
                 return Ok(Step::Restart);
             };
             if page.is_complete && page.commands.len() <= MAX_FINAL_COMMAND_COUNT {
-                let batches = list_batches(&page.commands, &source.list_growing_logs());
+                let Some(batches) = list_batches(&page.commands, &source.list_growing_logs())
+                else {
+                    return Ok(Step::Restart);
+                };
                 if batches.iter().map(get_cost).sum::<usize>() <= MAX_FINAL_COST {
                     return Ok(match finder.has_written_key(batches)? {
                         true => Step::Restart,

@@ -74,6 +74,10 @@ impl StateMachine for ShardMachine {
         self.shard.is_checkpoint_due()
     }
 
+    fn get_transient_bytes(&self) -> u64 {
+        self.shard.get_staged_bytes()
+    }
+
     fn handle_leadership_loss(&mut self) {
         self.watchers.remove_all();
         self.followers.remove_all();

@@ -409,3 +409,39 @@ fn promotion_that_a_power_loss_interrupts_reports_exactly_and_resumes() {
     }
     assert!(partial_count.get() > 0, "no promotion was interrupted halfway");
 }
+
+/// With small segments, checkpoints discard the staged batches; with large ones they do not.
+#[test]
+fn large_rival_promotions_beside_appends_arrive_whole_and_only_one_wins() {
+    for segment_size_kb in [8, 4096] {
+        let mut settings = forklog_simulator::ClusterSettings::default();
+        settings.node_config.segment_size_kb = Some(segment_size_kb);
+        run_scenario_with(&settings, async |scenario| {
+            scenario.enable_promotion(TOPIC).await?;
+            let forks = [("first", 1000..3000), ("second", 3000..5000)];
+            for (name, record_ids) in forks.clone() {
+                scenario.create_fork(name, TOPIC).await?;
+                scenario
+                    .append_keyed(name, &Vec::from_iter(record_ids.map(|id| ("a", id))))
+                    .await?;
+            }
+            let (first, second, ()) = futures::try_join!(
+                scenario.promote_fork("first", ConflictCheck::Keys),
+                scenario.promote_fork("second", ConflictCheck::Keys),
+                scenario.append_records(TOPIC, 0..1000)
+            )?;
+            let (report, record_ids) = match (first.status, second.status) {
+                (PromotionStatus::Promoted, PromotionStatus::Refused) => {
+                    (first, forks[0].1.clone())
+                }
+                (PromotionStatus::Refused, PromotionStatus::Promoted) => {
+                    (second, forks[1].1.clone())
+                }
+                statuses => panic!("unexpected {statuses:?}"),
+            };
+            let offset = report.partitions[0].promoted_ranges[0].start_offset;
+            scenario.restart_cluster().await?;
+            scenario.check_records(TOPIC, (0..offset).chain(record_ids).chain(offset..1000)).await
+        });
+    }
+}

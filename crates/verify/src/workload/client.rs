@@ -111,8 +111,13 @@ impl Client {
             let address = self.shared.registry.lock().nodes.get(&node_id)?.clone();
             let connection =
                 NodeConnection::connect(&self.shared, &self.id, node_id, &address, self.timeout)
-                    .await?;
-            self.connections.insert(node_id, connection);
+                    .await;
+            if connection.is_none() && self.shared.is_stopping() {
+                // The faults have ended, so it has left the cluster, or Metadata will list it again.
+                self.shared.registry.lock().nodes.remove(&node_id);
+                self.discover_nodes().await;
+            }
+            self.connections.insert(node_id, connection?);
         }
         self.connections.get(&node_id).cloned()
     }

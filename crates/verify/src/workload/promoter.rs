@@ -165,7 +165,11 @@ impl Promoter {
     /// Writes to the fork, and promotes it while a key of that write goes to the parent or a rival.
     async fn race_promotion(&mut self, index: usize, partition: i32) {
         let Self { client, rival, writer, forks } = self;
-        forks[index].producer.append_batches(client, partition, usize::MAX).await;
+        // About 100 kB, which the server promotes in several entries.
+        let round_count = if client.random.random_ratio(1, 25) { 50 } else { 1 };
+        for _ in (0..round_count).take_while(|_| !writer.shared.is_stopping()) {
+            forks[index].producer.append_batches(client, partition, usize::MAX).await;
+        }
         let (fork, parent) = (forks[index].producer.topic.clone(), forks[index].parent.clone());
         let key = forks[index].producer.get_last_key(partition).filter(|_| client.random.random());
         // It can be the fork itself, which makes the two requests duplicates.

@@ -184,6 +184,7 @@ impl Simulation {
                 .random
                 .random_ratio(1, 4)
                 .then(|| self.logs[&source.log_id].get_end()),
+            staged: None,
         };
         let (batches, shard_index) =
             (pending.chunks(3).map(build_batch).collect(), fork.get_shard_index(partition));
@@ -203,8 +204,27 @@ impl Simulation {
         };
         let PendingPromotion { command, batches, shard_index, indexes } = &promotion;
         let (log_id, parent) = (command.fork_log_id, command.parent.log_id);
-        let entry = encode_with_batches(&ShardCommand::Promote(Box::new(command.clone())), batches);
-        assert_eq!(&list_appended_batches(&entry, |id| id == parent), batches);
+        let (attempt_id, staged_count) =
+            (self.random.random(), self.random.random_range(0..batches.len()));
+        let mut is_discarded = false;
+        for batch in batches[..staged_count].chunks(1) {
+            let entry = encode_with_batches(&ShardCommand::StageBatch { attempt_id }, batch);
+            self.cluster.apply_to_shard(*shard_index, &entry);
+            match self.random.random_range(0..12) {
+                0 => self.cluster.shards[*shard_index][1].restart(),
+                1 => {
+                    self.cluster.take_checkpoint(*shard_index);
+                    is_discarded = true;
+                }
+                _ => {}
+            }
+        }
+        let staged = Some((attempt_id, staged_count)).filter(|_| staged_count > 0);
+        let staged_command = Box::new(PromotionCommand { staged, ..command.clone() });
+        let entry =
+            encode_with_batches(&ShardCommand::Promote(staged_command), &batches[staged_count..]);
+        let listed_batches = list_appended_batches(&entry, |id| id == parent);
+        assert_eq!(listed_batches.as_ref(), staged.is_none().then_some(batches));
         let ShardOutput::Appended(results) = self.cluster.apply_to_shard(*shard_index, &entry)
         else {
             panic!("a promotion returns the result of an append");
@@ -215,12 +235,13 @@ impl Simulation {
         match results[0] {
             Ok(appended) => {
                 assert_eq!((appended.base_offset, *promoted_count), (end_offset, indexes.start));
-                assert!(is_offset_expected);
+                assert!(is_offset_expected && !is_discarded);
                 *promoted_count = indexes.end;
                 let records = self.lineage.own_records[&log_id][indexes.clone()].iter();
                 let records = Vec::from_iter(records.map(|own| own.record.clone()));
                 self.add_own_records(parent, &records, Some(log_id));
             }
+            Err(AppendError::StagedBatchesDiscarded) => assert!(is_discarded),
             Err(AppendError::AlreadyPromoted) => assert!(*promoted_count > indexes.start),
             Err(AppendError::UnexpectedOffset { .. }) => assert!(!is_offset_expected),
             Err(AppendError::StaleCatalog) => {

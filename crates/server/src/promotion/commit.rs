@@ -1,0 +1,101 @@
+//! Commits one partition's promotion. Its batches go ahead in small entries, each through fork
+//! admission, and the entry that appends them all has only the last.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use forklog_core::ShardId;
+use forklog_core::shard::{
+    AppendError, AppendResult, PromotionCommand, ShardCommand, encode_with_batches,
+};
+use tokio::time::{Instant, timeout_at};
+
+use super::scan::ParentScan;
+use crate::error::{RequestError, Result};
+use crate::kafka::{PendingOutput, check_replica_capacity, propose_entry, wait_for_results};
+use crate::node::{Node, TrafficClass};
+
+/// A shard that checkpoints faster than the batches are staged then gets them in one entry.
+const MAX_STAGING_ATTEMPT_COUNT: usize = 2;
+
+pub(super) struct Committer<'a> {
+    pub node: &'a Arc<Node>,
+    pub shard_id: ShardId,
+    pub principal_key: u64,
+    pub deadline: Instant,
+}
+
+impl Committer<'_> {
+    /// Returns `None` if nothing was appended, because of the deadline or a conflict in `scan`.
+    pub async fn commit_promotion(
+        &self,
+        mut command: PromotionCommand,
+        batches: &[Bytes],
+        mut scan: Option<&mut ParentScan<'_>>,
+    ) -> Result<Option<AppendResult>> {
+        let (earlier_batches, last_batch) = batches.split_at(batches.len() - 1);
+        if !earlier_batches.is_empty() {
+            // A shard keeps the batches of one attempt.
+            let turn = timeout_at(self.deadline, self.node.promotions.staging_turn.lock()).await;
+            let Ok(_turn) = turn else { return Ok(None) };
+            for _ in 0..MAX_STAGING_ATTEMPT_COUNT {
+                let Some(attempt_id) = self.stage_batches(earlier_batches).await? else {
+                    return Ok(None);
+                };
+                command.staged = Some((attempt_id, earlier_batches.len()));
+                match self.commit_entry(&command, last_batch, scan.as_deref_mut()).await? {
+                    Some(Err(AppendError::StagedBatchesDiscarded)) => {}
+                    result => return Ok(result),
+                }
+            }
+            command.staged = None;
+        }
+        self.commit_entry(&command, batches, scan).await
+    }
+
+    /// Returns a permit to hold until the entry is applied, or `None` at the deadline.
+    async fn admit_entry(&self, entry: &Bytes) -> Result<Option<impl Send + use<>>> {
+        self.node.check_cluster_time()?;
+        check_replica_capacity(self.node, TrafficClass::Fork, self.shard_id)?;
+        let admission = self.node.admission.admit_append(self.principal_key, 1, entry.len());
+        Ok(timeout_at(self.deadline, admission)
+            .await
+            .ok()
+            .filter(|_| Instant::now() < self.deadline))
+    }
+
+    async fn propose_unchecked(&self, entry: Bytes) -> Result<PendingOutput> {
+        let (class, shard_id) = (TrafficClass::Fork, self.shard_id);
+        let propose = move |replicas: &mut _| propose_entry(replicas, class, shard_id, entry);
+        self.node.shards.call(class.get_priority(), propose).await
+    }
+
+    /// Returns the attempt's ID, or `None` at the deadline.
+    async fn stage_batches(&self, batches: &[Bytes]) -> Result<Option<u64>> {
+        let attempt_id = self.node.environment.generate_random_u64();
+        for batch in batches.chunks(1) {
+            let entry = encode_with_batches(&ShardCommand::StageBatch { attempt_id }, batch);
+            let Some(_permit) = self.admit_entry(&entry).await? else { return Ok(None) };
+            // Whatever became of this entry, the parent is unchanged.
+            let output = wait_for_results(self.propose_unchecked(entry).await?).await;
+            output.map_err(|error| RequestError::not_leader(error.message))?;
+        }
+        Ok(Some(attempt_id))
+    }
+
+    async fn commit_entry(
+        &self,
+        command: &PromotionCommand,
+        batches: &[Bytes],
+        scan: Option<&mut ParentScan<'_>>,
+    ) -> Result<Option<AppendResult>> {
+        let entry = encode_with_batches(&ShardCommand::Promote(Box::new(command.clone())), batches);
+        let Some(_permit) = self.admit_entry(&entry).await? else { return Ok(None) };
+        let output = match scan {
+            Some(scan) => scan.propose_checked(&entry).await?,
+            None => Some(self.propose_unchecked(entry).await?),
+        };
+        let Some(output) = output else { return Ok(None) };
+        Ok(Some(wait_for_results(output).await?[0]))
+    }
+}
