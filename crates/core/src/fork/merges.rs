@@ -58,7 +58,7 @@ impl Prefix {
 pub(super) struct MergeColumns {
     pub is_continuous: bool,
     row_count: u32,
-    merge_count: u32,
+    pub merge_count: u32,
     /// Where each row's merges end in the next two columns, minus an estimate.
     row_ends: Column,
     owner_ids: Column,

@@ -240,12 +240,12 @@ impl PrefixTable {
 
     /// Visits what [`Prefix::list_pinned_extents`] returns for each row, several times faster.
     pub(crate) fn visit_extents(&self, root_id: TopicId, mut visit: impl FnMut(u32, Extent)) {
-        if self.merges.is_some() {
+        if self.merges.as_ref().is_some_and(|merges| merges.merge_count > 0) {
             return self.visit_rows(|partition, prefix| {
                 prefix.list_pinned_extents(root_id).into_iter().for_each(|e| visit(partition, e))
             });
         }
-        let mut first_tail = 0;
+        let (mut first_tail, is_continuous) = (0, self.is_continuous());
         for row in 0..self.row_count as usize {
             let (partition, end) = (self.get_partition(row), self.ends.get(row));
             let (mut offset, mut owner_id) = (self.starts.get(row), root_id);
@@ -257,6 +257,7 @@ impl PrefixTable {
                 }
                 (offset, owner_id) = (offset.max(tail_offset), tail_owner_id);
             }
+            let end = if is_continuous { i64::MAX } else { end };
             if offset < end {
                 visit(partition, Extent { owner_id, offsets: offset..end });
             }

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use forklog_core::catalog::{CatalogCommand, CatalogError, NewFork, PinTable};
 use forklog_core::fork::Prefix;
-use forklog_core::shard::{AppendError, ShardCommand};
+use forklog_core::shard::{AppendError, Appended, ShardCommand};
 use forklog_core::{LogId, TopicId};
 use forklog_kafka::records::{BatchBuilder, Compression, ProducerStamp};
 use rand::rngs::StdRng;
@@ -140,7 +140,8 @@ impl Simulation {
                 let key = (target.get_shard_index(partition), target.id);
                 assert!(!self.collected_owners.contains(&key), "{log_id:?} came back");
                 assert_eq!(appended.base_offset, base_offset);
-                assert_eq!(self.cluster.append(&target, partition, batch), Ok(Ok(appended)));
+                let repeated = Appended { is_first: false, ..appended };
+                assert_eq!(self.cluster.append(&target, partition, batch), Ok(Ok(repeated)));
                 *sequence += records.len() as i32;
                 self.add_own_records(log_id, &records, None);
             }
