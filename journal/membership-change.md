@@ -90,12 +90,21 @@ replica has not applied its last entry. It now applies its entire log first.
 
 ## What the simulator found
 
-Nothing in the Raft layer. All failures were about finding the cluster map:
+No violation of safety in 3,000 seeds with membership faults. The failures were of liveness:
 
 | Symptom | Cause |
 | --- | --- |
 | A node never got a newer map, and new shards never formed. | It always asked the peer with the highest ID, which had joined later and had no known address. |
 | Two removed nodes never stopped. | Each heard the other, so neither counted as isolated and asked for the map. |
+| A wiped initial node never recovered its controller replica (1 of 2,000 seeds). | A second detection of the old disk restarted the recovery from `initial_nodes`, which had been removed, and forgot the map's configuration. |
+| The workload did not finish in time (7 of 2,000 seeds). | A defect of its clients: they kept dialing nodes that had left, and never bootstrapped again. |
+
+With stock clients, one run of the resize test saw librdkafka report delivery without an offset. Its source does that
+for a failed batch whose successor succeeds, which a retry during a handover can cause. That cause was not confirmed
+by a trace. The test accepts such a report, and checks the record in the log.
+
+On two cores, the first version of that test stalled: its load left no idle time, so the fork threads starved. A node
+also took over 2 s to close its sockets after SIGTERM, probably because those threads had to run to exit.
 
 ## Can the scenarios fail?
 

@@ -1,6 +1,6 @@
 //! The configurations in one replica's log, and its group's target.
 
-use forklog_core::membership::{Configuration, Target};
+use forklog_core::membership::{Assignment, Configuration};
 use raft::eraftpb::Entry;
 
 use super::log::{LogPosition, ReplicaLog, decode_configuration};
@@ -22,12 +22,13 @@ pub(super) struct Membership {
     pub committed: Configuration,
     /// The later ones in the log.
     pending: Vec<LoggedConfiguration>,
-    pub target: Option<Target>,
+    /// The latest from the cluster map.
+    pub assignment: Option<Assignment>,
 }
 
 impl Membership {
     pub fn new(committed: Configuration) -> Self {
-        Self { committed, pending: Vec::new(), target: None }
+        Self { committed, pending: Vec::new(), assignment: None }
     }
 
     /// Continues from a checkpoint's configuration and the `log` that follows it.
@@ -81,7 +82,7 @@ impl Membership {
     }
 
     fn get_preferences(&self) -> &[NodeId] {
-        let target = self.target.as_ref();
+        let target = self.assignment.as_ref().map(|assignment| &assignment.target);
         let target = target.filter(|target| target.epoch >= self.get_latest().target_epoch);
         target.map_or(&[], |target| &target.voters)
     }

@@ -104,7 +104,7 @@ impl<M: StateMachine> Replica<M> {
     }
 
     pub(crate) fn update_assignment(&mut self, context: &mut Context, assignment: &Assignment) {
-        self.membership.target = Some(assignment.target.clone());
+        self.membership.assignment = Some(assignment.clone());
         if let Some(recovery) = &mut self.recovery {
             let nonce = context.environment.generate_random_u64();
             recovery.add_committed_configuration(&assignment.configuration, nonce);
@@ -121,7 +121,9 @@ impl<M: StateMachine> Replica<M> {
     /// A leader takes the next step to its target. It must have committed an entry of its term, so
     /// that no configuration of an earlier leader that it lacks can still commit.
     pub(super) fn advance_configuration(&mut self, context: &mut Context) {
-        let (Some(leadership), Some(target)) = (&self.leadership, &self.membership.target) else {
+        let (Some(leadership), Some(Assignment { target, .. })) =
+            (&self.leadership, &self.membership.assignment)
+        else {
             return;
         };
         let (raft, node_id) = (&self.raft.raft, self.options.node_id);
@@ -191,9 +193,9 @@ impl<M: StateMachine> Replica<M> {
         tracing::warn!(group_id = self.group_id, ?latest, "forced to be the only voter");
         self.raft.raft.become_follower(term.max(self.raft.raft.term), raft::INVALID_ID);
         self.update_leadership(context);
-        let target = self.membership.target.take();
+        let assignment = self.membership.assignment.take();
         self.membership = Membership::new(configuration);
-        self.membership.target = target;
+        self.membership.assignment = assignment;
         self.install_configuration(context);
         (self.recovery, self.known_commit_index) = (None, 0);
         self.election_deadline = context.now;

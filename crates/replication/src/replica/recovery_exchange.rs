@@ -18,6 +18,10 @@ impl<M: StateMachine> Replica<M> {
             self.membership.list_all(),
             self.options.election_timeout * ANSWER_TIMEOUTS,
         ));
+        // All members that this disk names can have left, so that only the map names others.
+        if let Some(assignment) = self.membership.assignment.take() {
+            self.update_assignment(context, &assignment);
+        }
         self.step_down(context);
         for write in &mut self.pending_writes {
             write.messages.clear();

@@ -184,3 +184,28 @@ fn wiped_voter_of_five_recovers_while_another_is_down() {
         scenario.create_fork("child", FORK).await
     });
 }
+
+/// A wiped initial node starts from `initial_nodes`. A peer that remembers a higher incarnation then
+/// restarts its recovery, which must not go back to asking those nodes.
+#[test]
+fn wiped_initial_voter_recovers_after_the_other_initial_voters_were_removed() {
+    run_scenario_with(&create_settings(3, 2, 1), async |scenario| {
+        let (cluster, wiped) = (&scenario.cluster, scenario.cluster.get_node(1));
+        scenario.create_fork(FORK, TOPIC).await?;
+        scenario.join_spare_nodes().await?;
+        for node_id in [2, 3] {
+            scenario.execute_until_accepted(wiped, AdminRequest::RemoveNode { node_id }).await?;
+        }
+        // An incarnation is at least the wall time.
+        for clock_offset_ms in [3_600_000, 0] {
+            cluster.wait_until_healthy().await?;
+            sleep(Duration::from_secs(3)).await;
+            wiped.host.erase_disk();
+            wiped.host.set_clock_offset_ms(clock_offset_ms);
+            wiped.start_server()?;
+        }
+        cluster.wait_until_healthy().await?;
+        cluster.get_node(4).destroy();
+        scenario.create_fork("child", FORK).await
+    });
+}
