@@ -83,13 +83,11 @@ flushes were the first suspect, and were innocent:
 | Huge pages, paced; unpaced | 14 and 17; 18 and 11 |
 
 The likely cause is that a direct write from 4 KiB pages is split into many device segments; that was not traced.
-Huge pages are now disabled only below `memory_limit_mb=1024`. Advising them for the I/O buffers alone would give
-both gains, and was not tried.
+Huge pages were then disabled only below `memory_limit_mb=1024`. Now only [the blob buffer](write-once.md) has them.
 
 ## Not done
 
-- Large batches are still written twice. Three nodes on one disk therefore cannot hold 300 MB/s.
 - The fork read controller has not been tuned on a quiet machine, nor with 60 nodes on one device. Beside another
   process's heavy I/O it fell to its minimum depth, and a 20 MB replay took up to 38 s. Its baseline now follows
   the sync latency from a depth of 1/8 down, and not only at the minimum; the effect is not measured.
-- Forks are served by leaders only, and there is no io_uring.
+- Forks are served by leaders only.
