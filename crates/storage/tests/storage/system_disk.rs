@@ -1,6 +1,7 @@
 //! Direct I/O and hole punching on a real file system.
 
 use forklog_env::system::create_client_environment;
+use forklog_env::{OpenMode, Pool, allocate_aligned};
 use forklog_storage::{CheckpointFile, Wal, WalOptions};
 
 use crate::segment::*;
@@ -17,7 +18,7 @@ async fn reads_back_each_kind_of_file() {
         directory: directory.path().join("wal"),
         file_size: 1 << 20,
         retained_file_count: 5,
-        pool: forklog_env::Pool::Background,
+        pool: Pool::Background,
         sync_monitor: None,
     };
     let (mut wal, _) = Wal::open(&environment, options.clone(), |_, _| ()).await.unwrap();
@@ -43,5 +44,27 @@ async fn reads_back_each_kind_of_file() {
     transfer_segment(&source, &destination, &[1, 3, 5]).await.unwrap();
     for ordinal in [1, 3, 5] {
         check_chunk(&destination, FORK, &chunks, ordinal).await.unwrap();
+    }
+}
+
+/// A dedicated thread blocks in the write, and another pool uses io_uring if the kernel allows it.
+#[tokio::test]
+async fn writes_durably_and_reports_an_error_on_each_kind_of_thread() {
+    let directory = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+    let (environment, path) = (create_client_environment(), directory.path().join("file"));
+    for (seed, pool) in [(1, Pool::Background), (2, Pool::Dedicated)] {
+        let mode = OpenMode { create: true, direct: true };
+        let file = environment.disk.open(&path, mode).await.unwrap();
+        let mut page = allocate_aligned(4096);
+        page.extend_from_slice(&generate_bytes(seed, 4096));
+        let page = page.freeze();
+        let check_writes = async move {
+            file.write_durably(1 << 63, page.clone()).await.unwrap_err();
+            for position in [0, 8192] {
+                file.write_durably(position, page.clone()).await.unwrap();
+                assert!(file.read_at(position, 4096).await.unwrap() == page);
+            }
+        };
+        environment.spawn_with_handle(pool, check_writes).await;
     }
 }
