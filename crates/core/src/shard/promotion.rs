@@ -42,7 +42,7 @@ pub struct PromotionCommand {
     pub fork_log_id: LogId,
     /// They start where the last promotion ended, or else at the fork point.
     pub own_offsets: Range<i64>,
-    /// Its batch size is not used.
+    /// Its batch size is that of all the batches.
     pub parent: AppendItem,
     /// Refuses the promotion unless the parent ends here.
     pub expected_offset: Option<i64>,

@@ -14,6 +14,7 @@ use super::scan::ParentScan;
 use crate::error::{RequestError, Result};
 use crate::kafka::{PendingOutput, check_replica_capacity, propose_entry, wait_for_results};
 use crate::node::{Node, TrafficClass};
+use crate::security::TailAppend;
 
 /// A shard that checkpoints faster than the batches are staged then gets them in one entry.
 const MAX_STAGING_ATTEMPT_COUNT: usize = 2;
@@ -33,6 +34,7 @@ impl Committer<'_> {
         batches: &[Bytes],
         mut scan: Option<&mut ParentScan<'_>>,
     ) -> Result<Option<AppendResult>> {
+        command.parent.batch_size = batches.iter().map(|batch| batch.len() as u32).sum();
         let (earlier_batches, last_batch) = batches.split_at(batches.len() - 1);
         if !earlier_batches.is_empty() {
             // A shard keeps the batches of one attempt.
@@ -96,6 +98,8 @@ impl Committer<'_> {
             None => Some(self.propose_unchecked(entry).await?),
         };
         let Some(output) = output else { return Ok(None) };
-        Ok(Some(wait_for_results(output).await?[0]))
+        let results = wait_for_results(output).await?;
+        self.node.record_tail_appends(&[TailAppend::from_item(&command.parent)], &results);
+        Ok(Some(results[0]))
     }
 }

@@ -78,6 +78,7 @@ async fn resolve_parent(node: &Node, principal: &Principal, fork: &Target) -> Re
         }
     })?;
     principal.authorize(Access::Write, &parent)?;
+    node.security.owners_over_quota.check_append(&parent)?;
     if !accepts_promotions(&parent) {
         let parent_name = parent.get_name();
         return Err(create_refusal(format!(
