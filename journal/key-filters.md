@@ -15,7 +15,7 @@ lowest makes `until` exact for unordered timestamps, which the index's maximum a
 | --- | --- |
 | At flush: every block's filter is in the index | `d16411c`, removed by `9da2183` |
 | On first use: the first search reads the blocks, as fork work, and a cache keeps the filters | `9da2183` |
-| Both: at flush for uncompressed blocks with records of 128 bytes or more, else on first use | `HYBRID`, kept |
+| Both: at flush for uncompressed blocks with records of 128 bytes or more, else on first use | `6b69e39`, kept |
 
 The command and the machine are in [the HTTP API's page](../docs/http-api.md#measured-times). The first
 two alternated twice; the third ran once, later. Milliseconds, for a partition of 200 MB:

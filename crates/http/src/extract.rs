@@ -4,7 +4,8 @@ use axum::extract::{FromRequest, FromRequestParts, Request};
 use axum::http::request::Parts;
 use bytes::Bytes;
 use forklog_api::{AdminError, Blob, RecordFilter, Time};
-use serde::de::DeserializeOwned;
+use serde::de::{DeserializeOwned, Error};
+use serde::{Deserialize, Deserializer};
 
 use crate::admission::MAX_BODY_BYTES;
 use crate::error::{ApiResult, ErrorBody, create_invalid_argument};
@@ -24,6 +25,13 @@ fn parse_query<T: DeserializeOwned>(query: &str) -> Result<T, AdminError> {
     let pairs = serde_urlencoded::Deserializer::new(form_urlencoded::parse(query.as_bytes()));
     serde_path_to_error::deserialize(pairs)
         .map_err(|error| create_invalid_argument(format!("invalid query: {error}")))
+}
+
+/// A query's boolean in any case, since Python writes `True`.
+pub(crate) fn parse_boolean<'de, D: Deserializer<'de>>(
+    deserializer: D,
+) -> Result<Option<bool>, D::Error> {
+    String::deserialize(deserializer)?.to_lowercase().parse().map(Some).map_err(D::Error::custom)
 }
 
 pub(crate) struct Query<T>(pub T);
@@ -59,9 +67,7 @@ impl<S: Sync, T: DeserializeOwned> FromRequestParts<S> for FilteredQuery<T> {
                     false
                 }
                 _ => {
-                    // Python writes its booleans in title case.
-                    let is_boolean = matches!(&value[..], b"True" | b"False");
-                    other_pairs.push(if is_boolean { pair.to_lowercase() } else { pair.into() });
+                    other_pairs.push(pair);
                     false
                 }
             };

@@ -42,6 +42,7 @@ pub(super) struct UsageParameters {
 #[into_params(parameter_in = Query)]
 pub(super) struct DiffParameters {
     /// Lists only the partitions in which the fork has own records. The totals cover all.
+    #[serde(default, deserialize_with = "crate::extract::parse_boolean")]
     own_only: Option<bool>,
     /// The `next_partition` of the previous page.
     #[param(maximum = 4294967295_u32)]

@@ -79,6 +79,7 @@ pub(super) struct ReadParameters {
     #[param(default = 0, maximum = 20000)]
     wait_ms: Option<u32>,
     /// Makes the read fork work, which never delays production.
+    #[serde(default, deserialize_with = "crate::extract::parse_boolean")]
     low_priority: Option<bool>,
 }
 
@@ -91,8 +92,10 @@ pub(super) struct StreamParameters {
     /// Ends the stream at this offset.
     end_offset: Option<i64>,
     /// Goes on with new records at the end of the partition.
+    #[serde(default, deserialize_with = "crate::extract::parse_boolean")]
     follow: Option<bool>,
     /// Makes the read fork work, which never delays production.
+    #[serde(default, deserialize_with = "crate::extract::parse_boolean")]
     low_priority: Option<bool>,
 }
 
