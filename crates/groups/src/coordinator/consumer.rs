@@ -238,9 +238,8 @@ async fn leave_group<B: GroupBackend>(
     member_id: &str,
     epoch: i32,
 ) -> KafkaResult<()> {
-    let write = shard.lock_table(|table, now| {
-        let (scope, member) =
-            table.find_consumer(key, member_id).ok_or(ResponseError::UnknownMemberId)?;
+    let removal = shard.lock_table(|table, now| {
+        let Some((scope, member)) = table.find_consumer(key, member_id) else { return Ok(None) };
         let is_static = member.record.profile.instance_id.is_some();
         Ok(table.update_group(key, scope, |group| {
             if is_static && epoch == STATIC_LEAVE_EPOCH {
@@ -251,5 +250,19 @@ async fn leave_group<B: GroupBackend>(
             group.consumer.wait_for_write(member_id)
         }))
     })?;
-    OptionFuture::from(write.map(wait_for_reply)).await.unwrap_or(Ok(()))
+    if let Some(write) = removal {
+        return wait_for_reply(write).await;
+    }
+    // The write of an earlier attempt may have failed. If the client stopped retrying now, a
+    // failover would restore the member, whose partitions would stall for a session timeout.
+    let (key, member_id) = (key.clone(), member_id.to_owned());
+    let is_stored = shard.read_store(move |store| {
+        store
+            .get_group(&key)
+            .is_some_and(|group| group.consumers.keys().any(|(_, id)| *id == member_id))
+    });
+    match is_stored.await? {
+        true => Err(ResponseError::CoordinatorLoadInProgress),
+        false => Err(ResponseError::UnknownMemberId),
+    }
 }

@@ -139,7 +139,9 @@ async fn failed_write_is_repeated_with_the_later_changes() {
     backend.state.lock().is_quorum_lost = true;
     assert_eq!(second.leave_group(-1).await, Err(CoordinatorNotAvailable));
     backend.state.lock().is_quorum_lost = false;
+    assert_eq!(second.leave_group(-1).await, Err(CoordinatorLoadInProgress));
     assert_eq!(first.send_heartbeat().await, Ok(4));
+    assert_eq!(second.leave_group(-1).await, Err(UnknownMemberId));
     backend.set_term(Some(2));
     assert_eq!(second.send_heartbeat().await, Err(UnknownMemberId));
 }
