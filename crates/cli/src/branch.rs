@@ -142,7 +142,9 @@ pub async fn run_branch(
         }
         BranchCommand::Drop { name } => {
             let branch = execute_admin!(client, DropBranch { name })?;
-            output.print_result(&branch, || format!("Dropped branch {}.", branch.name))
+            output.print_result(&serde_json::json!({"dropped": [branch.name]}), || {
+                format!("Dropped branch {}.", branch.name)
+            })
         }
     }
 }
@@ -169,7 +171,7 @@ fn format_branches(branches: &[BranchSummary]) -> String {
             format_list(&branch.topics),
         ]
     });
-    format_table(["NAME", "OWNER", "PARENT", "EXPIRY", "TOPICS"], rows)
+    format_table(["BRANCH", "OWNER", "PARENT", "EXPIRY", "TOPICS"], rows)
 }
 
 fn format_description(branch: &BranchSummary) -> String {

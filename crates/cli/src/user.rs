@@ -181,7 +181,7 @@ pub async fn run_user(
         }
         UserCommand::Drop { name } => {
             let name = execute_admin!(client, DropUser { name })?;
-            output.print_result(&json!({"dropped": name}), || format!("Dropped user {name}."))
+            output.print_result(&json!({"dropped": [name]}), || format!("Dropped user {name}."))
         }
     }
 }
@@ -206,7 +206,7 @@ fn format_users(users: &[UserSettings]) -> String {
         let [read, write, manage, groups] = format_grants(&user.grants);
         [user.name.clone(), user.role.to_string(), read, write, manage, groups]
     });
-    format_table(["NAME", "ROLE", "READ", "WRITE", "MANAGE", "GROUPS"], rows)
+    format_table(["USER", "ROLE", "READ", "WRITE", "MANAGE", "GROUPS"], rows)
 }
 
 fn format_description(user: &UserDescription) -> String {
