@@ -2,17 +2,17 @@
 
 import contextlib
 from collections.abc import Mapping
-from types import TracebackType
 from typing import Any
 
 from forklog._http import HttpApi, build_path
+from forklog._resource import Resource
 from forklog._settings import Settings
 from forklog._values import Duration, encode_duration_ms
-from forklog.errors import ForklogError, NotFoundError
+from forklog.errors import NotFoundError
 from forklog.topic import Topic
 
 
-class Branch:
+class Branch(Resource):
     """Leaving a `with` block drops the branch.
 
     Attributes:
@@ -21,7 +21,7 @@ class Branch:
     """
 
     def __init__(self, settings: Settings, api: HttpApi, created: Mapping[str, Any]) -> None:
-        self.name: str = created["name"]
+        self.name = created["name"]
         self.token: str = created["token"]
         self.kafka_config: dict[str, str] = created["kafka_config"]
         self._owner_api = api
@@ -31,26 +31,6 @@ class Branch:
         self._settings = Settings(config, settings.timeout_s)
         self._api = api.copy_with_settings(self._settings)
         self._topics: dict[str, Topic] = {}
-
-    def __repr__(self) -> str:
-        return f"Branch({self.name!r})"
-
-    def __enter__(self) -> "Branch":
-        return self
-
-    def __exit__(
-        self,
-        error_type: type[BaseException] | None,
-        error: BaseException | None,
-        traceback: TracebackType | None,
-    ) -> None:
-        # A failure here must not hide the exception that is leaving the block.
-        with contextlib.suppress(ForklogError) if error else contextlib.nullcontext():
-            try:
-                for topic in () if error else self._topics.values():
-                    topic.flush()
-            finally:
-                self.drop()
 
     def get_topic(self, name: str) -> Topic:
         """Returns the branch's fork of the topic `name`."""
@@ -68,3 +48,10 @@ class Branch:
         self._api.close()
         with contextlib.suppress(NotFoundError):
             self._owner_api.send_request("DELETE", build_path("branches", self.name))
+
+    def _exit_block(self, has_failed: bool) -> None:
+        try:
+            for topic in () if has_failed else self._topics.values():
+                topic.flush()
+        finally:
+            self.drop()

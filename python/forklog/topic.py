@@ -1,14 +1,13 @@
 """The operations that topics and forks share."""
 
-import contextlib
 import threading
 from collections.abc import Generator, Iterable, Iterator, Mapping
-from types import TracebackType
-from typing import Literal, TypeVar
+from typing import Literal
 
 from forklog._appender import Appender
 from forklog._http import HttpApi, build_path
 from forklog._replay import replay_ranges
+from forklog._resource import Resource
 from forklog._settings import Settings
 from forklog._values import (
     Partitions,
@@ -18,10 +17,9 @@ from forklog._values import (
     encode_partitions,
     encode_time,
 )
-from forklog.errors import ForklogError, InvalidArgumentError
+from forklog.errors import InvalidArgumentError
 from forklog.models import Record
 
-Self = TypeVar("Self", bound="Topic")
 Headers = Mapping[str, bytes | str | None] | Iterable[tuple[str, bytes | str | None]]
 
 
@@ -29,7 +27,7 @@ def _list_headers(headers: Headers) -> list[tuple[str, bytes | str | None]]:
     return list(headers.items() if isinstance(headers, Mapping) else headers)
 
 
-class Topic:
+class Topic(Resource):
     """A topic or fork. Every read first waits for this object's appends, and so includes them.
 
     Leaving a `with` block waits for the appends too.
@@ -41,22 +39,6 @@ class Topic:
         self._api = api
         self._appender: Appender | None = None
         self._appender_lock = threading.Lock()
-
-    def __repr__(self) -> str:
-        return f"{type(self).__name__}({self.name!r})"
-
-    def __enter__(self: Self) -> Self:
-        return self
-
-    def __exit__(
-        self,
-        error_type: type[BaseException] | None,
-        error: BaseException | None,
-        traceback: TracebackType | None,
-    ) -> None:
-        # A failure here must not hide the exception that is leaving the block.
-        with contextlib.suppress(ForklogError) if error else contextlib.nullcontext():
-            self._exit_block(has_failed=error is not None)
 
     def get_offsets(self) -> dict[int, range]:
         """Returns the readable offsets of each partition."""

@@ -1,0 +1,33 @@
+"""The `with` protocol of topics, forks and branches."""
+
+import contextlib
+from abc import ABC, abstractmethod
+from types import TracebackType
+from typing import TypeVar
+
+from forklog.errors import ForklogError
+
+Self = TypeVar("Self", bound="Resource")
+
+
+class Resource(ABC):
+    name: str
+
+    def __repr__(self) -> str:
+        return f"{type(self).__name__}({self.name!r})"
+
+    def __enter__(self: Self) -> Self:
+        return self
+
+    def __exit__(
+        self,
+        error_type: type[BaseException] | None,
+        error: BaseException | None,
+        traceback: TracebackType | None,
+    ) -> None:
+        # A failure here must not hide the exception that is leaving the block.
+        with contextlib.suppress(ForklogError) if error else contextlib.nullcontext():
+            self._exit_block(has_failed=error is not None)
+
+    @abstractmethod
+    def _exit_block(self, has_failed: bool) -> None: ...
