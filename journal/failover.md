@@ -9,7 +9,7 @@ election took 1 s in each case. The first graceful shutdown had never been measu
 `tests/measure_failover.py` gave the figures: the longest delay in ms, as the median over three nodes. The three
 columns ran at the same time on one disk, so single outliers are noise.
 
-| Acknowledgement / delivery | `24f58d0`, defaults | `82854d6`, defaults | `82854d6`, fast settings |
+| Acknowledgement / delivery | `24f58d0`, defaults | `5e6b7ed`, defaults | `5e6b7ed`, fast settings |
 | --- | --- | --- | --- |
 | SIGTERM | 230 / 232 | 124 / 123 | 22 / 21 |
 | Leadership returns | 212 / 212 | 120 / 141 | 44 / 47 |

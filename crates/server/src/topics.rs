@@ -167,6 +167,9 @@ pub(crate) async fn create_topic(
         )
         .await;
     }
+    if node.map.load().topology.shards.is_empty() {
+        return Err(RequestError::not_leader("the cluster has not formed yet; retry"));
+    }
     let highest_term = node.gossip.get_view().get_highest_term();
     let action = AuditedAction::new("topic.create", name)
         .with_detail(format!("partitions={partition_count}"));
