@@ -1,9 +1,8 @@
 //! Attributes disk usage to forks.
 
-use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
-use std::sync::Arc;
 
+use forklog_env::{HashMap, HashSet};
 use serde::{Deserialize, Serialize};
 
 use crate::fork::{Extent, ForkDescriptor};
@@ -56,45 +55,58 @@ impl HeldLog {
     }
 }
 
-/// Returns the usage of each of `forks`, in bytes of one replica.
-pub fn measure_forks(forks: &[Arc<ForkDescriptor>], shards: Vec<ShardHoldings>) -> Vec<ForkBytes> {
-    let (mut logs, mut tail_bytes) = (BTreeMap::new(), BTreeMap::<TopicId, u64>::new());
-    for shard in shards {
-        logs.extend(
+/// Adding 30,000 forks takes seconds, so the caller adds them one at a time.
+#[derive(Default)]
+pub struct UsageTable {
+    logs: HashMap<LogId, HeldLog>,
+    tail_bytes: HashMap<TopicId, u64>,
+    inherited_ids: HashSet<TopicId>,
+    usages: Vec<(TopicId, ForkBytes)>,
+}
+
+impl UsageTable {
+    /// Add all shards before the first fork.
+    pub fn add_shard(&mut self, shard: ShardHoldings) {
+        self.logs.extend(
             shard.held_chunks.into_iter().map(|(log_id, chunks)| (log_id, HeldLog::new(chunks))),
         );
-        shard
-            .tail_bytes
-            .into_iter()
-            .for_each(|(fork_id, bytes)| *tail_bytes.entry(fork_id).or_default() += bytes);
+        for (fork_id, bytes) in shard.tail_bytes {
+            *self.tail_bytes.entry(fork_id).or_default() += bytes;
+        }
     }
-    let mut usages = vec![ForkBytes::default(); forks.len()];
-    let mut inherited_ids = BTreeSet::new();
-    for (fork_index, fork) in forks.iter().enumerate() {
-        let root_id = fork.placement.root_id;
+
+    pub fn add_fork(&mut self, fork: &ForkDescriptor) {
+        let (root_id, mut usage) = (fork.placement.root_id, ForkBytes::default());
         fork.prefixes.visit_extents(root_id, |partition, Extent { owner_id, offsets }| {
             if owner_id != root_id {
-                inherited_ids.insert(owner_id);
+                self.inherited_ids.insert(owner_id);
             }
-            if let Some(log) = logs.get_mut(&LogId { owner_id, partition }) {
-                usages[fork_index].pinned_bytes += log.add_pin(fork_index, offsets);
+            if let Some(log) = self.logs.get_mut(&LogId { owner_id, partition }) {
+                usage.pinned_bytes += log.add_pin(self.usages.len(), offsets);
             }
         });
+        self.usages.push((fork.id, usage));
     }
-    for log in logs.values() {
-        let (mut pin_count, mut index_sum) = (0, 0);
-        for (chunk, (count_delta, index_delta)) in log.chunks.iter().zip(&log.pin_deltas) {
-            (pin_count, index_sum) = (pin_count + count_delta, index_sum + index_delta);
-            if pin_count == 1 {
-                usages[index_sum as usize].exclusive_bytes += u64::from(chunk.byte_count);
+
+    /// Returns the usage of each fork in the order of their addition, in bytes of one replica.
+    pub fn into_usages(mut self) -> Vec<ForkBytes> {
+        for log in self.logs.values() {
+            let (mut pin_count, mut index_sum) = (0, 0);
+            for (chunk, (count_delta, index_delta)) in log.chunks.iter().zip(&log.pin_deltas) {
+                (pin_count, index_sum) = (pin_count + count_delta, index_sum + index_delta);
+                if pin_count == 1 {
+                    self.usages[index_sum as usize].1.exclusive_bytes +=
+                        u64::from(chunk.byte_count);
+                }
             }
         }
+        let add_tails = |(fork_id, mut usage): (TopicId, ForkBytes)| {
+            usage.tail_bytes = self.tail_bytes.get(&fork_id).copied().unwrap_or(0);
+            if !self.inherited_ids.contains(&fork_id) {
+                usage.exclusive_bytes += usage.tail_bytes;
+            }
+            usage
+        };
+        self.usages.into_iter().map(add_tails).collect()
     }
-    for (fork, usage) in forks.iter().zip(&mut usages) {
-        usage.tail_bytes = tail_bytes.get(&fork.id).copied().unwrap_or(0);
-        if !inherited_ids.contains(&fork.id) {
-            usage.exclusive_bytes += usage.tail_bytes;
-        }
-    }
-    usages
 }

@@ -1,7 +1,7 @@
 //! The attribution of disk usage to forks.
 
 use forklog_core::LogId;
-use forklog_core::catalog::{ForkBytes, ShardHoldings, measure_forks};
+use forklog_core::catalog::{ForkBytes, ShardHoldings, UsageTable};
 use forklog_core::shard::HeldChunk;
 
 use crate::cluster::Cluster;
@@ -24,7 +24,7 @@ fn exclusive_bytes_are_what_only_one_fork_keeps() {
     cluster.drop_name("dropped");
 
     let topic_chunks = (0..4).map(|index| create_chunk(10 * index, 1 << index)).collect();
-    let shards = vec![
+    let shards: Vec<_> = vec![
         ShardHoldings {
             held_chunks: vec![
                 (LogId { owner_id: topic_id, partition: 0 }, topic_chunks),
@@ -41,5 +41,8 @@ fn exclusive_bytes_are_what_only_one_fork_keeps() {
             tail_bytes,
         },
     );
-    assert_eq!(measure_forks(&cluster.catalog.take_snapshot().forks, shards), expected);
+    let mut table = UsageTable::default();
+    shards.into_iter().for_each(|shard| table.add_shard(shard));
+    cluster.catalog.take_snapshot().forks.iter().for_each(|fork| table.add_fork(fork));
+    assert_eq!(table.into_usages(), expected);
 }

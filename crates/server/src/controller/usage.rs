@@ -4,7 +4,7 @@
 use std::sync::Arc;
 
 use forklog_api::ForkUsage;
-use forklog_core::catalog::{Catalog, ForkBytes, ForkScope, ShardHoldings, measure_forks};
+use forklog_core::catalog::{Catalog, ForkBytes, ForkScope, ShardHoldings, UsageTable};
 use forklog_core::fork::ForkDescriptor;
 use forklog_core::{ShardId, TopicId};
 use forklog_env::Pool;
@@ -61,13 +61,29 @@ async fn measure_all(node: &Arc<Node>, cache: &UsageCache, forks: &Forks) -> Res
     }
     let (start_time, shard_count) = (Instant::now(), node.map.load().topology.active_shard_count);
     let holdings = fetch_holdings(node, (0..shard_count).collect(), None).await?;
-    let mut usages: Vec<_> =
-        forks.iter().map(|f| f.id).zip(measure_forks(forks, holdings)).collect();
+    let usages = measure_forks(forks, holdings).await;
+    let mut usages: Vec<_> = forks.iter().map(|f| f.id).zip(usages).collect();
     usages.sort_unstable_by_key(|(fork_id, _)| *fork_id);
     let measurement = Measurement::from(usages);
     *cached = (forks.len() >= MIN_REUSED_FORK_COUNT)
         .then(|| (measurement.clone(), Instant::now() + start_time.elapsed() * REUSE_FACTOR));
     Ok(measurement)
+}
+
+/// Yields often, since its thread also answers every node's resolution of fork names.
+async fn measure_forks(forks: &Forks, holdings: Vec<ShardHoldings>) -> Vec<ForkBytes> {
+    let mut table = UsageTable::default();
+    for shard in holdings {
+        table.add_shard(shard);
+        tokio::task::yield_now().await;
+    }
+    for fork in forks {
+        table.add_fork(fork);
+        if fork.prefixes.get_row_count() > 1 {
+            tokio::task::yield_now().await;
+        }
+    }
+    table.into_usages()
 }
 
 /// Only the exclusive bytes of a fork with pinned history depend on all other forks.
@@ -86,7 +102,7 @@ async fn measure_one(
     };
     let family: Forks =
         [fork].into_iter().chain(forks.iter().filter(may_inherit_tails)).cloned().collect();
-    let mut bytes = measure_forks(&family, holdings)[0];
+    let mut bytes = measure_forks(&family, holdings).await[0];
     if bytes.pinned_bytes > 0 {
         let overall = find_bytes(&measure_all(node, cache, forks).await?, fork.id);
         bytes.exclusive_bytes = bytes.exclusive_bytes.min(overall.exclusive_bytes);
