@@ -9,6 +9,7 @@ use futures::{StreamExt, stream};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep_until};
 
+use super::proposal::check_replica_capacity;
 use crate::error::Result;
 use crate::forks::Target;
 use crate::kafka::{Client, create_delay_error};
@@ -18,7 +19,6 @@ use crate::shards::LogReader;
 /// A lookup is up to three reads in a row. With many at once on a busy disk, none would finish in time.
 const MAX_CONCURRENT_LOOKUPS: usize = 4;
 
-#[derive(Default)]
 pub(super) struct ResolvedSources(HashMap<LogId, Result<LogSource>>);
 
 impl ResolvedSources {
@@ -30,20 +30,26 @@ impl ResolvedSources {
         topics: &[(TopicName, Result<Target>)],
         fork_deadline: Instant,
     ) -> Self {
-        let mut sources = Vec::new();
+        let (mut sources, mut results) = (Vec::new(), HashMap::default());
         for (topic, (_, target)) in request.topic_data.iter().zip(topics) {
             let Ok(target @ Target::Fork { .. }) = target else { continue };
             for partition in
                 topic.partition_data.iter().flat_map(|data| target.check_partition(data.index))
             {
                 let source = target.get_source(partition);
-                if !source.prefix.is_resolved() {
-                    sources.push((target.get_placement().get_shard_id(partition), source));
+                if source.prefix.is_resolved() {
+                    continue;
+                }
+                // The lookup of an append that is then refused would be repeated by each retry.
+                let shard_id = target.get_placement().get_shard_id(partition);
+                match check_replica_capacity(&client.node, TrafficClass::Fork, shard_id) {
+                    Ok(()) => sources.push((shard_id, source)),
+                    Err(error) => results.extend([(source.log_id, Err(error))]),
                 }
             }
         }
         if sources.is_empty() {
-            return Self::default();
+            return Self(results);
         }
         let (node, principal_key) = (client.node.clone(), client.principal.key);
         let deadline = fork_deadline - (fork_deadline - Instant::now()) / 2;
@@ -61,8 +67,9 @@ impl ResolvedSources {
             };
             stream::iter(sources).for_each_concurrent(MAX_CONCURRENT_LOOKUPS, resolve_source).await;
         });
-        let results = stream::poll_fn(|context| receiver.poll_recv(context));
-        Self(results.take_until(sleep_until(deadline)).collect().await)
+        let lookups = stream::poll_fn(|context| receiver.poll_recv(context));
+        results.extend(lookups.take_until(sleep_until(deadline)).collect::<Vec<_>>().await);
+        Self(results)
     }
 
     /// Fails with a retriable error if the lookup did not finish.
