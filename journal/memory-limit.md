@@ -68,6 +68,8 @@ The first version refused forks at 88% of the limit, with the write cache at hal
 below 537 MB in the samples, but the controller's leader, whose machine lost 0.7 cores to its host, refused forks with 124 MB of
 requests and other heap. Refusal now begins at 92%, and the write cache shrinks to a third.
 
+jemalloc first returned freed pages within 2 s. Up to 60 MB of them took a node's peak 6% above the limit, so it is now 0.5 s.
+
 A limit below 256 MiB is not enforced. Sixty nodes of 32 MiB take 66 MB each for code, threads and connections, and would
 refuse every fork.
 

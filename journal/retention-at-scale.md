@@ -3,10 +3,9 @@
 **Problem.** Retention must pass 30,000 live forks without taking a byte that they read, without leaking
 disk or memory, and without stalling production when thousands of forks come or go at once.
 
-**Result.** Creation does not depend on history, depth costs nothing, 300,000 forks work, and disk is freed within
-seconds. But memory is not returned after forks are dropped, agents back up after 10 to 12
-minutes of churn, and so the soak has no steady state. The soak also had failed checks that are only partly
-explained, and production latency missed its goals on these machines.
+**Result.** Creation does not depend on history, depth costs nothing, 300,000 forks work, and disk and memory are freed
+after a drop. Neither soak had a steady state. [Forks at scale](../docs/forks-at-scale.md) has the current figures. Those below are of the first
+round, which led to [the memory limit](memory-limit.md) and [the backlog's trigger](fork-append-backlog.md); [the second soak](#the-second-soak) is at the end.
 
 ## The workload
 
@@ -230,3 +229,26 @@ encoding pins: after each new pin table, every shard asks for the pins of each d
 It stops growing with the number of dropped parents.
 
 **Drops are slow on few connections:** 3,600 to 4,400 a second on eight, since DeleteTopics is not pipelined.
+
+## The second soak
+
+`c5bc1ad` had no failed check in 820 million records, and flat memory. For the first 7 minutes no node had a backlog. Then:
+
+| Minute | What happened | Change |
+| --- | --- | --- |
+| From 7 | One node lost 0.4 to 1.0 cores to its host, and its fork work was paced below the demand. When the loss ended at minute 18 it stayed behind, with 2,000 fork connections, a replay cache at its minimum of 13 MB, and twice as many bytes read as delivered. | Reads end at a block boundary. |
+| 7 to 22 | Disk grew at the ingest rate. It looked like a leak, but `fork list` showed 950 forks with 60 s leases that were 7 to 19 minutes old: waiting tasks kept them in use. | None |
+| Throughout | Freed pages took the peaks 2 to 6% above the limit. | They are returned in 0.5 s instead of 2. A later 3-minute run with a backlog peaked at 97% of the limit. |
+| 22 | `fork usage`, run to look at the disk, held a fork thread of the controller's leader for 45 s. It took 200 MB, and the requests that queued meanwhile 650 MB more. | It yields after each wide fork. Its memory is unchanged. |
+| 22 to 25 | That node refused fork appends for memory, but after their timestamp lookups, so retries read 70 to 180 MB/s on each node for nothing. | The refusal comes first. |
+
+The block boundary took the bytes read for each byte delivered from 1.11 to 1.01, in one 50 s run each with a 13 MB replay cache. So it is
+not the whole factor of 2, whose cause is open. The candidates are fetches that time out after their reads, of which that node had 30 to 170 a
+second, and index reads for cold tails, since its index cache was 1.6 MB.
+
+Delivery p99 was in the hundreds of milliseconds from the first minute, and 46 to 71 ms in three shorter runs of earlier commits on the same
+machines but one. The servers' mean append time was 4 to 11 ms. Another test of over 100 machines used the same tunneled network during this run only. Whether that or the
+commit made the difference was not separated.
+
+Still open: the requests that fork connections have read but not answered have a limit for each connection, and none for the node.
+A node with a backlog had up to 160 MB more `other_heap` than its peers.
