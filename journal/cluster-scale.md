@@ -66,7 +66,7 @@ leadership as soon as that one shard is in sync. Waiting until the whole node ha
 ### A consumer that fell behind
 
 In the run with an exponent of 0.7, the groups of one partition of about 5 MB/s got about two thirds of its records, until retention
-passed two of them. Neither their generator nor the busiest servers were saturated, and a partition of 15 MB/s was at most 4 s behind.
+passed two of them. Neither their generator nor the busiest servers were saturated, and the busiest partition, of 15 MB/s, kept up.
 The rate matches a TCP window of 64 KB at that round trip, and the machines' MTU of 60,000 starts windows there. The connections were
 not inspected in time, and it was not reproduced. The failed checks of later runs were all on one generator with 3.2 of its 6 cores stolen.
 
