@@ -1,5 +1,8 @@
 # I/O scheduler
 
+The controller described here was replaced; see [controlling fork work](isolation-control.md). The queues remain. The example
+now measures only the WAL.
+
 ## Problem
 
 Cold fork reads delay WAL syncs on the same device. Fork threads run under `SCHED_IDLE`, so a lock

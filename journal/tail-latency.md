@@ -85,9 +85,7 @@ flushes were the first suspect, and were innocent:
 The likely cause is that a direct write from 4 KiB pages is split into many device segments; that was not traced.
 Huge pages were then disabled only below `memory_limit_mb=1024`. Now only [the blob buffer](write-once.md) has them.
 
-## Not done
+## Later work
 
-- The fork read controller has not been tuned on a quiet machine, nor with 60 nodes on one device. Beside another
-  process's heavy I/O it fell to its minimum depth, and a 20 MB replay took up to 38 s. Its baseline now follows
-  the sync latency from a depth of 1/8 down, and not only at the minimum; the effect is not measured.
-- Forks are served by leaders only.
+The fixed rate of fork appends gave way to [feedback](isolation-control.md). [Thread models](thread-model.md) and
+[follower reads](fork-serving.md) were compared later.

@@ -11,6 +11,7 @@ mod failover;
 mod fetch_sessions;
 mod forks;
 mod groups;
+mod isolation;
 mod lag;
 mod leadership;
 mod membership;

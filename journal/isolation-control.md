@@ -1,0 +1,71 @@
+# Controlling fork work
+
+## Problem
+
+The first [I/O scheduler](io-scheduler.md) limited only disk reads. Fork responses had no limit, and in a soak a
+draining backlog coincided with production stalls of up to 6.7 s. Fork appends had a fixed 13 MB/s a node. The disk
+controller also had two faults:
+
+- Its baseline came from times with little fork load. Under lasting load it drifted up, and beside a noisy
+  neighbour it could not tell whose fault the latency was.
+- It cut the depth by 30% after any slow 50 ms, and added 0.05 otherwise. If 15% of intervals are slow by chance,
+  that alone holds the depth at 0.94. On a busy host it delivered 243 of 450 MB/s.
+
+## Roofline
+
+Six WALs on one virtual disk complete 7,000 to 9,000 syncs a second, of about 0.5 ms each, and keep it busy all the
+time. 450 MB/s are 4,700 reads a second, and raise a sync to 0.7 to 0.8 ms. Fork appends add 130 MB/s of writes.
+An append waits for 1.5 syncs on average and for two at p99. So on this device no schedule serves 450 MB/s with
+less than about 0.4 ms more at p50. The measured rise is 0.5 to 0.7 ms at p50 and 1.3 to 2 ms at p99.
+
+## Design
+
+**Probes.** All nodes cut fork work to 1/16 for 60 ms at each whole second of the wall clock, as BBR drains its queue
+to find the round-trip time. They need no message, and nodes on one device pause together. The baseline is the median of
+seven probes. Stopping fork work entirely was not tried: it would add up to 60 ms to 6% of first reads.
+
+**An integral controller** replaces additive increase. Its error is signed, so noise that also occurs in probes cancels.
+Multiplicative control alone does not converge to equal shares on a shared device; the margin therefore falls slightly
+with the limit, as in Swift. `crates/isolation/tests` has these cases in virtual time.
+
+**One pacer for the rest.** Network, cores and WAL bandwidth all show in the latency of production appends, so one limit in
+cost a second covers responses, appends, Metadata and creations. The weights are estimates from the bytes written and the
+CPU used, and were not tuned. Three separate loops on one signal were not tried.
+
+**Start-time fair queueing** replaces round robin by operation, since an append can cost 50 times a read. A first version
+gave a principal with one request at a time only 60% of its share: others advanced the virtual time between its requests.
+A principal may now lag by its credit, and has two reads of each fork in the queue.
+
+**First records.** With priority in the queue alone, creation to first record had a p99 of 62 to 117 ms. A new fork passes
+the pacer five times, and each time the holder of the turn was waiting for a bulk slice, which takes 10 ms in a probe. Work
+on credit now passes the holder too, within a quarter of the limit.
+
+## Options
+
+`bcd2b13` has the switches, and `c5bc1ad` removes them. `freight` with 2.7 GB of history and 12 s phases, 32 vCPUs. These are
+single runs that chose the direction; a control above 7 ms had [a stall of the host](thread-model.md#what-the-tail-is).
+
+| Option | p99 without and with agents, ms | Replay, MB/s |
+| --- | --- | --- |
+| Both controllers, margins of 0.3 ms a sync and 0.5 ms an append; two runs | 14.3, 7.3; 8.6, 5.7 | 406; 443 |
+| The disk controller alone | 5.3, 11.6 | 352 |
+| A fixed depth of 1, no pacer | 7.3, 14.1 | 397 |
+| No isolation | 4.2, 17.1 | 455 |
+| 64 KiB of fork appends in flight instead of 256 | 13.9, 8.2 | 371 |
+| Agents that append one record instead of 3,000 | 11.5, 7.5 | 451 |
+| Fork reads in the best-effort I/O class instead of idle | 4.4, 12.6 | 424 |
+| The same with margins of 0.45 and 0.7 ms | 6.9, 9.2 | 423 |
+| 60 processes, idle I/O class | 25.3, 29.3 | 175 |
+| 60 processes, best-effort I/O class | 22.5, 42.4 | 277 |
+
+`SCHED_IDLE` threads get the idle I/O class, and `mq-deadline` then starts their reads only when no sync is in flight. The
+guess was that this makes reads arrive in harmful bursts. Best-effort reads were faster (0.3 against 0.7 ms), and p99 was
+worse on both 6 and 60 nodes, so the idle class stays. The margins became 0.4 and 0.6 ms, because 0.3 and 0.5 fell short of
+450 MB/s.
+
+## What it does not see
+
+On separate machines at three times the fork rate, each generator machine ran agents and production clients, and received
+230 MB/s, the limit of its link. Appends took 5 to 13 ms on the servers while delivery p99 was 1.8 to 9 s. The queue was on
+the clients' side, where no node measures. The round-trip time of production sockets would show it. It was not added:
+delayed acknowledgements make it noisy for a client that sends rarely, and that noise would throttle forks.
