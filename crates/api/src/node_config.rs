@@ -103,7 +103,7 @@ impl Default for NodeConfig {
             rack: None,
             rebuild_timeout_ms: 300_000,
             move_rate_mb: 64,
-            max_fork_delay_us: 600,
+            max_fork_delay_us: 800,
             balancing_enabled: true,
             load_window_ms: 600_000,
             memory_limit_mb: 1024,

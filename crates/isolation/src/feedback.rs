@@ -25,7 +25,7 @@ const PROBE_SHARE: f64 = 1.0 / 16.0;
 pub struct FeedbackOptions {
     /// Guaranteed between probes.
     pub min_limit: f64,
-    /// The limit starts here, and passes it only while work waits for it.
+    /// The limit starts here, and passes it only while work uses half of it.
     pub initial_limit: f64,
     pub max_limit: f64,
     /// The mean latency may exceed its baseline by this much, and by more if the baseline is long.
@@ -39,13 +39,14 @@ pub struct FeedbackLimit {
     adjustment_time: Instant,
     /// The monitor's totals at `adjustment_time`.
     totals: (u64, u64),
-    has_delayed_work: bool,
+    /// For how long the work since `adjustment_time` would have lasted at the limit.
+    usage: Duration,
 }
 
 impl FeedbackLimit {
     pub fn new(options: FeedbackOptions) -> Self {
         let (limit, adjustment_time) = (options.initial_limit, Instant::now());
-        Self { options, limit, adjustment_time, totals: (0, 0), has_delayed_work: false }
+        Self { options, limit, adjustment_time, totals: (0, 0), usage: Duration::ZERO }
     }
 
     /// The limit between probes.
@@ -53,9 +54,9 @@ impl FeedbackLimit {
         self.limit
     }
 
-    /// Call it when work has to wait for the limit.
-    pub fn record_delay(&mut self) {
-        self.has_delayed_work = true;
+    /// `amount` is in the unit of the limit times seconds.
+    pub fn record_usage(&mut self, amount: f64) {
+        self.usage += Duration::from_secs_f64(amount / self.limit);
     }
 
     /// The limit that applies at `now`.
@@ -83,10 +84,11 @@ impl FeedbackLimit {
                 * (self.limit / initial_limit).powf(FAIRNESS_EXPONENT);
             let excess = sum_us as f64 / count as f64 / 1e6 - baseline.as_secs_f64();
             let error = (1.0 - excess / allowance).clamp(ERROR_RANGE.0, ERROR_RANGE.1);
-            let ceiling =
-                if self.has_delayed_work { max_limit } else { self.limit.max(initial_limit) };
+            // A limit far above the load would make probes and decreases ineffective.
+            let is_in_use = 2 * self.usage >= now - self.adjustment_time;
+            let ceiling = if is_in_use { max_limit } else { self.limit.max(initial_limit) };
             self.limit = (self.limit * (GAIN * error).exp()).clamp(min_limit, ceiling);
         }
-        (self.adjustment_time, self.totals, self.has_delayed_work) = (now, totals, false);
+        (self.adjustment_time, self.totals, self.usage) = (now, totals, Duration::ZERO);
     }
 }

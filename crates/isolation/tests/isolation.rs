@@ -28,7 +28,7 @@ fn compute_limits(node_count: usize, compute_latency_ms: fn(u64, f64) -> f64) ->
         while start_time.elapsed() < Duration::from_secs(60) {
             let (now, second) = (Instant::now(), start_time.elapsed().as_secs());
             let compute_load = |limit: &mut FeedbackLimit| {
-                limit.record_delay();
+                limit.record_usage(limit.get_limit() * STEP.as_secs_f64());
                 limit.compute_limit(now, &monitor)
             };
             let load = limits.iter_mut().take(1 + second as usize / 5).map(compute_load).sum();
@@ -62,6 +62,22 @@ fn baseline_does_not_follow_a_lasting_load() {
 fn nodes_on_one_device_converge_to_equal_limits() {
     let limits = compute_limits(4, |_, load| 1.0 + load);
     assert!(limits.iter().all(|limit| (0.16..0.25).contains(limit)), "{limits:?}");
+}
+
+#[test]
+fn limit_stays_near_the_load() {
+    let limit = run_test(1, async |_| {
+        let (monitor, mut limit) =
+            (LatencyMonitor::new(ProbeSchedule::new(0)), FeedbackLimit::new(OPTIONS));
+        for _ in 0..10_000 {
+            limit.compute_limit(Instant::now(), &monitor);
+            limit.record_usage(STEP.as_secs_f64());
+            monitor.record_latency(Instant::now(), STEP);
+            sleep(STEP).await;
+        }
+        limit.get_limit()
+    });
+    assert!((1.9..2.3).contains(&limit), "{limit}");
 }
 
 #[test]

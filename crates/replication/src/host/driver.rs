@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use forklog_storage::Wal;
+use futures::FutureExt;
 use raft::eraftpb::MessageType;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, MissedTickBehavior};
@@ -208,7 +209,8 @@ impl<M: StateMachine> Replicas<M> {
                 call(&mut self);
             }
             let mut slice_end = None;
-            for call in std::iter::from_fn(|| queues.low_priority.try_recv().ok())
+            // `try_recv` would block this thread while a sender of idle priority is preempted.
+            for call in std::iter::from_fn(|| queues.low_priority.recv().now_or_never().flatten())
                 .take(MAX_LOW_PRIORITY_CALLS_PER_ITERATION)
             {
                 let slice_end =

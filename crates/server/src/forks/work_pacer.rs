@@ -120,11 +120,11 @@ impl WorkPacer {
     fn try_start(&self, cost: u64) -> Option<Instant> {
         let (now, (rate, pacer)) = (Instant::now(), &mut *self.pacing.lock());
         if now < pacer.get_next_start_time() {
-            rate.record_delay();
             return Some(pacer.get_next_start_time());
         }
         let seconds = cost as f64 / rate.compute_limit(now, &self.append_latencies);
         self.rate.store(rate.get_limit() as u64, Ordering::Relaxed);
+        rate.record_usage(cost as f64);
         pacer.record_start(now, Duration::from_secs_f64(seconds), &self.append_latencies.schedule);
         None
     }

@@ -117,9 +117,11 @@ pub(crate) struct Permit<'a> {
 impl Drop for Permit<'_> {
     fn drop(&mut self) {
         {
-            let mean_duration = &mut self.queue.pacing.lock().mean_duration;
-            *mean_duration = mean_duration.mul_f64(1.0 - DURATION_WEIGHT)
-                + self.start_time.elapsed().mul_f64(DURATION_WEIGHT);
+            let (pacing, duration) = (&mut *self.queue.pacing.lock(), self.start_time.elapsed());
+            pacing.depth.record_usage(duration.as_secs_f64());
+            let mean_duration = &mut pacing.mean_duration;
+            *mean_duration =
+                mean_duration.mul_f64(1.0 - DURATION_WEIGHT) + duration.mul_f64(DURATION_WEIGHT);
         }
         self.queue.in_flight_count.fetch_sub(1, Relaxed);
         self.queue.completion_event.notify_one();
@@ -185,7 +187,6 @@ impl IoScheduler {
         let is_full = queue.in_flight_count.load(Relaxed) as f64 >= depth;
         let start_time = pacing.pacer.get_next_start_time();
         if is_full || now < start_time {
-            pacing.depth.record_delay();
             return Err((!is_full).then_some(start_time));
         }
         // From a depth of 2, the bound in flight is fine enough by itself.
