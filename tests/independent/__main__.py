@@ -9,9 +9,11 @@ from contextlib import closing
 from pathlib import Path
 
 from independent.checker import check_history, count_operations
-from independent.cluster import LocalCluster
+from independent.cluster import HTTP_PORT, NODE_IDS, LocalCluster
 from independent.faults import FaultInjector
 from independent.history import Recorder, load_history
+from independent.lineage_checker import check_lineage_history, count_lineage_operations
+from independent.lineage_workload import SUBDIRECTORY, run_lineage_workload
 from independent.mutations import check_mutations
 from independent.workload import run_workload
 
@@ -33,7 +35,7 @@ def parse_arguments() -> argparse.Namespace:
         command.add_argument("--records-per-second", type=int, default=2000)
     record.add_argument("--bootstrap-server", required=True)
     run.add_argument("--binary", type=Path, default=DEFAULT_BINARY)
-    run.add_argument("--base-port", type=int, default=28000, help="uses the next 12 ports")
+    run.add_argument("--base-port", type=int, default=28000, help="uses the next 15 ports")
     run.add_argument("--set", action="append", default=[], metavar="KEY=VALUE")
     run.add_argument("--faults", nargs="+", default=[], help="default: all in faults.py")
     run.add_argument("--tmpfs", action="store_true", help="adds ENOSPC faults; requires root")
@@ -50,8 +52,11 @@ def run_local_cluster(arguments: argparse.Namespace, directory: Path) -> LocalCl
             cluster.mount_tmpfs()
         try:
             cluster.wait_until_ready()
-            with run_workload(
-                cluster.bootstrap_servers, directory, arguments.seed, arguments.records_per_second
+            servers, seed = cluster.bootstrap_servers, arguments.seed
+            http_addresses = [cluster.get_address(HTTP_PORT, node_id) for node_id in NODE_IDS]
+            with (
+                run_workload(servers, directory, seed, arguments.records_per_second),
+                run_lineage_workload(servers, http_addresses, directory, seed),
             ):
                 injector = FaultInjector(cluster, arguments.seed)
                 injector.run_faults(arguments.faults, arguments.duration)
@@ -65,6 +70,12 @@ def report_violations(directory: Path) -> bool:
     events = load_history(directory)
     violations = check_history(events)
     print(json.dumps(count_operations(events), indent=1))
+    if (directory / SUBDIRECTORY).exists():
+        lineage_events = load_history(directory / SUBDIRECTORY)
+        print(json.dumps(count_lineage_operations(lineage_events), indent=1))
+        lineage_events += [event for event in events if event["kind"] == "no_quorum"]
+        for promise, messages in check_lineage_history(lineage_events).items():
+            violations[f"{SUBDIRECTORY}/{promise}"] = messages
     for promise, messages in violations.items():
         print(f"VIOLATED {promise}: {len(messages)}", *messages[:5], sep="\n    ")
     print("FAIL" if violations else "PASS")

@@ -12,8 +12,14 @@ from functools import partial
 from pathlib import Path
 
 from independent.cluster import NODE_IDS, TMPFS_SIZE, LocalCluster
+from independent.membership import move_replicas
 
-FILE_MAGIC = {"wal": b"FLOG_WAL", "segment": b"FLOG_SEG", "checkpoint": b"FLOGCKPT"}
+FILE_MAGIC = {
+    "wal": b"FLOG_WAL",
+    "segment": b"FLOG_SEG",
+    "checkpoint": b"FLOGCKPT",
+    "blob": b"FLOGBLOB",
+}
 SECTOR_SIZE = 512
 
 
@@ -22,6 +28,7 @@ class FaultInjector:
         self.cluster = cluster
         self.generator = random.Random(seed)
         self.copy_directory = cluster.directory / "copy"
+        new_ids = itertools.count(max(NODE_IDS) + 1)
         # Each fault takes the three node IDs in a random order.
         self.faults: dict[str, Callable[[list[int]], None]] = {
             "kill_one": partial(self.stop_nodes, 1, signal.SIGKILL),
@@ -36,6 +43,7 @@ class FaultInjector:
             "block_inbound": lambda n: self.block_links({(n[1], n[0]), (n[2], n[0])}),
             "block_pair": lambda n: self.block_links({(n[0], n[1]), (n[1], n[0])}),
             "disk_limit": self.limit_disk,
+            "move_replicas": lambda n: move_replicas(cluster, self.generator, next(new_ids), n),
         }
         for method in ["erase", "restore_copy", "restore_in_place"]:
             self.faults[method] = partial(self.revert_disk, method, False)
