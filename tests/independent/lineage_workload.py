@@ -204,15 +204,21 @@ class Round:
             step()
 
     def add_log(self, log: str, parent: str | None, configs: dict[str, str]) -> None:
-        if not create_log(self.session, log, parent, {**configs, "fork.promote.enable": "true"}):
-            raise RuntimeError(f"the cluster refused to create {log}")
+        """Repeats a refused creation, since a full disk exhausts the pin budget."""
+        configs = {**configs, "fork.promote.enable": "true"}
+        retry_query(lambda: create_log(self.session, log, parent, configs) or None)
         self.register_log(log)
 
     def add_branch(self) -> None:
         mode, start = self.generator.choice(["severed", "continuous"]), time.monotonic()
         name = self.branch_log.partition(":")[0]
         body = {"name": name, "topics": [self.topic], "mode": mode, "password": uuid.uuid4().hex}
-        status, branch = self.retry_request("branches", body)
+
+        def request_creation() -> Response | None:
+            response = self.retry_request("branches", body)
+            return None if "pin budget" in str(response[1]) else response
+
+        status, branch = retry_query(request_creation)
         if status not in (200, 201):
             raise RuntimeError(f"the cluster refused to create the branch {name}: {branch}")
         fields = {"log": self.branch_log, "parent": self.topic, "start": start}
