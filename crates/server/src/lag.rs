@@ -12,6 +12,7 @@ use forklog_kafka::protocol::ResponseError;
 use forklog_replication::Priority;
 use tokio::time::sleep;
 
+use crate::branches::get_initial_offsets;
 use crate::controller::TopicKey;
 use crate::error::{RequestError, Result};
 use crate::forks::{Access, PointRequest, Target, query_points};
@@ -67,12 +68,20 @@ pub(crate) async fn get_group_lag(
     group_id: String,
 ) -> Result<Vec<PartitionLag>> {
     principal.authorize_group(&group_id)?;
+    let mut offsets = BTreeMap::new();
+    if let Some(branch) = principal.get_branch() {
+        let copied =
+            get_initial_offsets(node, principal, branch.id, Some(group_id.clone())).await?;
+        offsets.extend(copied.into_values().flatten());
+    }
     let key = GroupKey { namespace: principal.get_group_namespace(), group_id };
     let shard_id = find_group_shard(node, &key)
         .ok_or_else(|| RequestError::not_leader("the cluster has not formed"))?;
     let request = ShardRequest::GetGroupOffsets { shard_id, key };
-    let offsets: GroupOffsets =
-        node.call_shard_leader(TrafficClass::Fork, shard_id, request).await?;
+    offsets.extend(
+        node.call_shard_leader::<GroupOffsets>(TrafficClass::Fork, shard_id, request).await?,
+    );
+    let offsets = Vec::from_iter(offsets);
     let mut lags = Vec::new();
     for offsets in offsets.chunk_by(|(left, _), (right, _)| left.topic_id == right.topic_id) {
         let key = TopicKey::Id(offsets[0].0.topic_id);

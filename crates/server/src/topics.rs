@@ -229,7 +229,8 @@ pub(crate) async fn add_partitions(
     if !is_dry_run {
         let action = AuditedAction::new("topic.alter", name)
             .with_detail(format!("partitions={partition_count}"));
-        let command = CatalogCommand::AddPartitions { topic_id, partition_count };
+        let time_ms = node.gossip.get_view().clock.get_append_time_ms();
+        let command = CatalogCommand::AddPartitions { topic_id, partition_count, time_ms };
         change_map(node, node.audit_command(principal, action, command)).await?;
     }
     Ok(())

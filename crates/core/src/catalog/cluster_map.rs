@@ -37,6 +37,19 @@ pub struct Topic {
     /// Added to a shard's term to give a partition's leader epoch.
     pub epoch_base: u32,
     pub config: TopicConfig,
+    /// Earlier partition counts, each with the time at which it was raised. The retry of an append
+    /// must find its idempotency key in the partition that such a count selected.
+    pub earlier_partition_counts: Vec<(u32, i64)>,
+}
+
+impl Topic {
+    /// The entries of `earlier_partition_counts` whose idempotency keys are still valid at `now_ms`.
+    pub fn iter_recent_partition_counts(&self, now_ms: i64) -> impl Iterator<Item = (u32, i64)> {
+        let counts = self.earlier_partition_counts.iter().copied();
+        counts.filter(move |&(_, time_ms)| {
+            now_ms.saturating_sub(time_ms) < crate::shard::IDEMPOTENCY_KEY_LIFETIME_MS
+        })
+    }
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

@@ -65,6 +65,7 @@ pub enum CatalogCommand {
     AddPartitions {
         topic_id: TopicId,
         partition_count: u32,
+        time_ms: i64,
     },
     RaiseProtocolVersion {
         version: u32,

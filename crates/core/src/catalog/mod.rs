@@ -111,8 +111,8 @@ impl Catalog {
                 let topic = Topic { config, ..Topic::clone(topic) };
                 self.get_map_mut().insert_topic(topic);
             }
-            CatalogCommand::AddPartitions { topic_id, partition_count } => {
-                return self.add_partitions(topic_id, partition_count);
+            CatalogCommand::AddPartitions { topic_id, partition_count, time_ms } => {
+                return self.add_partitions(topic_id, partition_count, time_ms);
             }
             CatalogCommand::RaiseProtocolVersion { version } => {
                 if version > self.map.protocol_version {
@@ -238,20 +238,33 @@ impl Catalog {
         let placement = self.allocate_placement(partition_count)?;
         let root_id = placement.root_id;
         let epoch_base = self.get_epoch_base(&name, root_id, highest_term);
-        self.get_map_mut().insert_topic(Topic { name, placement, epoch_base, config });
+        self.get_map_mut().insert_topic(Topic {
+            name,
+            placement,
+            epoch_base,
+            config,
+            earlier_partition_counts: Vec::new(),
+        });
         self.start_offsets.insert(root_id, vec![0; partition_count as usize]);
         self.dirty_keys.insert(Key::StartOffsets(root_id));
         Ok(root_id)
     }
 
     /// Forks keep the placement that they were created with.
-    fn add_partitions(&mut self, topic_id: TopicId, partition_count: u32) -> CatalogResult {
+    fn add_partitions(
+        &mut self,
+        topic_id: TopicId,
+        partition_count: u32,
+        time_ms: i64,
+    ) -> CatalogResult {
         let topic = self.map.get_topic_by_id(topic_id).ok_or(CatalogError::NotFound)?;
         let mut topic = Topic::clone(topic);
         let current_count = topic.placement.partition_count;
         if partition_count <= current_count {
             return Err(CatalogError::PartitionCountNotHigher { current_count, partition_count });
         }
+        topic.earlier_partition_counts =
+            topic.iter_recent_partition_counts(time_ms).chain([(current_count, time_ms)]).collect();
         topic.placement.grow(partition_count, self.map.topology.active_shard_count);
         self.counters.partition_total += u64::from(partition_count - current_count);
         self.get_map_mut().insert_topic(topic);

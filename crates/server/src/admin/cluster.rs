@@ -10,6 +10,7 @@ use crate::cluster::ClusterView;
 use crate::controller::ControllerRequest;
 use crate::error::RequestError;
 use crate::node::{Node, TrafficClass};
+use crate::security::Principal;
 
 /// Returns what this node knows without a request to another, and no problems.
 pub(crate) fn describe_cluster(node: &Node, view: &ClusterView) -> ClusterStatus {
@@ -63,7 +64,7 @@ pub(crate) fn describe_cluster(node: &Node, view: &ClusterView) -> ClusterStatus
     }
 }
 
-pub(super) async fn get_cluster_status(node: &Arc<Node>) -> ClusterStatus {
+pub(super) async fn get_cluster_status(node: &Arc<Node>, principal: &Principal) -> ClusterStatus {
     let view = node.gossip.get_view().clone();
     let mut status = describe_cluster(node, &view);
     let fork_count = match view.controller_leader {
@@ -72,7 +73,8 @@ pub(super) async fn get_cluster_status(node: &Arc<Node>) -> ClusterStatus {
         }
         None => Err(RequestError::not_leader("it has no leader")),
     };
-    let problems = find_problems(&status, &view, &node.map.load_full(), fork_count.as_ref().err());
+    let problems =
+        find_problems(&status, &view, &node.map.load_full(), principal, fork_count.as_ref().err());
     status.fork_count = fork_count.unwrap_or(0);
     status.health = problems.first().map(|(health, _)| *health).unwrap_or_default();
     status.problems = problems.into_iter().map(|(_, message)| message).collect();

@@ -102,7 +102,7 @@ pub(crate) async fn execute(
     }
     Ok(match request {
         AdminRequest::ClusterStatus => {
-            AdminResponse::ClusterStatus(cluster::get_cluster_status(node).await)
+            AdminResponse::ClusterStatus(cluster::get_cluster_status(node, principal).await)
         }
         AdminRequest::DrainNode { node_id } => AdminResponse::DrainNode(
             membership::set_node_state(node, principal, node_id, NodeState::Draining).await?,

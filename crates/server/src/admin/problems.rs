@@ -9,6 +9,7 @@ use forklog_core::catalog::ClusterMap;
 
 use crate::cluster::{ClusterView, NodeReport};
 use crate::error::RequestError;
+use crate::security::{Access, Principal};
 
 const MAX_LISTED_ITEMS: usize = 8;
 /// Far above the delay of a report, which counts as an error of the clock.
@@ -25,19 +26,26 @@ fn format_items(singular: &str, items: impl IntoIterator<Item = impl Display>) -
     format!("{singular}{} {}{suffix}", if items.len() == 1 { "" } else { "s" }, listed.join(", "))
 }
 
-fn describe_affected_topics(map: &ClusterMap, shards: &[&ShardStatus]) -> String {
+/// Names only the topics that `principal` may see.
+fn describe_affected_topics(
+    map: &ClusterMap,
+    principal: &Principal,
+    shards: &[&ShardStatus],
+) -> String {
     let shard_ids = BTreeSet::from_iter(shards.iter().map(|shard| shard.shard_id));
     let topics = map.iter_topics().filter(|topic| {
         topic.placement.iter_shard_ids().any(|shard_id| shard_ids.contains(&shard_id))
+            && principal.authorize_topic(Access::Inspect, &topic.name).is_ok()
     });
     let names: Vec<_> = topics.map(|topic| &topic.name).collect();
-    if names.is_empty() { "no topic".into() } else { format_items("topic", names) }
+    if names.is_empty() { "no visible topic".into() } else { format_items("topic", names) }
 }
 
 fn explain_leaderless_shards(
     status: &ClusterStatus,
     view: &ClusterView,
     map: &ClusterMap,
+    principal: &Principal,
 ) -> Vec<Problem> {
     let is_down = |node_id: &NodeId| !view.live_nodes.contains_key(node_id);
     let active_shards = status.shards.iter().take(map.topology.active_shard_count as usize);
@@ -64,7 +72,7 @@ fn explain_leaderless_shards(
             "an election is due; if this lasts, check the network between the replicas".into()
         };
         let shard_ids = format_items("shard", shards.iter().map(|shard| shard.shard_id));
-        let topics = describe_affected_topics(map, &shards);
+        let topics = describe_affected_topics(map, principal, &shards);
         (Health::Unavailable, format!("no leader for {shard_ids}, which affects {topics}: {cause}"))
     };
     let groups = [(without_quorum, false), (with_quorum, true)].into_iter();
@@ -148,6 +156,7 @@ pub(super) fn find_problems(
     status: &ClusterStatus,
     view: &ClusterView,
     map: &ClusterMap,
+    principal: &Principal,
     controller_error: Option<&RequestError>,
 ) -> Vec<Problem> {
     let mut problems = Vec::new();
@@ -162,7 +171,7 @@ pub(super) fn find_problems(
         );
         problems.push((Health::Unavailable, message));
     }
-    problems.extend(explain_leaderless_shards(status, view, map));
+    problems.extend(explain_leaderless_shards(status, view, map, principal));
     let new_shards = status.shards.iter().skip(map.topology.active_shard_count as usize);
     let unformed_ids =
         Vec::from_iter(new_shards.filter(|s| s.leader.is_none()).map(|s| s.shard_id));

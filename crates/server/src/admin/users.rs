@@ -5,7 +5,7 @@ use std::sync::Arc;
 use forklog_api::{
     CONFIG_ADMIN_NAME, Credential, ForkSummary, Grants, Role, Secret, UserDescription, UserSettings,
 };
-use forklog_core::catalog::{CatalogCommand, CatalogError, MAX_SHARES_PER_FORK};
+use forklog_core::catalog::{CatalogCommand, CatalogError, ForkScope, MAX_SHARES_PER_FORK};
 use forklog_kafka::protocol::ResponseError;
 
 use super::forks::{resolve_fork, summarize_fork};
@@ -194,9 +194,13 @@ pub(super) async fn share_fork(
     }
     added_users.iter().chain(&removed_users).try_for_each(|name| check_name(name))?;
     let target = resolve_fork(node, principal, name, Access::Manage).await?;
-    let is_owner =
-        matches!(&target, Target::Fork { descriptor, .. } if descriptor.owner == *principal.name);
-    if principal.role != Role::Admin && (!is_owner || principal.get_branch().is_some()) {
+    let Target::Fork { descriptor, .. } = &target else { unreachable!("the target is a fork") };
+    let is_owner = match principal.get_fork_scope() {
+        ForkScope::All => descriptor.owner == *principal.name,
+        ForkScope::User(user) => user.is_owner(&descriptor.owner, descriptor.id),
+        ForkScope::Branch(_) => false,
+    };
+    if principal.role != Role::Admin && !is_owner {
         let message =
             format!("only the owner of {name} and administrators can change who it is shared with");
         return Err(RequestError::new(ResponseError::TopicAuthorizationFailed, message));

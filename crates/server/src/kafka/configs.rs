@@ -68,7 +68,7 @@ async fn describe_fork(
     if !configs.iter().any(|(name, _)| name == FORK_PARTITIONS) {
         configs.push((FORK_PARTITIONS.into(), format_partitions(&partitions)));
     }
-    configs.push((FORK_PARENT.into(), fork.parent_name.clone()));
+    configs.push((FORK_PARENT.into(), principal.strip_branch_name(&fork.parent_name).into()));
     configs.push((FORK_MODE.into(), crate::forks::get_mode(fork).to_string()));
     if is_requested(keys, FORK_OFFSETS) {
         let mut prefixes: std::collections::BTreeMap<_, _> = partitions

@@ -208,7 +208,8 @@ impl GroupBackend for Backend {
         let keys: Vec<_> = names.iter().map(|name| TopicKey::Name((*name).to_owned())).collect();
         let to_reference = |target: Target| TopicReference {
             id: target.get_id(),
-            is_fork: target.is_fork(),
+            // A branch's forks are its topics, so its groups have one scope, like production's.
+            is_fork: target.is_fork() && principal.get_branch().is_none(),
             partition_count: target.get_placement().partition_count,
         };
         Ok(self

@@ -47,7 +47,7 @@ type Selection = Vec<(u32, Option<i64>)>;
 
 struct Coordinator<'a> {
     node: &'a Arc<Node>,
-    principal_key: u64,
+    principal: &'a Principal,
     fork: Target,
     parent: Target,
     check: ConflictCheck,
@@ -80,7 +80,7 @@ async fn resolve_parent(node: &Node, principal: &Principal, fork: &Target) -> Re
     principal.authorize(Access::Write, &parent)?;
     node.security.owners_over_quota.check_append(&parent)?;
     if !accepts_promotions(&parent) {
-        let parent_name = parent.get_name();
+        let parent_name = principal.get_visible_name(&parent);
         return Err(create_refusal(format!(
             "its parent {parent_name} lacks {FORK_PROMOTE_ENABLE}=true"
         )));
@@ -103,8 +103,8 @@ pub(crate) async fn promote_fork(
         let action = AuditedAction::new("fork.promote", fork.get_name())
             .with_detail(format!("parent={}", parent.get_name()));
         let audit_command = node.audit_command(&principal, action, CatalogCommand::NoChange);
-        let (principal_key, check, results) = (principal.key, request.check, BTreeMap::new());
-        Coordinator { node, principal_key, fork, parent, check, deadline, results }
+        let (principal, check, results) = (&principal, request.check, BTreeMap::new());
+        Coordinator { node, principal, fork, parent, check, deadline, results }
             .run(request, audit_command)
             .await
     };
@@ -133,7 +133,7 @@ impl Coordinator<'_> {
             }
             interruption = self.promote_partitions(selection).await.err();
         }
-        let parent_name = self.parent.get_name().to_owned();
+        let parent_name = self.principal.get_visible_name(&self.parent).to_owned();
         Ok(create_report(request, parent_name, self.results, obstacle, interruption))
     }
 
@@ -215,7 +215,7 @@ impl Coordinator<'_> {
             fork_id: self.fork.get_id(),
             fork_catalog_index: self.fork.get_catalog_index(),
             parent_catalog_index: self.parent.get_catalog_index(),
-            principal_key: self.principal_key,
+            principal_key: self.principal.key,
             check: self.check,
             timeout: self.deadline.saturating_duration_since(Instant::now()),
             shards: shards.iter().map(create_tasks).collect(),

@@ -1,5 +1,6 @@
 //! Appends records as one batch, so that a retry cannot append them twice.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -48,10 +49,9 @@ fn check_request(request: &AppendRequest) -> Result<()> {
 }
 
 /// A batch is atomic only within a partition, so all keys must select the same one.
-fn select_partition_by_keys(records: &[NewRecord], target: &Target) -> Result<u32> {
-    let partition_count = target.get_placement().partition_count as usize;
+fn select_partition_by_keys(records: &[NewRecord], partition_count: u32) -> Result<u32> {
     let select = |record: &NewRecord| match &record.key {
-        Some(key) => Some(select_partition(key, partition_count) as u32),
+        Some(key) => Some(select_partition(key, partition_count as usize) as u32),
         None => (partition_count == 1).then_some(0),
     };
     let partition = select(&records[0]);
@@ -88,6 +88,54 @@ fn convert_refusal(error: AppendError) -> AdminError {
     AdminError::new(kind, error.to_string())
 }
 
+/// The partitions that the keys of `records` selected under the recent partition counts of `target`.
+fn list_earlier_partitions(records: &[NewRecord], target: &Target, now_ms: i64) -> BTreeSet<u32> {
+    let Target::Topic(topic) = target else { return BTreeSet::new() };
+    let counts = topic.iter_recent_partition_counts(now_ms);
+    counts.filter_map(|(count, _)| select_partition_by_keys(records, count).ok()).collect()
+}
+
+/// Returns the batch's offset, or the shard's refusal.
+async fn append_with_retries(
+    node: &Arc<Node>,
+    principal: &Principal,
+    (target, partition): (&Target, u32),
+    batch: &Bytes,
+    condition: AppendCondition,
+) -> Result<Result<i64, AppendError>> {
+    let append = |target: Target| async move {
+        match node.append_batch(principal, &target, partition, batch.clone(), condition).await {
+            // Without a key, a second attempt could report its predecessor as a conflict.
+            Err(error)
+                if error.is(ResponseError::RequestTimedOut)
+                    && condition.idempotency_key.is_none() =>
+            {
+                Ok(Err(error))
+            }
+            result => result.map(Ok),
+        }
+    };
+    Ok(retry_on_target(node, target, append).await??.map(|appended| appended.base_offset))
+}
+
+/// Returns the offset of the append that used `key` in `partition`, and appends nothing.
+async fn find_original_offset(
+    node: &Arc<Node>,
+    principal: &Principal,
+    (target, partition): (&Target, u32),
+    key: IdempotencyKey,
+) -> Result<Option<i64>, AdminError> {
+    // A shard looks up the key before it checks `expected_offset`, and no log ends at -1.
+    let condition = AppendCondition { expected_offset: Some(-1), idempotency_key: Some(key) };
+    let record = NewRecord { key: None, value: None, headers: Vec::new(), timestamp_ms: None };
+    let batch = build_batch(&[record], 0);
+    match append_with_retries(node, principal, (target, partition), &batch, condition).await? {
+        Ok(base_offset) => Ok(Some(base_offset)),
+        Err(AppendError::UnexpectedOffset { .. } | AppendError::TooManyIdempotencyKeys) => Ok(None),
+        Err(error) => Err(convert_refusal(error)),
+    }
+}
+
 pub(crate) async fn append_records(
     node: &Arc<Node>,
     principal: &Principal,
@@ -95,33 +143,44 @@ pub(crate) async fn append_records(
 ) -> Result<AppendReceipt, AdminError> {
     check_request(&request)?;
     let AppendRequest { name, partition, records, idempotency_key, expected_offset } = request;
-    let target = node.resolve_name(principal, &name, Access::Write).await?;
-    let partition = match partition {
-        Some(partition) => target.check_partition(partition)?,
-        None => select_partition_by_keys(&records, &target)?,
+    let target = &node.resolve_name(principal, &name, Access::Write).await?;
+    let selection = match partition {
+        Some(partition) => target.check_partition(partition),
+        None => select_partition_by_keys(&records, target.get_placement().partition_count),
     };
-    let view = node.gossip.get_view().clone();
-    let idempotency_key = idempotency_key.map(|key| IdempotencyKey {
-        key_digest: compute_digest(&(&principal.name, target.get_id(), partition, key)),
-        request_digest: u64::from_le_bytes(compute_digest(&(&records, expected_offset))),
-        is_fork_work: principal.get_class(&target) == TrafficClass::Fork,
-        expiry_time_ms: view.clock.get_expiry_time_ms(),
-    });
-    let condition = AppendCondition { expected_offset, idempotency_key };
-    let (batch, record_count) = (build_batch(&records, view.clock.get_time_ms()), records.len());
-    drop(records);
+    let (view, record_count) = (node.gossip.get_view().clone(), records.len() as i64);
+    let key_and_digest = idempotency_key
+        .map(|key| (key, u64::from_le_bytes(compute_digest(&(&records, expected_offset)))));
+    let create_key = |partition: u32| {
+        key_and_digest.as_ref().map(|(key, request_digest)| IdempotencyKey {
+            key_digest: compute_digest(&(&principal.name, target.get_id(), partition, key)),
+            request_digest: *request_digest,
+            is_fork_work: principal.get_class(target) == TrafficClass::Fork,
+            expiry_time_ms: view.clock.get_expiry_time_ms(),
+        })
+    };
+    let create_receipt = |partition, base_offset| AppendReceipt {
+        partition,
+        base_offset,
+        next_offset: base_offset + record_count,
+    };
 
-    let batch = &batch;
-    let append = |target: Target| async move {
-        let appended = node.append_batch(principal, &target, partition, batch.clone(), condition);
-        match appended.await {
-            // Without a key, a second attempt could report its predecessor as a conflict.
-            Err(error) if error.is(ResponseError::RequestTimedOut) && idempotency_key.is_none() => {
-                Ok(Err(RequestError::into(error)))
+    if partition.is_none() {
+        for partition in list_earlier_partitions(&records, target, view.clock.get_time_ms()) {
+            if selection.as_ref().ok() != Some(&partition)
+                && let Some(key) = create_key(partition)
+                && let Some(offset) =
+                    find_original_offset(node, principal, (target, partition), key).await?
+            {
+                return Ok(create_receipt(partition, offset));
             }
-            result => Ok(result?.map_err(convert_refusal)),
         }
-    };
-    let base_offset = retry_on_target(node, &target, append).await??.base_offset;
-    Ok(AppendReceipt { partition, base_offset, next_offset: base_offset + record_count as i64 })
+    }
+    let partition = selection?;
+    let condition = AppendCondition { expected_offset, idempotency_key: create_key(partition) };
+    let batch = build_batch(&records, view.clock.get_time_ms());
+    drop(records);
+    let result =
+        append_with_retries(node, principal, (target, partition), &batch, condition).await?;
+    Ok(create_receipt(partition, result.map_err(convert_refusal)?))
 }

@@ -109,7 +109,7 @@ pub(crate) async fn diff_fork(
     let mut changes: Vec<_> = prefixes.into_iter().zip(fork_contents).filter_map(compare).collect();
     let mut diff = ForkDiff {
         name: request.name,
-        parent_name: descriptor.parent_name.clone(),
+        parent_name: principal.strip_branch_name(&descriptor.parent_name).into(),
         is_parent_readable: parent.is_some(),
         fork_record_count: changes.iter().map(|change| change.fork.record_count).sum(),
         parent_record_count: changes.iter().flat_map(|c| &c.parent).map(|p| p.record_count).sum(),

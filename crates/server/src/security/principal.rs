@@ -124,10 +124,12 @@ impl Principal {
 
     /// The namespace of its consumer groups, which is empty for production.
     pub(crate) fn get_group_namespace(&self) -> String {
-        match self.get_branch() {
-            Some(branch) => Self::format_branch_namespace(branch.id),
-            None if self.is_agent() => self.name.to_string(),
-            None => String::new(),
+        match &self.identity {
+            Identity::Branch(branch) => Self::format_branch_namespace(branch.id),
+            _ if !self.is_agent() => String::new(),
+            // By ID, so that a later user of the same name does not inherit the groups.
+            Identity::User(user) => format!("user/{}", user.id),
+            Identity::Unauthenticated => self.name.to_string(),
         }
     }
 

@@ -6,7 +6,8 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use forklog_api::AdminErrorKind;
-use forklog_client::{ForkOptions, ResponseError};
+use forklog_client::protocol::messages::{ConsumerGroupHeartbeatRequest, GroupId};
+use forklog_client::{Connection, ForkOptions, ResponseError, check_error_code};
 use forklog_simulator::{
     ClusterSettings, Fault, FaultSettings, Nemesis, RECOVERY_TIMEOUT, wait_until,
 };
@@ -330,6 +331,68 @@ fn branches_are_atomic_and_private_under_faults() {
         }));
         expected.sort();
         assert_eq!(events, expected);
+        Ok(())
+    });
+}
+
+#[test]
+fn lag_of_a_branch_counts_from_copied_offsets_until_its_own_commit() {
+    run_scenario(async |production| {
+        let partition = get_partition(TOPIC);
+        production.append_records(TOPIC, 0..50).await?;
+        production.client.commit_group_offsets("router", &[(partition.clone(), 10)].into()).await?;
+        let options = json!({"name": "storm", "topics": [TOPIC], "copy_groups": ["router"]});
+        let branch = create_branch(production, options).await?;
+        let request = json!({"get_group_lag": {"group_id": "router"}});
+        assert_eq!(branch.execute_json(request.clone()).await?[0]["lag"], 40);
+        branch.client.commit_group_offsets("router", &[(partition, 45)].into()).await?;
+        let lags = branch.execute_json(request).await?;
+        assert_eq!((&lags[0]["lag"], lags.get(1)), (&json!(5), None));
+        Ok(())
+    });
+}
+
+#[test]
+fn members_of_a_branch_group_may_have_overlapping_subscriptions() {
+    run_scenario(async |production| {
+        production.client.create_topic(OUTPUT, 1, &[]).await?;
+        let options = json!({"name": "storm", "topics": [TOPIC, OUTPUT]});
+        let branch = create_branch(production, options).await?;
+        for scenario in [production, &branch] {
+            for topics in [&[TOPIC][..], &[OUTPUT], &[TOPIC, OUTPUT]] {
+                let names = topics.iter().copied().map(create_topic_name).collect();
+                let request = &ConsumerGroupHeartbeatRequest::default()
+                    .with_group_id(GroupId("router".into()))
+                    .with_member_id(topics.join("-").into())
+                    .with_rebalance_timeout_ms(60_000)
+                    .with_subscribed_topic_names(Some(names));
+                let join_group = |connection: Connection| async move {
+                    check_error_code(connection.send(request).await?.error_code, None)
+                };
+                scenario.client.retry_on_coordinator("router", join_group).await?;
+            }
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn branch_sees_the_parent_of_a_private_fork_under_its_own_name() {
+    run_scenario(async |production| {
+        let branch = create_branch(production, json!({"name": "storm", "topics": [TOPIC]})).await?;
+        for (name, parent) in [("draft", TOPIC), (FORK, "draft")] {
+            let configs = json!({"fork.promote.enable": "true"});
+            let request = json!({"name": name, "parent": parent, "configs": configs});
+            branch.execute_json(json!({"create_fork": request})).await?;
+        }
+        let diff = json!({"diff_fork": {"name": FORK, "first_partition": 0, "partition_limit": 1, "record_limit": 0, "max_bytes": 1}});
+        for request in [diff, json!({"promote_fork": {"name": FORK, "check": "none"}})] {
+            assert_eq!(branch.execute_json(request).await?["parent_name"], "draft");
+        }
+        assert_eq!(
+            branch.client.describe_configs(FORK).await?["fork.parent"].value.as_deref(),
+            Some("draft")
+        );
         Ok(())
     });
 }

@@ -3,10 +3,12 @@
 use std::time::Duration;
 
 use anyhow::Result;
+use forklog_api::AdminErrorKind;
 use forklog_client::protocol::messages::FetchRequest;
 use forklog_client::protocol::messages::fetch_request::{FetchPartition, FetchTopic};
 use forklog_client::{FetchOptions, ForkOptions, ResponseError, TopicPartition};
 use futures::future::join;
+use serde_json::json;
 use tokio::time::sleep;
 
 use crate::scenario::*;
@@ -116,6 +118,41 @@ fn open_fetch_session_reads_an_added_partition() {
         let partition = &response.responses[0].partitions[0];
         assert_eq!((partition.partition_index, partition.error_code), (1, 0));
         assert_eq!(partition.high_watermark, 10);
+        Ok(())
+    });
+}
+
+#[test]
+fn keyed_retry_after_added_partitions_returns_the_first_receipt() {
+    run_scenario(async |scenario| {
+        let append_keys = async |idempotency_key: &str, keys: &[&str]| {
+            let records = Vec::from_iter(keys.iter().map(|key| json!({"key": key})));
+            let request =
+                json!({"name": TOPIC, "records": records, "idempotency_key": idempotency_key});
+            scenario.execute_json(json!({"append_records": request})).await
+        };
+        let keys = ["a", "b", "c", "d", "e", "f"];
+        // These keys select one partition only while the topic has no other.
+        let batch_receipt = append_keys("batch", &keys).await?;
+        scenario.client.create_partitions(TOPIC, 2).await?;
+        let mut receipts = Vec::new();
+        for key in keys {
+            receipts.push(append_keys(key, &[key]).await?);
+        }
+        assert!(receipts.iter().any(|receipt| receipt["partition"] == 1));
+        for partition_count in [5, 7] {
+            scenario.client.create_partitions(TOPIC, partition_count).await?;
+        }
+        scenario.restart_cluster().await?;
+
+        for (key, receipt) in keys.into_iter().zip(receipts) {
+            assert_eq!(append_keys(key, &[key]).await?, receipt);
+        }
+        assert_eq!(append_keys("batch", &keys).await?, batch_receipt);
+        let error = append_keys("batch", &["a"]).await.unwrap_err();
+        assert_eq!(get_error_kind(&error), Some(AdminErrorKind::IdempotencyKeyReused));
+        let topic = scenario.execute_json(json!({"describe_topic": {"name": TOPIC}})).await?;
+        assert_eq!(topic["record_count"], 2 * keys.len());
         Ok(())
     });
 }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use forklog_api::AdminErrorKind;
+use forklog_api::{AdminErrorKind, AdminRequest};
 use forklog_client::protocol::messages::DescribeClusterRequest;
 use forklog_client::{FetchOptions, ForkOptions, ResponseError};
 use forklog_simulator::{ClusterSettings, wait_until};
@@ -306,5 +306,43 @@ fn connection_limits_leave_room_for_production_and_idle_connections_close() {
         }
         assert!(connections.iter().all(forklog_client::Connection::is_closed));
         limited.connect(node).await.map(drop)
+    });
+}
+
+#[test]
+fn successor_of_an_agent_gets_neither_its_groups_nor_the_right_to_share_its_forks() {
+    run_scenario(async |scenario| {
+        let agent = create_agent(scenario, "planner", json!({})).await?;
+        agent.create_fork(FORK, TOPIC).await?;
+        agent.client.commit_group_offsets("readers", &[(get_partition(TOPIC), 7)].into()).await?;
+        scenario.execute_json(json!({"drop_user": {"name": "planner"}})).await?;
+        let successor = create_agent(scenario, "planner", json!({})).await?;
+        assert_eq!(successor.client.fetch_group_offsets("readers", None).await?, [].into());
+
+        let request =
+            json!({"share_fork": {"name": FORK, "added_users": ["planner"], "removed_users": []}});
+        scenario.execute_json(request.clone()).await?;
+        check_message(successor.execute_json(request).await, "only the owner");
+        Ok(())
+    });
+}
+
+#[test]
+fn cluster_status_names_only_the_topics_that_the_principal_may_see() {
+    run_scenario(async |scenario| {
+        scenario.client.create_topic("hidden", 1, &[]).await?;
+        let agent = create_agent(scenario, "planner", json!({})).await?;
+        let node = &scenario.cluster.nodes[0];
+        scenario.cluster.list_other_nodes(node).iter().for_each(|other| other.host.cut_power());
+        sleep(Duration::from_secs(20)).await;
+        let get_status = async |caller: &Scenario| {
+            let connection = caller.connect(node).await?;
+            let response = connection.execute_admin(&AdminRequest::ClusterStatus).await?;
+            anyhow::Ok(json!(response).to_string())
+        };
+        assert!(get_status(scenario).await?.contains("topics events, hidden:"));
+        let status = get_status(&agent).await?;
+        assert!(status.contains("topic events:") && !status.contains("hidden"), "{status}");
+        Ok(())
     });
 }
