@@ -28,3 +28,32 @@ All are fixed. Each has a test, except the last two.
 - A recovering replica withholds its vote even where the recovery exchange has shown that the vote would be safe.
 - The `ctime` check distrusted 3 of 139 intact disks in the fault campaign. That costs availability only if a second
   node is down. Two of the causes are since ignored; a power loss on a slow disk, and `chown`, remain.
+
+## Authorization, branches and interfaces
+
+A third review, also by a model that had not written the code, followed each Kafka, HTTP and MCP operation through
+authorization, ownership and branch naming. It found no path by which an agent or a branch's credential changes
+production, or reads records without a grant. It did not cover SCRAM, TLS or the classic rebalance.
+
+| Symptom | Cause | Why tests missed it |
+| --- | --- | --- |
+| A keyed append that named no partition was appended again by a retry after CreatePartitions. | The new count selected another partition, whose shard did not have the idempotency key. A topic now keeps its counts of the last hour, and the append looks there first. | No test combined the two. |
+| During an outage, any principal's cluster status named topics that it had no grant for. | The list of affected topics was not filtered. | The authorization matrix runs on a healthy cluster. |
+| A new user read the group offsets of a dropped agent of the same name. Once one of that agent's forks was shared with it, it could share the fork too. | Both checks compared names, not user IDs. | Only access to forks was tested with a reused name. |
+| On a branch, a member that subscribed to two topics was refused if other members of its group consumed one each. Production accepts it. | A branch's topics were divided into scopes, like forks beside production. | All members of a test group had one subscription. |
+| A branch's lag omitted partitions that had only a copied offset. | Lag read the shard, and copied offsets are in the catalog. | Lag and branches were tested separately. |
+| A branch saw `storm:draft` as a parent's name in diffs, promotion reports and `fork.parent`, but can address it only as `draft`. | Those responses used the stored name. | They were not checked for a private fork. |
+
+All are fixed. Each has a test that failed before its fix. These were found by reading and are left:
+
+- A keyed retry after CreatePartitions can still duplicate if the first attempt is in flight, or if the retry reaches a
+  node that has not learned the new count.
+- Agents share a shard's table of idempotency keys. One that sustains 546 keyed appends a second gets the others 429,
+  and shortens the life of their keys from an hour to two minutes. Production has its own table.
+- An agent can give a fork any free name, also one that a deleted or planned topic needs. An administrator's client
+  that produces to that name then writes to the fork, and so does a service that the agent shares the fork with.
+- A promotion needs only the write grant for the parent, yet its conflicts show which of the fork's keys the parent has
+  received since the fork point.
+- A service with a grant for a production group sees that group's members on other principals' forks, with the forks'
+  names, while the group has no member on a production topic.
+- Some error messages to a branch's credential still use the stored name, such as `storm:routes`.
