@@ -18,11 +18,14 @@ checksums that no mutation passes.
 
 ## Results
 
-Each run took 10 minutes at low priority on a 32-core machine with a load average near 90, so it had a small part of
-one core. None panicked, hung or passed a memory limit.
+Each run took 10 minutes at low priority on a 32-core machine that was busy with builds, with a load average of up
+to about 90. None panicked, hung or passed a memory limit.
 
 | Target | Inputs |
 | --- | --- |
+| `segment_index` | 5,564,960 |
+| `checkpoint` | 3,592,891 |
+| `wal` | 2,245,414 |
 | `peer_frame` | 1,378,435 |
 | `subscription` | 638,085 |
 | `admin_json` | 567,884 |
@@ -30,9 +33,9 @@ one core. None panicked, hung or passed a memory limit.
 | `sasl` | 225,796 |
 | `batch` | 67,890 |
 | `config` | 45,390 |
-| `node` | 3,843 |
+| `node`, in two runs | 3,843 and 45,488 |
 
-The `node` run did little more than replay its seeds, and needs hours on an idle machine.
+The `node` target is the slowest and covers the most code, so it needs hours on an idle machine.
 
 Writing the targets found more than running them. A segment's index and blob map accepted positions whose sums
 overflow, and an administration request could hold millions of empty strings, which one request then put into a
