@@ -75,7 +75,7 @@ impl Nemesis<'_> {
             DataLossFault::WalBitFlip => {
                 self.corrupt_file(node, &["shards/wal", "controller/wal"], guard).await;
             }
-            DataLossFault::BlobBitFlip => self.corrupt_file(node, &["segments/blobs"], guard).await,
+            DataLossFault::BlobBitFlip => return self.corrupt_blob(node, guard).await,
             DataLossFault::CheckpointBitFlip => {
                 let entries = ["shards/checkpoints", "controller/checkpoints"];
                 self.corrupt_file(node, &entries, guard).await;
@@ -179,6 +179,17 @@ impl Nemesis<'_> {
             self.wait_for_fault_duration().await;
         }
         node.host.kill_process();
+    }
+
+    /// Waits for a scrub, or later flips could destroy the block's other two replicas. A repair leaves
+    /// the blob's bytes as they are, so it cannot be observed.
+    async fn corrupt_blob(&self, node: &Node, guard: RwLockWriteGuard<'_, ()>) -> Result<()> {
+        self.corrupt_file(node, &["segments/blobs"], guard).await;
+        self.wait_for_fault_duration().await;
+        node.start_server()?;
+        let _guard = self.suspend_faults().await?;
+        sleep(2 * Duration::from_millis(node.config.scrub_interval_ms)).await;
+        Ok(())
     }
 
     async fn corrupt_segment(&self, node: &Node, guard: RwLockWriteGuard<'_, ()>) -> Result<()> {
