@@ -44,7 +44,8 @@ production, or reads records without a grant. It did not cover SCRAM, TLS or the
 | A branch's lag omitted partitions that had only a copied offset. | Lag read the shard, and copied offsets are in the catalog. | Lag and branches were tested separately. |
 | A branch saw `storm:draft` as a parent's name in diffs, promotion reports and `fork.parent`, but can address it only as `draft`. | Those responses used the stored name. | They were not checked for a private fork. |
 
-All are fixed. Each has a test that failed before its fix. These were found by reading and are left:
+All are fixed. Each has a test that failed before its fix. A promotion's conflicts also showed keys to a principal with only
+the write grant; it now needs the read grant too. These were found by reading and are left:
 
 - A keyed retry after CreatePartitions can still duplicate if the first attempt is in flight, or if the retry reaches a
   node that has not learned the new count.
@@ -52,8 +53,6 @@ All are fixed. Each has a test that failed before its fix. These were found by r
   and shortens the life of their keys from an hour to two minutes. Production has its own table.
 - An agent can give a fork any free name, also one that a deleted or planned topic needs. An administrator's client
   that produces to that name then writes to the fork, and so does a service that the agent shares the fork with.
-- A promotion needs only the write grant for the parent, yet its conflicts show which of the fork's keys the parent has
-  received since the fork point.
 - A service with a grant for a production group sees that group's members on other principals' forks, with the forks'
   names, while the group has no member on a production topic.
 - Some error messages to a branch's credential still use the stored name, such as `storm:routes`.

@@ -69,3 +69,29 @@ On separate machines at three times the fork rate, each generator machine ran ag
 230 MB/s, the limit of its link. Appends took 5 to 13 ms on the servers while delivery p99 was 1.8 to 9 s. The queue was on
 the clients' side, where no node measures. The round-trip time of production sockets would show it. It was not added:
 delayed acknowledgements make it noisy for a client that sends rarely, and that noise would throttle forks.
+
+## A fixed bound against feedback
+
+The `node` profile on separate machines, as in [fork serving](fork-serving.md#separate-machines); three turns each.
+
+| Option | p99 without → with agents, ms | Replay, MB/s |
+| --- | --- | --- |
+| Feedback (kept) | 24 → 57, 32 → 73, 28 → 85 | 361, 341, 399 |
+| A fixed depth of 1, no pacer | 28 → 99, 32 → 65, 27 → 102 | 376, 352, 380 |
+
+The ranges overlap, since the network was the limit there and not the disk. The case for feedback is the one-host table above,
+and that no fixed depth fits both a node with its own disk, where it settled at 3 to 8, and six nodes on one, where it is near 1.
+
+## Abuse
+
+Each abusive behaviour, on `76248be`, raised p50 by 1.2 ms at most, and most raised p99 to 20 to 30 ms
+([the figures](../docs/performance.md#abusive-agents)). A mean hardly sees a stall of 25 ms in 1% of the time. Two causes were found:
+
+- **Windup.** Work that waited during a probe counted as demand, so a limit could rise far above the load. Probes then
+  restrained nothing, and a decrease took long to matter. A limit now grows only while half of it is used.
+- **Priority inversion.** A trace of a creation storm showed the replication thread blocked 28 times in 6 s inside Tokio's
+  `try_recv`, which parks until a preempted sender has finished, and senders run under `SCHED_IDLE`. That call is gone. It also
+  blocked 23 times on Tokio's scheduler locks and 19 times on jemalloc's, which fork threads can hold. Those remain; a relay thread of
+  normal priority between the pools would remove the former, and is not built.
+
+Halving the limit for seconds after each stall was rejected without a measurement: stalls of the host would trigger it too.

@@ -78,6 +78,8 @@ async fn resolve_parent(node: &Node, principal: &Principal, fork: &Target) -> Re
         }
     })?;
     principal.authorize(Access::Write, &parent)?;
+    // A conflict shows which keys the parent has received.
+    principal.authorize(Access::Use, &parent)?;
     node.security.owners_over_quota.check_append(&parent)?;
     if !accepts_promotions(&parent) {
         let parent_name = principal.get_visible_name(&parent);

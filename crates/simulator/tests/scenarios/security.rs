@@ -346,3 +346,18 @@ fn cluster_status_names_only_the_topics_that_the_principal_may_see() {
         Ok(())
     });
 }
+
+#[test]
+fn promotion_needs_the_read_grant_for_the_parent() {
+    run_scenario(async |scenario| {
+        let configs = [("fork.promote.enable".into(), Some("true".into()))];
+        scenario.client.alter_configs(TOPIC, &configs).await?;
+        let settings = json!({"role": "service", "grants": {"write": [TOPIC]}});
+        let writer = scenario.create_user("writer", settings).await?;
+        scenario.create_fork(FORK, TOPIC).await?;
+        scenario.execute_json(json!({"share_fork": {"name": FORK, "added_users": ["writer"], "removed_users": []}})).await?;
+        let result = writer.execute_json(json!({"promote_fork": {"name": FORK}})).await;
+        check_message(result, "the read grant");
+        Ok(())
+    });
+}
