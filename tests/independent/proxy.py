@@ -1,26 +1,42 @@
 """A TCP proxy on the peer ports that can block each direction between two nodes."""
 
 import contextlib
-import os
 import socket
+import struct
+import subprocess
 import threading
 import time
 from collections.abc import Callable
-from pathlib import Path
+
+NETLINK_SOCK_DIAG, SOCK_DIAG_BY_FAMILY, NLM_F_REQUEST = 4, 20, 1
+# The position of `inet_diag_msg.idiag_inode` in a reply.
+INODE_POSITION = 84
+
+
+def query_socket_inode(local_port: int, remote_port: int) -> int | None:
+    """Uses sock_diag(7). A scan of /proc/net/tcp can outlast the nodes' handshake timeout."""
+    address = socket.inet_aton("127.0.0.1")
+    # `inet_diag_req_v2` for any state, interface and cookie.
+    request = struct.pack("=BBxxi", socket.AF_INET, socket.IPPROTO_TCP, -1)
+    request += struct.pack("!HH16s16sIq", local_port, remote_port, address, address, 0, -1)
+    header = struct.pack("=IHH8x", 16 + len(request), SOCK_DIAG_BY_FAMILY, NLM_F_REQUEST)
+    with socket.socket(socket.AF_NETLINK, socket.SOCK_RAW, NETLINK_SOCK_DIAG) as netlink:
+        netlink.send(header + request)
+        reply = netlink.recv(4096)
+    if struct.unpack_from("=H", reply, 4)[0] != SOCK_DIAG_BY_FAMILY:
+        return None
+    return int(struct.unpack_from("=I", reply, INODE_POSITION)[0])
 
 
 def find_socket_owner(local_port: int, remote_port: int, pids: dict[int, int]) -> int | None:
     """Returns the key in `pids` of the process that owns a loopback connection."""
-    rows = map(str.split, Path("/proc/net/tcp").read_text().splitlines())
-    suffixes = (f":{local_port:04X}", f":{remote_port:04X}")
-    links = {f"socket:[{row[9]}]" for row in rows if (row[1][-5:], row[2][-5:]) == suffixes}
-    for node_id, pid in pids.items():
-        with contextlib.suppress(OSError):
-            for path in Path(f"/proc/{pid}/fd").iterdir():
-                with contextlib.suppress(OSError):
-                    if os.readlink(path) in links:
-                        return node_id
-    return None
+    pattern = f"socket:?{query_socket_inode(local_port, remote_port)}?"
+    node_ids = {f"/proc/{pid}/fd": node_id for node_id, pid in pids.items()}
+    # In Python, each `readlink` would wait for the GIL behind the threads that copy bytes.
+    command = ["find", *node_ids, "-lname", pattern, "-printf", "%h", "-quit"]
+    if not node_ids:
+        return None
+    return node_ids.get(subprocess.run(command, capture_output=True, text=True).stdout)
 
 
 class PeerProxy:
