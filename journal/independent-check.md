@@ -85,3 +85,62 @@ The [README](../tests/independent/README.md) lists the promises that are not che
   did not crash. DeleteRecords was wrongly suspected first, and uses kafka-python since.
 - librdkafka caches that a name does not exist, so a query on a reused name first refreshes metadata.
 - A name is reused only if no request for it can still be in flight, because Produce addresses a name.
+
+## Check of continuous forks, promotion, HTTP appends, blobs and moves
+
+A third checker, who wrote none of the server, added the `lineage` workload and the faults `flip_blob`
+and `move_replicas`. All runs used `dev` builds on a loaded machine, `--tmpfs`, `segment_size_kb=64` and
+`memory_limit_mb=64`. "Blobs" is `blob_min_batch_bytes=64` with `blob_min_rate_mb_s=0`. Traced runs had
+librdkafka's debug log, and those from seed 13 on had four `lineage` processes and a quarter of the other load.
+
+| Server | Faults | Seed | Blobs | Duration | Injections | Violations |
+| --- | --- | --- | --- | --- | --- | --- |
+| `b341922` | All, unchanged harness | 1 | No | 120 s | 15 | None |
+| | The same | 2 | Yes | 120 s | 14 | None |
+| | All but moves | 4 | Yes | 240 s | 25 | 12 records without an offset |
+| | The same | 5 | No | 240 s | 26 | None |
+| | Moves | 6 | Yes | 90 s | 4 | 2 without an offset |
+| | Moves, traced | 8, 9 | No | 200 s each | 6, 6 | None |
+| `0ce1667` | All | 6 | Yes | 150 s | 19 | 2 without an offset |
+| | Kills, traced | 13, 14 | Yes | 100 s each | 11, 14 | None; 3 without an offset |
+| | Partitions and kills, traced | 27, 28 | No | 130 s each | 23, 23 | **11 duplicated records**; none |
+| `ea75654` | All | 1 | No | 120 s | 17 | **5 duplicated**, 32 without an offset |
+| | All but moves | 4 | Yes | 240 s | 31 | 29 without an offset |
+| | All | 6 | Yes | 150 s | 16 | 37 without an offset |
+| | Moves | 6 | Yes | 90 s | 5 | 34 without an offset |
+| | Kills | 14 | Yes | 240 s | 43 | 7 without an offset |
+| | Partitions and kills, traced | 26 | No | 130 s | 24 | **Duplicates**, 86 without an offset |
+| `14a2ec9` with `ea75654` reverted | All | 1 | No | 120 s | 17 | None |
+
+No run lost a record, and none violated a check of inheritance, promotion or HTTP appends. In seed 27, the
+duplicates also caused reports of `real_time_order` and `no_stale_end`, which vanish without those records.
+
+### Finding 3: an epoch bump duplicates a batch
+
+Traced on `0ce1667`, with confluent-kafka:
+
+1. An old leader refuses batch N of partition A. librdkafka sends N+1 to the new leader before it retries N.
+2. That connection remembers no failure, so N+1 gets `OUT_OF_ORDER_SEQUENCE_NUMBER`.
+3. librdkafka bumps the producer's epoch, for all of its partitions.
+4. A batch of partition B was committed, but its reply was lost. It is sent again with the new epoch and
+   sequence 0, and is stored twice.
+
+It was seen only on forks. The first guess, that `ea75654` had caused it, was wrong.
+
+### Finding 4: a delivery report without an offset
+
+Batches N and N+1 are committed before a failover, and retried on one connection. N gets
+`NOT_LEADER_OR_FOLLOWER`, the node becomes the leader, and N+1 succeeds. librdkafka logs `IMPLICITACK` and
+reports N as delivered, without an offset. The records are stored once and in order.
+
+`ea75654` answered up to four such successors with an error. That made the reports more frequent, and brought
+them to topics. Probably the next success then acknowledges all of the withheld batches; this was not traced.
+
+### What failed in the harness
+
+- The new workload stopped when a full disk refused a fork, as documented. It now repeats the creation.
+  The rows of seeds 4 and 5 are the runs after that change.
+- With seed 6, a restarted node was not ready after 60 s. The HTTP clients left 25,000 sockets in
+  `/proc/net/tcp`, and in a reproduction the proxy's scan of it took up to 12 s, against a handshake timeout
+  of 2 s. The proxy now uses `sock_diag`. The row of `0ce1667` is the run after that change.
+- Short trial runs of the harness, and the reproductions of that timeout, are not in the table.
