@@ -118,7 +118,7 @@ Up to three nodes stayed down, which explains that run's 26 s gap. The script th
 
 ## With blobs and the WAL on io_uring
 
-`4ada14e` on five machines, with blobs for every batch of 1 KiB or more, and three `forklog verify` recorders for 280 s. The plan had 25
+`4ada14e` on five machines, with blobs for every batch of 1 KiB or more, and three `forklog verify` recorders for 280 s. The plan had 23
 power losses of one node, 5 partitions and 2 pauses, and then two power losses of all five nodes in quick succession. The recorders checked
 9.6 million records, with continuous forks and promotions, and found no violation. The longest append gap, 7.7 s, is about
 the length of the two outages of all nodes.
