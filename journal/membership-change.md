@@ -119,3 +119,10 @@ Each bug was planted in a scratch build of `584b473`, and the 19 membership scen
 | One answer completes a recovery after a move | The same one |
 | A node deletes its replica when the target excludes it | 4 |
 | An overwritten configuration stays in effect | None, and none of 164 seeds. The next leader almost always appends the same configuration. A unit test now covers it. |
+
+## Open failures
+
+Seeds 0 to 9,999 on `ea75654` had no safety violation, and four runs in which the cluster did not become healthy within 120 s of the
+last fault. In 1914, 7805 and 9664 one replica stays "catching up". The first two follow an `OldBlockSnapshot` on a cluster that was
+draining or removing a node. In 6219 the cluster stays degraded. The causes are not traced, and none is fixed. Before membership
+changes existed, 10,000 seeds passed.
