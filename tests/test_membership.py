@@ -159,7 +159,9 @@ def test_growing_restarting_and_shrinking_cause_no_client_error(
     assert sorted(consumed, key=lambda record: record.partition) == expected
     for topic, producer in producers.items():
         assert (producer.errors, len(producer.acknowledged)) == ([], len(expected))
-        assert set(producer.acknowledged) == set(expected)
+        # librdkafka reports no offset for a batch whose retry was refused during a handover, if
+        # the next batch succeeded.
+        assert {item for item in producer.acknowledged if item.offset is not None} <= set(expected)
         assert confluent.read_topic(topic) == expected
 
 
