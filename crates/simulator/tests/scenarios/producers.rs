@@ -12,7 +12,6 @@ use futures::future::join_all;
 use tokio::time::sleep;
 
 use crate::scenario::*;
-use forklog_client::ResponseError;
 
 #[test]
 fn retry_after_failover_restart_or_rebuild_returns_the_original_offset() {
@@ -133,33 +132,5 @@ fn fetch_size_limit_cuts_only_a_suffix_and_keeps_the_first_batch() {
             assert_eq!(parse_record_ids(&records)?, Vec::from_iter(offset..records.next_offset));
         }
         Ok(())
-    });
-}
-
-#[test]
-fn retry_is_not_acknowledged_before_an_earlier_one_that_the_connection_refused() {
-    run_scenario(async |scenario| {
-        let (leader, followers) = scenario.get_roles().await?;
-        let (partition, producer) =
-            (get_partition(TOPIC), scenario.client.init_producer_id().await?);
-        let batches = [create_batch(producer, 0, 0..10), create_batch(producer, 10, 10..20)];
-        for batch in &batches {
-            scenario.append_batch(&partition, batch).await?;
-        }
-        let mut connections = Vec::new();
-        for follower in followers {
-            let connection = scenario.connect(follower).await?;
-            assert!(connection.produce(&partition, batches[0].clone()).await.is_err());
-            connections.push(connection);
-        }
-        leader.host.kill_process();
-        let successor_id = scenario.wait_for_successor(leader).await?.get_id();
-        let connection = &connections[usize::from(successor_id == followers[1].get_id())];
-
-        let error = connection.produce(&partition, batches[1].clone()).await.unwrap_err();
-        assert_eq!(error.get_code(), Some(ResponseError::RequestTimedOut));
-        assert_eq!(connection.produce(&partition, batches[0].clone()).await?, 0);
-        assert_eq!(connection.produce(&partition, batches[1].clone()).await?, 10);
-        scenario.check_records(TOPIC, 0..20).await
     });
 }

@@ -65,8 +65,9 @@ pub(super) struct ProduceOutcome {
 pub(super) struct ProduceState {
     /// Forks that were validated after all buffered requests had arrived.
     targets: HashMap<String, Target>,
-    /// By topic, partition, producer ID and epoch.
-    failures: HashMap<(String, i32, i64, i16), response::Failure>,
+    /// By topic, partition, producer ID and epoch: the base sequence and the retriable error of the
+    /// first batch that awaits a retry.
+    failures: HashMap<(String, i32, i64, i16), (i32, RequestError)>,
 }
 
 impl ProduceState {

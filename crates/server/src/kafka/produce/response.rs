@@ -14,16 +14,6 @@ use forklog_kafka::wire::encode_response;
 use std::io;
 
 const MAX_REMEMBERED_FAILURES: usize = 10_000;
-/// An idempotent producer has five batches of a partition in flight at most.
-const MAX_SUCCESSORS_IN_FLIGHT: u32 = 4;
-
-/// A producer's first batch that awaits a retry.
-pub(super) struct Failure {
-    base_sequence: i32,
-    error: RequestError,
-    /// Later batches that succeeded, and were answered with an error.
-    withheld_count: u32,
-}
 
 impl Connection {
     /// A gap in a producer's sequence that this connection caused is reported as the error that
@@ -35,26 +25,14 @@ impl Connection {
             return;
         }
         let key = (name.to_owned(), append.partition, header.producer_id, header.producer_epoch);
-        let is_successor = |Failure { base_sequence: sequence, .. }: &Failure| {
+        let is_successor = |(sequence, _): &(i32, _)| {
             (1..1 << 30).contains(&(header.base_sequence.wrapping_sub(*sequence) & i32::MAX))
         };
         let earlier_failure = failures.remove(&key).filter(is_successor);
-        let Err(error) = &mut append.result else {
-            // librdkafka takes a success for an acknowledgement of the earlier batch too, and reports that
-            // one without an offset. The bound matters if that batch was retried on another connection.
-            if let Some(mut failure) =
-                earlier_failure.filter(|failure| failure.withheld_count < MAX_SUCCESSORS_IN_FLIGHT)
-            {
-                append.result =
-                    Err(RequestError::timed_out("an earlier batch awaits its retry; retry"));
-                failure.withheld_count += 1;
-                failures.insert(key, failure);
-            }
-            return;
-        };
+        let Err(error) = &mut append.result else { return };
         let is_gap = error.is(ResponseError::OutOfOrderSequenceNumber)
             || error.is(ResponseError::UnknownProducerId);
-        if let Some(Failure { error: cause, .. }) = earlier_failure.as_ref().filter(|_| is_gap) {
+        if let Some((_, cause)) = earlier_failure.as_ref().filter(|_| is_gap) {
             *error = cause.clone();
             if error.is(ResponseError::UnknownTopicOrPartition) {
                 // The name exists by now.
@@ -67,13 +45,8 @@ impl Connection {
         if failures.len() >= MAX_REMEMBERED_FAILURES {
             failures.clear();
         }
-        let failure = earlier_failure.or_else(|| {
-            error.is_retriable().then(|| Failure {
-                base_sequence: header.base_sequence,
-                error: error.clone(),
-                withheld_count: 0,
-            })
-        });
+        let failure = earlier_failure
+            .or_else(|| error.is_retriable().then(|| (header.base_sequence, error.clone())));
         failures.extend(failure.map(|failure| (key, failure)));
     }
 
