@@ -68,6 +68,8 @@ pub(super) struct ProduceState {
     /// By topic, partition, producer ID and epoch: the base sequence and the retriable error of the
     /// first batch that awaits a retry.
     failures: HashMap<(String, i32, i64, i16), (i32, RequestError)>,
+    /// By the same key: since when the producer has sent batches after a gap in its sequence.
+    gap_times: HashMap<(String, i32, i64, i16), Instant>,
 }
 
 impl ProduceState {

@@ -12,8 +12,13 @@ use forklog_kafka::protocol::messages::produce_response::{
 use forklog_kafka::protocol::messages::{ProduceResponse, TopicName};
 use forklog_kafka::wire::encode_response;
 use std::io;
+use std::time::Duration;
+use tokio::time::Instant;
 
 const MAX_REMEMBERED_FAILURES: usize = 10_000;
+/// At a failover, a batch can reach the new leader before the retry of one that the old leader refused.
+/// So a gap in a producer's sequence gets a retriable error until it has lasted this long.
+const GAP_TIMEOUT: Duration = Duration::from_secs(5);
 
 impl Connection {
     /// A gap in a producer's sequence that this connection caused is reported as the error that
@@ -21,7 +26,8 @@ impl Connection {
     fn carry_failure_forward(&mut self, name: &str, append: &mut PartitionAppend) {
         let failures = &mut self.produce_state.failures;
         let Some(header) = append.header.filter(|header| header.producer_id >= 0) else { return };
-        if append.result.is_ok() && failures.is_empty() {
+        let gap_times = &mut self.produce_state.gap_times;
+        if append.result.is_ok() && failures.is_empty() && gap_times.is_empty() {
             return;
         }
         let key = (name.to_owned(), append.partition, header.producer_id, header.producer_epoch);
@@ -29,7 +35,10 @@ impl Connection {
             (1..1 << 30).contains(&(header.base_sequence.wrapping_sub(*sequence) & i32::MAX))
         };
         let earlier_failure = failures.remove(&key).filter(is_successor);
-        let Err(error) = &mut append.result else { return };
+        let Err(error) = &mut append.result else {
+            gap_times.remove(&key);
+            return;
+        };
         let is_gap = error.is(ResponseError::OutOfOrderSequenceNumber)
             || error.is(ResponseError::UnknownProducerId);
         if let Some((_, cause)) = earlier_failure.as_ref().filter(|_| is_gap) {
@@ -40,6 +49,16 @@ impl Connection {
                     ResponseError::NotEnoughReplicas,
                     "an earlier batch was refused; retry",
                 );
+            }
+        } else if is_gap {
+            if gap_times.len() >= MAX_REMEMBERED_FAILURES {
+                gap_times.clear();
+            }
+            if gap_times.entry(key.clone()).or_insert_with(Instant::now).elapsed() < GAP_TIMEOUT {
+                // It is no failure to carry forward: the batch that fills the gap precedes it.
+                let message = format!("{}; retry after the earlier batch", error.message);
+                *error = RequestError::new(ResponseError::NotEnoughReplicas, message);
+                return;
             }
         }
         if failures.len() >= MAX_REMEMBERED_FAILURES {
