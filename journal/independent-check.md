@@ -127,6 +127,9 @@ Traced on `0ce1667`, with confluent-kafka:
 
 It was seen only on forks. The first guess, that `ea75654` had caused it, was wrong.
 
+A gap that the connection did not cause now gets a retriable error for 5 s, and only then `OUT_OF_ORDER_SEQUENCE_NUMBER` or
+`UNKNOWN_PRODUCER_ID`. Never sending those was rejected: a producer that outlives a fork's name needs the error to start again.
+
 ### Finding 4: a delivery report without an offset
 
 Batches N and N+1 are committed before a failover, and retried on one connection. N gets
@@ -134,7 +137,7 @@ Batches N and N+1 are committed before a failover, and retried on one connection
 reports N as delivered, without an offset. The records are stored once and in order.
 
 `ea75654` answered up to four such successors with an error. That made the reports more frequent, and brought
-them to topics. Probably the next success then acknowledges all of the withheld batches; this was not traced.
+them to topics. Probably the next success then acknowledges all of the withheld batches; this was not traced. It was reverted.
 
 ### What failed in the harness
 

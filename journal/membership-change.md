@@ -100,8 +100,8 @@ No violation of safety in 3,000 seeds with membership faults. The failures were 
 | The workload did not finish in time (7 of 2,000 seeds). | A defect of its clients: they kept dialing nodes that had left, and never bootstrapped again. |
 
 With stock clients, one run of the resize test saw librdkafka report delivery without an offset. Its source does that
-for a failed batch whose successor succeeds, which a retry during a handover can cause. That cause was not confirmed
-by a trace. The test accepts such a report, and checks the record in the log.
+for a failed batch whose successor succeeds, which a retry during a handover can cause. [The independent check](independent-check.md)
+later confirmed that with a trace. The test accepts such a report, and checks the record in the log.
 
 On two cores, the first version of that test stalled: its load left no idle time, so the fork threads starved. A node
 also took over 2 s to close its sockets after SIGTERM, probably because those threads had to run to exit.
