@@ -127,8 +127,10 @@ Traced on `0ce1667`, with confluent-kafka:
 
 It was seen only on forks. The first guess, that `ea75654` had caused it, was wrong.
 
-A gap that the connection did not cause now gets a retriable error for 5 s, and only then `OUT_OF_ORDER_SEQUENCE_NUMBER` or
-`UNKNOWN_PRODUCER_ID`. Never sending those was rejected: a producer that outlives a fork's name needs the error to start again.
+A gap that the connection did not cause now gets a retriable error for 5 s, and only then `OUT_OF_ORDER_SEQUENCE_NUMBER`.
+A first version also delayed `UNKNOWN_PRODUCER_ID`, and passed four runs of 130 s with the faults above (seeds 1, 27, 28, 29). But librdkafka
+takes that error as fatal after a retry, which broke a producer that outlives a fork's name. So it is sent at once again, and the same
+duplicate remains possible when the refused batch is a producer's first on its partition.
 
 ### Finding 4: a delivery report without an offset
 

@@ -88,7 +88,7 @@ def test_sequence_gap_and_stale_epoch_are_refused(raw: RawClient, log: str) -> N
     ]:
         batch = build_batch([b"value"], producer_id, sequence, epoch=epoch)
         result = connection.produce_batch(log, batch)
-        if expected[0] in [ErrorCode.UNKNOWN_PRODUCER_ID, ErrorCode.OUT_OF_ORDER_SEQUENCE_NUMBER]:
+        if expected[0] == ErrorCode.OUT_OF_ORDER_SEQUENCE_NUMBER:
             # At first the missing batch may be on its way, so the error is retriable.
             assert (result.error_code, result.base_offset) == (ErrorCode.NOT_ENOUGH_REPLICAS, -1)
             time.sleep(GAP_TIMEOUT_S)

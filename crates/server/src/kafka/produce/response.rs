@@ -50,7 +50,8 @@ impl Connection {
                     "an earlier batch was refused; retry",
                 );
             }
-        } else if is_gap {
+        } else if error.is(ResponseError::OutOfOrderSequenceNumber) {
+            // UNKNOWN_PRODUCER_ID is not delayed: after a retry, librdkafka takes it as fatal.
             if gap_times.len() >= MAX_REMEMBERED_FAILURES {
                 gap_times.clear();
             }
