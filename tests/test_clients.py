@@ -27,16 +27,19 @@ def test_group_members_share_partitions(client: Client, name: str) -> None:
         client.open_consumer(name, group_id=name) as second,
         ThreadPoolExecutor() as executor,
     ):
+        partition_counts = {first: 0, second: 0}
 
-        def wait_for_assignment(consumer: Consumer, partition_count: int) -> None:
-            def is_assigned() -> bool:
+        def wait_for_assignments(consumer: Consumer) -> None:
+            def are_both_assigned() -> bool:
                 assert consumer.poll_records() == []
-                return len(consumer.get_assignment()) == partition_count
+                partition_counts[consumer] = len(consumer.get_assignment())
+                return list(partition_counts.values()) == [2, 2]
 
-            wait_until(is_assigned, f"an assignment of {partition_count} partitions")
+            wait_until(are_both_assigned, "an assignment of 2 partitions to each member")
 
-        # A rebalance needs both members, and kafka-python can block in `poll` until it ends.
-        list(executor.map(wait_for_assignment, [first, second], [2, 2]))
+        # A rebalance needs both members, and kafka-python can block in `poll` until it ends. So a
+        # member that has its partitions polls on until the other has too.
+        list(executor.map(wait_for_assignments, [first, second]))
         assert first.get_assignment() | second.get_assignment() == {0, 1, 2, 3}
 
         values = {index: make_values(str(index), 20) for index in range(4)}
