@@ -61,7 +61,7 @@ single runs that chose the direction; a control above 7 ms had [a stall of the h
 `SCHED_IDLE` threads get the idle I/O class, and `mq-deadline` then starts their reads only when no sync is in flight. The
 guess was that this makes reads arrive in harmful bursts. Best-effort reads were faster (0.3 against 0.7 ms), and p99 was
 worse on both 6 and 60 nodes, so the idle class stays. The margins became 0.4 and 0.6 ms, because 0.3 and 0.5 fell short of
-450 MB/s.
+450 MB/s. Those served 391 and 399 MB/s, so the default is now 0.53 and 0.8 ms.
 
 ## What it does not see
 
