@@ -5,16 +5,20 @@ import json
 import signal
 import sys
 import time
-from contextlib import closing
+from collections.abc import Iterator
+from contextlib import closing, contextmanager
 from pathlib import Path
 
+from independent import lifecycle_workload, lineage_workload
 from independent.checker import check_history, count_operations
-from independent.cluster import HTTP_PORT, NODE_IDS, LocalCluster
+from independent.cluster import LocalCluster
 from independent.faults import FaultInjector
 from independent.history import Recorder, load_history
+from independent.lifecycle_checker import check_lifecycle_history, count_lifecycle_operations
 from independent.lineage_checker import check_lineage_history, count_lineage_operations
-from independent.lineage_workload import SUBDIRECTORY, run_lineage_workload
 from independent.mutations import check_mutations
+from independent.processes import SPAWNER
+from independent.target import Target, retry_query
 from independent.workload import run_workload
 
 DEFAULT_BINARY = Path(__file__).parents[2] / "target/release/forklog"
@@ -33,13 +37,50 @@ def parse_arguments() -> argparse.Namespace:
         command.add_argument("--duration", type=float, default=240, help="seconds of load")
         command.add_argument("--seed", type=int, default=1)
         command.add_argument("--records-per-second", type=int, default=2000)
-    record.add_argument("--bootstrap-server", required=True)
-    run.add_argument("--binary", type=Path, default=DEFAULT_BINARY)
+        command.add_argument("--binary", type=Path, default=DEFAULT_BINARY)
+    record.add_argument("--bootstrap-server", required=True, metavar="HOST:PORT,...")
+    record.add_argument("--http-addresses", required=True, metavar="HOST:PORT,...")
+    record.add_argument("--ca-file", type=Path, help="use TLS, and trust this authority")
+    record.add_argument("--token-file", type=Path, help="USER:PASSWORD of an administrator")
+    check.add_argument(
+        "--no-quorum",
+        type=float,
+        nargs=2,
+        action="append",
+        default=[],
+        metavar=("START", "END"),
+        help="Unix times between which no majority of any replicas was connected; repeatable",
+    )
+    run.add_argument("--secure", action="store_true", help="use TLS and authentication")
     run.add_argument("--base-port", type=int, default=28000, help="uses the next 15 ports")
     run.add_argument("--set", action="append", default=[], metavar="KEY=VALUE")
     run.add_argument("--faults", nargs="+", default=[], help="default: all in faults.py")
     run.add_argument("--tmpfs", action="store_true", help="adds ENOSPC faults; requires root")
     return parser.parse_args()
+
+
+@contextmanager
+def run_workloads(target: Target, arguments: argparse.Namespace, directory: Path) -> Iterator[None]:
+    """Runs all clients during the `with` block, which must leave the cluster healthy."""
+    stop_load = SPAWNER.Event()
+    parameters = (target, directory, arguments.seed, stop_load)
+    Recorder(directory, "clock").write_event("clock", unix_time=time.time())
+    with (
+        run_workload(*parameters, arguments.records_per_second),
+        lineage_workload.run_lineage_workload(*parameters),
+        lifecycle_workload.run_lifecycle_workload(*parameters),
+    ):
+        yield
+        stop_load.set()
+
+
+def record_cluster(arguments: argparse.Namespace, directory: Path) -> None:
+    token = arguments.token_file and arguments.token_file.read_text().strip()
+    addresses = arguments.bootstrap_server, arguments.http_addresses.split(",")
+    target = Target(arguments.binary, *addresses, arguments.ca_file, token)
+    with run_workloads(target, arguments, directory):
+        time.sleep(arguments.duration)
+        retry_query(lambda: not target.get_readiness_errors() or None)
 
 
 def run_local_cluster(arguments: argparse.Namespace, directory: Path) -> LocalCluster:
@@ -50,14 +91,11 @@ def run_local_cluster(arguments: argparse.Namespace, directory: Path) -> LocalCl
     with closing(cluster):
         if arguments.tmpfs:
             cluster.mount_tmpfs()
+        if arguments.secure:
+            cluster.enable_security()
         try:
             cluster.wait_until_ready()
-            servers, seed = cluster.bootstrap_servers, arguments.seed
-            http_addresses = [cluster.get_address(HTTP_PORT, node_id) for node_id in NODE_IDS]
-            with (
-                run_workload(servers, directory, seed, arguments.records_per_second),
-                run_lineage_workload(servers, http_addresses, directory, seed),
-            ):
+            with run_workloads(cluster.target, arguments, directory):
                 injector = FaultInjector(cluster, arguments.seed)
                 injector.run_faults(arguments.faults, arguments.duration)
         except TimeoutError as error:
@@ -65,17 +103,23 @@ def run_local_cluster(arguments: argparse.Namespace, directory: Path) -> LocalCl
     return cluster
 
 
-def report_violations(directory: Path) -> bool:
+def report_violations(directory: Path, no_quorum_intervals: list[list[float]]) -> bool:
     """Prints the counts and the first violations of each promise. Returns True if none exist."""
     events = load_history(directory)
+    for start, end in no_quorum_intervals:
+        [shift_s] = [e["end"] - e["unix_time"] for e in events if e["kind"] == "clock"]
+        events.append({"kind": "no_quorum", "start": start + shift_s, "end": end + shift_s})
     violations = check_history(events)
-    print(json.dumps(count_operations(events), indent=1))
-    if (directory / SUBDIRECTORY).exists():
-        lineage_events = load_history(directory / SUBDIRECTORY)
-        print(json.dumps(count_lineage_operations(lineage_events), indent=1))
-        lineage_events += [event for event in events if event["kind"] == "no_quorum"]
-        for promise, messages in check_lineage_history(lineage_events).items():
-            violations[f"{SUBDIRECTORY}/{promise}"] = messages
+    print(json.dumps(count_operations(events)))
+    faults = [event for event in events if event["kind"] == "no_quorum"]
+    for name, check_events, count_events in [
+        (lineage_workload.SUBDIRECTORY, check_lineage_history, count_lineage_operations),
+        (lifecycle_workload.SUBDIRECTORY, check_lifecycle_history, count_lifecycle_operations),
+    ]:
+        events = load_history(directory / name)
+        print(name, json.dumps(count_events(events)))
+        for promise, messages in check_events(events + faults).items():
+            violations[f"{name}/{promise}"] = messages
     for promise, messages in violations.items():
         print(f"VIOLATED {promise}: {len(messages)}", *messages[:5], sep="\n    ")
     print("FAIL" if violations else "PASS")
@@ -88,20 +132,17 @@ def main() -> bool:
     arguments = parse_arguments()
     directory = arguments.output_directory.resolve()
     if arguments.command == "check":
-        return report_violations(directory)
+        return report_violations(directory, arguments.no_quorum)
     if arguments.command == "mutate":
         results = check_mutations(load_history(directory))
         print(json.dumps(results, indent=1))
         return all(results.values())
     directory.mkdir(parents=True)
     if arguments.command == "record":
-        with run_workload(
-            arguments.bootstrap_server, directory, arguments.seed, arguments.records_per_second
-        ):
-            time.sleep(arguments.duration)
+        record_cluster(arguments, directory)
         return True
     cluster = run_local_cluster(arguments, directory)
-    has_passed = report_violations(directory)
+    has_passed = report_violations(directory, [])
     if has_passed:
         cluster.delete_data()
     return has_passed

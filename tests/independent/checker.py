@@ -1,20 +1,23 @@
 """Checks a history against each promise. README.md lists the promises by these names."""
 
 import math
+import re
 from collections import Counter, defaultdict
 from collections.abc import Iterator
 from typing import Any
 
-from independent.history import CORRUPT_PREFIX, Event, parse_record_id
+from independent.group_checker import check_group_delivery, check_ownership, check_resumption
+from independent.history import (
+    CORRUPT_PREFIX,
+    Event,
+    Violations,
+    collect_violations,
+    describe_event,
+    parse_record_id,
+)
 from independent.model import Model, Timeline, get_key
 
-# (promise, message)
-Violations = Iterator[tuple[str, str]]
 RETENTION_DELAY_S = 15
-
-
-def describe_event(event: Event) -> str:
-    return str({key: value for key, value in event.items() if key != "records"})
 
 
 def check_records(model: Model) -> Violations:
@@ -203,13 +206,23 @@ def check_completion(model: Model) -> Violations:
         is_live = model.logs[key[0]].drop_request_time == math.inf
         if is_live and final_ends.get(key, 0) < expected_end:
             yield "no_loss", f"{key} ends at {final_ends.get(key)}; expected {expected_end}"
-    delivered: defaultdict[tuple[str, int], set[int]] = defaultdict(set)
-    for event in model.events["delivery"]:
-        delivered[get_key(event)].update(offset for offset, _ in event["records"])
-    group_topic = model.events["create"][0]["log"]
-    for key in [key for key in model.contents if key[0] == group_topic]:
-        if missing := model.contents[key].keys() - delivered[key]:
-            yield "group_delivery", f"{key}: {len(missing)} offsets from {min(missing)} are missing"
+
+
+def check_partition_counts(model: Model) -> Violations:
+    """A fork has the count that its topic had at its creation. No change is concurrent."""
+    counts = Timeline((event["end"], event["count"]) for event in model.events["add_partition"])
+    for event in model.events["partition_count"]:
+        creation = model.logs[event["log"]].creation
+        time = (creation if creation["parent"] else event)["start"]
+        if event["count"] != (expected := counts.get_maximum_before(time, event["count"])):
+            yield "partition_count", f"expected {expected}: {describe_event(event)}"
+
+
+def check_credentials(model: Model) -> Violations:
+    """Every client has a valid credential and the grants for its requests."""
+    for event in model.events["error"]:
+        if re.search("authentication|authorization", event["error"], re.IGNORECASE):
+            yield "access_with_grant", describe_event(event)
 
 
 CHECKS = [
@@ -222,17 +235,17 @@ CHECKS = [
     check_committed_offsets,
     check_quorum,
     check_completion,
+    check_partition_counts,
+    check_credentials,
+    check_group_delivery,
+    check_ownership,
+    check_resumption,
 ]
 
 
 def check_history(events: list[Event]) -> dict[str, list[str]]:
     """Returns the violations by promise."""
-    model = Model(events)
-    violations = defaultdict(list)
-    for check in CHECKS:
-        for promise, message in check(model):
-            violations[promise].append(message)
-    return dict(violations)
+    return collect_violations(CHECKS, Model(events))
 
 
 def count_operations(events: list[Event]) -> dict[str, Any]:
@@ -245,6 +258,7 @@ def count_operations(events: list[Event]) -> dict[str, Any]:
             min(event["configs"].keys() - {"fork.parent"} or {"end"}) for event in forks
         ),
         "forks_of_private_logs": sum("#" in event["parent"] for event in forks),
+        "producers": len({e["id"].split("|")[2] for e in events if e["kind"] == "send"}),
         "name_reuses": names.total() - len(names),
         "faults": Counter(event["name"] for event in events if event["kind"] == "fault"),
         "errors": Counter(event["operation"] for event in events if event["kind"] == "error"),

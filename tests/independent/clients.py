@@ -5,7 +5,7 @@ import itertools
 import time
 import uuid
 from collections.abc import Callable
-from functools import cache, partial
+from functools import cached_property, partial
 from typing import Any
 
 import confluent_kafka
@@ -18,6 +18,7 @@ from confluent_kafka import (
 from confluent_kafka.admin import AdminClient
 
 from independent.history import Recorder, RecordId, build_value, get_topic_name, identify_record
+from independent.target import RETRIABLE_STATUSES, Response, Target, retry_query
 
 LIBRARIES = ["confluent-kafka", "kafka-python"]
 CODECS = ["none", "gzip", "snappy", "lz4", "zstd"]
@@ -31,23 +32,49 @@ CLIENT_ERRORS = (KafkaException, kafka.errors.KafkaError)
 class Session:
     """The admin client of one process, and the settings of its other clients."""
 
-    def __init__(self, bootstrap_servers: str, client_id: str, recorder: Recorder) -> None:
-        self.recorder = recorder
+    def __init__(self, target: Target, client_id: str, recorder: Recorder) -> None:
+        self.target, self.recorder = target, recorder
+        confluent_config, python_config = target.build_kafka_configs()
         self.confluent_config: dict[str, Any] = {
-            "bootstrap.servers": bootstrap_servers,
+            **confluent_config,
             "client.id": client_id,
             "reconnect.backoff.max.ms": 500,
             "socket.timeout.ms": REQUEST_TIMEOUT_S * 1000,
             "log_level": 0,
         }
         self.python_config: dict[str, Any] = {
-            "bootstrap_servers": bootstrap_servers,
+            **python_config,
             "client_id": client_id,
             "reconnect_backoff_max_ms": 500,
         }
-        self.admin = AdminClient(self.confluent_config)
-        # The admin client's offset calls can abort the process on a timeout, unlike a consumer's.
-        self.get_consumer = cache(partial(self.open_confluent_consumer, offset_reset="error"))
+        self.consumers: dict[str, confluent_kafka.Consumer] = {}
+
+    @cached_property
+    def admin(self) -> AdminClient:
+        return AdminClient(self.confluent_config)
+
+    def get_consumer(self, group: str) -> confluent_kafka.Consumer:
+        """Offset calls use a consumer. The admin client's can abort the process on a timeout."""
+        if group not in self.consumers:
+            self.consumers[group] = self.open_confluent_consumer(group, "error")
+        return self.consumers[group]
+
+    def close(self) -> None:
+        for consumer in self.consumers.values():
+            consumer.close()
+
+    def retry_request(self, send_request: Callable[[], Response]) -> Response:
+        """Returns the first HTTP or MCP response that is not retriable."""
+
+        def send_attempt() -> Response | None:
+            response = send_request()
+            if response[0] not in RETRIABLE_STATUSES:
+                return response
+            self.recorder.write_error("http", response)
+            return None
+
+        response: Response = retry_query(send_attempt)
+        return response
 
     def query_offset(self, kind: str, log: str, partition: int, timeout_s: float) -> int | None:
         """`kind` is `start_offset` or `end_offset`. Returns None after an error."""
@@ -92,7 +119,7 @@ class Session:
         self.recorder.write_event("commit", start=start, is_acknowledged=not error, **fields)
         return not error
 
-    def fetch_committed_offset(self, group: str, log: str, partition: int) -> None:
+    def fetch_committed_offset(self, group: str, log: str, partition: int) -> int | None:
         request = [TopicPartition(get_topic_name(log), partition)]
         fields = {"group": group, "log": log, "partition": partition, "start": time.monotonic()}
         try:
@@ -101,10 +128,15 @@ class Session:
                 raise KafkaException(item.error)
         except KafkaException as error:
             self.recorder.write_error("committed_offset", error)
-            return
-        self.recorder.write_event("committed_offset", offset=max(item.offset, -1), **fields)
+            return None
+        offset: int = max(item.offset, -1)
+        self.recorder.write_event("committed_offset", offset=offset, **fields)
+        return offset
 
-    def open_confluent_consumer(self, group: str, offset_reset: str) -> confluent_kafka.Consumer:
+    def open_confluent_consumer(
+        self, group: str, offset_reset: str, protocol: str = "classic"
+    ) -> confluent_kafka.Consumer:
+        timeouts = {"session.timeout.ms": 6000, "heartbeat.interval.ms": 500}
         return confluent_kafka.Consumer(
             {
                 **self.confluent_config,
@@ -116,8 +148,8 @@ class Session:
                 "fetch.wait.max.ms": 50,
                 "fetch.error.backoff.ms": 100,
                 "fetch.queue.backoff.ms": 10,
-                "session.timeout.ms": 6000,
-                "heartbeat.interval.ms": 500,
+                "group.protocol": protocol,
+                **(timeouts if protocol == "classic" else {}),
             }
         )
 
@@ -210,7 +242,10 @@ class Scan:
 class Producer:
     """An idempotent producer of either library. It never sends a record ID twice."""
 
-    def __init__(self, session: Session, library: str, codec: str) -> None:
+    def __init__(
+        self, session: Session, library: str, codec: str, batch_limit: int = 10_000
+    ) -> None:
+        """`batch_limit` is the most records in one batch of confluent-kafka."""
         self.recorder = session.recorder
         self.library = library
         self.name = uuid.uuid4().hex[:8]
@@ -232,6 +267,7 @@ class Producer:
                 "enable.idempotence": True,
                 "compression.type": codec,
                 "linger.ms": 5,
+                "batch.num.messages": batch_limit,
                 "request.timeout.ms": REQUEST_TIMEOUT_S * 1000,
                 "message.timeout.ms": DELIVERY_TIMEOUT_S * 1000,
             }
@@ -286,13 +322,3 @@ class Producer:
         if self.library == "kafka-python":
             self.client.close(1)
         self.client = None
-
-
-def retry_query(query: Callable[[], Any], timeout_s: float = 120) -> Any:
-    """Returns the first result of `query` that is not None."""
-    deadline = time.monotonic() + timeout_s
-    while (result := query()) is None:
-        if time.monotonic() > deadline:
-            raise TimeoutError(f"{query} returned no result in {timeout_s} s")
-        time.sleep(0.1)
-    return result

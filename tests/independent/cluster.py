@@ -1,16 +1,15 @@
 """Three `forklog server` processes on loopback, connected through `PeerProxy`."""
 
-import http.client
-import os
 import shutil
 import signal
 import subprocess
 import time
-from contextlib import closing
+from dataclasses import replace
 from pathlib import Path
 
 from independent.history import Recorder
 from independent.proxy import PeerProxy
+from independent.target import Target, build_environment
 
 NODE_IDS = [1, 2, 3]
 READY_TIMEOUT_S = 60
@@ -30,7 +29,9 @@ class LocalCluster:
         self.processes: dict[int, subprocess.Popen[bytes]] = {}
         self.mount_points: list[Path] = []
         self.proxy = PeerProxy(lambda: {key: p.pid for key, p in list(self.processes.items())})
-        self.bootstrap_servers = ",".join(self.get_address(KAFKA_PORT, i) for i in NODE_IDS)
+        servers = ",".join(self.get_address(KAFKA_PORT, node_id) for node_id in NODE_IDS)
+        http_addresses = [self.get_address(HTTP_PORT, node_id) for node_id in NODE_IDS]
+        self.target = Target(self.binary, servers, http_addresses, ca_file=None, token=None)
         for node_id in NODE_IDS:
             self.get_data_directory(node_id).parent.mkdir()
             port = base_port + node_id
@@ -41,6 +42,21 @@ class LocalCluster:
 
     def get_data_directory(self, node_id: int) -> Path:
         return self.directory / f"node-{node_id}" / "data"
+
+    def enable_security(self) -> None:
+        """All nodes share one certificate."""
+        directory = self.directory / "tls"
+        command = [self.binary, "security", "init", "--output-dir", directory, "127.0.0.1"]
+        subprocess.run(command, check=True, capture_output=True)
+        self.settings = [
+            f"tls_certificate_file={directory / 'node-127.0.0.1.pem'}",
+            f"tls_key_file={directory / 'node-127.0.0.1.key'}",
+            f"tls_ca_file={directory / 'ca.pem'}",
+            f"admin_password_hash={(directory / 'admin.hash').read_text().strip()}",
+            *self.settings,
+        ]
+        token = (directory / "admin.token").read_text().strip()
+        self.target = replace(self.target, ca_file=directory / "ca.pem", token=token)
 
     def mount_tmpfs(self) -> None:
         for node_id in NODE_IDS:
@@ -62,7 +78,7 @@ class LocalCluster:
             *extra_settings,
         ]
         command = [str(self.binary), "server", *(f"--set={item}" for item in settings)]
-        variables = {key: value for key, value in os.environ.items() if "FORKLOG_" not in key}
+        variables = build_environment()
         with (self.directory / f"node-{node_id}.log").open("ab") as log:
             self.processes[node_id] = subprocess.Popen(
                 command, env=variables, stdin=subprocess.DEVNULL, stdout=log, stderr=log
@@ -87,16 +103,6 @@ class LocalCluster:
             self.recorder.write_event("failure", message=message)
         return exit_code is not None
 
-    def get_readiness_error(self, node_id: int) -> str | None:
-        address = self.get_address(HTTP_PORT, node_id)
-        try:
-            with closing(http.client.HTTPConnection(address, timeout=2)) as connection:
-                connection.request("GET", "/readyz")
-                response = connection.getresponse()
-                return None if response.status == 200 else response.read().decode()
-        except (OSError, http.client.HTTPException) as error:
-            return repr(error)
-
     def wait_until_ready(self) -> None:
         """Starts every stopped node, and waits for `/readyz` on all nodes."""
         deadline = time.monotonic() + READY_TIMEOUT_S
@@ -105,7 +111,7 @@ class LocalCluster:
                 if node_id not in self.processes or self.report_exit(node_id):
                     self.start_node(node_id)
             time.sleep(0.3)
-            errors = {i: error for i in NODE_IDS if (error := self.get_readiness_error(i))}
+            errors = self.target.get_readiness_errors()
             if not errors:
                 return
             if time.monotonic() > deadline:

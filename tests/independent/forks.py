@@ -3,6 +3,7 @@
 import itertools
 import random
 import time
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from functools import partial
 from typing import Any
@@ -17,9 +18,9 @@ from independent.clients import (
     REQUEST_TIMEOUT_S,
     Producer,
     Session,
-    retry_query,
 )
 from independent.history import get_topic_name
+from independent.target import retry_query
 
 PARTITIONS = range(PARTITION_COUNT)
 LIVE_LOG_LIMIT = 7
@@ -50,7 +51,13 @@ def get_offset(session: Session, kind: str, log: str, partition: int) -> int:
     return int(retry_query(partial(session.query_offset, kind, log, partition, 1)))
 
 
-def create_log(session: Session, log: str, parent: str | None, configs: dict[str, str]) -> int:
+def create_log(
+    session: Session,
+    log: str,
+    parent: str | None,
+    configs: dict[str, str],
+    partition_count: int = PARTITION_COUNT,
+) -> int:
     """Creates a topic or fork. Returns the number of attempts, or 0 if it was refused."""
     name = get_topic_name(log)
     if parent:
@@ -60,14 +67,14 @@ def create_log(session: Session, log: str, parent: str | None, configs: dict[str
 
     def send_request() -> int | None:
         attempt = next(attempts)
-        topic = NewTopic(name, -1 if parent else PARTITION_COUNT, config=configs)
+        topic = NewTopic(name, -1 if parent else partition_count, config=configs)
         try:
             session.admin.create_topics([topic], request_timeout=REQUEST_TIMEOUT_S)[name].result()
         except KafkaException as error:
             code = error.args[0].code()
             if code != KafkaError.TOPIC_ALREADY_EXISTS or attempt == 1:
-                session.recorder.write_error("create", error, **fields)
                 is_refused = code in REFUSAL_CODES or code == KafkaError.TOPIC_ALREADY_EXISTS
+                session.recorder.write_error("create", error, is_refused=is_refused, **fields)
                 return 0 if is_refused else None
         session.recorder.write_event("create", **fields)
         return attempt
@@ -75,13 +82,15 @@ def create_log(session: Session, log: str, parent: str | None, configs: dict[str
     return int(retry_query(send_request))
 
 
-def scan_whole_log(session: Session, log: str) -> None:
+def scan_whole_log(session: Session, log: str, partition_count: int = PARTITION_COUNT) -> None:
     def scan_from_start(partition: int) -> bool | None:
         offset = get_offset(session, "start_offset", log, partition)
         return session.scan_partition(LIBRARIES[0], log, partition, offset) or None
 
-    for partition in PARTITIONS:
-        retry_query(partial(scan_from_start, partition))
+    session.get_consumer("offsets")
+    with ThreadPoolExecutor(PARTITION_COUNT) as executor:
+        scans = [partial(scan_from_start, partition) for partition in range(partition_count)]
+        list(executor.map(retry_query, scans))
 
 
 class ForkWorker:

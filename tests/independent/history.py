@@ -4,14 +4,19 @@ A log ID names one incarnation of a topic or fork: `NAME` or `NAME#COUNTER`. A r
 `LOG ID|PARTITION|PRODUCER|SEQUENCE|TIMESTAMP`, and determines the record's whole value.
 """
 
+import copy
 import hashlib
 import json
 import threading
 import time
+from collections import defaultdict
+from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any, NamedTuple
 
 Event = dict[str, Any]
+# (promise, message)
+Violations = Iterator[tuple[str, str]]
 CORRUPT_PREFIX = "corrupt:"
 
 
@@ -52,10 +57,17 @@ class Recorder:
         self.process = process
         self.file = (directory / f"{process}.jsonl").open("a", buffering=1)
         self.lock = threading.Lock()
+        self.fields = {"process": process}
+
+    def add_fields(self, **fields: Any) -> "Recorder":
+        """Returns a recorder for the same file that adds `fields` to each event."""
+        recorder = copy.copy(self)
+        recorder.fields = self.fields | fields
+        return recorder
 
     def write_event(self, kind: str, **fields: Any) -> None:
         """`end` is the time of this call. An operation also passes its `start`."""
-        event = {"kind": kind, "process": self.process, "end": time.monotonic(), **fields}
+        event = {"kind": kind, **self.fields, "end": time.monotonic(), **fields}
         with self.lock:
             self.file.write(json.dumps(event, separators=(",", ":")) + "\n")
 
@@ -70,3 +82,16 @@ def load_history(directory: Path) -> list[Event]:
             # A killed process can leave an incomplete last line.
             events.extend(json.loads(line) for line in file if line.endswith("\n"))
     return sorted(events, key=lambda event: event["end"])
+
+
+def describe_event(event: Event) -> str:
+    return str({key: value for key, value in event.items() if key != "records"})
+
+
+def collect_violations(checks: list[Callable[..., Violations]], model: Any) -> dict[str, list[str]]:
+    """Returns the messages of `checks` by promise."""
+    violations = defaultdict(list)
+    for check in checks:
+        for promise, message in check(model):
+            violations[promise].append(message)
+    return dict(violations)

@@ -1,12 +1,18 @@
 """Checks the history of `lineage_workload` against each log's final content."""
 
+import itertools
 import math
 from collections import Counter, defaultdict
 from functools import cache
 from typing import Any
 
-from independent.checker import Violations, describe_event
-from independent.history import Event, parse_record_id
+from independent.history import (
+    Event,
+    Violations,
+    collect_violations,
+    describe_event,
+    parse_record_id,
+)
 from independent.model import PartitionKey, Timeline, get_key
 
 
@@ -87,6 +93,8 @@ def check_contents(model: LineageModel) -> Violations:
             ((record.log, record.partition), [(event["offset"], event["id"])], event)
         )
     for key, records, event in observations:
+        if any(second[0] != first[0] + 1 for first, second in itertools.pairwise(records)):
+            yield "dense_offsets", describe_event(event)
         for offset, record_id in records:
             if offset is None or offset < 0:
                 yield "acknowledged_offset", describe_event(event)
@@ -118,6 +126,19 @@ def check_inheritance(model: LineageModel) -> Violations:
             yield "fork_point", f"partition {partition} of {log} inherits {count} records"
 
 
+def check_search(model: LineageModel, event: Event, known_end: int) -> Violations:
+    """The result is a prefix of the final matches, and has all of those below `known_end`."""
+    matches = [
+        (offset, record_id)
+        for offset, record_id in enumerate(model.contents[get_key(event)])
+        if model.sends.get(record_id, {}).get("key") == event["key"]
+    ]
+    records = [tuple(record) for record in event["records"]]
+    count = max(len(records), sum(offset < known_end for offset, _ in matches))
+    if records != matches[:count]:
+        yield "search", f"expected {matches[:count]}, got {records}: {describe_event(event)}"
+
+
 def check_real_time(model: LineageModel) -> Violations:
     timelines = {}
     for key, contents in model.contents.items():
@@ -135,6 +156,9 @@ def check_real_time(model: LineageModel) -> Violations:
             yield "no_stale_end", f"expected at least {known_end}: {describe_event(event)}"
         if event["offset"] > len(model.contents[get_key(event)]):
             yield "no_loss", f"the final end is lower: {describe_event(event)}"
+    for event in model.events["search"]:
+        known_end = timelines[get_key(event)].get_maximum_before(event["start"])
+        yield from check_search(model, event, known_end)
     for fault in model.events["no_quorum"]:
         for event in model.events["acknowledgement"]:
             if fault["start"] < model.sends[event["id"]]["end"] and event["end"] < fault["end"]:
@@ -199,6 +223,12 @@ def check_http_appends(model: LineageModel) -> Violations:
             yield "expected_offset", describe_event(event)
 
 
+def check_refusals(model: LineageModel) -> Violations:
+    for event in model.events["error"]:
+        if event.get("is_refused") and "pin budget" not in event["error"]:
+            yield "valid_creation", describe_event(event)
+
+
 CHECKS = [
     check_contents,
     check_inheritance,
@@ -206,6 +236,7 @@ CHECKS = [
     check_promotions,
     check_conflicts,
     check_http_appends,
+    check_refusals,
 ]
 
 
@@ -215,12 +246,7 @@ def check_lineage_history(events: list[Event]) -> dict[str, list[str]]:
     if "failure" in kinds or not kinds >= {"complete", "acknowledgement"}:
         messages = [event["message"] for event in events if event["kind"] == "failure"]
         return {"progress": messages or ["the workload did not finish, or appended nothing"]}
-    model = LineageModel(events)
-    violations = defaultdict(list)
-    for check in CHECKS:
-        for promise, message in check(model):
-            violations[promise].append(message)
-    return dict(violations)
+    return collect_violations(CHECKS, LineageModel(events))
 
 
 def count_lineage_operations(events: list[Event]) -> dict[str, Any]:

@@ -12,31 +12,13 @@ FIRST_PORT_OFFSET = 13
 MOVE_TIMEOUT_S = 120
 
 
-def run_cluster_command(cluster: LocalCluster, *arguments: str) -> None:
-    """Repeats the command until it succeeds."""
-    command = [str(cluster.binary), "cluster", *arguments]
-    command += ["--bootstrap-server", cluster.bootstrap_servers]
-    deadline = time.monotonic() + MOVE_TIMEOUT_S
-    error = ""
-    while (remaining_s := deadline - time.monotonic()) > 0:
-        try:
-            result = subprocess.run(command, capture_output=True, text=True, timeout=remaining_s)
-        except subprocess.TimeoutExpired:
-            break
-        if result.returncode == 0:
-            return
-        error = result.stderr
-        time.sleep(0.3)
-    raise TimeoutError(f"cluster {arguments} did not succeed in {MOVE_TIMEOUT_S} s: {error}")
-
-
 def move_replicas(
     cluster: LocalCluster, generator: random.Random, new_id: int, node_ids: list[int]
 ) -> None:
     """Adds the node `new_id`, drains and resumes an initial node, and removes `new_id`."""
 
     def interrupt_move(*arguments: str) -> None:
-        run_cluster_command(cluster, *arguments, "--no-wait")
+        cluster.target.run_command("cluster", *arguments, "--no-wait")
         time.sleep(generator.uniform(0, 1.5))
         cluster.stop_nodes([generator.choice(node_ids)])
         time.sleep(generator.uniform(0, 2))
@@ -50,8 +32,8 @@ def move_replicas(
     seeds = ",".join(cluster.get_address(PROXY_PORT, node_id) for node_id in node_ids)
     cluster.start_node(new_id, *addresses, "initial_nodes=", f"seed_addresses={seeds}")
     interrupt_move("drain", drained_id)
-    run_cluster_command(cluster, "drain", drained_id)
-    run_cluster_command(cluster, "resume", drained_id)
+    cluster.target.run_command("cluster", "drain", drained_id)
+    cluster.target.run_command("cluster", "resume", drained_id)
     interrupt_move("remove", str(new_id))
     try:
         exit_code = cluster.processes[new_id].wait(MOVE_TIMEOUT_S)

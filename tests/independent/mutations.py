@@ -79,6 +79,27 @@ def skip_deliveries(events: list[Event]) -> None:
     events[:] = [e for e in events if e["kind"] != "delivery" or e["partition"] != 0]
 
 
+def add_second_owner(events: list[Event]) -> None:
+    event = copy_last_event(events, "ownership", lambda e: e["change"] == "assign")
+    events.append({**event, "process": "mutation"})
+
+
+def fence_member(events: list[Event]) -> None:
+    copy_last_event(events, "ownership", lambda e: e["group"] == "consumer")["change"] = "lost"
+
+
+def ignore_commit(events: list[Event]) -> None:
+    copy_last_event(events, "member_commit", bool).update(offset=10**9, end=0)
+
+
+def lose_partition(events: list[Event]) -> None:
+    copy_last_event(events, "partition_count", bool)["count"] -= 1
+
+
+def refuse_credential(events: list[Event]) -> None:
+    events.append({"kind": "error", "operation": "send", "error": "TOPIC_AUTHORIZATION_FAILED"})
+
+
 def answer_after_drop(events: list[Event]) -> None:
     log = copy_last_event(events, "end_offset", lambda e: "#" in e["log"])["log"]
     events.append({"kind": "drop", "log": log, "is_final": True, "end": 0})
@@ -98,6 +119,11 @@ MUTATIONS: dict[str, Mutation] = {
     "start_offset": revert_trim,
     "committed_offset": lose_commit,
     "group_delivery": skip_deliveries,
+    "single_owner": add_second_owner,
+    "no_fencing": fence_member,
+    "group_resumption": ignore_commit,
+    "partition_count": lose_partition,
+    "access_with_grant": refuse_credential,
     "drop": answer_after_drop,
     "minority_refuses": lambda events: events.append({"kind": "no_quorum", "start": 0, "end": 1e9}),
 }

@@ -3,6 +3,7 @@
 from typing import Any
 
 from independent.checker import check_history
+from independent.groups import PROTOCOLS
 from independent.history import Event
 from independent.mutations import MUTATIONS, check_mutations
 
@@ -32,7 +33,14 @@ def build_history() -> list[Event]:
     fork_records = records + append_records("fork#0", range(4, 6))
     records += append_records("topic", range(4, 7))
     add_scan("topic", records)
-    add_event("delivery", log="topic", records=records)
+    for group in PROTOCOLS:
+        member = {"log": "topic", "group": group, "process": group}
+        add_event("ownership", change="assign", **member)
+        add_event("delivery", records=records, **member)
+        add_event("member_commit", offset=len(records), **member)
+        add_event("leave", **member)
+    add_event("add_partition", log="topic", count=2)
+    add_event("partition_count", log="topic", count=2)
     add_event("trim_request", log="topic", offset=5)
     add_event("trim", log="topic", offset=5)
     add_event("start_offset", log="topic", offset=5)

@@ -1,24 +1,19 @@
-"""The client processes. They need only `bootstrap_servers`, and must share one machine's clock."""
+"""Kafka clients of topics, severed forks and groups. They must share one machine's clock."""
 
 import contextlib
-import faulthandler
 import itertools
-import logging
-import multiprocessing
 import random
 import time
-import traceback
 import uuid
-from collections import defaultdict
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 from dataclasses import dataclass
+from functools import partial
 from multiprocessing.synchronize import Event as ProcessEvent
 from pathlib import Path
 
 import kafka
-from confluent_kafka import KafkaError
 
-from independent.clients import CLIENT_ERRORS, CODECS, LIBRARIES, Producer, Session
+from independent.clients import CLIENT_ERRORS, CODECS, LIBRARIES, PARTITION_COUNT, Producer, Session
 from independent.forks import (
     PARTITIONS,
     ForkWorker,
@@ -27,19 +22,21 @@ from independent.forks import (
     get_timestamp_ms,
     scan_whole_log,
 )
-from independent.history import Recorder, identify_record
+from independent.groups import PROTOCOLS, Member
+from independent.growing_topic import INITIAL_PARTITION_COUNT, GrowingTopic
+from independent.history import Recorder
+from independent.processes import SPAWNER, ProcessGroup
+from independent.target import Target
 
 RETENTION_MS = 15_000
 PRODUCER_COUNT = 4
-SHUTDOWN_TIMEOUT_S = 180
+SHORT_LIVED_PRODUCER_COUNT = 3
+MEMBER_COUNT = 3
 GROUP_DRAIN_TIMEOUT_S = 60
 
 
 @dataclass
 class Context:
-    bootstrap_servers: str
-    directory: Path
-    seed: int
     records_per_second: int
     # Without retention; trimmed by DeleteRecords; trimmed by `retention.ms`.
     topics: list[str]
@@ -47,10 +44,7 @@ class Context:
     stop_groups: ProcessEvent
 
 
-Worker = Callable[[Context, Session, random.Random, int], None]
-
-
-def run_producer(context: Context, session: Session, generator: random.Random, index: int) -> None:
+def run_producer(context: Context, index: int, session: Session, generator: random.Random) -> None:
     while not context.stop_load.is_set():
         try:
             producer = Producer(session, LIBRARIES[index % 2], generator.choice(CODECS))
@@ -72,7 +66,7 @@ def run_producer(context: Context, session: Session, generator: random.Random, i
         producer.close()
 
 
-def run_prober(context: Context, session: Session, generator: random.Random, index: int) -> None:
+def run_prober(context: Context, index: int, session: Session, generator: random.Random) -> None:
     """Sends the requests whose answers a deposed leader would get wrong."""
     while not context.stop_load.wait(0.01):
         topic, partition = generator.choice(context.topics), generator.choice(PARTITIONS)
@@ -83,7 +77,7 @@ def run_prober(context: Context, session: Session, generator: random.Random, ind
             session.scan_partition(LIBRARIES[0], topic, partition, offset, limit=1000)
 
 
-def run_committer(context: Context, session: Session, generator: random.Random, _: int) -> None:
+def run_committer(context: Context, _: int, session: Session, generator: random.Random) -> None:
     topic = context.topics[0]
     for offset in itertools.count():
         if context.stop_load.wait(0.02):
@@ -93,7 +87,7 @@ def run_committer(context: Context, session: Session, generator: random.Random, 
         session.fetch_committed_offset(f"{topic}-{group_index}", topic, 0)
 
 
-def run_trimmer(context: Context, session: Session, generator: random.Random, _: int) -> None:
+def run_trimmer(context: Context, _: int, session: Session, generator: random.Random) -> None:
     topic = context.topics[1]
     while not context.stop_load.wait(0.7):
         partition = generator.choice(PARTITIONS)
@@ -112,7 +106,7 @@ def run_trimmer(context: Context, session: Session, generator: random.Random, _:
             session.recorder.write_error("trim", error)
 
 
-def run_forker(context: Context, session: Session, generator: random.Random, _: int) -> None:
+def run_forker(context: Context, _: int, session: Session, generator: random.Random) -> None:
     worker = ForkWorker(session, generator, context.topics)
     context.stop_load.wait(2)
     while not context.stop_load.is_set():
@@ -122,62 +116,21 @@ def run_forker(context: Context, session: Session, generator: random.Random, _: 
         session.fetch_committed_offset(worker.prefix, item.log, 0)
 
 
-def run_member(context: Context, session: Session, generator: random.Random, index: int) -> None:
-    """Consumes in a group with members of both libraries, and rejoins from time to time."""
-    topic = context.topics[0]
-    is_python = LIBRARIES[index % 2] == "kafka-python"
-    open_consumer = session.open_python_consumer if is_python else session.open_confluent_consumer
+def run_member(
+    context: Context, library: str, protocol: str, session: Session, generator: random.Random
+) -> None:
+    """Consumes in a group, and rejoins from time to time."""
+
+    def is_done(deadline: float) -> bool:
+        return time.monotonic() > deadline or context.stop_groups.is_set()
+
     while not context.stop_groups.is_set():
         deadline = time.monotonic() + generator.uniform(15, 40)
-        try:
-            with contextlib.closing(open_consumer(topic, "earliest")) as consumer:
-                consumer.subscribe([topic])
-                while time.monotonic() < deadline and not context.stop_groups.is_set():
-                    records = defaultdict(list)
-                    if is_python:
-                        for item in itertools.chain(*consumer.poll(100, max_records=2000).values()):
-                            record_id = identify_record(item.value, item.timestamp)
-                            records[item.partition].append((item.offset, record_id))
-                    else:
-                        for item in consumer.consume(2000, 0.1):
-                            if not item.error():
-                                record_id = identify_record(item.value(), item.timestamp()[1])
-                                records[item.partition()].append((item.offset(), record_id))
-                            elif item.error().code() != KafkaError._PARTITION_EOF:
-                                session.recorder.write_error("group", item.error())
-                    for partition, items in records.items():
-                        session.recorder.write_event(
-                            "delivery", log=topic, partition=partition, records=items
-                        )
-                    if records and generator.random() < 0.2:
-                        consumer.commit(**({} if is_python else {"asynchronous": False}))
-        except CLIENT_ERRORS as error:
-            session.recorder.write_error("group", repr(error))
+        member = Member(session, library, protocol, context.topics[0])
+        member.consume_records(generator, partial(is_done, deadline))
 
 
-def run_worker(worker: Worker, context: Context, name: str, index: int) -> None:
-    logging.disable(logging.CRITICAL)
-    faulthandler.enable()
-    recorder = Recorder(context.directory, name)
-    is_agent = worker is run_forker and index > 0
-    session = Session(context.bootstrap_servers, f"agent-{name}" if is_agent else name, recorder)
-    try:
-        worker(context, session, random.Random(f"{context.seed}-{name}"), index)
-    except Exception:
-        recorder.write_event("failure", message=traceback.format_exc()[-1500:])
-
-
-WORKER_COUNTS: dict[Worker, int] = {
-    run_producer: PRODUCER_COUNT,
-    run_prober: 3,
-    run_committer: 1,
-    run_trimmer: 1,
-    run_forker: 4,
-    run_member: 3,
-}
-
-
-def wait_for_group(session: Session, topic: str) -> None:
+def wait_for_group(session: Session, topic: str, protocol: str) -> None:
     """Waits until the group's members have had time to receive every record of `topic`."""
     end_offsets = {p: get_offset(session, "end_offset", topic, p) for p in PARTITIONS}
     directory = Path(session.recorder.file.name).parent
@@ -185,59 +138,69 @@ def wait_for_group(session: Session, topic: str) -> None:
     deadline = time.monotonic() + GROUP_DRAIN_TIMEOUT_S
     while markers and time.monotonic() < deadline:
         time.sleep(1)
-        for path in directory.glob("member-*.jsonl"):
+        for path in directory.glob(f"{protocol}-member-*.jsonl"):
             text = path.read_text()
             markers = [marker for marker in markers if marker not in text]
 
 
+def start_load(
+    processes: ProcessGroup, context: Context, growing: GrowingTopic, service: Target, agent: Target
+) -> None:
+    for name, target, worker, count in [
+        ("producer", service, run_producer, PRODUCER_COUNT),
+        ("prober", service, run_prober, 3),
+        ("committer", service, run_committer, 1),
+        ("trimmer", service, run_trimmer, 1),
+        ("forker", service, run_forker, 1),
+        ("agent-forker", agent, run_forker, 3),
+    ]:
+        for index in range(count):
+            processes.start_worker(f"{name}-{index}", target, partial(worker, context, index))
+    for index in range(SHORT_LIVED_PRODUCER_COUNT):
+        processes.start_worker(f"short-lived-producer-{index}", service, growing.run_producers)
+    processes.start_worker("growth", service, growing.run_growth)
+
+
+def start_members(processes: ProcessGroup, context: Context, service: Target) -> None:
+    """The classic group has members of both libraries."""
+    for protocol, index in itertools.product(PROTOCOLS, range(MEMBER_COUNT)):
+        library = LIBRARIES[index % 2 if protocol == "classic" else 0]
+        worker = partial(run_member, context, library, protocol)
+        processes.start_worker(f"{protocol}-member-{index}", service, worker)
+
+
 @contextlib.contextmanager
 def run_workload(
-    bootstrap_servers: str, directory: Path, seed: int, records_per_second: int
+    target: Target, directory: Path, seed: int, stop_load: ProcessEvent, records_per_second: int
 ) -> Iterator[None]:
-    """Runs the clients during the `with` block, then reads every live log to its end."""
-    spawner = multiprocessing.get_context("spawn")
+    """Runs the clients until `stop_load` is set. The end of the block reads every live log."""
     prefix = f"i{uuid.uuid4().hex[:4]}"
-    topics = [prefix, f"{prefix}t", f"{prefix}r"]
-    session = Session(bootstrap_servers, "main", Recorder(directory, "main"))
-    for topic, retention_ms in zip(topics, [-1, -1, RETENTION_MS], strict=True):
-        if not create_log(session, topic, None, {"retention.ms": str(retention_ms)}):
+    service = agent = target
+    if target.token:
+        grants = dict.fromkeys(["read", "write", "manage"], f"{prefix}*")
+        service = target.create_initial_user(f"{prefix}-service", "service", group="*", **grants)
+        agent = target.create_initial_user(f"{prefix}-agent", "agent", read=f"{prefix}*")
+    topics, growing = [prefix, f"{prefix}t", f"{prefix}r"], GrowingTopic(f"{prefix}g", stop_load)
+    session = Session(target, "main", Recorder(directory, "main"))
+    for topic in [*topics, growing.name]:
+        configs = {"retention.ms": str(RETENTION_MS if topic == topics[2] else -1)}
+        count = INITIAL_PARTITION_COUNT if topic == growing.name else PARTITION_COUNT
+        if not create_log(session, topic, None, configs, count):
             raise RuntimeError(f"the cluster refused to create the topic {topic}")
-    context = Context(
-        bootstrap_servers,
-        directory,
-        seed,
-        records_per_second,
-        topics,
-        stop_load=spawner.Event(),
-        stop_groups=spawner.Event(),
-    )
-    processes = []
-    for worker, count in WORKER_COUNTS.items():
-        for index in range(count):
-            name = f"{worker.__name__.removeprefix('run_')}-{index}"
-            arguments = (worker, context, name, index)
-            processes.append(spawner.Process(target=run_worker, args=arguments, name=name))
-            processes[-1].start()
-
-    def join_processes(is_member: bool) -> None:
-        deadline = time.monotonic() + SHUTDOWN_TIMEOUT_S
-        for process in processes:
-            if process.name.startswith("member") == is_member:
-                process.join(max(0, deadline - time.monotonic()))
-                if process.exitcode != 0:
-                    message = f"{process.name} has the exit code {process.exitcode}"
-                    session.recorder.write_event("failure", message=message, process=process.name)
-
-    try:
+    context = Context(records_per_second, topics, stop_load, stop_groups=SPAWNER.Event())
+    with (
+        contextlib.closing(ProcessGroup(directory, seed)) as load,
+        contextlib.closing(ProcessGroup(directory, seed)) as members,
+    ):
+        start_load(load, context, growing, service, agent)
+        start_members(members, context, service)
         yield
-        context.stop_load.set()
-        join_processes(is_member=False)
+        load.join_workers()
         for topic in topics:
             scan_whole_log(session, topic)
-        wait_for_group(session, topics[0])
+        scan_whole_log(session, growing.name, growing.partition_count.value)
+        for protocol in PROTOCOLS:
+            wait_for_group(session, topics[0], protocol)
         context.stop_groups.set()
-        join_processes(is_member=True)
+        members.join_workers()
         session.recorder.write_event("complete")
-    finally:
-        for process in processes:
-            process.kill()
