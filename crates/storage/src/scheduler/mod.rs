@@ -204,10 +204,13 @@ impl IoScheduler {
         if monitor.production.is_active(now) {
             depth = feedback.compute_limit(now, &monitor.latencies);
             reported_depth = feedback.get_limit();
-            if class == IoClass::Flush {
+            depth = match class {
                 // It is production's own work, and so part of the baseline.
-                depth = reported_depth;
-            }
+                IoClass::Flush => reported_depth,
+                // Their guaranteed depths also hold during a probe.
+                IoClass::CatchUp | IoClass::Repair => depth.max(min_depth),
+                IoClass::Fork => depth,
+            };
         }
         queue.depth_bits.store(reported_depth.to_bits(), Relaxed);
         let is_sync_stalled = monitor.get_current_sync_duration().is_some_and(|duration| {

@@ -41,7 +41,7 @@ pub(super) fn get_class_limits(class: IoClass, max_fork_delay: Duration) -> Clas
         match class {
             // Each segment write has one operation at a time, so its callers bound the queue.
             IoClass::Flush => (usize::MAX, [2.0, 2.0, 4.0, 8.0], 2.0),
-            IoClass::CatchUp => (4096, [0.5, 1.0, 8.0, 16.0], 1.0),
+            IoClass::CatchUp => (4096, [1.0, 1.0, 8.0, 16.0], 1.0),
             IoClass::Repair => (1024, [0.25, 0.5, 4.0, 4.0], 0.83),
             IoClass::Fork => (4096, [1.0 / 64.0, 1.0, 8.0, 16.0], 0.67),
         };

@@ -69,8 +69,8 @@ fn adapts_the_fork_depth_to_its_effect_on_syncs() {
 #[test]
 fn guarantees_a_minimum_to_catch_up_and_repair() {
     let delay = Some(Duration::from_millis(20));
-    assert!(compute_mean_depth(Requester::Reader(ReadClass::CatchUp), delay) > 0.45);
-    assert!(compute_mean_depth(Requester::Repair, delay) > 0.22);
+    assert!(compute_mean_depth(Requester::Reader(ReadClass::CatchUp), delay) > 0.95);
+    assert!(compute_mean_depth(Requester::Repair, delay) > 0.24);
 }
 
 #[test]
