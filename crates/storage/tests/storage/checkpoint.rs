@@ -3,7 +3,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use forklog_env::{Environment, Pool};
+use forklog_env::Environment;
 use forklog_simenv::{Host, run_test};
 use forklog_storage::{
     Change, Checkpoint, CheckpointFile, CheckpointRecovery, read_checked_file, write_checked_file,
@@ -86,20 +86,7 @@ async fn run_crash_workload(
 #[test]
 fn recovers_the_last_or_the_in_flight_state_after_crashes() {
     for seed in 0..100 {
-        run_test(seed, async |simulation| {
-            let host = simulation.add_host("node");
-            let mut random = simulation.create_random_generator();
-            let model = Arc::new(Mutex::new(Model::default()));
-            for _ in 0..30 {
-                let environment = host.start_process();
-                let workload_random = simulation.create_random_generator();
-                let workload =
-                    run_crash_workload(environment.clone(), model.clone(), workload_random);
-                environment.spawn(Pool::Background, workload);
-                crash_at_random_time(&host, &mut random, 40).await;
-            }
-            assert!(model.lock().durable.is_some());
-        });
+        assert!(crash_repeatedly(seed, 40, run_crash_workload).durable.is_some());
     }
 }
 

@@ -1,9 +1,11 @@
 use std::path::Path;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use forklog_env::{Environment, OpenMode};
-use forklog_simenv::Host;
+use forklog_env::{Environment, OpenMode, Pool};
+use forklog_simenv::{Host, run_test};
+use parking_lot::Mutex;
 use rand::rngs::SmallRng;
 use rand::{Rng, RngCore, SeedableRng};
 
@@ -21,6 +23,28 @@ pub async fn sleep_ms(duration_ms: u64) {
 pub async fn crash_at_random_time(host: &Host, random: &mut SmallRng, max_delay_ms: u64) {
     sleep_ms(random.random_range(0..max_delay_ms)).await;
     if random.random_bool(0.7) { host.cut_power() } else { host.kill_process() }
+}
+
+/// Starts `run_workload` 30 times on one disk, and crashes each process within `max_delay_ms`.
+/// Returns the model that the runs share.
+pub fn crash_repeatedly<M: Default, F: Future<Output = ()> + Send + 'static>(
+    seed: u64,
+    max_delay_ms: u64,
+    run_workload: impl Fn(Environment, Arc<Mutex<M>>, SmallRng) -> F,
+) -> M {
+    run_test(seed, async |simulation| {
+        let host = simulation.add_host("node");
+        let mut random = simulation.create_random_generator();
+        let model = Arc::<Mutex<M>>::default();
+        for _ in 0..30 {
+            let environment = host.start_process();
+            let workload_random = simulation.create_random_generator();
+            let workload = run_workload(environment.clone(), model.clone(), workload_random);
+            environment.spawn(Pool::Production, workload);
+            crash_at_random_time(&host, &mut random, max_delay_ms).await;
+        }
+        std::mem::take(&mut *model.lock())
+    })
 }
 
 pub fn restart_after_power_loss(host: &Host) -> Environment {

@@ -125,20 +125,7 @@ async fn run_crash_workload(
 #[test]
 fn keeps_synced_records_and_reports_no_corruption_after_crashes() {
     for seed in 0..150 {
-        run_test(seed, async |simulation| {
-            let host = simulation.add_host("node");
-            let mut random = simulation.create_random_generator();
-            let model = Arc::new(Mutex::new(Model::default()));
-            for _ in 0..30 {
-                let environment = host.start_process();
-                let workload_random = simulation.create_random_generator();
-                let workload =
-                    run_crash_workload(environment.clone(), model.clone(), workload_random);
-                environment.spawn(Pool::Production, workload);
-                crash_at_random_time(&host, &mut random, 150).await;
-            }
-            assert!(model.lock().durable_sequence > 10);
-        });
+        assert!(crash_repeatedly(seed, 150, run_crash_workload).durable_sequence > 10);
     }
 }
 
