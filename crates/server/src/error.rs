@@ -39,6 +39,11 @@ impl RequestError {
         Self::new(ResponseError::InvalidRequest, message)
     }
 
+    /// A limit or a policy forbids the operation.
+    pub fn refused(message: impl Display) -> Self {
+        Self::new(ResponseError::PolicyViolation, message)
+    }
+
     pub fn is_not_found(&self) -> bool {
         self.is(ResponseError::UnknownTopicOrPartition) || self.is(ResponseError::UnknownTopicId)
     }

@@ -15,7 +15,7 @@ use tokio::time::sleep;
 use crate::branches::get_initial_offsets;
 use crate::controller::TopicKey;
 use crate::error::{RequestError, Result};
-use crate::forks::{Access, PointRequest, Target, query_points};
+use crate::forks::{Access, Target, query_offsets};
 use crate::kafka::find_group_shard;
 use crate::node::{Node, TrafficClass};
 use crate::security::Principal;
@@ -36,17 +36,6 @@ pub(crate) struct TopicLag {
 
 fn count_unread_records(committed_offset: i64, offsets: &Range<i64>) -> u64 {
     (offsets.end - committed_offset.clamp(offsets.start, offsets.end)) as u64
-}
-
-async fn query_offset_ranges(
-    node: &Arc<Node>,
-    principal: &Principal,
-    target: &Target,
-    partitions: impl Iterator<Item = u32>,
-) -> Result<BTreeMap<u32, Range<i64>>> {
-    let points: Vec<_> = partitions.map(|index| (index, PointRequest::ResolvedEnd)).collect();
-    let contents = query_points(node, principal, target, &points, None).await?;
-    Ok(contents.into_iter().map(|(index, prefix)| (index, prefix.start..prefix.end)).collect())
 }
 
 pub(crate) async fn read_group_offsets(
@@ -95,7 +84,7 @@ pub(crate) async fn get_group_lag(
             result => result?,
         };
         let partitions = offsets.iter().map(|(partition, _)| partition.index);
-        let ranges = query_offset_ranges(node, principal, &target, partitions).await?;
+        let ranges = query_offsets(node, principal, &target, partitions).await?;
         lags.extend(offsets.iter().zip(ranges.values()).map(|((partition, offset), range)| {
             PartitionLag {
                 topic: principal.get_visible_name(&target).to_owned(),
@@ -152,7 +141,7 @@ async fn measure_coordinated_groups(node: &Arc<Node>) -> Vec<TopicLag> {
         let Some(topic) = node.map.load().get_topic_by_id(topic_id).cloned() else { continue };
         let partitions = BTreeSet::from_iter(groups.values().flatten().map(|(index, _)| *index));
         let target = Target::Topic(topic.clone());
-        let ranges = query_offset_ranges(node, &principal, &target, partitions.into_iter());
+        let ranges = query_offsets(node, &principal, &target, partitions);
         let Ok(ranges) = ranges.await else { continue };
         lags.extend(groups.into_iter().map(|(group_id, offsets)| {
             let counts =

@@ -1,4 +1,4 @@
-//! Starts a node, and gives its process a handle to it.
+//! Recovers a node from its data directory, and starts its tasks and listeners.
 
 use std::io;
 use std::sync::{Arc, OnceLock};
@@ -6,28 +6,27 @@ use std::time::Duration;
 
 use anyhow::{Context, anyhow};
 use arc_swap::ArcSwap;
-use forklog_api::{AdminError, AdminRequest, AdminResponse, NodeConfig};
+use forklog_api::NodeConfig;
 use forklog_env::{Environment, Listener, Pool, Stream};
 use forklog_isolation::ProbeSchedule;
 use forklog_replication::{Channel, Dialer, Host, HostOptions};
 use forklog_storage::{BlobOptions, SegmentStore, SegmentStoreOptions, SyncMonitor};
 use tokio::sync::{Notify, mpsc};
-use tokio::time::{Instant, sleep};
+use tokio::time::sleep;
 
 use crate::cluster::{self, Gossip, Peers};
 use crate::controller;
-use crate::forks::{ForkAdmission, Principal, Resolver, WorkPacer};
+use crate::forks::{ForkAdmission, Resolver, WorkPacer};
+use crate::handle::NodeHandle;
+use crate::kafka;
 use crate::membership::{self, Membership};
 use crate::memory::{self, MIB, Memory, MemoryBudget};
 use crate::metrics::Metrics;
 use crate::node::Node;
 use crate::security::Security;
 use crate::shards::{self, ShardFiles};
-use crate::{admin, kafka};
 
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
-const REMOVAL_POLL_INTERVAL: Duration = Duration::from_millis(250);
-const HANDOVER_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Recovers the node from its data directory and starts all of its tasks. Call it on
 /// [`Pool::Background`].
@@ -202,68 +201,5 @@ async fn accept_connections(
                 sleep(ACCEPT_RETRY_DELAY).await;
             }
         }
-    }
-}
-
-#[derive(Clone)]
-pub struct NodeHandle(pub(crate) Arc<Node>);
-
-impl NodeHandle {
-    /// A node is ready when its replicas have caught up and it knows a leader for every shard.
-    pub fn check_readiness(&self) -> Result<(), String> {
-        admin::check_readiness(&self.0)
-    }
-
-    /// A node that was removed from the cluster holds no replica, and its process should end.
-    pub async fn wait_until_removed(&self) {
-        while !self.0.map.load().topology.is_removed(self.0.config.node_id) {
-            sleep(REMOVAL_POLL_INTERVAL).await;
-        }
-    }
-
-    /// Returns OpenMetrics text.
-    pub fn encode_metrics(&self) -> String {
-        self.0.metrics.encode(&self.0)
-    }
-
-    /// Returns the sender of an HTTP request. `client_name` counts only without a `bearer_token`,
-    /// like a Kafka `client.id`.
-    pub async fn authenticate_http(
-        &self,
-        bearer_token: Option<&str>,
-        client_name: &str,
-    ) -> Result<Principal, AdminError> {
-        Ok(self.0.authenticate_token(bearer_token, client_name).await?)
-    }
-
-    pub async fn execute_admin(
-        &self,
-        principal: &Principal,
-        request: AdminRequest,
-    ) -> Result<AdminResponse, AdminError> {
-        admin::execute(&self.0, principal, request).await
-    }
-
-    /// Hands over the leaderships that have a successor. All acknowledged data is already durable,
-    /// so the process can exit at any time.
-    pub async fn shut_down(&self) {
-        let node = &self.0;
-        node.shards.start_shutdown();
-        let controller_host = node.controller.get().map(|controller| &controller.host);
-        controller_host.inspect(|host| host.start_shutdown());
-        let deadline = Instant::now() + HANDOVER_TIMEOUT;
-        let can_hand_over = || {
-            let tables = [Some(node.shards.get_status()), controller_host.map(Host::get_status)];
-            tables
-                .iter()
-                .flatten()
-                .flat_map(|table| table.values())
-                .any(|status| status.in_sync_replicas.len() > 1)
-        };
-        while can_hand_over() && Instant::now() < deadline {
-            sleep(Duration::from_millis(10)).await;
-        }
-        // Clients learn the new leaders from this node's errors, and its vote may still be needed.
-        sleep(Duration::from_millis(100)).await;
     }
 }

@@ -14,6 +14,7 @@ pub enum NodeState {
     Draining,
     /// It is draining, and is removed once it holds no replica.
     Removing,
+    /// Final. Its ID is never reused.
     Removed,
 }
 

@@ -13,6 +13,7 @@ mod topology;
 
 use std::fmt::{self, Display};
 
+pub use forklog_api::NodeState;
 use serde::{Deserialize, Serialize};
 
 pub use self::configuration::{Configuration, Target};
@@ -50,18 +51,6 @@ impl Display for Group {
             Self::Shard(shard_id) => write!(formatter, "shard {shard_id}"),
         }
     }
-}
-
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub enum NodeState {
-    #[default]
-    Active,
-    /// Its replicas move to other nodes, and it gets no new ones.
-    Draining,
-    /// Like `Draining`. It becomes `Removed` once it holds no replica.
-    Removing,
-    /// Final. The entry stays, so that the ID is never reused.
-    Removed,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use forklog_api::{ClusterStatus, NodeStatus, ShardStatus};
 
-use super::membership::{convert_state, list_moves};
+use super::membership::list_moves;
 use super::problems::find_problems;
 use crate::cluster::ClusterView;
 use crate::controller::ControllerRequest;
@@ -31,9 +31,7 @@ pub(crate) fn describe_cluster(node: &Node, view: &ClusterView) -> ClusterStatus
     for node_id in crate::membership::list_peer_addresses(&node.config, &map.topology).into_keys() {
         let mut status = NodeStatus {
             node_id,
-            state: convert_state(
-                map.topology.nodes.get(&node_id).map(|n| n.state).unwrap_or_default(),
-            ),
+            state: map.topology.nodes.get(&node_id).map(|n| n.state).unwrap_or_default(),
             leader_count: shards.iter().filter(|shard| shard.leader == Some(node_id)).count()
                 as u32,
             replica_count: shards.iter().filter(|shard| shard.replicas.contains(&node_id)).count()

@@ -6,10 +6,12 @@ use forklog_api::{ForkDescription, ForkMode, ForkPage, ForkPartition, ForkSummar
 use forklog_core::catalog::CatalogCommand;
 use forklog_kafka::protocol::ResponseError;
 
-use super::ask_controller;
+use super::call_controller;
 use crate::controller::{ControllerRequest, commit_command};
 use crate::error::{RequestError, Result};
-use crate::forks::{Access, PointRequest, Principal, Target, check_lease, get_mode, query_points};
+use crate::forks::{
+    Access, PointRequest, Principal, Target, check_lease, get_mode, query_prefixes,
+};
 use crate::metrics::get_throttle_state;
 use crate::node::{Node, TrafficClass};
 use crate::security::AuditedAction;
@@ -28,7 +30,7 @@ pub(super) async fn list_forks(
         after_name,
         limit,
     };
-    let mut page: ForkPage = ask_controller(node, request).await?;
+    let mut page: ForkPage = call_controller(node, request).await?;
     page.forks.iter_mut().for_each(|fork| rename_for_principal(principal, fork));
     page.next_name = page.next_name.map(|name| principal.strip_branch_name(&name).into());
     Ok(page)
@@ -45,7 +47,7 @@ pub(crate) async fn summarize_fork(
     principal: &Principal,
     fork_id: u64,
 ) -> Result<ForkSummary> {
-    let mut summary = ask_controller(node, ControllerRequest::GetForkSummary { fork_id }).await?;
+    let mut summary = call_controller(node, ControllerRequest::GetForkSummary { fork_id }).await?;
     rename_for_principal(principal, &mut summary);
     Ok(summary)
 }
@@ -59,7 +61,7 @@ pub(super) async fn measure_forks(
 ) -> Result<Vec<ForkUsage>> {
     let request =
         ControllerRequest::MeasureForks { scope: principal.get_fork_scope(), fork_id, limit };
-    let usages: Vec<ForkUsage> = ask_controller(node, request).await?;
+    let usages: Vec<ForkUsage> = call_controller(node, request).await?;
     let rename = |usage: ForkUsage| ForkUsage {
         name: principal.strip_branch_name(&usage.name).into(),
         ..usage
@@ -108,12 +110,8 @@ pub(super) async fn describe_fork(
 ) -> Result<ForkDescription> {
     let target = resolve_fork(node, principal, name, Access::Inspect).await?;
     let fork_id = target.get_id();
-    let query_all = async |point| {
-        let points: Vec<_> = (0..target.get_placement().partition_count)
-            .map(|partition| (partition, point))
-            .collect();
-        query_points(node, principal, &target, &points, None).await
-    };
+    let partition_count = target.get_placement().partition_count;
+    let query_all = |point| query_prefixes(node, principal, &target, 0..partition_count, point);
     let (prefixes, contents) = (
         query_all(PointRequest::ResolvedForkPoint).await?,
         query_all(PointRequest::ResolvedEnd).await?,

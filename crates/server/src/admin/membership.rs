@@ -3,21 +3,12 @@
 use std::sync::Arc;
 
 use forklog_api::{NodeState, ReplicaMove};
-use forklog_core::membership::{self, Assignment, Group, Topology};
+use forklog_core::membership::{Assignment, Group, Topology};
 
 use crate::error::Result;
 use crate::membership::commit_node_state;
 use crate::node::Node;
 use crate::security::Principal;
-
-pub(super) fn convert_state(state: membership::NodeState) -> NodeState {
-    match state {
-        membership::NodeState::Active => NodeState::Active,
-        membership::NodeState::Draining => NodeState::Draining,
-        membership::NodeState::Removing => NodeState::Removing,
-        membership::NodeState::Removed => NodeState::Removed,
-    }
-}
 
 pub(super) fn list_moves(topology: &Topology) -> Vec<ReplicaMove> {
     let moving = topology.iter_groups().filter(|(_, assignment)| !assignment.is_settled());
@@ -34,9 +25,9 @@ pub(super) async fn set_node_state(
     node: &Arc<Node>,
     principal: &Principal,
     node_id: u32,
-    state: membership::NodeState,
+    state: NodeState,
 ) -> Result<NodeState> {
     commit_node_state(node, principal, node_id, state).await?;
     let is_removed = node.map.load().topology.is_removed(node_id);
-    Ok(if is_removed { NodeState::Removed } else { convert_state(state) })
+    Ok(if is_removed { NodeState::Removed } else { state })
 }

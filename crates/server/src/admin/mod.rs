@@ -20,7 +20,7 @@ pub(crate) use self::cluster::describe_cluster;
 pub(crate) use self::forks::{renew_lease, resolve_fork};
 pub(crate) use self::readiness::check_readiness;
 pub(crate) use self::users::check_patterns;
-use crate::controller::{ControllerRequest, SecurityRequest};
+use crate::controller::{CatalogQuery, ControllerRequest};
 use crate::error::{RequestError, Result};
 use crate::membership::recover_groups;
 use crate::node::{Node, TrafficClass};
@@ -53,7 +53,7 @@ impl From<RequestError> for AdminError {
     }
 }
 
-async fn ask_controller<T: DeserializeOwned>(
+async fn call_controller<T: DeserializeOwned>(
     node: &Arc<Node>,
     request: ControllerRequest,
 ) -> Result<T> {
@@ -205,7 +205,7 @@ pub(crate) async fn execute(
             AdminResponse::DropUser(users::drop_user(node, principal, name).await?)
         }
         AdminRequest::ListAuditEvents { after_sequence, limit } => AdminResponse::ListAuditEvents(
-            node.ask_catalog(SecurityRequest::ListAuditEvents { after_sequence, limit }).await?,
+            node.query_catalog(CatalogQuery::ListAuditEvents { after_sequence, limit }).await?,
         ),
     })
 }

@@ -5,9 +5,8 @@ use std::sync::Arc;
 use forklog_api::{PartitionOffsets, TopicDescription, TopicPage, TopicSummary};
 
 use crate::error::Result;
-use crate::forks::{Access, PointRequest, Principal, Target};
+use crate::forks::{Access, Principal, Target, query_offsets};
 use crate::node::Node;
-use crate::records::query_offsets;
 
 const MAX_PAGE_SIZE: usize = 10_000;
 
@@ -46,10 +45,8 @@ pub(super) async fn describe_topic(
 ) -> Result<TopicDescription> {
     let target = node.resolve_name(principal, &name, Access::Inspect).await?;
     let partition_count = target.get_placement().partition_count;
-    let ranges =
-        query_offsets(node, principal, &target, 0..partition_count, PointRequest::ResolvedEnd)
-            .await?;
-    let record_count = ranges.iter().map(|(_, range)| range.end - range.start).sum();
+    let ranges = query_offsets(node, principal, &target, 0..partition_count).await?;
+    let record_count = ranges.values().map(|range| range.end - range.start).sum();
     let partitions = ranges.into_iter().map(|(partition, range)| PartitionOffsets {
         partition,
         start_offset: range.start,

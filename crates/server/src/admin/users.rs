@@ -9,7 +9,7 @@ use forklog_core::catalog::{CatalogCommand, CatalogError, ForkScope, MAX_SHARES_
 use forklog_kafka::protocol::ResponseError;
 
 use super::forks::{resolve_fork, summarize_fork};
-use crate::controller::{SecurityRequest, commit_command};
+use crate::controller::{CatalogQuery, commit_command};
 use crate::error::{RequestError, Result};
 use crate::forks::Target;
 use crate::node::{Node, TrafficClass};
@@ -140,7 +140,7 @@ pub(super) async fn describe_user(
             )
         }
     };
-    let usage = node.ask_catalog(SecurityRequest::GetQuotaUsage { owner: owner.into() }).await?;
+    let usage = node.query_catalog(CatalogQuery::GetQuotaUsage { owner: owner.into() }).await?;
     Ok(UserDescription { settings, version, effective_quotas: node.get_quotas(owner), usage })
 }
 

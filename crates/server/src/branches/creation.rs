@@ -12,12 +12,11 @@ use forklog_core::catalog::{
     Branch, CatalogCommand, CatalogError, MAX_FORKS_PER_BRANCH, NewBranch, NewFork,
 };
 use forklog_core::fork::PrefixTable;
-use forklog_kafka::protocol::ResponseError;
 use futures::{StreamExt, TryStreamExt};
 
 use super::describe_branch;
 use super::group_offsets::copy_group_offsets;
-use crate::controller::{SecurityRequest, TopicKey, commit_command};
+use crate::controller::{CatalogQuery, TopicKey, commit_command};
 use crate::error::{RequestError, Result};
 use crate::forks::{Target, commit_creation, create_new_fork, prepare_fork};
 use crate::node::{Node, TrafficClass};
@@ -130,7 +129,7 @@ async fn prepare_forks(
         if byte_count > MAX_BRANCH_BYTES {
             let message =
                 format!("the fork points exceed {MAX_BRANCH_BYTES} bytes; select fewer topics");
-            return Err(RequestError::new(ResponseError::PolicyViolation, message));
+            return Err(RequestError::refused(message));
         }
         prepared.push(fork);
     }
@@ -144,7 +143,7 @@ async fn is_repeated_request(
     credential: &Credential,
 ) -> Result<bool> {
     let branch: Option<Branch> =
-        node.ask_catalog(SecurityRequest::FindBranch { name: name.into() }).await?;
+        node.query_catalog(CatalogQuery::FindBranch { name: name.into() }).await?;
     Ok(match branch.and_then(|branch| branch.password_hash.0.parse().ok()) {
         Some(hash) => node.verify_password(TrafficClass::Fork, &hash, &credential.password.0).await,
         None => false,

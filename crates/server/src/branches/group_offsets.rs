@@ -10,13 +10,12 @@ use forklog_api::{BranchSummary, matches_any_pattern};
 use forklog_core::catalog::CopiedOffsets;
 use forklog_core::{ShardId, TopicId, encode};
 use forklog_groups::{GroupKey, PartitionId};
-use forklog_kafka::protocol::ResponseError;
 use forklog_replication::Priority;
 use futures::{StreamExt, TryStreamExt};
 
-use crate::controller::{GroupOffsets, SecurityRequest};
+use crate::controller::{CatalogQuery, GroupOffsets};
 use crate::error::{RequestError, Result};
-use crate::forks::{PointRequest, Target, query_points};
+use crate::forks::{Target, resolve_fork_points};
 use crate::node::{Node, TrafficClass};
 use crate::security::Principal;
 use crate::shards::ShardRequest;
@@ -102,7 +101,7 @@ pub(super) async fn copy_group_offsets(
             "the offsets of {} groups exceed {MAX_COPIED_BYTES} bytes; select fewer with copy_groups",
             copied.len()
         );
-        return Err(RequestError::new(ResponseError::PolicyViolation, message));
+        return Err(RequestError::refused(message));
     }
     Ok(copied)
 }
@@ -116,24 +115,17 @@ pub(crate) async fn get_initial_offsets(
     group_id: Option<String>,
 ) -> Result<GroupOffsets> {
     let mut groups: GroupOffsets =
-        node.ask_catalog(SecurityRequest::GetCopiedOffsets { branch_id, group_id }).await?;
+        node.query_catalog(CatalogQuery::GetCopiedOffsets { branch_id, group_id }).await?;
     let mut offsets_by_fork = BTreeMap::<_, Vec<(&PartitionId, &mut i64)>>::new();
     for (partition, offset) in groups.values_mut().flatten() {
         offsets_by_fork.entry(partition.topic_id).or_default().push((partition, offset));
     }
     for (fork_id, offsets) in offsets_by_fork {
         let target = node.revalidate(fork_id).await?;
-        let mut prefixes: BTreeMap<_, _> = offsets
-            .iter()
-            .map(|(partition, _)| (partition.index, target.get_source(partition.index).prefix))
-            .collect();
-        let unresolved = prefixes.iter().filter(|(_, prefix)| !prefix.is_resolved());
-        let points: Vec<_> = unresolved
-            .map(|(partition, _)| (*partition, PointRequest::ResolvedForkPoint))
-            .collect();
-        prefixes.extend(query_points(node, principal, &target, &points, None).await?);
+        let partitions = offsets.iter().map(|(partition, _)| partition.index).collect();
+        let fork_points = resolve_fork_points(node, principal, &target, partitions).await?;
         for (partition, offset) in offsets {
-            *offset = prefixes[&partition.index].end.min(*offset);
+            *offset = fork_points[&partition.index].min(*offset);
         }
     }
     Ok(groups)

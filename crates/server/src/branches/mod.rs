@@ -13,7 +13,7 @@ use forklog_kafka::protocol::ResponseError;
 pub(crate) use self::creation::{create_branch, create_private_topic};
 pub(crate) use self::group_offsets::{get_initial_offsets, list_committed_offsets};
 use crate::admin::renew_lease;
-use crate::controller::{SecurityRequest, commit_command};
+use crate::controller::{CatalogQuery, commit_command};
 use crate::error::{RequestError, Result};
 use crate::node::{Node, TrafficClass};
 use crate::security::{AuditedAction, Principal};
@@ -25,8 +25,8 @@ pub(crate) async fn describe_branch(
     name: &str,
 ) -> Result<BranchSummary> {
     let request =
-        SecurityRequest::DescribeBranch { scope: principal.get_fork_scope(), name: name.into() };
-    node.ask_catalog::<Option<_>>(request).await?.ok_or_else(|| {
+        CatalogQuery::DescribeBranch { scope: principal.get_fork_scope(), name: name.into() };
+    node.query_catalog::<Option<_>>(request).await?.ok_or_else(|| {
         RequestError::new(
             ResponseError::UnknownTopicOrPartition,
             format!("no branch is named {name:.249}"),
@@ -41,7 +41,7 @@ pub(crate) async fn list_branches(
     limit: u32,
 ) -> Result<BranchPage> {
     let (scope, after_name) = (principal.get_fork_scope(), after_name.unwrap_or_default());
-    node.ask_catalog(SecurityRequest::ListBranches { scope, after_name, limit }).await
+    node.query_catalog(CatalogQuery::ListBranches { scope, after_name, limit }).await
 }
 
 pub(crate) async fn renew_branch(

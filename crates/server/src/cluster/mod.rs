@@ -5,6 +5,7 @@ mod gossip;
 mod handover;
 mod liveness;
 mod map;
+mod peers;
 mod reports;
 mod rpc;
 mod upgrade;
@@ -18,7 +19,8 @@ pub(crate) use self::gossip::Gossip;
 pub(crate) use self::map::{
     check_directory_owner, load_map, publish_map, store_map, wait_for_map_everywhere,
 };
-pub(crate) use self::rpc::{Peers, Request, serve_peer};
+pub(crate) use self::peers::Peers;
+pub(crate) use self::rpc::{Request, serve_peer};
 pub(crate) use self::upgrade::{ADD_PARTITIONS_VERSION, raise_protocol_version};
 pub(crate) use self::view::{ClusterView, DiskReport, NodeReport};
 use crate::node::Node;

@@ -1,24 +1,21 @@
 //! The requests that nodes send each other, and their routing.
 
-use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use arc_swap::ArcSwap;
 use async_trait::async_trait;
 use bytes::Bytes;
 use forklog_core::{NodeId, ShardId, decode, encode};
 use forklog_env::{Pool, Stream};
-use forklog_replication::{
-    ANY_NODE, Channel, Dialer, RpcClient, RpcHandler, accept_peer, serve_rpc,
-};
+use forklog_replication::{Channel, RpcHandler, accept_peer, serve_rpc};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::NodeReport;
 use super::gossip::{handle_disconnection, handle_report};
+use super::peers::{CALL_TIMEOUT, decode_response, get_pool};
 use crate::controller::ControllerRequest;
 use crate::error::{RequestError, Result};
 use crate::membership::MembershipRequest;
@@ -26,7 +23,6 @@ use crate::node::{Node, TrafficClass};
 use crate::shards::ShardRequest;
 use crate::{controller, membership, shards};
 
-const CALL_TIMEOUT: Duration = Duration::from_secs(30);
 /// A leader is looked for during about two elections.
 const LEADER_SEARCH_TIMEOUT: Duration = Duration::from_secs(3);
 const LEADER_SEARCH_DELAY: Duration = Duration::from_millis(20);
@@ -53,100 +49,6 @@ pub(crate) enum Request {
     GetTraffic {
         after_ms: i64,
     },
-}
-
-fn get_pool(channel: Channel) -> Pool {
-    if channel == Channel::ForkRpc { Pool::Fork } else { Pool::Background }
-}
-
-struct PeerClient {
-    address: String,
-    client: RpcClient,
-}
-
-/// Clients for each other node and each RPC channel.
-pub(crate) struct Peers {
-    dialer: Dialer,
-    clients: ArcSwap<BTreeMap<(Channel, NodeId), Arc<PeerClient>>>,
-}
-
-impl Peers {
-    pub fn new(dialer: Dialer, addresses: &BTreeMap<NodeId, String>) -> Self {
-        let peers = Self { dialer, clients: ArcSwap::default() };
-        peers.set_addresses(addresses);
-        peers
-    }
-
-    fn create_client(&self, peer: NodeId, address: &str, channel: Channel) -> RpcClient {
-        RpcClient::new(self.dialer.clone(), peer, address.into(), channel, get_pool(channel))
-    }
-
-    /// Keeps the connections to peers whose address is unchanged. Calls must not overlap.
-    pub fn set_addresses(&self, addresses: &BTreeMap<NodeId, String>) {
-        let (previous, mut clients) = (self.clients.load(), BTreeMap::new());
-        for channel in [Channel::ControlRpc, Channel::ForkRpc, Channel::RepairRpc] {
-            for (&peer, address) in addresses.iter().filter(|(id, _)| **id != self.dialer.node_id) {
-                let known =
-                    previous.get(&(channel, peer)).filter(|known| known.address == *address);
-                let create = || {
-                    Arc::new(PeerClient {
-                        address: address.clone(),
-                        client: self.create_client(peer, address, channel),
-                    })
-                };
-                clients.insert((channel, peer), known.cloned().unwrap_or_else(create));
-            }
-        }
-        self.clients.store(Arc::new(clients));
-    }
-
-    pub fn has_address(&self, peer: NodeId) -> bool {
-        self.clients.load().contains_key(&(Channel::ControlRpc, peer))
-    }
-
-    pub fn list_ids(&self) -> Vec<NodeId> {
-        let (clients, channel) = (self.clients.load(), Channel::ControlRpc);
-        clients.range((channel, 0)..=(channel, NodeId::MAX)).map(|((_, peer), _)| *peer).collect()
-    }
-
-    /// Sends `request` to every peer, and ignores the responses.
-    pub fn broadcast(&self, channel: Channel, request: &Bytes) {
-        for (_, peer) in self.clients.load().range((channel, 0)..=(channel, NodeId::MAX)) {
-            peer.client.send(request.clone());
-        }
-    }
-
-    async fn call_encoded(&self, peer: NodeId, channel: Channel, request: Bytes) -> Result<Bytes> {
-        let known = self.clients.load().get(&(channel, peer)).cloned().ok_or_else(|| {
-            RequestError::not_leader(format!("node {peer} is not a known member of the cluster"))
-        })?;
-        Ok(known.client.call(request, CALL_TIMEOUT).await?)
-    }
-
-    /// Calls whichever node listens on `address`, over a connection of its own.
-    pub async fn call_address<T: DeserializeOwned>(
-        &self,
-        address: &str,
-        request: &Request,
-    ) -> Result<T> {
-        let client = self.create_client(ANY_NODE, address, Channel::RepairRpc);
-        decode_response(&client.call(encode(request), CALL_TIMEOUT).await?)
-    }
-
-    pub async fn call<T: DeserializeOwned>(
-        &self,
-        peer: NodeId,
-        channel: Channel,
-        request: &Request,
-    ) -> Result<T> {
-        decode_response(&self.call_encoded(peer, channel, encode(request)).await?)
-    }
-}
-
-fn decode_response<T: DeserializeOwned>(response: &[u8]) -> Result<T> {
-    decode(response).map_err(|error| {
-        RequestError::timed_out(format!("malformed response from a peer: {error}"))
-    })?
 }
 
 impl Node {

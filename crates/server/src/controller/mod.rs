@@ -1,9 +1,12 @@
 //! The controller: the catalog on its own Raft host, so that a storm of forks shares no thread, WAL
 //! or connection with production.
 
-mod duties;
+mod catalog_queries;
+mod fork_summaries;
+mod maintenance;
+mod quotas;
 mod requests;
-mod security;
+mod resolution;
 mod usage;
 
 use std::collections::BTreeMap;
@@ -21,10 +24,9 @@ use forklog_replication::{Channel, GroupFiles, GroupId, Host, Priority, StateMac
 use serde::{Deserialize, Serialize};
 use tokio::sync::Semaphore;
 
-pub(crate) use self::requests::{
-    ControllerRequest, Lookup, Pins, Resolution, TopicKey, handle_request,
-};
-pub(crate) use self::security::{GroupOffsets, SecurityRequest};
+pub(crate) use self::catalog_queries::{CatalogQuery, GroupOffsets};
+pub(crate) use self::requests::{ControllerRequest, Pins, handle_request};
+pub(crate) use self::resolution::{Lookup, Resolution, TopicKey};
 use crate::cluster::{Peers, Request};
 use crate::error::{RequestError, Result};
 use crate::membership::{list_peer_addresses, plan_placement};
@@ -102,7 +104,7 @@ pub(crate) struct Controller {
     pub host: Host<CatalogMachine>,
     pin_table: ArcSwapOption<PinTable>,
     fork_proposals: Semaphore,
-    quotas: security::ClusterQuotas,
+    quotas: quotas::ClusterQuotas,
     usage: Arc<usage::UsageCache>,
 }
 
@@ -160,10 +162,7 @@ impl Controller {
                 let message = format!(
                     "the cluster has {MAX_FORK_COUNT} live forks, which is the limit; drop some"
                 );
-                return Err(RequestError::new(
-                    forklog_kafka::protocol::ResponseError::PolicyViolation,
-                    message,
-                ));
+                return Err(RequestError::refused(message));
             }
             check_catalog_index(&replica.get_machine().0, seen_index)
                 .map(|()| replica.propose(command, reply))
@@ -237,10 +236,10 @@ pub(crate) async fn open_controller(node: &Arc<Node>) -> io::Result<&Controller>
         quotas: Default::default(),
         usage: Default::default(),
     });
-    node.environment.spawn(Pool::Background, duties::maintain_catalog(node.clone()));
-    node.environment.spawn(Pool::Background, duties::advance_lease_clock(node.clone()));
-    node.environment.spawn(Pool::Background, duties::maintain_pin_table(node.clone()));
-    node.environment.spawn(Pool::Background, security::maintain_quotas(node.clone()));
+    node.environment.spawn(Pool::Background, maintenance::maintain_catalog(node.clone()));
+    node.environment.spawn(Pool::Background, maintenance::advance_lease_clock(node.clone()));
+    node.environment.spawn(Pool::Background, maintenance::maintain_pin_table(node.clone()));
+    node.environment.spawn(Pool::Background, quotas::maintain_quotas(node.clone()));
     node.environment.spawn(Pool::Background, plan_placement(node.clone()));
     Ok(controller)
 }

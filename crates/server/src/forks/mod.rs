@@ -15,7 +15,8 @@ pub(crate) use self::creation::{
 };
 pub(crate) use self::options::{check_lease, get_mode, list_inherited_partitions};
 pub(crate) use self::points::{
-    PointQuery, PointRequest, answer_point_query, query_points, retry_on_target,
+    PointQuery, PointRequest, answer_point_query, query_offsets, query_points, query_prefixes,
+    resolve_fork_points, retry_on_target,
 };
 pub(crate) use self::resolver::Resolver;
 pub(crate) use self::target::Target;

@@ -7,7 +7,6 @@ use forklog_api::{
     FORK_PROMOTE_ENABLE, FORK_TIMESTAMP, ForkMode, NodeConfig, PRODUCER_IDEMPOTENCE_REQUIRED,
     parse_fork_offsets, parse_partitions, parse_time,
 };
-use forklog_kafka::protocol::ResponseError;
 
 use super::Principal;
 use crate::error::{RequestError, Result};
@@ -44,13 +43,13 @@ pub(crate) fn check_lease(
         let message = format!(
             "{FORK_LEASE_MS} of a continuous fork is at most {max_lease_ms}, but is {lease_ms}: it pins every new record, so it must expire if the pin budget runs out"
         );
-        return Err(RequestError::new(ResponseError::PolicyViolation, message));
+        return Err(RequestError::refused(message));
     }
     if principal.role != forklog_api::Role::Admin && !(1..=max_lease_ms).contains(&lease_ms) {
         let message = format!(
             "{FORK_LEASE_MS}={lease_ms} takes an administrator; the maximum is {max_lease_ms}"
         );
-        return Err(RequestError::new(ResponseError::PolicyViolation, message));
+        return Err(RequestError::refused(message));
     }
     Ok(())
 }

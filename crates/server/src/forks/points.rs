@@ -2,6 +2,7 @@
 //! nothing to a shard, and reads a block only to check an explicit offset against a timestamp.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -58,6 +59,47 @@ pub(crate) async fn query_points(
     let query =
         |target| async move { query_leaders(node, principal, &target, points, history_ms).await };
     retry_on_target(node, target, query).await
+}
+
+/// Like [`query_points`], with the same `point` in each of `partitions`.
+pub(crate) async fn query_prefixes(
+    node: &Arc<Node>,
+    principal: &Principal,
+    target: &Target,
+    partitions: impl IntoIterator<Item = u32>,
+    point: PointRequest,
+) -> Result<Vec<(u32, Prefix)>> {
+    let points: Vec<_> = partitions.into_iter().map(|partition| (partition, point)).collect();
+    query_points(node, principal, target, &points, None).await
+}
+
+/// Returns the confirmed readable offsets of each of `partitions`.
+pub(crate) async fn query_offsets(
+    node: &Arc<Node>,
+    principal: &Principal,
+    target: &Target,
+    partitions: impl IntoIterator<Item = u32>,
+) -> Result<BTreeMap<u32, Range<i64>>> {
+    let contents =
+        query_prefixes(node, principal, target, partitions, PointRequest::ResolvedEnd).await?;
+    Ok(contents.into_iter().map(|(index, prefix)| (index, prefix.start..prefix.end)).collect())
+}
+
+/// Returns the fork point of each of `partitions`. Only an unresolved timestamp takes a request.
+pub(crate) async fn resolve_fork_points(
+    node: &Arc<Node>,
+    principal: &Principal,
+    fork: &Target,
+    partitions: Vec<u32>,
+) -> Result<BTreeMap<u32, i64>> {
+    let get_prefix = |partition| (partition, fork.get_source(partition).prefix);
+    let (mut prefixes, unresolved): (Vec<_>, Vec<_>) =
+        partitions.into_iter().map(get_prefix).partition(|(_, prefix)| prefix.is_resolved());
+    let unresolved = Vec::from_iter(unresolved.into_iter().map(|(partition, _)| partition));
+    prefixes.extend(
+        query_prefixes(node, principal, fork, unresolved, PointRequest::ResolvedForkPoint).await?,
+    );
+    Ok(prefixes.into_iter().map(|(partition, prefix)| (partition, prefix.end)).collect())
 }
 
 /// Repeats `attempt` after a retriable error, with `target` validated again.

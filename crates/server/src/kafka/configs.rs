@@ -23,7 +23,7 @@ use super::produce::get_max_batch_size;
 use super::{Client, split_error};
 use crate::controller::ControllerRequest;
 use crate::error::{RequestError, Result};
-use crate::forks::{Access, PointRequest, Principal, Target, query_points};
+use crate::forks::{Access, Principal, Target, resolve_fork_points};
 use crate::node::{Node, TrafficClass};
 use crate::topics::{FIXED_CONFIGS, alter_topic};
 
@@ -71,17 +71,7 @@ async fn describe_fork(
     configs.push((FORK_PARENT.into(), principal.strip_branch_name(&fork.parent_name).into()));
     configs.push((FORK_MODE.into(), crate::forks::get_mode(fork).to_string()));
     if is_requested(keys, FORK_OFFSETS) {
-        let mut prefixes: std::collections::BTreeMap<_, _> = partitions
-            .into_iter()
-            .map(|partition| (partition, fork.prefixes.get(partition)))
-            .collect();
-        let unresolved = prefixes.iter().filter(|(_, prefix)| !prefix.is_resolved());
-        let points: Vec<_> = unresolved
-            .map(|(partition, _)| (*partition, PointRequest::ResolvedForkPoint))
-            .collect();
-        prefixes.extend(query_points(node, principal, target, &points, None).await?);
-        let offsets =
-            prefixes.into_iter().map(|(partition, prefix)| (partition, prefix.end)).collect();
+        let offsets = resolve_fork_points(node, principal, target, partitions).await?;
         configs.push((FORK_OFFSETS.into(), format_fork_offsets(&offsets)));
     }
     if is_requested(keys, FORK_LEASE_MS) || is_requested(keys, FORK_EXPIRES_AT_MS) {

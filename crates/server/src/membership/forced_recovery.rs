@@ -9,7 +9,6 @@ use forklog_api::RecoveredGroup;
 use forklog_core::catalog::{CatalogCommand, CatalogError, ClusterMap};
 use forklog_core::membership::{Assignment, Group, NodeState, TopologyError};
 use forklog_core::{LogId, NodeId, ShardId};
-use forklog_kafka::protocol::ResponseError;
 use forklog_replication::{GroupId, Host, Priority, ReplicaSummary, StateMachine};
 
 use super::{MembershipRequest, call_node, commit_node_state};
@@ -72,10 +71,6 @@ pub(super) async fn force_sole_voter(
     }?)
 }
 
-fn create_refusal(message: String) -> RequestError {
-    RequestError::new(ResponseError::PolicyViolation, message)
-}
-
 /// Every other node must answer, since any of them can hold the most recent log of a group.
 async fn list_survivors(
     node: &Arc<Node>,
@@ -95,11 +90,13 @@ async fn list_survivors(
                 survivors.entry(group).or_default().push((node_id, summary))
             }),
             (Ok(_), true) => {
-                return Err(create_refusal(format!("node {node_id} is up, so it is not lost")));
+                return Err(RequestError::refused(format!(
+                    "node {node_id} is up, so it is not lost"
+                )));
             }
             (Err(_), false) => {
                 let message = format!("node {node_id} is down; start it, or declare it lost too");
-                return Err(create_refusal(message));
+                return Err(RequestError::refused(message));
             }
             (Err(_), true) => {}
         }
@@ -141,7 +138,7 @@ pub(crate) async fn recover_groups(
         let survivors = survivors.remove(&group).unwrap_or_default();
         if survivors.is_empty() {
             let replicas = &assignment.configuration.voters;
-            return Err(create_refusal(format!(
+            return Err(RequestError::refused(format!(
                 "no replica of {group} survives; start one of the nodes {replicas:?}, with an \
                  empty data directory if its disk is lost"
             )));

@@ -63,6 +63,37 @@ pub(crate) struct ClassMetrics {
     pub connections: Gauge,
 }
 
+impl ClassMetrics {
+    fn register_metrics(self, registry: &mut Registry) {
+        registry.register("appended_bytes", "Bytes of acknowledged batches", self.appended_bytes);
+        registry.register(
+            "append_errors",
+            "Batches that were answered with an error",
+            self.append_errors.0,
+        );
+        registry.register(
+            "append_seconds",
+            "Time from a Produce request to its response",
+            self.append_seconds,
+        );
+        registry.register(
+            "fetched_bytes",
+            "Bytes of batches sent to consumers",
+            self.fetched_bytes,
+        );
+        registry.register(
+            "fetch_errors",
+            "Partitions of fetches that were answered with an error",
+            self.fetch_errors.0,
+        );
+        registry.register(
+            "connections",
+            "Kafka connections on the threads of this class",
+            self.connections,
+        );
+    }
+}
+
 #[derive(Default)]
 struct Refusals {
     client_labels: std::collections::BTreeSet<String>,
@@ -143,37 +174,7 @@ impl Metrics {
         let mut registry = Registry::with_prefix("forklog");
         self.security.register_metrics(&mut registry);
         for (name, class) in ["production", "fork"].into_iter().zip(self.classes.clone()) {
-            let registry = registry.sub_registry_with_prefix(name);
-            registry.register(
-                "appended_bytes",
-                "Bytes of acknowledged batches",
-                class.appended_bytes,
-            );
-            registry.register(
-                "append_errors",
-                "Batches that were answered with an error",
-                class.append_errors.0,
-            );
-            registry.register(
-                "append_seconds",
-                "Time from a Produce request to its response",
-                class.append_seconds,
-            );
-            registry.register(
-                "fetched_bytes",
-                "Bytes of batches sent to consumers",
-                class.fetched_bytes,
-            );
-            registry.register(
-                "fetch_errors",
-                "Partitions of fetches that were answered with an error",
-                class.fetch_errors.0,
-            );
-            registry.register(
-                "connections",
-                "Kafka connections on the threads of this class",
-                class.connections,
-            );
+            class.register_metrics(registry.sub_registry_with_prefix(name));
         }
         registry.register(
             "created_forks",

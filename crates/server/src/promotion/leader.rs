@@ -106,10 +106,6 @@ fn read_tail(shard: &Shard, source: &LogSource, catalog_index: u64) -> Result<Op
     Ok(tail.map(|pending_offsets| TailState { pending_offsets, promotions }))
 }
 
-fn create_refusal(reason: String) -> RequestError {
-    RequestError::new(ResponseError::PolicyViolation, reason)
-}
-
 fn convert_offsets(offsets: &Range<i64>) -> OffsetRange {
     OffsetRange { start_offset: offsets.start, end_offset: offsets.end }
 }
@@ -249,7 +245,7 @@ impl<'a> PartitionWork<'a> {
         if scan.finder.conflict_count > 0 {
             (report.conflict_count, report.conflicts) =
                 (scan.finder.conflict_count, scan.finder.conflicts);
-            return Err(create_refusal(format!(
+            return Err(RequestError::refused(format!(
                 "the parent has since received records with {} of the fork's keys",
                 report.conflict_count
             )));
@@ -324,5 +320,5 @@ impl<'a> PartitionWork<'a> {
 
 fn create_change_refusal(expected_offset: i64, end_offset: i64) -> RequestError {
     let record_count = end_offset - expected_offset;
-    create_refusal(format!("the parent has since received {record_count} records"))
+    RequestError::refused(format!("the parent has since received {record_count} records"))
 }

@@ -5,7 +5,6 @@ use std::ops::Range;
 use bytes::Bytes;
 use forklog_api::{MAX_PROMOTED_PARTITION_BYTES, MAX_PROMOTED_PARTITION_RECORDS};
 use forklog_core::shard::{OwnRun, ReadError};
-use forklog_kafka::protocol::ResponseError;
 use forklog_kafka::records::{BatchBuilder, Compression, ProducerStamp, Record, StoredBatch};
 
 use super::conflicts::{ConflictFinder, KeyWrite};
@@ -42,7 +41,7 @@ fn create_size_error(size: String) -> RequestError {
     let message = format!(
         "the fork has {size} to promote; the limits for a partition are {MAX_PROMOTED_PARTITION_RECORDS} records and {MAX_PROMOTED_PARTITION_BYTES} bytes before compression"
     );
-    RequestError::new(ResponseError::PolicyViolation, message)
+    RequestError::refused(message)
 }
 
 impl OwnRecords {

@@ -11,7 +11,6 @@ use std::time::Duration;
 use bytes::Bytes;
 use forklog_core::LogId;
 use forklog_core::shard::{LogSource, list_appended_batches};
-use forklog_kafka::protocol::ResponseError;
 use forklog_kafka::records::{BatchHeader, Compression};
 use forklog_replication::{ReplicaError, Replicas};
 use tokio::time::{Instant, sleep};
@@ -85,7 +84,7 @@ impl ParentScan<'_> {
                     "the keys cannot be checked, since the parent no longer has its offsets {offset} to {}",
                     offsets.start - 1
                 );
-                return Err(RequestError::new(ResponseError::PolicyViolation, message));
+                return Err(RequestError::refused(message));
             }
             let plan = ReadPlan::new(shard, &source, offset..offsets.end, READ_BYTES)?;
             Ok((offsets, LogPosition { term, index: replica.get_applied_index() }, plan))

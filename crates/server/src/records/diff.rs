@@ -13,12 +13,13 @@ use forklog_kafka::protocol::ResponseError;
 use futures::{StreamExt, TryStreamExt};
 
 use super::filter::Filter;
-use super::routing::{TargetReader, query_offsets};
+use super::routing::TargetReader;
 use super::scan::{MAX_SCAN_BYTES, Scan, check_range};
 use crate::controller::TopicKey;
 use crate::error::Result;
 use crate::forks::{
-    Access, PointRequest, Principal, Target, list_inherited_partitions, query_points,
+    Access, PointRequest, Principal, Target, list_inherited_partitions, query_offsets,
+    query_prefixes,
 };
 use crate::node::{Node, TrafficClass};
 
@@ -82,21 +83,17 @@ pub(crate) async fn diff_fork(
     let parent = resolve_parent(node, principal, descriptor.parent_id).await?;
 
     let partitions = 0..fork.get_placement().partition_count;
-    let query_fork = async |point| {
-        let points = Vec::from_iter(partitions.clone().map(|partition| (partition, point)));
-        query_points(node, principal, fork, &points, None).await
-    };
+    let query_fork = |point| query_prefixes(node, principal, fork, partitions.clone(), point);
     let query_parent = async {
-        let Some(parent) = &parent else { return Ok(Vec::new()) };
+        let Some(parent) = &parent else { return Ok(BTreeMap::new()) };
         let inherited = list_inherited_partitions(descriptor);
-        query_offsets(node, principal, parent, inherited, PointRequest::ResolvedEnd).await
+        query_offsets(node, principal, parent, inherited).await
     };
     let (prefixes, fork_contents, parent_ranges) = futures::try_join!(
         query_fork(PointRequest::ResolvedForkPoint),
         query_fork(PointRequest::ResolvedEnd),
         query_parent
     )?;
-    let parent_ranges = BTreeMap::from_iter(parent_ranges);
     let compare = |((partition, prefix), (_, contents)): ((u32, Prefix), (u32, Prefix))| {
         let (fork_offset, record_count) =
             (prefix.end, contents.count_own_records(descriptor.id, &prefix));

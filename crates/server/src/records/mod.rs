@@ -1,7 +1,6 @@
 //! Record operations for clients that are not Kafka clients. Any node takes a request, and asks the
 //! partitions' leaders.
 
-mod admission;
 mod append;
 mod diff;
 mod filter;
@@ -20,7 +19,6 @@ pub(crate) use self::append::{append_records, compute_digest};
 pub(crate) use self::diff::diff_fork;
 pub(crate) use self::read::{read_records, wait_for_records};
 use self::routing::PartitionAddress;
-pub(crate) use self::routing::query_offsets;
 pub(crate) use self::scan::ScanPermits;
 pub(crate) use self::search::search_records;
 use crate::node::Node;

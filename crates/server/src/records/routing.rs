@@ -1,6 +1,5 @@
 //! Sends a request to the leader of a partition, and again after a failure.
 
-use std::ops::Range;
 use std::sync::Arc;
 
 use forklog_core::ShardId;
@@ -11,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use super::RecordRequest;
 use crate::cluster::Request;
 use crate::error::{RequestError, Result};
-use crate::forks::{PointRequest, Principal, Target, query_points, retry_on_target};
+use crate::forks::{Principal, Target, retry_on_target};
 use crate::node::{Node, TrafficClass};
 use crate::shards::{LogReader, ShardRequest};
 
@@ -72,17 +71,4 @@ impl TargetReader<'_> {
         };
         retry_on_target(node, target, call).await
     }
-}
-
-/// Returns the confirmed offsets that `point` selects in each of the sorted `partitions`.
-pub(crate) async fn query_offsets(
-    node: &Arc<Node>,
-    principal: &Principal,
-    target: &Target,
-    partitions: impl IntoIterator<Item = u32>,
-    point: PointRequest,
-) -> Result<Vec<(u32, Range<i64>)>> {
-    let points: Vec<_> = partitions.into_iter().map(|partition| (partition, point)).collect();
-    let prefixes = query_points(node, principal, target, &points, None).await?;
-    Ok(prefixes.into_iter().map(|(index, prefix)| (index, prefix.start..prefix.end)).collect())
 }

@@ -13,10 +13,10 @@ use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
 use super::filter::Filter;
-use super::routing::{TargetReader, query_offsets};
+use super::routing::TargetReader;
 use super::scan::{MAX_SCAN_BYTES, MAX_SCAN_TIME, Scan, check_limits};
 use crate::error::{RequestError, Result};
-use crate::forks::{Access, PointRequest, Principal, Target};
+use crate::forks::{Access, Principal, Target, query_offsets};
 use crate::node::{Node, TrafficClass};
 
 const MAX_CONCURRENT_PARTITIONS: usize = 32;
@@ -144,7 +144,7 @@ pub(crate) async fn search_records(
     let later_partitions = partitions.split_off(partitions.len().min(MAX_PAGE_PARTITIONS));
     let filter = Filter::parse(request.filter, cursor.now_ms)?;
 
-    let ranges = query_offsets(node, principal, target, partitions, PointRequest::ResolvedEnd);
+    let ranges = query_offsets(node, principal, target, partitions);
     let get_pending = |(partition, readable): (u32, Range<i64>)| match &cursor.offsets {
         Some(offsets) if partition == cursor.partition => {
             Some((partition, Some(offsets.start.max(0)), offsets.end.min(readable.end)))

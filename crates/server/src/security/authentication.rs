@@ -14,7 +14,7 @@ use tokio::sync::Semaphore;
 
 use super::Principal;
 use super::principal::Identity;
-use crate::controller::SecurityRequest;
+use crate::controller::CatalogQuery;
 use crate::error::{RequestError, Result};
 use crate::node::{Node, TrafficClass};
 
@@ -75,7 +75,7 @@ impl Node {
         let found = match user_name.strip_prefix(BRANCH_USER_PREFIX) {
             Some(name) => {
                 let branch: Option<Arc<Branch>> =
-                    self.ask_catalog(SecurityRequest::FindBranch { name: name.into() }).await?;
+                    self.query_catalog(CatalogQuery::FindBranch { name: name.into() }).await?;
                 branch.map(|branch| (branch.password_hash.0.parse(), Identity::Branch(branch)))
             }
             None => self

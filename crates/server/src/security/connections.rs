@@ -22,7 +22,7 @@ use tokio::time::{Instant, timeout_at};
 use super::Principal;
 use super::principal::Identity;
 use super::quotas::Account;
-use crate::controller::SecurityRequest;
+use crate::controller::CatalogQuery;
 use crate::error::Result;
 use crate::node::Node;
 
@@ -261,10 +261,9 @@ async fn watch_branches(
             connections.retain(|connection| connection.strong_count() > 0);
             !connections.is_empty()
         });
-        let request = SecurityRequest::FindDroppedBranches {
-            branch_ids: connections.keys().copied().collect(),
-        };
-        let dropped_ids: Vec<TopicId> = node.ask_catalog(request).await.unwrap_or_default();
+        let request =
+            CatalogQuery::FindDroppedBranches { branch_ids: connections.keys().copied().collect() };
+        let dropped_ids: Vec<TopicId> = node.query_catalog(request).await.unwrap_or_default();
         let dropped =
             dropped_ids.iter().filter_map(|branch_id| connections.remove(branch_id)).flatten();
         for state in dropped.filter_map(|connection| connection.upgrade()) {

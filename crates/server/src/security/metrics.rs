@@ -6,8 +6,8 @@ use forklog_kafka::protocol::ResponseError;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::registry::Registry;
 
-use super::RateLimiter;
 use crate::error::RequestError;
+use crate::rate_limiter::RateLimiter;
 
 const MAX_LOG_LINES_PER_MINUTE: u64 = 10;
 

@@ -7,7 +7,6 @@ mod connections;
 mod metrics;
 mod principal;
 mod quotas;
-mod rate_limiter;
 mod tail_meter;
 mod tls;
 
@@ -26,7 +25,6 @@ pub(crate) use self::connections::ConnectionSlot;
 pub(crate) use self::metrics::SecurityMetrics;
 pub use self::principal::Principal;
 pub(crate) use self::quotas::QuotaViolations;
-pub(crate) use self::rate_limiter::RateLimiter;
 pub(crate) use self::tail_meter::TailAppend;
 pub use self::tls::load_tls;
 use crate::node::Node;

@@ -11,11 +11,12 @@ use forklog_kafka::protocol::ResponseError;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
+use super::Principal;
 use super::principal::get_role_of_client_id;
-use super::{Principal, RateLimiter};
 use crate::error::{RequestError, Result};
 use crate::forks::Target;
 use crate::node::Node;
+use crate::rate_limiter::RateLimiter;
 
 const REPLAY_PERIOD: Duration = Duration::from_secs(1);
 

@@ -16,7 +16,7 @@ use prometheus_client::metrics::gauge::Gauge;
 use serde::de::DeserializeOwned;
 use tokio::sync::mpsc;
 
-use super::moves::{MoveTransfers, Pacing};
+use super::moves::{Direction, MoveTransfers, Pacing};
 use super::{ShardMachine, ShardRequest};
 use crate::cluster::{Peers, Request};
 
@@ -61,7 +61,7 @@ impl ShardFiles {
         let Some(manifest) = manifest else { return Ok(()) };
         let read_range = |position, length| async move {
             let paced_length = pacing.get_paced_length(length);
-            self.moves.inbound.admit_transfer(paced_length).await;
+            self.moves.admit_transfer(Direction::Inbound, paced_length).await;
             let request = ShardRequest::ReadSegment { segment_id, position, length, paced_length };
             self.call(source, request).await
         };

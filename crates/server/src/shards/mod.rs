@@ -1,4 +1,4 @@
-//! This node's shard replicas: reads, retention, and the upkeep of their segment files.
+//! This node's shard replicas: reads, retention, and the reclamation and repair of their segment files.
 
 mod activity;
 mod candidates;
@@ -8,11 +8,11 @@ mod files;
 mod followers;
 mod machine;
 mod moves;
-mod pacer;
 mod reader;
+mod reclamation;
+mod repair;
 mod requests;
 mod retention;
-mod upkeep;
 mod watchers;
 
 use std::sync::Arc;
@@ -41,11 +41,11 @@ pub(crate) fn spawn_tasks(node: &Arc<Node>, suspect_segments: mpsc::UnboundedRec
     environment.spawn(Pool::Background, retention::enforce_retention(node.clone()));
     environment.spawn(Pool::Background, collector::collect_garbage(node.clone()));
     environment.spawn(Pool::Background, disk_budget::measure_disk(node.clone()));
-    environment.spawn(Pool::Background, upkeep::free_dead_chunks(node.clone()));
+    environment.spawn(Pool::Background, reclamation::free_dead_chunks(node.clone()));
     let segments = node.segments.clone();
     environment.spawn(Pool::Background, async move { segments.recover_blob_references().await });
-    environment.spawn(Pool::Background, upkeep::scrub_files(node.clone()));
-    environment.spawn(Pool::Background, upkeep::repair_segments(node.clone(), suspect_segments));
+    environment.spawn(Pool::Background, repair::scrub_files(node.clone()));
+    environment.spawn(Pool::Background, repair::repair_segments(node.clone(), suspect_segments));
 }
 
 impl Node {

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use arc_swap::ArcSwap;
 use forklog_api::NodeConfig;
@@ -9,7 +10,7 @@ use forklog_core::catalog::ClusterMap;
 use forklog_core::{NodeId, ShardId};
 use parking_lot::Mutex;
 
-use super::pacer::Pacer;
+use crate::rate_limiter::RateLimiter;
 
 #[derive(Clone, Copy)]
 pub(crate) enum Pacing {
@@ -29,19 +30,37 @@ impl Pacing {
     }
 }
 
+#[derive(Clone, Copy)]
+pub(crate) enum Direction {
+    Inbound,
+    Outbound,
+}
+
 pub(crate) struct MoveTransfers {
     node_id: NodeId,
     map: Arc<ArcSwap<ClusterMap>>,
-    pub inbound: Pacer,
-    pub outbound: Pacer,
+    bytes_per_second: u64,
+    /// Indexed by [`Direction`].
+    limiters: [RateLimiter; 2],
     /// The snapshots that each learner has copied in full.
     rounds: Mutex<BTreeMap<ShardId, u32>>,
 }
 
 impl MoveTransfers {
     pub fn new(config: &NodeConfig, map: Arc<ArcSwap<ClusterMap>>) -> Self {
-        let [inbound, outbound] = [(); 2].map(|()| Pacer::new(config.move_rate_mb << 20));
-        Self { node_id: config.node_id, map, inbound, outbound, rounds: Mutex::default() }
+        Self {
+            node_id: config.node_id,
+            map,
+            bytes_per_second: config.move_rate_mb << 20,
+            limiters: Default::default(),
+            rounds: Mutex::default(),
+        }
+    }
+
+    /// Waits until a transfer of `byte_count` bytes may start.
+    pub async fn admit_transfer(&self, direction: Direction, byte_count: u32) {
+        let limiter = &self.limiters[direction as usize];
+        limiter.pace_amount(byte_count.into(), self.bytes_per_second, Duration::from_secs(1)).await;
     }
 
     /// Returns `leader`, and then the shard's other voters.

@@ -10,6 +10,7 @@ use forklog_replication::Priority;
 use forklog_storage::{MAX_TRANSFER_LENGTH, SegmentId, SegmentManifest};
 use serde::{Deserialize, Serialize};
 
+use super::moves::Direction;
 use crate::error::{RequestError, Result};
 use crate::forks::{PointQuery, answer_point_query};
 use crate::kafka::{DirectAppend, handle_direct_append};
@@ -99,7 +100,10 @@ pub(crate) async fn handle_request(node: &Arc<Node>, request: ShardRequest) -> B
             encode(&describe_segment(node, segment_id).await)
         }
         ShardRequest::ReadSegment { segment_id, position, length, paced_length } => {
-            node.files.moves.outbound.admit_transfer(paced_length.min(MAX_TRANSFER_LENGTH)).await;
+            node.files
+                .moves
+                .admit_transfer(Direction::Outbound, paced_length.min(MAX_TRANSFER_LENGTH))
+                .await;
             let result = node.segments.read_segment_range(segment_id, position, length).await;
             encode(&result.map_err(|error| node.report_segment_error(segment_id, error)))
         }
@@ -107,7 +111,7 @@ pub(crate) async fn handle_request(node: &Arc<Node>, request: ShardRequest) -> B
 }
 
 async fn describe_segment(node: &Node, segment_id: SegmentId) -> Result<Option<SegmentManifest>> {
-    let ordinals = super::upkeep::get_live_ordinals(node, segment_id).await?;
+    let ordinals = super::reclamation::get_live_ordinals(node, segment_id).await?;
     let ordinals = ordinals
         .ok_or_else(|| RequestError::timed_out("this replica has not written the segment yet"))?;
     if ordinals.is_empty() {

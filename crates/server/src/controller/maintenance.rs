@@ -1,4 +1,4 @@
-//! What the controller's leader does unasked.
+//! The periodic tasks of the controller's leader.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;

@@ -1,38 +1,30 @@
-//! The controller's part in branches, quotas and the audit log.
+//! Confirmed reads of the catalog's branches, quota usage and audit log.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
 
-use arc_swap::ArcSwap;
 use bytes::Bytes;
-use forklog_api::{BRANCH_SEPARATOR, BranchPage, BranchSummary, ForkMode, QuotaUsage};
-use forklog_core::catalog::{BranchEntry, Catalog, ForkScope, NewFork};
+use forklog_api::{BRANCH_SEPARATOR, BranchPage, BranchSummary, ForkMode};
+use forklog_core::catalog::{BranchEntry, Catalog, ForkScope};
 use forklog_core::{TopicId, decode, encode};
-use forklog_env::HashMap;
 use forklog_groups::PartitionId;
-use forklog_kafka::protocol::ResponseError;
-use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use tokio::time::sleep;
 
 use super::{Controller, ControllerRequest};
 use crate::error::Result;
 use crate::node::{Node, TrafficClass};
-use crate::security::RateLimiter;
 
 const MAX_PAGE_SIZE: usize = 1000;
 /// A page of branches ends once it names this many topics.
 const MAX_TOPICS_PER_PAGE: usize = 10_000;
-const QUOTA_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 
 /// By group ID: partitions and their committed offsets.
 pub(crate) type GroupOffsets = BTreeMap<String, Vec<(PartitionId, i64)>>;
 
 /// Each variant's comment names the response.
 #[derive(Serialize, Deserialize)]
-pub(crate) enum SecurityRequest {
+pub(crate) enum CatalogQuery {
     /// `Option<Branch>`
     FindBranch { name: String },
     /// Those of the IDs that no branch has.
@@ -50,44 +42,44 @@ pub(crate) enum SecurityRequest {
 }
 
 impl Node {
-    pub(crate) async fn ask_catalog<T: DeserializeOwned>(
+    pub(crate) async fn query_catalog<T: DeserializeOwned>(
         self: &Arc<Self>,
-        request: SecurityRequest,
+        request: CatalogQuery,
     ) -> Result<T> {
-        self.call_controller(TrafficClass::Fork, ControllerRequest::Security(request)).await
+        self.call_controller(TrafficClass::Fork, ControllerRequest::Query(request)).await
     }
 }
 
-pub(super) async fn handle_request(
+pub(super) async fn handle_query(
     node: &Node,
     controller: &Controller,
-    request: SecurityRequest,
+    request: CatalogQuery,
 ) -> Bytes {
     fn respond(value: impl Serialize) -> Bytes {
         encode(&Result::<_>::Ok(value))
     }
     let now_ms = node.gossip.get_view().clock.get_time_ms();
     let read = move |catalog: &Catalog| match request {
-        SecurityRequest::FindBranch { name } => {
+        CatalogQuery::FindBranch { name } => {
             respond(catalog.get_branch(&name).map(|entry| &entry.branch))
         }
-        SecurityRequest::FindDroppedBranches { mut branch_ids } => {
+        CatalogQuery::FindDroppedBranches { mut branch_ids } => {
             branch_ids.retain(|&id| catalog.get_branch_by_id(id).is_none());
             respond(branch_ids)
         }
-        SecurityRequest::DescribeBranch { scope, name } => {
+        CatalogQuery::DescribeBranch { scope, name } => {
             let entry =
                 catalog.get_branch(&name).filter(|entry| scope.contains_branch(&entry.branch));
             respond(entry.map(|entry| summarize_branch(catalog, entry, now_ms)))
         }
-        SecurityRequest::ListBranches { scope, after_name, limit } => {
+        CatalogQuery::ListBranches { scope, after_name, limit } => {
             respond(list_branches(catalog, &scope, &after_name, limit as usize, now_ms))
         }
-        SecurityRequest::GetCopiedOffsets { branch_id, group_id } => {
+        CatalogQuery::GetCopiedOffsets { branch_id, group_id } => {
             respond(get_copied_offsets(catalog, branch_id, group_id))
         }
-        SecurityRequest::GetQuotaUsage { owner } => respond(catalog.get_quota_usage(&owner)),
-        SecurityRequest::ListAuditEvents { after_sequence, limit } => respond(
+        CatalogQuery::GetQuotaUsage { owner } => respond(catalog.get_quota_usage(&owner)),
+        CatalogQuery::ListAuditEvents { after_sequence, limit } => respond(
             catalog.list_audit_events(after_sequence, (limit as usize).clamp(1, MAX_PAGE_SIZE)),
         ),
     };
@@ -166,73 +158,4 @@ fn get_copied_offsets(
         (group_id.clone(), offsets.into_iter().filter_map(translate).collect())
     };
     groups.map(decode_group).collect()
-}
-
-/// The leader's state of the quotas that apply to the whole cluster. A new leader starts with full
-/// buckets.
-#[derive(Default)]
-pub(super) struct ClusterQuotas {
-    /// By owner.
-    creation_rates: Mutex<HashMap<String, RateLimiter>>,
-    /// See [`QuotaViolations`](crate::security::QuotaViolations).
-    pub owners_over_quota: ArcSwap<Vec<(String, String)>>,
-}
-
-impl ClusterQuotas {
-    /// All of `forks` have one owner.
-    pub fn admit_creation(&self, node: &Node, forks: &[NewFork]) -> Result<()> {
-        let Some(NewFork { owner, .. }) = forks.first() else { return Ok(()) };
-        let Some(limit) = node.get_quotas(owner).forks_per_minute else { return Ok(()) };
-        let result = self.creation_rates.lock().entry(owner.clone()).or_default().try_acquire(
-            forks.len() as u64,
-            limit,
-            Duration::from_secs(60),
-        );
-        result.map_err(|delay| {
-            let message = format!(
-                "{owner} exceeds its quota forks_per_minute={limit}; retry in {} ms",
-                delay.as_millis() + 1
-            );
-            node.record_quota_error(ResponseError::ThrottlingQuotaExceeded, message)
-        })
-    }
-}
-
-/// Returns the error message for the appends of `owner`, if its tails exceed a quota.
-fn describe_violation(node: &Node, owner: &str, usage: &QuotaUsage) -> Option<String> {
-    let quotas = node.get_quotas(owner);
-    let limits = [
-        ("tails", quotas.tails, usage.tails),
-        ("tail_mb", quotas.tail_mb, usage.tail_bytes.div_ceil(1 << 20)),
-    ];
-    limits.into_iter().find_map(|(name, limit, used)| {
-        let limit = limit.filter(|&limit| used > limit)?;
-        Some(format!(
-            "the forks of {owner} exceed its quota {name}={limit}; drop forks or branches"
-        ))
-    })
-}
-
-pub(super) async fn maintain_quotas(node: Arc<Node>) {
-    let controller = super::duties::get_controller(&node);
-    loop {
-        sleep(QUOTA_CHECK_INTERVAL).await;
-        if !controller.is_leader() {
-            continue;
-        }
-        let node = node.clone();
-        let list_violations = move |catalog: &Catalog| {
-            let usages = catalog.iter_quota_usages().filter(|(_, usage)| usage.tail_bytes > 0);
-            usages
-                .filter_map(|(owner, usage)| {
-                    Some((owner.clone(), describe_violation(&node, owner, usage)?))
-                })
-                .collect()
-        };
-        controller
-            .quotas
-            .owners_over_quota
-            .store(Arc::new(controller.read_local(list_violations).await));
-        controller.quotas.creation_rates.lock().retain(|_, limiter| !limiter.is_full());
-    }
 }

@@ -1,0 +1,111 @@
+//! The RPC clients of a node's peers.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use arc_swap::ArcSwap;
+use bytes::Bytes;
+use forklog_core::{NodeId, decode, encode};
+use forklog_env::Pool;
+use forklog_replication::{ANY_NODE, Channel, Dialer, RpcClient};
+use serde::de::DeserializeOwned;
+
+use super::Request;
+use crate::error::{RequestError, Result};
+
+pub(super) const CALL_TIMEOUT: Duration = Duration::from_secs(30);
+
+pub(super) fn get_pool(channel: Channel) -> Pool {
+    if channel == Channel::ForkRpc { Pool::Fork } else { Pool::Background }
+}
+
+struct PeerClient {
+    address: String,
+    client: RpcClient,
+}
+
+/// Clients for each other node and each RPC channel.
+pub(crate) struct Peers {
+    pub(super) dialer: Dialer,
+    clients: ArcSwap<BTreeMap<(Channel, NodeId), Arc<PeerClient>>>,
+}
+
+impl Peers {
+    pub fn new(dialer: Dialer, addresses: &BTreeMap<NodeId, String>) -> Self {
+        let peers = Self { dialer, clients: ArcSwap::default() };
+        peers.set_addresses(addresses);
+        peers
+    }
+
+    fn create_client(&self, peer: NodeId, address: &str, channel: Channel) -> RpcClient {
+        RpcClient::new(self.dialer.clone(), peer, address.into(), channel, get_pool(channel))
+    }
+
+    /// Keeps the connections to peers whose address is unchanged. Calls must not overlap.
+    pub fn set_addresses(&self, addresses: &BTreeMap<NodeId, String>) {
+        let (previous, mut clients) = (self.clients.load(), BTreeMap::new());
+        for channel in [Channel::ControlRpc, Channel::ForkRpc, Channel::RepairRpc] {
+            for (&peer, address) in addresses.iter().filter(|(id, _)| **id != self.dialer.node_id) {
+                let known =
+                    previous.get(&(channel, peer)).filter(|known| known.address == *address);
+                let create = || {
+                    Arc::new(PeerClient {
+                        address: address.clone(),
+                        client: self.create_client(peer, address, channel),
+                    })
+                };
+                clients.insert((channel, peer), known.cloned().unwrap_or_else(create));
+            }
+        }
+        self.clients.store(Arc::new(clients));
+    }
+
+    pub fn has_address(&self, peer: NodeId) -> bool {
+        self.clients.load().contains_key(&(Channel::ControlRpc, peer))
+    }
+
+    pub fn list_ids(&self) -> Vec<NodeId> {
+        let (clients, channel) = (self.clients.load(), Channel::ControlRpc);
+        clients.range((channel, 0)..=(channel, NodeId::MAX)).map(|((_, peer), _)| *peer).collect()
+    }
+
+    /// Sends `request` to every peer, and ignores the responses.
+    pub fn broadcast(&self, channel: Channel, request: &Bytes) {
+        for (_, peer) in self.clients.load().range((channel, 0)..=(channel, NodeId::MAX)) {
+            peer.client.send(request.clone());
+        }
+    }
+
+    async fn call_encoded(&self, peer: NodeId, channel: Channel, request: Bytes) -> Result<Bytes> {
+        let known = self.clients.load().get(&(channel, peer)).cloned().ok_or_else(|| {
+            RequestError::not_leader(format!("node {peer} is not a known member of the cluster"))
+        })?;
+        Ok(known.client.call(request, CALL_TIMEOUT).await?)
+    }
+
+    /// Calls whichever node listens on `address`, over a connection of its own.
+    pub async fn call_address<T: DeserializeOwned>(
+        &self,
+        address: &str,
+        request: &Request,
+    ) -> Result<T> {
+        let client = self.create_client(ANY_NODE, address, Channel::RepairRpc);
+        decode_response(&client.call(encode(request), CALL_TIMEOUT).await?)
+    }
+
+    pub async fn call<T: DeserializeOwned>(
+        &self,
+        peer: NodeId,
+        channel: Channel,
+        request: &Request,
+    ) -> Result<T> {
+        decode_response(&self.call_encoded(peer, channel, encode(request)).await?)
+    }
+}
+
+pub(super) fn decode_response<T: DeserializeOwned>(response: &[u8]) -> Result<T> {
+    decode(response).map_err(|error| {
+        RequestError::timed_out(format!("malformed response from a peer: {error}"))
+    })?
+}

@@ -1,0 +1,101 @@
+//! The interface of a running node to its process and to the HTTP server.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use forklog_api::{AdminError, AdminRequest, AdminResponse};
+use forklog_replication::Host;
+use tokio::time::{Instant, sleep};
+
+use crate::admin;
+use crate::controller::TopicKey;
+use crate::forks::{ForkWork, Principal, ResponsePermit, Target};
+use crate::node::{Node, TrafficClass};
+
+const REMOVAL_POLL_INTERVAL: Duration = Duration::from_millis(250);
+const HANDOVER_TIMEOUT: Duration = Duration::from_secs(2);
+
+#[derive(Clone)]
+pub struct NodeHandle(pub(crate) Arc<Node>);
+
+impl NodeHandle {
+    /// A node is ready when its replicas have caught up and it knows a leader for every shard.
+    pub fn check_readiness(&self) -> Result<(), String> {
+        admin::check_readiness(&self.0)
+    }
+
+    /// A node that was removed from the cluster holds no replica, and its process should end.
+    pub async fn wait_until_removed(&self) {
+        while !self.0.map.load().topology.is_removed(self.0.config.node_id) {
+            sleep(REMOVAL_POLL_INTERVAL).await;
+        }
+    }
+
+    /// Returns OpenMetrics text.
+    pub fn encode_metrics(&self) -> String {
+        self.0.metrics.encode(&self.0)
+    }
+
+    /// Returns the sender of an HTTP request. `client_name` counts only without a `bearer_token`,
+    /// like a Kafka `client.id`.
+    pub async fn authenticate_http(
+        &self,
+        bearer_token: Option<&str>,
+        client_name: &str,
+    ) -> Result<Principal, AdminError> {
+        Ok(self.0.authenticate_token(bearer_token, client_name).await?)
+    }
+
+    pub async fn execute_admin(
+        &self,
+        principal: &Principal,
+        request: AdminRequest,
+    ) -> Result<AdminResponse, AdminError> {
+        admin::execute(&self.0, principal, request).await
+    }
+
+    /// Whether an append to `name`, or an unfiltered read of it, is in the production class.
+    pub fn is_production_work(&self, principal: &Principal, name: &str) -> bool {
+        let topic = self.0.find_topic(&TopicKey::Name(name.to_owned()));
+        topic.is_some_and(|topic| {
+            principal.get_class(&Target::Topic(topic)) == TrafficClass::Production
+        })
+    }
+
+    /// Waits until the principal may do `work`. Call it on the fork pool.
+    pub async fn admit_fork_work(&self, principal: &Principal, work: ForkWork) {
+        self.0.admission.pacer.admit_work(principal.key, work).await;
+    }
+
+    /// Takes the principal's share of the memory for fork responses. Call it on the fork pool.
+    pub async fn reserve_fork_memory(
+        &self,
+        principal: &Principal,
+        byte_count: usize,
+    ) -> ResponsePermit {
+        self.0.admission.admit_response(principal.key, byte_count).await
+    }
+
+    /// Hands over the leaderships that have a successor. All acknowledged data is already durable,
+    /// so the process can exit at any time.
+    pub async fn shut_down(&self) {
+        let node = &self.0;
+        node.shards.start_shutdown();
+        let controller_host = node.controller.get().map(|controller| &controller.host);
+        controller_host.inspect(|host| host.start_shutdown());
+        let deadline = Instant::now() + HANDOVER_TIMEOUT;
+        let can_hand_over = || {
+            let tables = [Some(node.shards.get_status()), controller_host.map(Host::get_status)];
+            tables
+                .iter()
+                .flatten()
+                .flat_map(|table| table.values())
+                .any(|status| status.in_sync_replicas.len() > 1)
+        };
+        while can_hand_over() && Instant::now() < deadline {
+            sleep(Duration::from_millis(10)).await;
+        }
+        // Clients learn the new leaders from this node's errors, and its vote may still be needed.
+        sleep(Duration::from_millis(100)).await;
+    }
+}

@@ -1,0 +1,89 @@
+//! Frees the chunks and segment files that a shard's state no longer has.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use forklog_core::ShardId;
+use forklog_replication::Priority;
+use forklog_storage::SegmentId;
+use tokio::time::sleep;
+
+use super::ShardMachine;
+use crate::error::Result;
+use crate::node::Node;
+
+const PASS_INTERVAL: Duration = Duration::from_secs(1);
+/// About 70 microseconds on the replication thread.
+const SEGMENTS_PER_PAGE: usize = 4096;
+
+pub(super) async fn list_live_segments(node: &Node, shard_id: ShardId) -> Result<Vec<u64>> {
+    let mut seal_indexes = Vec::new();
+    loop {
+        let first_index = seal_indexes.last().map_or(0, |last_index| last_index + 1);
+        let list_page = move |machine: &mut ShardMachine| {
+            Vec::from_iter(machine.shard.iter_segments(first_index).take(SEGMENTS_PER_PAGE))
+        };
+        let page = node.access_shard(Priority::Low, shard_id, list_page).await?;
+        seal_indexes.extend(&page);
+        if page.len() < SEGMENTS_PER_PAGE {
+            return Ok(seal_indexes);
+        }
+    }
+}
+
+/// Returns `None` for a segment that is not written yet. One that this replica's state does not
+/// reach is never taken for garbage, so a lost checkpoint deletes nothing.
+pub(super) async fn get_live_ordinals(
+    node: &Node,
+    segment_id: SegmentId,
+) -> Result<Option<Vec<u32>>> {
+    let SegmentId { shard_id, seal_index } = segment_id;
+    let get_ordinals = move |machine: &mut ShardMachine| {
+        (seal_index <= machine.durable_index)
+            .then(|| machine.shard.get_live_ordinals(seal_index).to_vec())
+    };
+    node.access_shard(Priority::Low, shard_id, get_ordinals).await
+}
+
+pub(super) async fn shrink_segment(node: &Node, segment_id: SegmentId) {
+    if let Ok(Some(ordinals)) = get_live_ordinals(node, segment_id).await
+        && let Err(error) = node.segments.retain_chunks(segment_id, &ordinals).await
+    {
+        node.report_segment_error(segment_id, error);
+    }
+}
+
+/// After a restart or a snapshot: repeats deletions that were interrupted or never seen, and finds
+/// missing files.
+async fn reconcile_shard(node: Arc<Node>, shard_id: ShardId) {
+    let Ok(seal_indexes) = list_live_segments(&node, shard_id).await else { return };
+    let mut seal_indexes = BTreeSet::from_iter(seal_indexes);
+    seal_indexes.extend(node.segments.list_segments(shard_id).await.unwrap_or_default());
+    for seal_index in seal_indexes {
+        shrink_segment(&node, SegmentId { shard_id, seal_index }).await;
+    }
+}
+
+pub(super) async fn free_dead_chunks(node: Arc<Node>) {
+    loop {
+        sleep(PASS_INTERVAL).await;
+        let take_work = |machine: &mut ShardMachine| {
+            let seal_indexes: Vec<_> =
+                std::iter::from_fn(|| machine.shard.pop_shrunk_segment(machine.durable_index))
+                    .collect();
+            (std::mem::take(&mut machine.is_reconciliation_due), seal_indexes)
+        };
+        for (shard_id, (is_reconciliation_due, seal_indexes)) in
+            node.access_local_shards(take_work).await
+        {
+            if is_reconciliation_due {
+                node.environment
+                    .spawn(forklog_env::Pool::Background, reconcile_shard(node.clone(), shard_id));
+            }
+            for seal_index in seal_indexes {
+                shrink_segment(&node, SegmentId { shard_id, seal_index }).await;
+            }
+        }
+    }
+}
