@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use forklog_env::{Environment, OpenMode, Pool};
+use forklog_env::{Environment, OpenMode};
 use forklog_simenv::{Host, run_test};
 use forklog_storage::{Wal, WalOptions, WalRecovery};
 use parking_lot::Mutex;
