@@ -30,6 +30,12 @@ pub fn parse_time(text: &str, now_ms: i64) -> Result<i64, String> {
     Ok(now_ms.saturating_sub(age.as_millis().try_into().unwrap_or(i64::MAX)).max(0))
 }
 
+impl From<i64> for Time {
+    fn from(time_ms: i64) -> Self {
+        Self(time_ms.to_string())
+    }
+}
+
 impl<'de> Deserialize<'de> for Time {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         if !deserializer.is_human_readable() {
@@ -37,7 +43,7 @@ impl<'de> Deserialize<'de> for Time {
         }
         UntaggedEnumVisitor::new()
             .expecting("a time, such as -2h or 2030-01-31T08:00:00Z")
-            .i64(|time_ms| Ok(Self(time_ms.to_string())))
+            .i64(|time_ms| Ok(time_ms.into()))
             .string(|text| Ok(Self(text.to_owned())))
             .deserialize(deserializer)
     }

@@ -321,9 +321,8 @@ impl Runner<'_> {
                 rates.push(byte_count as f64 / BYTES_PER_MB / start_time.elapsed().as_secs_f64());
             }
         }
-        for (depth, _, _, mut rates) in forks {
-            rates.sort_by(f64::total_cmp);
-            self.figures.push((format!("depth_{depth}_median_read_mb_s"), rates[rates.len() / 2]));
+        for (depth, _, _, rates) in forks {
+            self.figures.push((format!("depth_{depth}_median_read_mb_s"), compute_median(rates)));
         }
         self.drop_forks(&client, &names).await
     }
@@ -474,4 +473,9 @@ impl Variant {
         check_records(records, &mut checker, LogEnd::Exact)?;
         Ok(checker.check_completeness()?)
     }
+}
+
+fn compute_median(mut samples: Vec<f64>) -> f64 {
+    samples.sort_by(f64::total_cmp);
+    samples[samples.len() / 2]
 }

@@ -2,10 +2,9 @@
 
 use std::time::Duration;
 
-use forklog_api::AuditEvent;
+use forklog_api::{AuditEvent, execute_admin};
 use forklog_client::Client;
 
-use crate::connection::execute_admin;
 use crate::output::Output;
 use crate::values::format_time_ms;
 

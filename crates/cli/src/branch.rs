@@ -2,10 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use forklog_api::{BranchOptions, BranchSummary, Secret, Time, parse_fork_offsets};
+use forklog_api::{BranchOptions, BranchSummary, Secret, Time, execute_admin, parse_fork_offsets};
 use forklog_client::{Client, generate_password};
 
-use crate::connection::execute_admin;
 use crate::output::{Output, format_fields, format_list, format_optional, format_table};
 use crate::user::format_credential;
 use crate::values::{
@@ -94,7 +93,7 @@ impl From<CreateArguments> for BranchOptions {
             topics: arguments.topics,
             parent: arguments.parent,
             offsets: arguments.offsets.into_iter().collect(),
-            timestamp: arguments.timestamp_ms.map(|time_ms| Time(time_ms.to_string())),
+            timestamp: arguments.timestamp_ms.map(Time::from),
             history_ms: arguments.history_ms,
             mode: arguments.mode,
             lease_ms: arguments.lease_ms,

@@ -1,9 +1,8 @@
 //! `forklog cluster`.
 
-use forklog_api::{ClusterStatus, Health, NodeState};
+use forklog_api::{ClusterStatus, Health, NodeState, execute_admin};
 use forklog_client::Client;
 
-use crate::connection::execute_admin;
 use crate::membership::{MembershipCommand, run_membership};
 use crate::output::{Output, format_fields, format_list, format_optional, format_table};
 use crate::values::format_size;

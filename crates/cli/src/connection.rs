@@ -20,18 +20,6 @@ const FIRST_CONNECTION_TIMEOUT: Duration = Duration::from_secs(3);
 const DEFAULT_CLIENT_ID: &str = "forklog-cli";
 const MAX_TIMEOUT: Duration = Duration::from_secs(24 * 3600);
 
-/// Sends an `AdminRequest`, and returns the content of the `AdminResponse` of the same name.
-macro_rules! execute_admin {
-    ($client:expr, $variant:ident $($fields:tt)?) => {
-        match $client.execute_admin(forklog_api::AdminRequest::$variant $($fields)?).await {
-            Ok(forklog_api::AdminResponse::$variant(content)) => Ok(content),
-            Ok(_) => Err(anyhow::anyhow!("the response does not match {}", stringify!($variant))),
-            Err(error) => Err(anyhow::Error::from(error)),
-        }
-    };
-}
-pub(crate) use execute_admin;
-
 #[derive(clap::Args)]
 pub struct ClientCommand<T: clap::Args> {
     #[command(flatten)]

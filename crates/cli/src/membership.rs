@@ -3,11 +3,10 @@
 use std::time::Duration;
 
 use anyhow::bail;
-use forklog_api::{ClusterStatus, NodeState, RecoveredGroup};
+use forklog_api::{ClusterStatus, NodeState, RecoveredGroup, execute_admin};
 use forklog_client::Client;
 use serde_json::json;
 
-use crate::connection::execute_admin;
 use crate::output::{Output, format_list, format_table};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
@@ -20,7 +19,7 @@ What may be lost: everything that only the lost nodes had synced, even if it was
 The lost nodes must never run again with their data directories.";
 
 #[derive(clap::Args)]
-pub struct DepartureArguments {
+pub struct DrainArguments {
     #[arg(value_name = "NODE_ID", required = true)]
     node_ids: Vec<u32>,
     /// Return at once, instead of when the replicas have moved
@@ -32,7 +31,7 @@ pub struct DepartureArguments {
 pub enum MembershipCommand {
     /// Move all replicas off nodes, which stay members
     #[command(after_help = "Example:\n  forklog cluster drain 4")]
-    Drain(DepartureArguments),
+    Drain(DrainArguments),
     /// Let a drained node take replicas again, or cancel its removal
     #[command(after_help = "Example:\n  forklog cluster resume 4")]
     Resume { node_id: u32 },
@@ -42,7 +41,7 @@ A node is added by starting it: forklog server --node-id 7 --seed-addresses HOST
 
 Example:
   forklog cluster remove 4 5 6")]
-    Remove(DepartureArguments),
+    Remove(DrainArguments),
     /// Continue after the majority of a shard or of the controller is lost for good
     #[command(after_help = format!("{DATA_LOSS_WARNING}
 
@@ -70,8 +69,8 @@ pub async fn run_membership(
     output: &mut Output,
 ) -> anyhow::Result<()> {
     match command {
-        MembershipCommand::Drain(arguments) => vacate_nodes(arguments, false, client, output).await,
-        MembershipCommand::Remove(arguments) => vacate_nodes(arguments, true, client, output).await,
+        MembershipCommand::Drain(arguments) => drain_nodes(arguments, false, client, output).await,
+        MembershipCommand::Remove(arguments) => drain_nodes(arguments, true, client, output).await,
         MembershipCommand::Resume { node_id } => {
             let state = execute_admin!(client, ResumeNode { node_id })?;
             print_state(node_id, state, 0, output)
@@ -97,8 +96,8 @@ fn inspect_node(status: &ClusterStatus, node_id: u32) -> (NodeState, usize) {
     (node.map_or(NodeState::Removed, |node| node.state), groups.filter(is_held).count())
 }
 
-async fn vacate_nodes(
-    arguments: DepartureArguments,
+async fn drain_nodes(
+    arguments: DrainArguments,
     is_removal: bool,
     client: &Client,
     output: &mut Output,

@@ -1,21 +1,14 @@
 //! Standard output, as text or as JSON.
 
-use std::fmt::{self, Display};
+use std::fmt::Display;
 use std::io::{self, BufWriter, Stdout, Write};
 
 use serde::Serialize;
 
 /// The reader of standard output has exited, as `head` does. The command ends with success.
-#[derive(Debug)]
+#[derive(Debug, thiserror::Error)]
+#[error("standard output is closed")]
 pub struct OutputClosed;
-
-impl Display for OutputClosed {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        formatter.write_str("standard output is closed")
-    }
-}
-
-impl std::error::Error for OutputClosed {}
 
 pub struct Output {
     pub is_json: bool,

@@ -1,22 +1,17 @@
-//! `forklog topic`, and the operations that topics and forks share.
+//! `forklog topic`.
 
 use std::collections::BTreeMap;
-use std::ops::Range;
 
-use anyhow::{Context, anyhow, ensure};
-use forklog_api::{
-    FORK_PARENT, RETENTION_BYTES, RETENTION_MS, parse_fork_offsets, parse_partitions,
-};
-use forklog_client::{Client, OffsetQuery, ResponseError, TopicPartition};
+use anyhow::{Context, ensure};
+use forklog_api::{RETENTION_BYTES, RETENTION_MS, parse_fork_offsets};
+use forklog_client::{Client, ResponseError, TopicPartition};
 use futures::future::try_join_all;
 use serde_json::json;
 
+use crate::deletion::{TopicKind, drop_topics};
 use crate::output::{Output, format_list, format_optional, format_table};
-use crate::progress::Progress;
+use crate::partitions::fetch_offset_ranges;
 use crate::values::{parse_assignment, parse_duration_limit_ms, parse_size_limit};
-
-/// The requests that a drop of many names has in flight.
-const DROP_BATCH_SIZE: usize = 200;
 
 #[derive(clap::Args)]
 pub struct TopicArguments {
@@ -113,21 +108,6 @@ impl ConfigArguments {
             self.configs.extend(value.map(|value| (key.into(), value.to_string())));
         }
         self.configs
-    }
-}
-
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum TopicKind {
-    Topic,
-    Fork,
-}
-
-impl TopicKind {
-    fn get_noun(self) -> &'static str {
-        match self {
-            Self::Topic => "topic",
-            Self::Fork => "fork",
-        }
     }
 }
 
@@ -270,104 +250,5 @@ async fn delete_records(
         let rows =
             start_offsets.iter().map(|(index, start)| [index.to_string(), start.to_string()]);
         format_table(["PARTITION", "START"], rows)
-    })
-}
-
-/// Parses the value of `--partitions`, whose default is all partitions of `name`.
-pub async fn select_partitions(
-    client: &Client,
-    name: &str,
-    text: Option<&str>,
-) -> anyhow::Result<Vec<u32>> {
-    let partition_count = client.get_topic_metadata(name).await?.partitions.len() as u32;
-    match text {
-        Some(text) => parse_partitions(text, partition_count)
-            .map_err(|error| anyhow!("--partitions: {error}")),
-        None => Ok((0..partition_count).collect()),
-    }
-}
-
-/// Returns `offset` if a consumer can start at it.
-pub fn check_offset_range(
-    partition: &TopicPartition,
-    offset: i64,
-    range: &Range<i64>,
-) -> anyhow::Result<i64> {
-    let Range { start, end } = *range;
-    ensure!(
-        (start..=end).contains(&offset),
-        "offset {offset} is outside {partition}, which starts at {start} and ends at {end}"
-    );
-    Ok(offset)
-}
-
-/// Returns the start and end offset of each of `partitions`.
-pub async fn fetch_offset_ranges(
-    client: &Client,
-    name: &str,
-    partitions: &[u32],
-) -> anyhow::Result<BTreeMap<u32, Range<i64>>> {
-    let list_offsets = async |query| {
-        let create_query = |index: &u32| {
-            let index =
-                i32::try_from(*index).context(format!("partition {index} does not exist"))?;
-            Ok((TopicPartition::new(name, index), query))
-        };
-        let queries = partitions.iter().map(create_query).collect::<anyhow::Result<Vec<_>>>()?;
-        anyhow::Ok(client.list_offsets(&queries).await?)
-    };
-    // In this order, no start is after its end.
-    let starts = list_offsets(OffsetQuery::Earliest).await?;
-    let ends = list_offsets(OffsetQuery::Latest).await?;
-    let ranges = starts.iter().zip(&ends).map(|(start, end)| start.offset..end.offset);
-    Ok(partitions.iter().copied().zip(ranges).collect())
-}
-
-async fn check_kind(client: &Client, name: &str, expected: TopicKind) -> anyhow::Result<()> {
-    let parent = client.describe_config(name, FORK_PARENT).await;
-    let kind = match parent.with_context(|| format!("cannot drop {name}"))? {
-        Some(_) => TopicKind::Fork,
-        None => TopicKind::Topic,
-    };
-    let (noun, expected_noun) = (kind.get_noun(), expected.get_noun());
-    ensure!(
-        kind == expected,
-        "{name} is a {noun}, not a {expected_noun}; `forklog {noun} drop` drops it"
-    );
-    Ok(())
-}
-
-/// Kafka's `DeleteTopics` takes both kinds, so a mistyped `fork drop` could drop a production topic.
-/// Nothing is dropped unless every name has `expected_kind`.
-pub async fn drop_topics(
-    client: &Client,
-    mut names: Vec<String>,
-    expected_kind: TopicKind,
-    output: &mut Output,
-) -> anyhow::Result<()> {
-    names.sort();
-    names.dedup();
-    let noun = expected_kind.get_noun();
-    let progress = Progress::start("names checked", Some(names.len() as u64));
-    for batch in names.chunks(DROP_BATCH_SIZE) {
-        try_join_all(batch.iter().map(|name| check_kind(client, name, expected_kind))).await?;
-        progress.add_items(batch.len());
-    }
-    drop(progress);
-    let progress = Progress::start("dropped", Some(names.len() as u64));
-    let mut dropped_count = 0;
-    for batch in names.chunks(DROP_BATCH_SIZE) {
-        let results = client.delete_topics(batch).await;
-        dropped_count += results.iter().filter(|result| result.is_ok()).count();
-        for (name, result) in batch.iter().zip(results) {
-            result.with_context(|| {
-                format!("cannot drop {name} ({dropped_count} of {} dropped)", names.len())
-            })?;
-        }
-        progress.add_items(batch.len());
-    }
-    drop(progress);
-    output.print_result(&json!({"dropped": names}), || {
-        names.iter().map(|name| format!("Dropped {noun} {name}.\n")).collect()
     })
 }

@@ -2,11 +2,12 @@
 
 use anyhow::{Context, ensure};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
-use forklog_api::{Credential, Grants, Quotas, Role, Secret, UserDescription, UserSettings};
+use forklog_api::{
+    Credential, Grants, Quotas, Role, Secret, UserDescription, UserSettings, execute_admin,
+};
 use forklog_client::{Client, generate_password};
 use serde_json::json;
 
-use crate::connection::execute_admin;
 use crate::output::{Output, format_fields, format_list, format_optional, format_table};
 use crate::values::{format_size, parse_assignment};
 

@@ -65,6 +65,6 @@ pub use forklog_security::{ClientTls, generate_password};
 pub use group::{GroupConfig, GroupConsumer};
 pub use producer::{
     BatchReport, Delivery, DeliveryCallback, Producer, ProducerConfig, ProducerRecord,
-    RequestShape, select_partition,
+    select_partition,
 };
 pub use topic_partition::TopicPartition;

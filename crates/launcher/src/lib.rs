@@ -16,13 +16,15 @@
 
 mod cluster;
 mod directory;
+mod http;
 mod options;
 mod ports;
 mod process;
 mod security_files;
 
-pub use cluster::{LocalCluster, NodeExit, create_http_agent, fetch_http};
+pub use cluster::{LocalCluster, NodeExit};
 pub use directory::read_node_count;
+pub use http::{create_http_agent, fetch_http};
 pub use options::{ClusterOptions, NodeCustomizer};
 pub use ports::{PortRange, PortSelection};
 pub use rustix::process::Signal;

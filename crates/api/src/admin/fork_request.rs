@@ -60,6 +60,15 @@ pub struct CreatedFork {
 }
 
 impl ForkRequest {
+    /// If `accepts_promotions`, the fork's own forks can be promoted into it.
+    pub fn with_promotions(mut self, accepts_promotions: bool) -> Self {
+        if accepts_promotions {
+            let configs = self.configs.get_or_insert_default();
+            configs.insert(config::FORK_PROMOTE_ENABLE.into(), true.to_string());
+        }
+        self
+    }
+
     /// A field overrides the entry of `configs` that it stands for.
     pub fn to_configs(&self) -> BTreeMap<String, String> {
         let partitions = self.partitions.as_ref().map(|selection| match selection {

@@ -201,6 +201,22 @@ pub enum AdminResponse {
     ListAuditEvents(Vec<AuditEvent>),
 }
 
+/// Passes an [`AdminRequest`] to the method `execute_admin` of `$executor`, and returns the content of
+/// the [`AdminResponse`] of the same name.
+#[macro_export]
+macro_rules! execute_admin {
+    ($executor:expr, $variant:ident $($fields:tt)?) => {
+        match $executor.execute_admin($crate::AdminRequest::$variant $($fields)?).await {
+            Err(error) => Err(error),
+            Ok($crate::AdminResponse::$variant(content)) => Ok(content),
+            Ok(_) => {
+                let message = concat!("the response does not match the request ", stringify!($variant));
+                Err($crate::AdminError::new($crate::AdminErrorKind::Unavailable, message).into())
+            }
+        }
+    };
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 #[error("{message}")]
 pub struct AdminError {

@@ -7,17 +7,12 @@ use bytes::Bytes;
 use forklog_client::ForkOptions;
 use serde_json::{Value, json};
 
-use super::{Runner, WIDE_HISTORY_MB};
+use super::{Runner, WIDE_HISTORY_MB, compute_median};
 use crate::http::HttpClient;
 use crate::record::format_key;
 
 const SAMPLE_COUNT: usize = 21;
 const LARGE_APPEND_RECORD_COUNT: usize = 900;
-
-pub(super) fn compute_median(mut samples: Vec<f64>) -> f64 {
-    samples.sort_by(f64::total_cmp);
-    samples[samples.len() / 2]
-}
 
 impl Runner<'_> {
     pub(super) fn create_http_client(&self) -> anyhow::Result<HttpClient> {

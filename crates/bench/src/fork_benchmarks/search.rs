@@ -5,8 +5,7 @@ use std::time::Instant;
 use anyhow::ensure;
 use forklog_client::{Assignment, Consumer, ConsumerConfig, StartOffset, TopicPartition};
 
-use super::interfaces::compute_median;
-use super::{ROUND_COUNT, Runner};
+use super::{ROUND_COUNT, Runner, compute_median};
 use crate::plan::Plan;
 use crate::record::{format_key, select_compression};
 use crate::resources::read_total_usage;

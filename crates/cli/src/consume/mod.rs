@@ -13,8 +13,8 @@ use forklog_client::{Assignment, Client, Consumer, ConsumerConfig, StartOffset, 
 use tokio::time::timeout;
 
 use crate::output::Output;
+use crate::partitions::{check_offset_range, fetch_offset_ranges, select_partitions};
 use crate::progress::Progress;
-use crate::topic::{check_offset_range, fetch_offset_ranges, select_partitions};
 use crate::values::{parse_start_offset, parse_time_ms};
 use printer::{PrintOptions, RecordPrinter};
 

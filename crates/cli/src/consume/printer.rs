@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::io::{self, Write};
 
-use base64::prelude::{BASE64_STANDARD, Engine};
+use forklog_api::Blob;
 use forklog_client::{FetchedRecords, Record, TopicPartition};
 use serde::Serialize;
 
@@ -94,27 +94,13 @@ fn write_text(
 }
 
 #[derive(Serialize)]
-struct JsonRecord<'a> {
+struct JsonRecord {
     partition: i32,
     offset: i64,
     timestamp_ms: i64,
-    key: Option<JsonBytes<'a>>,
-    value: Option<JsonBytes<'a>>,
-    headers: Vec<(JsonBytes<'a>, Option<JsonBytes<'a>>)>,
-}
-
-#[derive(Serialize)]
-#[serde(untagged)]
-enum JsonBytes<'a> {
-    Text(&'a str),
-    Binary { base64: String },
-}
-
-impl<'a> From<&'a [u8]> for JsonBytes<'a> {
-    fn from(bytes: &'a [u8]) -> Self {
-        str::from_utf8(bytes)
-            .map_or_else(|_| Self::Binary { base64: BASE64_STANDARD.encode(bytes) }, Self::Text)
-    }
+    key: Option<Blob>,
+    value: Option<Blob>,
+    headers: Vec<(Blob, Option<Blob>)>,
 }
 
 fn write_json(writer: &mut dyn Write, partition: i32, record: Record) -> io::Result<()> {

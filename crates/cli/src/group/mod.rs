@@ -5,11 +5,10 @@ mod offsets;
 use std::collections::BTreeMap;
 
 use anyhow::{Context, anyhow};
-use forklog_api::{PartitionLag, format_partitions};
+use forklog_api::{PartitionLag, execute_admin, format_partitions};
 use forklog_client::{Client, ClientError, GroupDescription, GroupMember, ResponseError};
 use serde_json::json;
 
-use crate::connection::execute_admin;
 use crate::output::{Output, format_fields, format_optional, format_table};
 
 #[derive(clap::Args)]

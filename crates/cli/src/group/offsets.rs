@@ -9,7 +9,7 @@ use serde_json::json;
 
 use super::explain_error;
 use crate::output::{Output, format_optional, format_table};
-use crate::topic::{check_offset_range, fetch_offset_ranges, select_partitions};
+use crate::partitions::{check_offset_range, fetch_offset_ranges, select_partitions};
 use crate::values::{parse_start_offset, parse_time_ms};
 
 #[derive(clap::Args)]

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use forklog_api::{self as api, AdminRequest, AdminResponse};
+use forklog_api::{self as api, AdminRequest, AdminResponse, execute_admin};
 use forklog_kafka::protocol::messages::create_partitions_request::CreatePartitionsTopic;
 use forklog_kafka::protocol::messages::describe_configs_request::DescribeConfigsResource;
 use forklog_kafka::protocol::messages::incremental_alter_configs_request::{
@@ -49,23 +49,24 @@ impl ForkOptions {
     /// Returns the topic configs for `CreateTopics`.
     pub fn to_configs(&self) -> Vec<(String, String)> {
         let offsets =
-            self.offsets.iter().map(|(partition, offset)| format!("{partition}:{offset}"));
-        let offsets = Some(offsets.collect::<Vec<_>>().join(",")).filter(|text| !text.is_empty());
-        let partitions = self
-            .partitions
-            .as_ref()
-            .map(|partitions| partitions.iter().map(i32::to_string).collect::<Vec<_>>().join(","));
-        let configs = [
-            (api::FORK_PARENT, Some(self.parent.clone())),
-            (api::FORK_OFFSETS, offsets),
-            (api::FORK_TIMESTAMP, self.timestamp.map(|value| value.to_string())),
-            (api::FORK_PARTITIONS, partitions),
-            (api::FORK_HISTORY_MS, self.history_ms.map(|value| value.to_string())),
-            (api::FORK_LEASE_MS, self.lease_ms.map(|value| value.to_string())),
-            (api::FORK_MODE, self.mode.map(|mode| mode.to_string())),
-            (api::FORK_PROMOTE_ENABLE, self.accepts_promotions.then(|| true.to_string())),
-        ];
-        configs.into_iter().filter_map(|(name, value)| Some((name.into(), value?))).collect()
+            self.offsets.iter().map(|(partition, offset)| (partition.cast_unsigned(), *offset));
+        let select_partitions = |partitions: &Vec<i32>| {
+            api::PartitionSelection::List(
+                partitions.iter().map(|index| index.cast_unsigned()).collect(),
+            )
+        };
+        let request = api::ForkRequest {
+            name: String::new(),
+            parent: self.parent.clone(),
+            offsets: (!self.offsets.is_empty()).then(|| offsets.collect()),
+            timestamp: self.timestamp.map(api::Time::from),
+            partitions: self.partitions.as_ref().map(select_partitions),
+            history_ms: self.history_ms,
+            lease_ms: self.lease_ms,
+            mode: self.mode.map(|mode| mode.to_string()),
+            configs: None,
+        };
+        request.with_promotions(self.accepts_promotions).to_configs().into_iter().collect()
     }
 }
 
@@ -74,7 +75,6 @@ pub struct ConfigEntry {
     pub value: Option<String>,
     /// Whether the value is inherited, not set on the topic.
     pub is_default: bool,
-    pub is_read_only: bool,
 }
 
 impl Client {
@@ -191,7 +191,6 @@ impl Client {
                 let entry = ConfigEntry {
                     value: config.value.map(|value| value.to_string()),
                     is_default: config.config_source != DYNAMIC_TOPIC_CONFIG_SOURCE,
-                    is_read_only: config.read_only,
                 };
                 (config.name.to_string(), entry)
             });
@@ -249,12 +248,8 @@ impl Client {
         let deadline = tokio::time::Instant::now() + self.get_config().operation_timeout;
         let mut last_report: Option<api::PromotionReport> = None;
         loop {
-            let report = match (
-                self.execute_admin(AdminRequest::PromoteFork(request.clone())).await,
-                last_report,
-            ) {
-                (Ok(AdminResponse::PromoteFork(report)), _) => report,
-                (Ok(_), _) => return Err(ClientError::from_missing_entry(&request.name)),
+            let report = match (execute_admin!(self, PromoteFork(request.clone())), last_report) {
+                (Ok(report), _) => report,
                 (Err(error), None) => return Err(error),
                 // What is known to be promoted matters more to the caller than the last error.
                 (Err(error), Some(mut report)) => {

@@ -1,6 +1,7 @@
 //! The cluster-level client: connections, metadata and operations with retries.
 
 mod admin;
+mod group_offsets;
 mod groups;
 mod liveness;
 mod metadata;
@@ -18,9 +19,9 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 
 pub use admin::{ConfigEntry, ForkOptions};
+pub(crate) use group_offsets::{Membership, commit_offsets, fetch_offsets};
 pub use groups::{GroupDescription, GroupListing, GroupMember};
 pub use metadata::{PartitionMetadata, TopicMetadata};
-pub(crate) use offsets::{Membership, commit_offsets, fetch_offsets};
 pub(crate) use retry::Retry;
 pub(crate) use router::Router;
 

@@ -44,7 +44,7 @@ impl Fetcher {
             progress,
             failures,
             connection: None,
-            session: FetchSession::new(config.use_fetch_sessions),
+            session: FetchSession::default(),
             cursors: HashMap::default(),
         };
         let (sender, inbox) = mpsc::unbounded_channel();
@@ -65,7 +65,7 @@ impl Fetcher {
                 },
                 () = progress.wait_for_buffer_space(), if !self.cursors.is_empty() => {
                     if let Err(error) = self.fetch_records().await {
-                        self.session = FetchSession::new(self.config.use_fetch_sessions);
+                        self.session = FetchSession::default();
                         for (cursor, _) in std::mem::take(&mut self.cursors).into_values() {
                             self.release_cursor(cursor, error.clone());
                         }

@@ -24,9 +24,6 @@ const FAILED_POSITION: i64 = -2;
 #[derive(Clone, Debug)]
 pub struct ConsumerConfig {
     pub fetch: FetchOptions,
-    /// With a session, as in the Java client, a request names only the partitions whose offset has
-    /// changed. Without, as in librdkafka, it names all. Default: `true`.
-    pub use_fetch_sessions: bool,
     /// No fetch starts while this many bytes wait for `receive`. Default: 16 MiB.
     pub max_buffered_bytes: usize,
     /// Where a partition continues after `OffsetOutOfRange` has been reported. With `None`, the
@@ -38,7 +35,6 @@ impl Default for ConsumerConfig {
     fn default() -> Self {
         Self {
             fetch: FetchOptions::default(),
-            use_fetch_sessions: true,
             max_buffered_bytes: 16 << 20,
             out_of_range_reset: None,
         }

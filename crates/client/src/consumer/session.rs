@@ -10,12 +10,10 @@ use crate::{FetchOptions, TopicPartition};
 
 const NO_SESSION_ID: i32 = 0;
 const INITIAL_EPOCH: i32 = 0;
-const SESSIONLESS_EPOCH: i32 = -1;
 
 /// The fetch offsets for one broker, and what that broker has not been told yet.
 #[derive(Default)]
 pub(super) struct FetchSession {
-    is_enabled: bool,
     session_id: i32,
     next_epoch: i32,
     offsets: BTreeMap<TopicPartition, i64>,
@@ -25,10 +23,6 @@ pub(super) struct FetchSession {
 }
 
 impl FetchSession {
-    pub fn new(is_enabled: bool) -> Self {
-        Self { is_enabled, ..Self::default() }
-    }
-
     pub fn set_offset(&mut self, partition: &TopicPartition, offset: i64) {
         self.offsets.insert(partition.clone(), offset);
         self.changed.insert(partition.clone());
@@ -50,8 +44,7 @@ impl FetchSession {
             self.full_request_count += 1;
             let offsets = self.offsets.iter().map(|(partition, offset)| (partition, *offset));
             let offsets = offsets.clone().skip(first_index).chain(offsets.take(first_index));
-            let epoch = if self.is_enabled { INITIAL_EPOCH } else { SESSIONLESS_EPOCH };
-            return options.build_request(offsets).with_session_epoch(epoch);
+            return options.build_request(offsets).with_session_epoch(INITIAL_EPOCH);
         }
         let forgotten = forgotten.iter().map(|partition| (partition, partition.partition));
         options
@@ -67,7 +60,7 @@ impl FetchSession {
     pub fn advance(&mut self, session_id: i32) {
         let is_new = self.session_id == NO_SESSION_ID;
         self.next_epoch = if is_new { 1 } else { self.next_epoch.checked_add(1).unwrap_or(1) };
-        self.session_id = if self.is_enabled { session_id } else { NO_SESSION_ID };
+        self.session_id = session_id;
     }
 
     /// Makes the next request a full one.

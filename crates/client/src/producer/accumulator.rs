@@ -186,7 +186,7 @@ impl Accumulator {
         let deadline = creation_time + self.linger.saturating_sub(TIMER_LATENESS);
         self.lingering.push_back(LingeringBatch { batch_id, queue_index, deadline });
         if self.linger.is_zero() {
-            self.end_linger(None);
+            self.end_linger();
         }
     }
 
@@ -194,10 +194,9 @@ impl Accumulator {
         self.lingering.front().map(|batch| batch.deadline)
     }
 
-    /// Makes the batches with a deadline up to `cutoff` ready, or all batches if that is `None`.
-    pub fn end_linger(&mut self, cutoff: Option<Instant>) {
-        let is_due = |batch: &mut LingeringBatch| cutoff.is_none_or(|time| batch.deadline <= time);
-        while let Some(batch) = self.lingering.pop_front_if(is_due) {
+    /// Makes all batches ready.
+    pub fn end_linger(&mut self) {
+        while let Some(batch) = self.lingering.pop_front() {
             self.first_lingering_id = batch.batch_id + 1;
             self.ready_queues.push(batch.queue_index);
         }

@@ -30,15 +30,14 @@ const RECORD_OVERHEAD: usize = 32;
 
 #[derive(Clone)]
 pub struct ProducerConfig {
-    /// How long a batch that is not full waits for more records. Default: 1 ms.
+    /// How long a batch that is not full waits for more records. As in the Java client, all open
+    /// batches are then sent, in one request for each leader. Default: 1 ms.
     pub linger: Duration,
     /// A batch is full at this size before compression. A larger record gets a batch of its own.
     /// Default: 256 KiB.
     pub batch_size: usize,
     pub compression: Compression,
-    /// Default: [`RequestShape::Wide`].
-    pub request_shape: RequestShape,
-    /// A wide request takes no further batch once it has this size. Default: 1 MiB.
+    /// A request takes no further batch once it has this size. Default: 1 MiB.
     pub max_request_size: usize,
     /// Outstanding requests on each connection. Whatever its value, a partition has at most 5
     /// unacknowledged batches, which is as many as a broker remembers. Default: 5.
@@ -60,7 +59,6 @@ impl Default for ProducerConfig {
             linger: Duration::from_millis(1),
             batch_size: 256 << 10,
             compression: Compression::None,
-            request_shape: RequestShape::Wide,
             max_request_size: 1 << 20,
             max_in_flight: 5,
             buffer_memory: 64 << 20,
@@ -70,22 +68,11 @@ impl Default for ProducerConfig {
     }
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum RequestShape {
-    /// As the Java client: when one batch has lingered, all open batches are sent, in one request
-    /// for each leader.
-    Wide,
-    /// As librdkafka: each batch lingers separately and gets its own request.
-    SinglePartition,
-}
-
 /// The outcome of one batch, for [`ProducerConfig::on_delivery`].
 #[derive(Debug)]
 pub struct BatchReport<'a> {
     pub partition: &'a TopicPartition,
     pub record_count: usize,
-    /// The time since the batch's first record was appended.
-    pub latency: Duration,
     /// The offset of the batch's first record.
     pub result: &'a Result<i64>,
 }
@@ -262,7 +249,7 @@ impl Producer {
     }
 
     fn end_linger(&self) {
-        self.shared.accumulator.lock().end_linger(None);
+        self.shared.accumulator.lock().end_linger();
         self.shared.accumulator_changed.notify_one();
     }
 }

@@ -15,7 +15,7 @@ use tokio::time::{Instant, sleep_until};
 
 use super::accumulator::Completion;
 use super::window::{Recovery, Window};
-use super::{BatchReport, RequestShape, Shared};
+use super::{BatchReport, Shared};
 use crate::client::Router;
 use crate::connection::build_produce_request;
 use crate::{ClientError, Connection, Result, TopicMetadata, TopicPartition, check_error_code};
@@ -90,17 +90,15 @@ impl Sender {
                 linger_timer.as_mut().reset(deadline);
             }
             tokio::select! {
-                biased;
-                () = &mut linger_timer, if linger_deadline.is_some() => {
-                    let is_wide = shared.config.request_shape == RequestShape::Wide;
-                    shared.accumulator.lock().end_linger((!is_wide).then(Instant::now));
-                }
-                Some(event) = self.events.next() => self.handle_event(event),
-                (indexes, metadata) = self.router.wait_for_lookup() => {
-                    indexes.into_iter().for_each(|index| self.route_partition(index, &metadata));
-                }
-                () = shared.accumulator_changed.notified() => {}
-            }
+                            biased;
+                            () = &mut linger_timer, if linger_deadline.is_some() => {
+                                shared.accumulator.lock().end_linger(); }
+            Some(event) = self.events.next() => self.handle_event(event),
+                            (indexes, metadata) = self.router.wait_for_lookup() => {
+                                indexes.into_iter().for_each(|index| self.route_partition(index, &metadata));
+                            }
+                            () = shared.accumulator_changed.notified() => {}
+                        }
         }
     }
 
@@ -180,7 +178,6 @@ impl Sender {
             on_delivery(&BatchReport {
                 partition: &self.partitions[index].partition,
                 record_count: completion.record_count as usize,
-                latency: completion.creation_time.elapsed(),
                 result: &result,
             });
         }
@@ -237,10 +234,7 @@ impl Sender {
     }
 
     fn send_request(&mut self, node_id: i32, connection: &Connection) {
-        let max_size = match self.shared.config.request_shape {
-            RequestShape::Wide => self.shared.config.max_request_size.max(1),
-            RequestShape::SinglePartition => 1,
-        };
+        let max_size = self.shared.config.max_request_size.max(1);
         let (mut batches, mut size) = (Vec::new(), 0);
         while size < max_size
             && let Some(partition_index) = self.pop_scheduled_partition(node_id)

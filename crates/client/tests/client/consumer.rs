@@ -22,8 +22,7 @@ async fn reads_each_offset_once_under_faults() {
         let (cluster, mut random) = (FakeCluster::new(seed), StdRng::seed_from_u64(seed));
         (0..40 * PARTITION_COUNT)
             .for_each(|index| cluster.append_batch(index % PARTITION_COUNT, 3));
-        let config =
-            ConsumerConfig { use_fetch_sessions: seed % 2 == 0, ..ConsumerConfig::default() };
+        let config = ConsumerConfig::default();
         // Both bounds are inside a batch.
         let assignments =
             assign_all(StartOffset::Offset(4)).map(|entry| entry.with_end_offset(110));
@@ -45,22 +44,20 @@ async fn reads_each_offset_once_under_faults() {
 
 #[tokio::test(start_paused = true)]
 async fn session_names_only_changed_partitions() {
-    for (use_fetch_sessions, expected_counts) in [(true, [4, 1, 1, 0]), (false, [4; 4])] {
-        let cluster = FakeCluster::new(0);
-        (0..2).for_each(|_| cluster.append_batch(2, 1));
-        let config = ConsumerConfig { use_fetch_sessions, ..ConsumerConfig::default() };
-        let _consumer = Consumer::new(
-            &cluster.create_client(),
-            config,
-            assign_all(StartOffset::Earliest).collect(),
-        );
-        sleep(Duration::from_millis(50)).await;
-        let counts = [0, 1, 2, 3].map(|index| {
-            let request = &cluster.lock().fetch_requests[index];
-            request.topics.iter().map(|topic| topic.partitions.len()).sum::<usize>()
-        });
-        assert_eq!(counts, expected_counts);
-    }
+    let cluster = FakeCluster::new(0);
+    (0..2).for_each(|_| cluster.append_batch(2, 1));
+    let config = ConsumerConfig::default();
+    let _consumer = Consumer::new(
+        &cluster.create_client(),
+        config,
+        assign_all(StartOffset::Earliest).collect(),
+    );
+    sleep(Duration::from_millis(50)).await;
+    let counts = [0, 1, 2, 3].map(|index| {
+        let request = &cluster.lock().fetch_requests[index];
+        request.topics.iter().map(|topic| topic.partitions.len()).sum::<usize>()
+    });
+    assert_eq!(counts, [4, 1, 1, 0]);
 }
 
 #[tokio::test(start_paused = true)]

@@ -34,7 +34,6 @@ async fn appends_once_and_in_order_under_faults() {
             })),
             batch_size: 150,
             buffer_memory: 4000,
-            request_shape: [RequestShape::Wide, RequestShape::SinglePartition][seed as usize % 2],
             delivery_timeout: Duration::from_secs(3600),
             ..ProducerConfig::default()
         };
@@ -126,19 +125,14 @@ async fn restarts_sequence_in_log_that_lacks_producer() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn request_shape_selects_partitions_per_request() {
-    for (request_shape, expected_count) in
-        [(RequestShape::Wide, 1), (RequestShape::SinglePartition, 4)]
-    {
-        let cluster = FakeCluster::new(0);
-        let config = ProducerConfig { request_shape, ..ProducerConfig::default() };
-        let producer = Producer::new(&cluster.create_client(), config);
-        for index in 0..40 {
-            send_value(&producer, index % PARTITION_COUNT, b"value").await;
-        }
-        producer.flush().await.unwrap();
-        assert_eq!(cluster.lock().produce_requests.len(), expected_count);
+async fn one_request_has_the_batches_of_all_partitions() {
+    let cluster = FakeCluster::new(0);
+    let producer = Producer::new(&cluster.create_client(), ProducerConfig::default());
+    for index in 0..40 {
+        send_value(&producer, index % PARTITION_COUNT, b"value").await;
     }
+    producer.flush().await.unwrap();
+    assert_eq!(cluster.lock().produce_requests.len(), 1);
 }
 
 #[tokio::test(start_paused = true)]

@@ -47,6 +47,14 @@ impl Log<'_> {
     }
 }
 
+/// The start offsets that the DeleteRecords among `writes` requested, by invocation time.
+pub fn collect_deletions<'a>(writes: &[&'a Operation]) -> Timeline<'a, i64> {
+    Timeline::new(writes.iter().filter_map(|write| match write.request {
+        Request::DeleteRecords { offset, .. } => Some((write.invoked_ns, offset, *write)),
+        _ => None,
+    }))
+}
+
 pub fn get_observed_start(operation: &Operation) -> Option<i64> {
     match operation.request {
         Request::GetStartOffset { .. } | Request::DeleteRecords { .. } => {
@@ -73,17 +81,11 @@ impl<'a> LogChecker<'a, '_> {
         let creation = self.incarnation.creation;
         if let Request::CreateTopic { retention_ms, .. } = creation.request {
             let starts = self.get_observed_starts();
-            let writes = self.incarnation.get_writes(self.partition).iter();
             return StartOffset::Topic {
                 observed: Timeline::new(
                     starts.map(|(start, operation)| (operation.completed_ns, start, operation)),
                 ),
-                deletions: Timeline::new(writes.filter_map(|write| match write.request {
-                    Request::DeleteRecords { offset, .. } => {
-                        Some((write.invoked_ns, offset, *write))
-                    }
-                    _ => None,
-                })),
+                deletions: collect_deletions(self.incarnation.get_writes(self.partition)),
                 retention_ns: get_minimum_duration_ns(retention_ms),
             };
         }

@@ -9,7 +9,7 @@ use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
-use forklog_api::{AdminRequest, AdminResponse};
+use forklog_api::execute_admin;
 use forklog_client::Client;
 use forklog_launcher::{LocalCluster, Signal};
 use rand::Rng;
@@ -214,11 +214,7 @@ impl FaultInjector<'_> {
 }
 
 async fn check_replicas(client: &Client) -> anyhow::Result<()> {
-    let AdminResponse::ClusterStatus(status) =
-        client.execute_admin(AdminRequest::ClusterStatus).await?
-    else {
-        bail!("the node answered a request for the cluster status with another response");
-    };
+    let status = execute_admin!(client, ClusterStatus)?;
     ensure!(status.controller_leader.is_some(), "the controller has no leader");
     for shard in &status.shards {
         ensure!(

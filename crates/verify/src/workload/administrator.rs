@@ -7,7 +7,6 @@ use rand::Rng;
 use tokio::time::Instant;
 
 use super::client::{Client, is_absent};
-use super::connection::NodeConnection;
 use super::shared::Topic;
 use crate::history::Outcome;
 
@@ -100,10 +99,7 @@ impl Administrator {
             } else if client.random.random_ratio(1, 8) {
                 let (topic, partition) = (&*trimmed_topic, client.choose_partition());
                 let offset = client.choose_offset(topic, partition);
-                let delete = |node: NodeConnection| async move {
-                    node.delete_records(topic, partition, offset).await
-                };
-                client.send_to_leader(topic, partition, delete).await;
+                client.delete_records(topic, partition, offset).await;
             }
         }
     }

@@ -157,7 +157,7 @@ impl Client {
     }
 
     /// Makes one attempt of `operation`, usually on the leader.
-    pub async fn send_to_leader<F: Future<Output = Outcome>>(
+    async fn send_to_leader<F: Future<Output = Outcome>>(
         &mut self,
         topic: &Topic,
         partition: i32,
@@ -193,6 +193,13 @@ impl Client {
         let query =
             |node: NodeConnection| async move { node.get_end_offset(topic, partition).await };
         self.send_to_leader(topic, partition, query).await
+    }
+
+    pub async fn delete_records(&mut self, topic: &Topic, partition: i32, offset: i64) {
+        let delete = |node: NodeConnection| async move {
+            node.delete_records(topic, partition, offset).await
+        };
+        self.send_to_leader(topic, partition, delete).await;
     }
 
     pub async fn connect_to_coordinator(&mut self, group: &str) -> Option<NodeConnection> {

@@ -1,5 +1,5 @@
 //! Clients of one topic whose forks are continuous or severed, nested in each other, and promoted
-//! while appends, rival promotions and drops race with that.
+//! while appends, other promotions and drops race with that.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -11,7 +11,6 @@ use rand::seq::IndexedRandom;
 
 use super::administrator::LONG_RETENTION_MS;
 use super::client::Client;
-use super::connection::NodeConnection;
 use super::producer::Producer;
 use super::readers::follow_tail;
 use super::shared::Topic;
@@ -113,15 +112,15 @@ pub async fn create_topic(mut client: Client) {
 struct Promoter {
     client: Client,
     /// It promotes or drops while `client` promotes.
-    rival: Client,
+    contender: Client,
     /// It appends meanwhile.
     writer: Client,
     forks: Vec<OwnedFork>,
 }
 
-pub async fn run_promoter(mut client: Client, [rival, writer]: [Client; 2]) {
+pub async fn run_promoter(mut client: Client, [contender, writer]: [Client; 2]) {
     client.timeout = client.timeout.max(REPORT_TIMEOUT);
-    let mut promoter = Promoter { client, rival, writer, forks: Vec::new() };
+    let mut promoter = Promoter { client, contender, writer, forks: Vec::new() };
     while promoter.client.wait_for_next_step().await {
         let index = promoter.client.random.random_range(0..MAXIMUM_FORK_COUNT);
         let (partition, choice) =
@@ -162,9 +161,9 @@ impl Promoter {
         }
     }
 
-    /// Writes to the fork, and promotes it while a key of that write goes to the parent or a rival.
+    /// Writes to the fork, and promotes it while a key of that write goes to the parent or a sibling.
     async fn race_promotion(&mut self, index: usize, partition: i32) {
-        let Self { client, rival, writer, forks } = self;
+        let Self { client, contender, writer, forks } = self;
         // About 100 kB, which the server promotes in several entries.
         let round_count = if client.random.random_ratio(1, 25) { 50 } else { 1 };
         for _ in (0..round_count).take_while(|_| !writer.shared.is_stopping()) {
@@ -177,17 +176,17 @@ impl Promoter {
             Vec::from_iter((0..forks.len()).filter(|&i| forks[i].parent.name == parent.name));
         let sibling_index = siblings.choose(&mut client.random).filter(|_| client.random.random());
         let sibling = sibling_index.map(|&index| &mut forks[index].producer);
-        let rival_fork = sibling.as_ref().map(|producer| producer.topic.clone());
+        let sibling_fork = sibling.as_ref().map(|producer| producer.topic.clone());
         if let Some(producer) = sibling {
             producer.next_key = key;
             producer.append_batches(client, partition, usize::MAX).await;
         }
         let written = if client.random.random_ratio(1, 4) { &fork } else { &parent };
         let mut producer = writer.create_keyed_producer(written.clone()).await;
-        producer.next_key = key.filter(|_| rival_fork.is_none());
-        let promote_rival = async {
-            if let Some(fork) = rival_fork {
-                rival.promote_randomly(&fork).await;
+        producer.next_key = key.filter(|_| sibling_fork.is_none());
+        let promote_sibling = async {
+            if let Some(fork) = sibling_fork {
+                contender.promote_randomly(&fork).await;
             }
         };
         let append = async {
@@ -195,7 +194,7 @@ impl Promoter {
             writer.wait_for_race().await;
             producer.append_batches(writer, partition, usize::MAX).await;
         };
-        futures::join!(client.promote_randomly(&fork), promote_rival, append);
+        futures::join!(client.promote_randomly(&fork), promote_sibling, append);
         client.get_end_offset(&fork, partition).await;
     }
 
@@ -206,8 +205,8 @@ impl Promoter {
         let promoted = child.map_or(&fork, |child| &child.producer.topic);
         self.client.read_all_partitions(&fork).await;
         let drop = async {
-            self.rival.wait_for_race().await;
-            self.rival.drop_lineage_fork(&fork).await;
+            self.contender.wait_for_race().await;
+            self.contender.drop_lineage_fork(&fork).await;
         };
         futures::join!(self.client.promote_randomly(promoted), drop);
     }
@@ -223,10 +222,7 @@ pub async fn run_producer(mut client: Client) {
             let (topic, range) = (&*topic, topic.get_range(partition));
             let offset = client.random.random_range(range.start..=range.end);
             client.read_to_end(topic, partition, i64::MAX).await;
-            let delete = |node: NodeConnection| async move {
-                node.delete_records(topic, partition, offset).await
-            };
-            client.send_to_leader(topic, partition, delete).await;
+            client.delete_records(topic, partition, offset).await;
             continue;
         }
         let target =

@@ -58,9 +58,9 @@ pub fn check_tree<'a>(
     let members = list_members(root_index, incarnations);
     findings.report.checked_log_count += members.len() as u64;
     let mut tree = Tree { partition, members, batches, findings };
-    let (homes, mut models) = (tree.index_homes(), Vec::<Model>::new());
+    let (origins, mut models) = (tree.index_origins(), Vec::<Model>::new());
     for number in 0..tree.members.len() {
-        let model = tree.build_model(number, &homes, models.first());
+        let model = tree.build_model(number, &origins, models.first());
         models.push(model);
     }
     // Promotions come first, since they narrow the times of the parent's records.
@@ -93,7 +93,7 @@ impl<'a> Tree<'a, '_> {
     }
 
     fn is_local(&self, number: usize, entry: &Entry) -> bool {
-        self.members[number].subtree.contains(&entry.home)
+        self.members[number].subtree.contains(&entry.origin)
     }
 
     /// Returns `None` for the topic, and for a fork that does not inherit this partition.

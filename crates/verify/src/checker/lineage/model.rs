@@ -8,7 +8,7 @@ use kafka_protocol::ResponseError;
 use super::Tree;
 use crate::checker::end_offsets::{get_claimed_ends, get_reached_end};
 use crate::checker::report::Promise;
-use crate::checker::start_offsets::get_observed_start;
+use crate::checker::start_offsets::{collect_deletions, get_observed_start};
 use crate::checker::timeline::Timeline;
 use crate::history::{Operation, Request};
 
@@ -18,7 +18,7 @@ pub struct Entry<'a> {
     pub id: u64,
     pub key: Option<u32>,
     /// The member that it was sent to.
-    pub home: usize,
+    pub origin: usize,
     /// It entered the log between these times.
     pub earliest_ns: u64,
     pub latest_ns: u64,
@@ -38,7 +38,7 @@ pub struct Model<'a> {
 }
 
 /// By the ID of a batch's first record: the member that it can have reached, and its first attempt.
-pub type Homes<'a> = HashMap<u64, (usize, &'a Operation)>;
+pub type Origins<'a> = HashMap<u64, (usize, &'a Operation)>;
 
 /// The record ID at each observed offset, and its first witness.
 type Observations<'a> = BTreeMap<i64, (u64, &'a Operation)>;
@@ -65,18 +65,18 @@ fn list_observed_records(operation: &Operation) -> Vec<(i64, u64)> {
 }
 
 impl<'a> Tree<'a, '_> {
-    pub(super) fn index_homes(&self) -> Homes<'a> {
-        let mut homes = Homes::default();
+    pub(super) fn index_origins(&self) -> Origins<'a> {
+        let mut origins = Origins::default();
         for (number, member) in self.members.iter().enumerate() {
             for &write in member.incarnation.get_writes(self.partition) {
                 let Request::Append { batch, .. } = &write.request else { continue };
-                let (_, first) = homes.entry(batch.first_record_id).or_insert((number, write));
+                let (_, first) = origins.entry(batch.first_record_id).or_insert((number, write));
                 if write.invoked_ns < first.invoked_ns {
                     *first = write;
                 }
             }
         }
-        homes
+        origins
     }
 
     fn observe_records(&mut self, operations: &[&'a Operation]) -> Observations<'a> {
@@ -122,12 +122,12 @@ impl<'a> Tree<'a, '_> {
     fn create_entry(
         &mut self,
         number: usize,
-        homes: &Homes<'a>,
+        origins: &Origins<'a>,
         (offset, (id, witness)): (i64, (u64, &'a Operation)),
     ) -> Option<Entry<'a>> {
         let found = self.batches.find_record(id);
-        let Some(((sent, index), &(home, attempt))) =
-            found.zip(found.and_then(|(sent, _)| homes.get(&sent.batch.first_record_id)))
+        let Some(((sent, index), &(origin, attempt))) =
+            found.zip(found.and_then(|(sent, _)| origins.get(&sent.batch.first_record_id)))
         else {
             let message = format!("record {id} was refused, or never sent to this partition");
             self.add_violation(Promise::NoUnsentRecord, offset, &[witness], message);
@@ -135,11 +135,11 @@ impl<'a> Tree<'a, '_> {
         };
         let mut holder = Some(number);
         while let Some(current) =
-            holder.filter(|&current| !self.members[current].subtree.contains(&home))
+            holder.filter(|&current| !self.members[current].subtree.contains(&origin))
         {
             holder = self.get_inheritance(current).map(|(parent, _)| parent);
         }
-        let mut source = Some(home);
+        let mut source = Some(origin);
         while let Some(current) = source.filter(|_| source != holder) {
             let is_promoted = self
                 .iter_promotions(current)
@@ -157,7 +157,7 @@ impl<'a> Tree<'a, '_> {
         Some(Entry {
             id,
             key,
-            home,
+            origin,
             earliest_ns: attempt.invoked_ns,
             latest_ns: witness.completed_ns,
             witness,
@@ -166,11 +166,7 @@ impl<'a> Tree<'a, '_> {
 
     /// Returns the lowest observed start offset. Only DeleteRecords moves one, and only the topic's.
     fn check_start_offset(&mut self, number: usize, operations: &[&'a Operation]) -> i64 {
-        let writes = self.members[0].incarnation.get_writes(self.partition).iter();
-        let deletions = Timeline::new(writes.filter_map(|write| match write.request {
-            Request::DeleteRecords { offset, .. } => Some((write.invoked_ns, offset, *write)),
-            _ => None,
-        }));
+        let deletions = collect_deletions(self.members[0].incarnation.get_writes(self.partition));
         let starts = operations
             .iter()
             .filter_map(|&operation| Some((get_observed_start(operation)?, operation)));
@@ -199,7 +195,7 @@ impl<'a> Tree<'a, '_> {
     pub(super) fn build_model(
         &mut self,
         number: usize,
-        homes: &Homes<'a>,
+        origins: &Origins<'a>,
         topic: Option<&Model<'a>>,
     ) -> Model<'a> {
         let operations = self.members[number].incarnation.get_operations(Some(self.partition));
@@ -213,7 +209,7 @@ impl<'a> Tree<'a, '_> {
                 .copied(),
         );
         for (offset, observation) in self.observe_records(operations) {
-            let entry = self.create_entry(number, homes, (offset, observation));
+            let entry = self.create_entry(number, origins, (offset, observation));
             entries.extend(entry.filter(|_| offset == entries.len() as i64));
         }
 

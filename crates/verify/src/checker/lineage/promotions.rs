@@ -9,7 +9,7 @@ use crate::history::{Operation, Request, Response};
 
 /// A fork's local record in the fork or in its parent.
 #[derive(Clone, Copy)]
-struct Placed<'a> {
+struct LocalRecord<'a> {
     entry: Entry<'a>,
     offset: i64,
     /// How many records below it are not local to the fork.
@@ -18,8 +18,8 @@ struct Placed<'a> {
 
 /// One log, divided by whether a record is local to the fork.
 #[derive(Default)]
-struct Division<'a> {
-    local: Vec<Placed<'a>>,
+struct SplitLog<'a> {
+    local: Vec<LocalRecord<'a>>,
     foreign: Vec<(i64, Entry<'a>)>,
 }
 
@@ -69,19 +69,17 @@ impl<'a> Tree<'a, '_> {
         children.flat_map(|child| self.iter_promotions(child)).filter_map(get_end).collect()
     }
 
-    fn divide_log(&self, number: usize, model: &Model<'a>) -> Division<'a> {
-        let mut division = Division::default();
+    fn split_log(&self, number: usize, model: &Model<'a>) -> SplitLog<'a> {
+        let mut log = SplitLog::default();
         for (offset, &entry) in (0..).zip(&model.entries) {
             match self.is_local(number, &entry) {
-                true => division.local.push(Placed {
-                    entry,
-                    offset,
-                    foreign_count: division.foreign.len(),
-                }),
-                false => division.foreign.push((offset, entry)),
+                true => {
+                    log.local.push(LocalRecord { entry, offset, foreign_count: log.foreign.len() })
+                }
+                false => log.foreign.push((offset, entry)),
             }
         }
-        division
+        log
     }
 
     /// The requests that can have promoted the fork's local record number `index`.
@@ -105,9 +103,9 @@ impl<'a> Tree<'a, '_> {
         if self.iter_promotions(number).next().is_none() {
             return;
         }
-        let (written, received) = (self.divide_log(number, fork), self.divide_log(number, parent));
+        let (written, received) = (self.split_log(number, fork), self.split_log(number, parent));
         for (index, promoted) in received.local.iter().enumerate() {
-            let Placed { entry, offset, .. } = *promoted;
+            let LocalRecord { entry, offset, .. } = *promoted;
             let candidates = self.list_candidates(number, index, &entry);
             let Some(first_ns) = candidates.iter().map(|promotion| promotion.invoked_ns).min()
             else {
@@ -147,7 +145,7 @@ impl<'a> Tree<'a, '_> {
         &mut self,
         index: usize,
         candidates: &[&Operation],
-        (written, received): (&Division<'a>, &Division<'a>),
+        (written, received): (&SplitLog<'a>, &SplitLog<'a>),
         parent: &Model<'a>,
     ) {
         let (original, promoted) = (written.local[index], received.local[index]);
@@ -203,14 +201,14 @@ impl<'a> Tree<'a, '_> {
         &mut self,
         promotion: &Operation,
         report: &PartitionPromotion,
-        (written, received): (&Division<'a>, &Division<'a>),
+        (written, received): (&SplitLog<'a>, &SplitLog<'a>),
         parent: &Model<'a>,
     ) {
         let known_end = parent.entries.len() as i64;
         let ranges =
             report.promoted_ranges.iter().map(|range| range.start_offset..range.end_offset);
         let offsets = ranges.clone().flat_map(|range| range.start..range.end.min(known_end));
-        let count_earlier = |records: &[Placed]| {
+        let count_earlier = |records: &[LocalRecord]| {
             records.partition_point(|record| record.entry.latest_ns < promotion.invoked_ns) as i64
         };
         let promoted_count = report.count_promoted_records();
@@ -257,7 +255,7 @@ impl<'a> Tree<'a, '_> {
         &mut self,
         promotion: &Operation,
         report: &PartitionPromotion,
-        (written, received): (&Division<'a>, &Division<'a>),
+        (written, received): (&SplitLog<'a>, &SplitLog<'a>),
         known_parent_end: usize,
     ) {
         let known_fork_end = (written.local.len() + written.foreign.len()) as i64;

@@ -2,10 +2,9 @@
 
 use std::fmt::Write;
 
-use forklog_api::{Blob, DiffRequest, DiffSide, ForkDiff, MAX_PAGE_BYTES};
+use forklog_api::{Blob, DiffRequest, DiffSide, ForkDiff, MAX_PAGE_BYTES, execute_admin};
 use forklog_client::Client;
 
-use crate::connection::execute_admin;
 use crate::output::Output;
 
 const PARTITIONS_PER_PAGE: u32 = 10_000;

@@ -1,22 +1,27 @@
 //! The settings of one node. `docs/configuration.md` describes each.
 
-use std::collections::BTreeSet;
+mod sources;
+mod validation;
+
 use std::fmt::{self, Display};
-use std::net::{IpAddr, Ipv6Addr};
 use std::ops::RangeInclusive;
 use std::path::PathBuf;
 use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
 
+pub use self::sources::VARIABLE_PREFIX;
+use crate::Quotas;
+use crate::address::check_connectable;
+
 pub const NODE_ID_RANGE: RangeInclusive<u32> = 1..=65_535;
 /// The versions of the peer protocol that this build speaks. `docs/operations.md` lists them.
 pub const PROTOCOL_VERSION_RANGE: RangeInclusive<u32> = 2..=3;
 
+/// The administrator whose password is that of `admin_password_hash`.
+pub const CONFIG_ADMIN_NAME: &str = "admin";
+
 const HOUR_MS: u64 = 3_600_000;
-/// The upper limits keep conversions to bytes and additions to a clock far from overflow.
-const MAX_SIZE_MB: u64 = 1 << 40;
-const MAX_DURATION_MS: u64 = 100 * 365 * 24 * HOUR_MS;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -60,7 +65,9 @@ pub struct NodeConfig {
     pub blob_min_batch_bytes: usize,
     pub blob_min_rate_mb_s: u64,
     pub election_timeout_ms: u64,
-    /// Keeps the cluster from using a later protocol version, so that an upgrade can be undone.
+    /// Keeps the cluster from using a later protocol version, so that an upgrade can be undone. It is
+    /// unset because it disables the commands of later versions. Set it for the duration of an
+    /// upgrade. See "Protocol versions" in `journal/failover.md`.
     pub max_protocol_version: Option<u32>,
     pub max_fork_lease_ms: i64,
     pub scrub_interval_ms: u64,
@@ -68,9 +75,11 @@ pub struct NodeConfig {
     pub group_consumer_heartbeat_interval_ms: u64,
     pub group_consumer_session_timeout_ms: u64,
     /// The default of the topic config `producer.idempotence.required`.
-    #[serde(alias = "producer.idempotence.required")]
     pub producer_idempotence_required: bool,
-    /// Allows a listener off loopback without TLS and authentication.
+    /// Allows a listener off loopback without TLS and authentication, which saves the certificates
+    /// and the CPU time of TLS. It is off because any host that reaches a port could then read and
+    /// change all data. Turn it on only on a trusted, isolated network, such as for a benchmark. See
+    /// `journal/authentication.md`.
     pub insecure: bool,
     pub tls_certificate_file: Option<PathBuf>,
     pub tls_key_file: Option<PathBuf>,
@@ -185,120 +194,24 @@ impl NodeConfig {
         self.max_protocol_version.unwrap_or(*PROTOCOL_VERSION_RANGE.end())
     }
 
-    /// Returns an error that names the first invalid setting.
-    pub fn validate(&self) -> Result<(), String> {
-        self.validate_numbers()?;
-        self.validate_addresses()?;
-        self.validate_initial_nodes()?;
-        self.validate_seeds()?;
-        self.validate_security()?;
-        let is_empty_by_key = [
-            ("cluster_id", self.cluster_id.is_empty()),
-            ("data_dir", self.data_dir.as_os_str().is_empty()),
-            ("rack", self.rack.as_deref() == Some("")),
-        ];
-        match is_empty_by_key.iter().find(|(_, is_empty)| *is_empty) {
-            Some((key, _)) => Err(format!("{key} must not be empty")),
-            None => Ok(()),
-        }
+    pub fn is_authentication_required(&self) -> bool {
+        self.admin_password_hash.is_some()
     }
 
-    fn validate_numbers(&self) -> Result<(), String> {
-        check_range("node_id", self.node_id, NODE_ID_RANGE)?;
-        check_range("memory_limit_mb", self.memory_limit_mb, 32..=MAX_SIZE_MB)?;
-        check_range("disk_limit_mb", self.disk_limit_mb, 1..=MAX_SIZE_MB)?;
-        check_range("production_threads", self.production_threads, 1..=1024)?;
-        check_range("fork_threads", self.fork_threads, 1..=1024)?;
-        check_range("initial_shard_count", self.initial_shard_count, 1..=65_535)?;
-        check_range("segment_size_kb", self.segment_size_kb, 1..=1 << 20)?;
-        check_range("wal_file_size_kb", self.wal_file_size_kb, 16..=1 << 20)?;
-        check_range("blob_min_batch_bytes", self.blob_min_batch_bytes, 64..=1 << 30)?;
-        check_range("blob_min_rate_mb_s", self.blob_min_rate_mb_s, 0..=1 << 20)?;
-        check_range("election_timeout_ms", self.election_timeout_ms, 50..=600_000)?;
-        check_range("max_protocol_version", self.max_protocol_version, PROTOCOL_VERSION_RANGE)?;
-        let session_timeout_ms = self.group_consumer_session_timeout_ms;
-        check_range("group_consumer_session_timeout_ms", session_timeout_ms, 1_000..=HOUR_MS / 2)?;
-        check_range(
-            "group_consumer_heartbeat_interval_ms",
-            self.group_consumer_heartbeat_interval_ms,
-            10..=session_timeout_ms / 2,
-        )?;
-        check_range("rebuild_timeout_ms", self.rebuild_timeout_ms, 1000..=MAX_DURATION_MS)?;
-        check_range("max_fork_delay_us", self.max_fork_delay_us, 1..=1_000_000)?;
-        check_range("move_rate_mb", self.move_rate_mb, 1..=1 << 20)?;
-        check_range("load_window_ms", self.load_window_ms, 1000..=MAX_DURATION_MS)?;
-        check_range("max_connections", self.max_connections, 16..=1 << 30)?;
-        check_range(
-            "connection_idle_timeout_ms",
-            self.connection_idle_timeout_ms,
-            1000..=MAX_DURATION_MS,
-        )?;
-        check_range("max_fork_lease_ms", self.max_fork_lease_ms, 1..=MAX_DURATION_MS as i64)?;
-        check_range("scrub_interval_ms", self.scrub_interval_ms, 1..=MAX_DURATION_MS)
-    }
-
-    /// Each listener's setting and address.
-    pub(crate) fn list_listeners(&self) -> [(&'static str, &String); 3] {
-        [
-            ("kafka_address", &self.kafka_address),
-            ("peer_address", &self.peer_address),
-            ("http_address", &self.http_address),
-        ]
-    }
-
-    fn validate_addresses(&self) -> Result<(), String> {
-        let listeners = self.list_listeners();
-        for (index, (key, address)) in listeners.iter().enumerate() {
-            parse_address(address).map_err(|error| format!("{key}: {error}"))?;
-            if let Some((other_key, _)) =
-                listeners[..index].iter().find(|(_, other)| other == address)
-            {
-                return Err(format!("{other_key} and {key} are both {address}"));
-            }
+    /// The quotas of a service or an agent that has none of its own.
+    pub fn get_default_quotas(&self) -> Quotas {
+        Quotas {
+            live_forks: Some(self.quota_live_forks),
+            forks_per_minute: Some(self.quota_forks_per_minute),
+            tails: Some(self.quota_tails),
+            tail_mb: Some(self.quota_tail_mb),
+            replay_mb_per_second: Some(self.quota_replay_mb_per_second),
+            connections: Some(self.quota_connections),
         }
-        match &self.advertised_kafka_address {
-            Some(address) => check_connectable(address)
-                .map_err(|error| format!("advertised_kafka_address: {error}")),
-            None => check_connectable(&self.kafka_address)
-                .map_err(|error| format!("kafka_address: {error}; set advertised_kafka_address")),
-        }
-    }
-
-    fn validate_seeds(&self) -> Result<(), String> {
-        for address in &self.seed_addresses {
-            check_connectable(address).map_err(|error| format!("seed_addresses: {error}"))?;
-        }
-        match &self.advertised_peer_address {
-            Some(address) => check_connectable(address)
-                .map_err(|error| format!("advertised_peer_address: {error}")),
-            None if self.seed_addresses.is_empty() => Ok(()),
-            None => check_connectable(self.get_advertised_peer_address())
-                .map_err(|error| format!("peer_address: {error}; set advertised_peer_address")),
-        }
-    }
-
-    fn validate_initial_nodes(&self) -> Result<(), String> {
-        let mut node_ids = BTreeSet::new();
-        let mut addresses = BTreeSet::new();
-        for node in &self.initial_nodes {
-            check_range("a node ID in initial_nodes", node.node_id, NODE_ID_RANGE)?;
-            check_connectable(&node.peer_address)
-                .map_err(|error| format!("initial_nodes: {error}"))?;
-            if !node_ids.insert(node.node_id) {
-                return Err(format!("initial_nodes has node {} twice", node.node_id));
-            }
-            if !addresses.insert(&node.peer_address) {
-                return Err(format!("initial_nodes has the address {} twice", node.peer_address));
-            }
-        }
-        if !node_ids.is_empty() && !node_ids.contains(&self.node_id) {
-            return Err(format!("node_id {} is not in initial_nodes", self.node_id));
-        }
-        Ok(())
     }
 }
 
-/// A founding member of the cluster, written as `NODE_ID@HOST:PORT`.
+/// An initial member of the cluster, written as `NODE_ID@HOST:PORT`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(try_from = "String", into = "String")]
 pub struct InitialNode {
@@ -338,42 +251,5 @@ impl TryFrom<String> for InitialNode {
 impl From<InitialNode> for String {
     fn from(node: InitialNode) -> String {
         node.to_string()
-    }
-}
-
-/// Splits `HOST:PORT`. An IPv6 host is written in brackets, and returned without them.
-pub fn parse_address(address: &str) -> Result<(&str, u16), String> {
-    let parse_parts = || {
-        let (host, port) = address.rsplit_once(':')?;
-        let port = port.parse().ok().filter(|port| *port != 0)?;
-        if let Some(ipv6_host) = host.strip_prefix('[').and_then(|host| host.strip_suffix(']')) {
-            return ipv6_host.parse::<Ipv6Addr>().is_ok().then_some((ipv6_host, port));
-        }
-        let is_host_character = |byte: u8| byte.is_ascii_alphanumeric() || b".-_".contains(&byte);
-        (!host.is_empty() && host.bytes().all(is_host_character)).then_some((host, port))
-    };
-    parse_parts().ok_or_else(|| {
-        format!("expected HOST:PORT with a port from 1 to 65535, but got {address:?}")
-    })
-}
-
-fn check_connectable(address: &str) -> Result<(), String> {
-    let (host, _) = parse_address(address)?;
-    if host.parse::<IpAddr>().is_ok_and(|ip_address| ip_address.is_unspecified()) {
-        return Err(format!("{address} is a wildcard address, which nobody can connect to"));
-    }
-    Ok(())
-}
-
-fn check_range<T: PartialOrd + Display>(
-    key: &str,
-    value: impl Into<Option<T>>,
-    range: RangeInclusive<T>,
-) -> Result<(), String> {
-    match value.into() {
-        Some(value) if !range.contains(&value) => {
-            Err(format!("{key} must be from {} to {}, but is {value}", range.start(), range.end()))
-        }
-        _ => Ok(()),
     }
 }

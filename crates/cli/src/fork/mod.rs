@@ -1,20 +1,23 @@
 //! `forklog fork`.
 
+mod diff;
+mod promotion;
+mod tree;
+
 use std::collections::BTreeMap;
 
 use anyhow::Context;
 use forklog_api::{
-    self as api, ForkDescription, ForkSummary, ForkUsage, format_fork_offsets, parse_fork_offsets,
+    self as api, ForkDescription, ForkSummary, ForkUsage, execute_admin, parse_fork_offsets,
 };
 use forklog_client::Client;
 use serde_json::json;
 
-use crate::connection::execute_admin;
-use crate::fork_promotion::{PromoteArguments, promote_fork};
-use crate::fork_tree::{build_tree, format_tree};
+use self::promotion::{PromoteArguments, promote_fork};
+use self::tree::{build_tree, format_tree};
+use crate::deletion::{TopicKind, drop_topics};
 use crate::output::{Output, format_fields, format_list, format_table};
 use crate::progress::Progress;
-use crate::topic::{TopicKind, drop_topics};
 use crate::values::{
     format_duration_ms, format_expiry, format_size, format_time_ms, parse_duration_limit_ms,
     parse_duration_ms, parse_time_ms,
@@ -55,7 +58,7 @@ Examples:
     #[command(after_help = "Example:\n  forklog fork describe what-if")]
     Describe { name: String },
     /// Show where a fork diverges, its own records, and what its parent has received since
-    Diff(crate::fork_diff::DiffArguments),
+    Diff(diff::DiffArguments),
     /// List the forks that hold the most disk
     #[command(after_help = "\
 Sizes are those of one replica.
@@ -163,9 +166,7 @@ pub async fn run_fork(
             let description = execute_admin!(client, DescribeFork { name })?;
             output.print_result(&description, || format_description(&description))
         }
-        ForkCommand::Diff(arguments) => {
-            crate::fork_diff::print_diff(client, arguments, output).await
-        }
+        ForkCommand::Diff(arguments) => diff::print_diff(client, arguments, output).await,
         ForkCommand::Usage { limit } => {
             let progress = Progress::start_waiting("measuring forks");
             let usages = execute_admin!(client, GetForkUsage { limit })?;
@@ -198,20 +199,20 @@ async fn create_fork(
     arguments: CreateArguments,
     output: &mut Output,
 ) -> anyhow::Result<()> {
-    let CreateArguments { name, parent, .. } = &arguments;
-    let format_number = |value: Option<i64>| value.map(|value| value.to_string());
-    let configs = [
-        (api::FORK_PARENT, Some(parent.clone())),
-        (api::FORK_OFFSETS, arguments.offsets.as_ref().map(format_fork_offsets)),
-        (api::FORK_TIMESTAMP, format_number(arguments.timestamp_ms)),
-        (api::FORK_PARTITIONS, arguments.partitions.clone()),
-        (api::FORK_HISTORY_MS, format_number(arguments.history_ms)),
-        (api::FORK_LEASE_MS, format_number(arguments.lease_ms)),
-        (api::FORK_MODE, arguments.mode.map(|mode| mode.to_string())),
-        (api::FORK_PROMOTE_ENABLE, arguments.accepts_promotions.then(|| true.to_string())),
-    ];
-    let configs: Vec<_> =
-        configs.into_iter().filter_map(|(key, value)| Some((key.into(), value?))).collect();
+    let request = api::ForkRequest {
+        name: arguments.name,
+        parent: arguments.parent,
+        offsets: arguments.offsets,
+        timestamp: arguments.timestamp_ms.map(api::Time::from),
+        partitions: arguments.partitions.map(api::PartitionSelection::Text),
+        history_ms: arguments.history_ms,
+        lease_ms: arguments.lease_ms,
+        mode: arguments.mode.map(|mode| mode.to_string()),
+        configs: None,
+    };
+    let request = request.with_promotions(arguments.accepts_promotions);
+    let (api::ForkRequest { name, parent, .. }, configs) =
+        (&request, Vec::from_iter(request.to_configs()));
     client.create_topic(name, -1, &configs).await.context(format!("cannot create fork {name}"))?;
     let result = json!({"name": name, "parent_name": parent});
     output.print_result(&result, || format!("Created fork {name} of {parent}."))

@@ -1,0 +1,58 @@
+//! The partitions and offset ranges that the arguments of a command select.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use anyhow::{Context, anyhow, ensure};
+use forklog_api::parse_partitions;
+use forklog_client::{Client, OffsetQuery, TopicPartition};
+
+/// Parses the value of `--partitions`, whose default is all partitions of `name`.
+pub async fn select_partitions(
+    client: &Client,
+    name: &str,
+    text: Option<&str>,
+) -> anyhow::Result<Vec<u32>> {
+    let partition_count = client.get_topic_metadata(name).await?.partitions.len() as u32;
+    match text {
+        Some(text) => parse_partitions(text, partition_count)
+            .map_err(|error| anyhow!("--partitions: {error}")),
+        None => Ok((0..partition_count).collect()),
+    }
+}
+
+/// Returns `offset` if a consumer can start at it.
+pub fn check_offset_range(
+    partition: &TopicPartition,
+    offset: i64,
+    range: &Range<i64>,
+) -> anyhow::Result<i64> {
+    let Range { start, end } = *range;
+    ensure!(
+        (start..=end).contains(&offset),
+        "offset {offset} is outside {partition}, which starts at {start} and ends at {end}"
+    );
+    Ok(offset)
+}
+
+/// Returns the start and end offset of each of `partitions`.
+pub async fn fetch_offset_ranges(
+    client: &Client,
+    name: &str,
+    partitions: &[u32],
+) -> anyhow::Result<BTreeMap<u32, Range<i64>>> {
+    let list_offsets = async |query| {
+        let create_query = |index: &u32| {
+            let index =
+                i32::try_from(*index).context(format!("partition {index} does not exist"))?;
+            Ok((TopicPartition::new(name, index), query))
+        };
+        let queries = partitions.iter().map(create_query).collect::<anyhow::Result<Vec<_>>>()?;
+        anyhow::Ok(client.list_offsets(&queries).await?)
+    };
+    // In this order, no start is after its end.
+    let starts = list_offsets(OffsetQuery::Earliest).await?;
+    let ends = list_offsets(OffsetQuery::Latest).await?;
+    let ranges = starts.iter().zip(&ends).map(|(start, end)| start.offset..end.offset);
+    Ok(partitions.iter().copied().zip(ranges).collect())
+}
