@@ -45,14 +45,12 @@ production, or reads records without a grant. It did not cover SCRAM, TLS or the
 | A branch saw `storm:draft` as a parent's name in diffs, promotion reports and `fork.parent`, but can address it only as `draft`. | Those responses used the stored name. | They were not checked for a private fork. |
 
 All are fixed. Each has a test that failed before its fix. A promotion's conflicts also showed keys to a principal with only
-the write grant; it now needs the read grant too. These were found by reading and are left:
+the write grant; it now needs the read grant too. Five more were fixed later:
 
-- A keyed retry after CreatePartitions can still duplicate if the first attempt is in flight, or if the retry reaches a
-  node that has not learned the new count.
-- Agents share a shard's table of idempotency keys. One that sustains 546 keyed appends a second gets the others 429,
-  and shortens the life of their keys from an hour to two minutes. Production has its own table.
-- An agent can give a fork any free name, also one that a deleted or planned topic needs. An administrator's client
-  that produces to that name then writes to the fork, and so does a service that the agent shares the fork with.
-- A service with a grant for a production group sees that group's members on other principals' forks, with the forks'
-  names, while the group has no member on a production topic.
-- Some error messages to a branch's credential still use the stored name, such as `storm:routes`.
+| Symptom | Fix |
+| --- | --- |
+| A keyed retry across CreatePartitions duplicated if the first attempt was in flight, or if a node had the old count. | Fences; see `idempotency-keys.md`. |
+| One agent could fill a shard's table of idempotency keys for all. | Shares; see `idempotency-keys.md`. |
+| An agent's fork under the name of a deleted or planned topic received the appends of administrators and services. | See `fork-names.md`. |
+| A production group's description named other principals' forks. | It omits the topics of such members. Hiding the members would have shown an empty group that cannot be deleted. |
+| Some errors to a branch's credential had stored names, such as `storm:routes`. | The resolver renames its errors, and the authorization matrix searches every response to a branch for the prefix. |

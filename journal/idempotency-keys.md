@@ -26,11 +26,39 @@ Evicting the oldest key unconditionally would turn load into silent duplicates. 
 a key that is two minutes old, and otherwise refuses the new append with 429. That caps a shard at
 65,536 / 120 = 546 keyed appends a second. A day's lifetime was dropped for an hour's: keys expire only
 when later ones arrive, and a day would fill every table at a modest rate, about 11 MB a replica.
-Fork work has its own table, so an agent cannot make production's appends fail. Agents do share theirs.
+Fork work has its own table, so an agent cannot make production's appends fail.
+
+At first all agents shared theirs without shares, so one of them could get the others 429 and cut the life of their
+keys to two minutes. These options were reasoned about, not measured:
+
+| Option | Verdict |
+| --- | --- |
+| A table for each principal | Memory grows with the principals, and without authentication a client invents those. |
+| A fixed quota in one table | With 3,000 agents it is about 20 keys, or else a few agents still fill the table. |
+| Evict from the largest owner when the table is full | If all its keys are younger than two minutes, the others still get 429. |
+| An owner holds at most twice the free slots, and evicts only its own keys | Idle owners keep their slots for an hour, so a dozen bursts in a row exhaust the table. |
+| That limit, and eviction from the largest owner | Chosen. One owner leaves a third free. The table grew by half, so that one owner keeps its 546 a second. |
+
+Several principals that each run to their limit within two minutes can still shrink the free third, by a factor of
+three each. That ends when their keys are two minutes old.
 
 Keys expire in the order of (time, digest), not of arrival, because a replica that restores a checkpoint
 does not know the arrival order and must evict the same key as its peers. The time that decides expiry
 is the cluster's conservative one, so one node's clock cannot expire a key early.
+
+## Added partitions
+
+Two attempts can see different partition counts, and so select different shards. The first fix only looked for the
+key in the partitions of the earlier counts. A scenario that sends each request to all three nodes during
+CreatePartitions shows that this is not enough: the lookup can precede the other attempt.
+
+The lookup was already a commit, so it now leaves a *fence*: an entry that refuses attempts with a lower count. The
+shard's order decides between the fence and the append. A fenced node waits for the new map and starts again. The
+fence stores a count, not a flag, because a later count can select the same partition again. Counts are kept for only
+an hour, so a node also holds such an append back while a peer reports a newer map.
+
+Not built: a controller read for each append would make production depend on the controller, and still miss an attempt
+in flight. A fence for the whole topic in each shard needs every shard to be available before any append under the new count.
 
 ## `expected_offset`
 

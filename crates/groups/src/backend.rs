@@ -108,6 +108,11 @@ pub trait GroupBackend: Send + Sync + 'static {
         true
     }
 
+    /// Whether no fork's name is hidden from the sender.
+    fn can_see_all_forks(&self, _principal: &Self::Principal) -> bool {
+        true
+    }
+
     /// The topics that a pattern can match instead of production's, if the sender is on a branch.
     async fn list_branch_topics(
         &self,

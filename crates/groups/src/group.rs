@@ -53,13 +53,18 @@ impl Group {
 
     /// Whether a member other than `excluded_member_id` consumes one of the sorted `fork_ids`.
     pub fn is_consuming_any(&self, fork_ids: &[u64], excluded_member_id: &str) -> bool {
+        self.list_consumed_ids(excluded_member_id).any(|id| fork_ids.binary_search(&id).is_ok())
+    }
+
+    /// The IDs of the forks that members other than `excluded_member_id` consume in a fork scope.
+    pub fn list_consumed_ids(&self, excluded_member_id: &str) -> impl Iterator<Item = u64> {
         let classic_ids = (self.classic.list_members())
-            .filter(|member| member.record.member_id != excluded_member_id)
+            .filter(move |member| member.record.member_id != excluded_member_id)
             .flat_map(|member| member.record.fork_ids.iter().copied());
         let consumer_ids = (self.consumer.list_members())
-            .filter(|(member_id, _)| *member_id != excluded_member_id)
+            .filter(move |(member_id, _)| *member_id != excluded_member_id)
             .flat_map(|(_, member)| member.record.list_topic_ids());
-        classic_ids.chain(consumer_ids).any(|id| fork_ids.binary_search(&id).is_ok())
+        classic_ids.chain(consumer_ids)
     }
 
     /// Whether dropping the group loses nothing.

@@ -121,6 +121,7 @@ impl Caller {
                 | AdminRequest::DropBranch { .. }
                 | AdminRequest::RenewBranch { .. }
                 | AdminRequest::DropFork { .. }
+                | AdminRequest::AcceptFork { .. }
                 | AdminRequest::RenewFork { .. } => ForkWork::CatalogChange,
                 // These ask every shard, or walk many forks on the controller's thread.
                 AdminRequest::DescribeTopic { .. }

@@ -111,9 +111,9 @@ impl From<AppendError> for RequestError {
             AppendError::TooManyIdempotencyKeys => ResponseError::NotEnoughReplicas,
             // Retriable, since the batch can be the retry of one that was appended.
             AppendError::TooManyRuns => ResponseError::KafkaStorageError,
-            AppendError::AlreadyPromoted | AppendError::StagedBatchesDiscarded => {
-                ResponseError::NotLeaderOrFollower
-            }
+            AppendError::AlreadyPromoted
+            | AppendError::KeyFenced
+            | AppendError::StagedBatchesDiscarded => ResponseError::NotLeaderOrFollower,
             AppendError::TooManyPromotions => ResponseError::PolicyViolation,
         };
         Self::new(code, error)
@@ -134,9 +134,9 @@ impl From<CatalogError> for RequestError {
             CatalogError::BelowStart { .. } => ResponseError::InvalidConfig,
             CatalogError::PartitionCountNotHigher { .. } => ResponseError::InvalidPartitions,
             CatalogError::Topology(_) => ResponseError::PolicyViolation,
-            CatalogError::LimitExceeded(_) | CatalogError::UserChanged => {
-                ResponseError::PolicyViolation
-            }
+            CatalogError::LimitExceeded(_)
+            | CatalogError::NameReserved
+            | CatalogError::UserChanged => ResponseError::PolicyViolation,
             CatalogError::Conflict => ResponseError::NotLeaderOrFollower,
         };
         Self::new(code, error)

@@ -113,6 +113,11 @@ pub enum AdminRequest {
         added_users: Vec<String>,
         removed_users: Vec<String>,
     },
+    /// Confirms that the sender means this fork of `owner` by `name`, so that it can append to it.
+    AcceptFork {
+        name: String,
+        owner: String,
+    },
     CreateBranch(BranchOptions),
     /// Lists at most `limit` branches whose names sort after `after_name`, in name order.
     ListBranches {
@@ -186,6 +191,7 @@ pub enum AdminResponse {
     GetForkUsage(Vec<ForkUsage>),
     RenewFork(ForkSummary),
     ShareFork(ForkSummary),
+    AcceptFork(ForkSummary),
     CreateBranch(CreatedBranch),
     ListBranches(BranchPage),
     DescribeBranch(BranchSummary),

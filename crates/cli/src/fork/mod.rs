@@ -97,6 +97,14 @@ Example:
         #[arg(long = "without", value_name = "USER,...", value_delimiter = ',')]
         removed_users: Vec<String>,
     },
+    /// Accept another user's fork as a destination of your appends
+    #[command(after_help = "Example:\n  forklog fork accept what-if --owner planner")]
+    Accept {
+        name: String,
+        /// The expected owner, who can read what you append
+        #[arg(long, value_name = "USER")]
+        owner: String,
+    },
     /// Drop forks; their children stay whole
     #[command(alias = "delete")]
     #[command(after_help = "Example:\n  forklog fork drop what-if variant")]
@@ -178,6 +186,10 @@ pub async fn run_fork(
             output.print_result(&fork, || {
                 format!("Fork {} is shared with: {}", fork.name, format_list(&fork.shared_with))
             })
+        }
+        ForkCommand::Accept { name, owner } => {
+            let fork = execute_admin!(client, AcceptFork { name, owner })?;
+            output.print_result(&fork, || format!("Accepted fork {} of {}.", fork.name, fork.owner))
         }
         ForkCommand::Renew { name, lease_ms } => {
             let fork = execute_admin!(client, RenewFork { name, lease_ms })?;

@@ -149,6 +149,7 @@ pub async fn measure(
             .collect();
         let fork = NewFork {
             expected_partition_count: None,
+            is_created_by_admin: true,
             max_live_forks: None,
             branch_id: None,
             name: format!("what-if-{index:016x}"),

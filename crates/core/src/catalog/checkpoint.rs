@@ -27,6 +27,7 @@ pub(super) enum Key {
     Fork(TopicId),
     TailUsage(TopicId),
     AuditPage(AuditPageKey),
+    ReservedNames,
 }
 
 fn encode_fork(descriptor: &ForkDescriptor) -> Bytes {
@@ -42,6 +43,7 @@ impl Catalog {
         for key in std::mem::take(&mut self.dirty_keys) {
             let value = match &key {
                 Key::Counters => Some(encode(&self.counters)),
+                Key::ReservedNames => Some(encode(&self.reserved_names)),
                 Key::Map => Some(encode(&self.map)),
                 Key::StartOffsets(topic_id) => self.start_offsets.get(topic_id).map(encode),
                 Key::EpochFloor(bucket) => self.epoch_floors.get(bucket).map(encode),
@@ -71,6 +73,7 @@ impl Catalog {
         for (key, value) in entries {
             match decode(&key)? {
                 Key::Counters => catalog.counters = decode(&value)?,
+                Key::ReservedNames => catalog.reserved_names = decode(&value)?,
                 Key::Map => catalog.map = decode(&value)?,
                 Key::StartOffsets(topic_id) => {
                     drop(catalog.start_offsets.insert(topic_id, decode(&value)?))

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::membership::Topology;
+use crate::shard::{IDEMPOTENCY_KEY_LIFETIME_MS, MIN_IDEMPOTENCY_KEY_LIFETIME_MS};
 use crate::{Placement, TopicId};
 
 const DEFAULT_RETENTION_MS: i64 = 7 * 24 * 3_600_000;
@@ -44,10 +45,12 @@ pub struct Topic {
 
 impl Topic {
     /// The entries of `earlier_partition_counts` whose idempotency keys are still valid at `now_ms`.
+    /// An attempt that was in flight can have stored its key shortly after the change.
     pub fn iter_recent_partition_counts(&self, now_ms: i64) -> impl Iterator<Item = (u32, i64)> {
         let counts = self.earlier_partition_counts.iter().copied();
         counts.filter(move |&(_, time_ms)| {
-            now_ms.saturating_sub(time_ms) < crate::shard::IDEMPOTENCY_KEY_LIFETIME_MS
+            now_ms.saturating_sub(time_ms)
+                < IDEMPOTENCY_KEY_LIFETIME_MS + MIN_IDEMPOTENCY_KEY_LIFETIME_MS
         })
     }
 }

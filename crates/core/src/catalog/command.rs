@@ -15,6 +15,7 @@ pub struct NewFork {
     /// If present, the fork is refused unless its parent topic still has this many partitions.
     pub expected_partition_count: Option<u32>,
     pub owner: String,
+    pub is_created_by_admin: bool,
     /// The quota of `owner`.
     pub max_live_forks: Option<u64>,
     /// A fork in a branch has the branch's lease instead of `lease_ms`.
@@ -100,6 +101,10 @@ pub enum CatalogCommand {
         added_users: Vec<String>,
         removed_users: Vec<String>,
     },
+    AcceptFork {
+        fork_id: TopicId,
+        user_id: u64,
+    },
     /// Adds to the usage of the forks that still exist.
     ChargeTails(Vec<(TopicId, TailUsage)>),
     CreateBranch(Box<NewBranch>),
@@ -164,6 +169,8 @@ pub enum CatalogError {
     AlreadyExists,
     #[error("a topic of that name is still being deleted")]
     BeingDeleted,
+    #[error("the name is that of a deleted topic, which only an administrator can give to a fork")]
+    NameReserved,
     #[error("no topic or fork has that name")]
     NotFound,
     #[error("the parent was dropped")]

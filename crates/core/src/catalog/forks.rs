@@ -192,6 +192,9 @@ impl Catalog {
     fn check_new_fork(&self, fork: &NewFork) -> Result<(), CatalogError> {
         fork.branch_id.map_or(Ok(()), |branch_id| self.check_branch_capacity(branch_id))?;
         self.check_name_is_free(&fork.name)?;
+        if !fork.is_created_by_admin && self.reserved_names.contains_key(&fork.name) {
+            return Err(CatalogError::NameReserved);
+        }
         self.check_fork_quota(&fork.owner, fork.max_live_forks)
     }
 
@@ -205,6 +208,8 @@ impl Catalog {
             root_name: parent.root_name,
             owner: fork.owner,
             shared_with: Vec::new(),
+            is_created_by_admin: fork.is_created_by_admin,
+            accepting_user_ids: Box::default(),
             branch_id: fork.branch_id,
             depth: parent.depth + 1,
             created_at_ms: fork.created_at_ms,

@@ -33,6 +33,7 @@ use crate::{LogId, Placement, TopicId};
 
 /// Names that share a bucket share a floor for their leader epochs.
 const EPOCH_BUCKET_COUNT: u32 = 4096;
+const MAX_RESERVED_NAME_COUNT: usize = 4096;
 
 #[derive(Default, Serialize, Deserialize)]
 struct Counters {
@@ -66,6 +67,9 @@ pub struct Catalog {
     expirations: BTreeSet<(u64, TopicId)>,
     /// By bucket of names: the root and the epoch base of the last topic or fork dropped there.
     epoch_floors: BTreeMap<u32, (TopicId, u32)>,
+    /// The names of the topics that were deleted last, each with the index of its deletion. Their
+    /// clients may still be running.
+    reserved_names: BTreeMap<String, u64>,
     dirty_keys: BTreeSet<Key>,
     baselines: Baselines,
     /// (index, fork) after `invalidation_floor_index`, for nodes that validate their caches.
@@ -138,6 +142,9 @@ impl Catalog {
             CatalogCommand::Tick { elapsed_ms, time_ms } => self.advance_clock(elapsed_ms, time_ms),
             CatalogCommand::ShareFork { fork_id, added_users, removed_users } => {
                 return self.share_fork(fork_id, &added_users, &removed_users);
+            }
+            CatalogCommand::AcceptFork { fork_id, user_id } => {
+                return self.accept_fork(fork_id, user_id);
             }
             CatalogCommand::ChargeTails(usages) => {
                 usages.into_iter().for_each(|(fork_id, usage)| self.charge_tails(fork_id, usage));
@@ -298,6 +305,16 @@ impl Catalog {
         self.start_offsets.remove(&topic_id);
         self.dirty_keys.insert(Key::StartOffsets(topic_id));
         self.release_index = self.counters.index;
+        self.reserve_name(topic.name.clone());
+    }
+
+    fn reserve_name(&mut self, name: String) {
+        self.reserved_names.insert(name, self.counters.index);
+        if self.reserved_names.len() > MAX_RESERVED_NAME_COUNT {
+            let oldest_index = self.reserved_names.values().copied().min();
+            self.reserved_names.retain(|_, index| Some(*index) != oldest_index);
+        }
+        self.dirty_keys.insert(Key::ReservedNames);
     }
 
     fn advance_starts(&mut self, starts: Vec<(LogId, i64)>) {

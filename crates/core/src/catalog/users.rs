@@ -139,6 +139,21 @@ impl Catalog {
                 "a fork is shared with at most {MAX_SHARES_PER_FORK} users"
             )));
         }
+        self.replace_descriptor(descriptor)
+    }
+
+    pub(super) fn accept_fork(&mut self, fork_id: TopicId, user_id: u64) -> CatalogResult {
+        let fork = &self.forks.get(&fork_id).ok_or(CatalogError::NotFound)?.descriptor;
+        let other_ids = fork.accepting_user_ids.iter().copied().filter(|&id| id != user_id);
+        let accepting_user_ids = other_ids.chain([user_id]).collect();
+        self.replace_descriptor(ForkDescriptor {
+            accepting_user_ids,
+            ..ForkDescriptor::clone(fork)
+        })
+    }
+
+    fn replace_descriptor(&mut self, descriptor: ForkDescriptor) -> CatalogResult {
+        let fork_id = descriptor.id;
         let (descriptor, entry) =
             (Arc::new(descriptor), self.forks.get_mut(&fork_id).expect("the fork exists"));
         let previous = std::mem::replace(&mut entry.descriptor, descriptor.clone());

@@ -12,7 +12,7 @@ pub use self::merges::{MAX_CONTINUOUS_DEPTH, Merge};
 pub use self::prefix::{Extent, Prefix, PrefixTable};
 use crate::{Placement, TopicId};
 
-/// A fork, apart from its lease. Only `shared_with` ever changes.
+/// A fork, apart from its lease. Only `shared_with` and `accepting_user_ids` ever change.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ForkDescriptor {
     pub id: TopicId,
@@ -22,6 +22,9 @@ pub struct ForkDescriptor {
     pub root_name: String,
     pub owner: String,
     pub shared_with: Vec<crate::catalog::UserReference>,
+    pub is_created_by_admin: bool,
+    /// The users who have confirmed that they mean this fork by its name.
+    pub accepting_user_ids: Box<[u64]>,
     pub branch_id: Option<TopicId>,
     pub depth: u32,
     pub created_at_ms: i64,

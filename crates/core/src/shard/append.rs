@@ -3,6 +3,7 @@
 use bytes::Bytes;
 use forklog_kafka::records::StoredBatch;
 
+use super::idempotency::KeyState;
 use super::{
     AppendCondition, AppendError, AppendItem, AppendResult, Appended, Log, Shard, TailOrigin,
 };
@@ -36,7 +37,9 @@ impl Shard {
     ) -> AppendResult {
         if let Some(key) = &idempotency_key {
             let start_offset = self.get_writable_log(item)?.map_or(0, Log::get_start_offset);
-            if let Some(base_offset) = self.idempotency_keys.check_key(key, &mut self.changes)? {
+            if let Some(base_offset) =
+                self.idempotency_keys.check_key(key, append_time_ms, &mut self.changes)?
+            {
                 return Ok(Appended { base_offset, start_offset, is_first: false });
             }
         }
@@ -45,7 +48,7 @@ impl Shard {
         if let Some(key) = &idempotency_key {
             self.idempotency_keys.record_key(
                 key,
-                appended.base_offset,
+                KeyState::Appended { base_offset: appended.base_offset },
                 append_time_ms,
                 &mut self.changes,
             );

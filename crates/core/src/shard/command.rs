@@ -172,8 +172,12 @@ pub enum AppendError {
     UnexpectedOffset { expected_offset: i64, end_offset: i64 },
     #[error("the idempotency key was used for other records or another expected_offset")]
     IdempotencyKeyReused,
-    #[error("the shard has too many recent idempotency keys; retry, or use expected_offset")]
+    #[error(
+        "the caller has too many recent idempotency keys in this shard; retry, or use expected_offset"
+    )]
     TooManyIdempotencyKeys,
+    #[error("the topic has gained partitions, and the records' keys now select another; retry")]
+    KeyFenced,
 }
 
 pub type AppendResult = Result<Appended, AppendError>;

@@ -1,6 +1,6 @@
 //! Deduplication of appends that carry an idempotency key. See `journal/idempotency-keys.md`.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
@@ -8,10 +8,14 @@ use super::AppendError;
 use super::checkpoint::Key;
 use crate::changes::ChangeList;
 
-/// A table with this many keys takes about 6 MB.
+/// The keys that one owner can hold in a shard, if no other holds any.
 pub const MAX_IDEMPOTENCY_KEY_COUNT: usize = 65_536;
+/// An owner holds at most this many keys for each free slot, so it cannot fill the table.
+const KEYS_PER_FREE_SLOT: usize = 2;
+const TABLE_CAPACITY: usize =
+    MAX_IDEMPOTENCY_KEY_COUNT + MAX_IDEMPOTENCY_KEY_COUNT / KEYS_PER_FREE_SLOT;
 pub const IDEMPOTENCY_KEY_LIFETIME_MS: i64 = 3_600_000;
-/// A full table forgets a key of this age, and otherwise refuses the new one.
+/// A younger key is never evicted. The new key is refused instead.
 pub const MIN_IDEMPOTENCY_KEY_LIFETIME_MS: i64 = 120_000;
 /// More than one, so that the table shrinks after a burst.
 const MAX_EXPIRATIONS_PER_APPEND: usize = 8;
@@ -24,92 +28,175 @@ pub struct IdempotencyKey {
     pub key_digest: KeyDigest,
     /// Covers all that the request would append.
     pub request_digest: u64,
+    /// Identifies the principal whose share of the table the key uses.
+    pub owner_digest: u64,
     /// Fork work has a table of its own, so that it cannot displace production's keys.
     pub is_fork_work: bool,
     /// A time that the cluster agrees has passed. Without one, no key expires.
     pub expiry_time_ms: Option<i64>,
+    pub routing: KeyRouting,
+}
+
+/// Why an attempt is sent to this partition. Attempts that see different partition counts can
+/// select different partitions, and only one of them may append.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum KeyRouting {
+    /// The request names the partition.
+    Named,
+    /// The records' keys select it among `partition_count` partitions.
+    Selected { partition_count: u32 },
+    /// They selected it under a lower count. The attempt appends nothing here, and fences all
+    /// attempts with a count below `partition_count`.
+    Superseded { partition_count: u32 },
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(super) enum KeyState {
+    Appended { base_offset: i64 },
+    Fenced { min_partition_count: u32 },
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(super) struct KeyEntry {
     request_digest: u64,
-    base_offset: i64,
-    /// Keys expire in the order of (time, digest), which a checkpoint restores exactly.
+    owner_digest: u64,
+    state: KeyState,
     time_ms: i64,
 }
+
+/// (time, digest). Keys expire in this order, which a checkpoint restores exactly.
+type ExpiryQueue = BTreeSet<(i64, KeyDigest)>;
 
 #[derive(Default)]
 struct KeyTable {
     entries: BTreeMap<KeyDigest, KeyEntry>,
-    /// Sorted by the entries' (time, digest).
-    expiry_order: VecDeque<KeyDigest>,
+    /// By owner. None is empty.
+    queues: BTreeMap<u64, ExpiryQueue>,
+    /// (time of its oldest key, owner)
+    owners_by_age: BTreeSet<(i64, u64)>,
+    /// (its key count, owner)
+    owners_by_size: BTreeSet<(usize, u64)>,
+}
+
+impl KeyTable {
+    fn update_queue<T>(&mut self, owner: u64, update: impl FnOnce(&mut ExpiryQueue) -> T) -> T {
+        let mut queue = self.queues.remove(&owner).unwrap_or_default();
+        if let Some(&(time_ms, _)) = queue.first() {
+            self.owners_by_age.remove(&(time_ms, owner));
+            self.owners_by_size.remove(&(queue.len(), owner));
+        }
+        let result = update(&mut queue);
+        if let Some(&(time_ms, _)) = queue.first() {
+            self.owners_by_age.insert((time_ms, owner));
+            self.owners_by_size.insert((queue.len(), owner));
+            self.queues.insert(owner, queue);
+        }
+        result
+    }
+
+    fn insert_entry(&mut self, digest: KeyDigest, entry: KeyEntry) {
+        if let Some(previous) = self.entries.insert(digest, entry) {
+            let rank = (previous.time_ms, digest);
+            self.update_queue(previous.owner_digest, |queue| queue.remove(&rank));
+        }
+        self.update_queue(entry.owner_digest, |queue| queue.insert((entry.time_ms, digest)));
+    }
+
+    /// Removes the oldest key of `owner`, unless it is later than `max_time_ms`.
+    fn remove_oldest_key(&mut self, owner: u64, max_time_ms: i64) -> Option<KeyDigest> {
+        self.queues.get(&owner)?.first().filter(|(time_ms, _)| *time_ms <= max_time_ms)?;
+        let (_, digest) = self.update_queue(owner, ExpiryQueue::pop_first)?;
+        self.entries.remove(&digest).map(|_| digest)
+    }
+
+    fn remove_expired_key(&mut self, now_ms: Option<i64>) -> Option<KeyDigest> {
+        let &(_, owner) = self.owners_by_age.first()?;
+        self.remove_oldest_key(owner, now_ms?.checked_sub(IDEMPOTENCY_KEY_LIFETIME_MS)?)
+    }
+
+    fn has_room_for(&self, owner: u64) -> bool {
+        let free_count = TABLE_CAPACITY.saturating_sub(self.entries.len());
+        self.queues.get(&owner).map_or(0, ExpiryQueue::len) < KEYS_PER_FREE_SLOT * free_count
+    }
+
+    /// Evicts from the owner with the most keys, or else from `owner`, so shares become equal.
+    fn evict_key_for(&mut self, owner: u64, now_ms: Option<i64>) -> Option<KeyDigest> {
+        let max_time_ms = now_ms?.checked_sub(MIN_IDEMPOTENCY_KEY_LIFETIME_MS)?;
+        let &(_, largest_owner) = self.owners_by_size.last()?;
+        (self.remove_oldest_key(largest_owner, max_time_ms))
+            .or_else(|| self.remove_oldest_key(owner, max_time_ms))
+    }
 }
 
 #[derive(Default)]
 pub(super) struct IdempotencyKeys([KeyTable; 2]);
 
 impl IdempotencyKeys {
-    /// Returns the original offset of a retry, or `None` once the table has room for a new key.
+    /// Returns the original offset of a retry, or `None` if the attempt may append and the table
+    /// has room for its key.
     pub fn check_key(
         &mut self,
         key: &IdempotencyKey,
+        time_ms: i64,
         changes: &mut ChangeList,
     ) -> Result<Option<i64>, AppendError> {
-        let table = &mut self.0[usize::from(key.is_fork_work)];
-        if let Some(entry) = table.entries.get(&key.key_digest) {
-            return match entry.request_digest == key.request_digest {
-                true => Ok(Some(entry.base_offset)),
-                false => Err(AppendError::IdempotencyKeyReused),
-            };
+        let entry = self.0[usize::from(key.is_fork_work)].entries.get(&key.key_digest);
+        if entry.is_some_and(|entry| entry.request_digest != key.request_digest) {
+            return Err(AppendError::IdempotencyKeyReused);
         }
-        let now_ms = key.expiry_time_ms.unwrap_or(i64::MIN);
-        for _ in 0..MAX_EXPIRATIONS_PER_APPEND {
-            let lifetime_ms = match table.entries.len() < MAX_IDEMPOTENCY_KEY_COUNT {
-                true => IDEMPOTENCY_KEY_LIFETIME_MS,
-                false => MIN_IDEMPOTENCY_KEY_LIFETIME_MS,
-            };
-            let is_expired = |digest: &mut KeyDigest| {
-                now_ms.saturating_sub(table.entries[digest].time_ms) >= lifetime_ms
-            };
-            let Some(digest) = table.expiry_order.pop_front_if(is_expired) else { break };
-            table.entries.remove(&digest);
+        let min_count = match entry.map(|entry| entry.state) {
+            Some(KeyState::Appended { base_offset }) => return Ok(Some(base_offset)),
+            Some(KeyState::Fenced { min_partition_count }) => min_partition_count,
+            None => self.reserve_slot(key, changes).map(|()| 0)?,
+        };
+        match key.routing {
+            KeyRouting::Superseded { partition_count } => {
+                let min_partition_count = partition_count.max(min_count);
+                self.record_key(key, KeyState::Fenced { min_partition_count }, time_ms, changes);
+                Err(AppendError::KeyFenced)
+            }
+            KeyRouting::Selected { partition_count } if partition_count < min_count => {
+                Err(AppendError::KeyFenced)
+            }
+            KeyRouting::Selected { .. } | KeyRouting::Named => Ok(None),
+        }
+    }
+
+    fn reserve_slot(
+        &mut self,
+        key: &IdempotencyKey,
+        changes: &mut ChangeList,
+    ) -> Result<(), AppendError> {
+        let table = &mut self.0[usize::from(key.is_fork_work)];
+        let expired_keys = std::iter::from_fn(|| table.remove_expired_key(key.expiry_time_ms));
+        for digest in expired_keys.take(MAX_EXPIRATIONS_PER_APPEND) {
             changes.remove(&Key::Idempotency(key.is_fork_work, digest));
         }
-        match table.entries.len() < MAX_IDEMPOTENCY_KEY_COUNT {
-            true => Ok(None),
-            false => Err(AppendError::TooManyIdempotencyKeys),
+        if !table.has_room_for(key.owner_digest) {
+            let digest = table.evict_key_for(key.owner_digest, key.expiry_time_ms);
+            let digest = digest.ok_or(AppendError::TooManyIdempotencyKeys)?;
+            changes.remove(&Key::Idempotency(key.is_fork_work, digest));
         }
+        Ok(())
     }
 
     pub fn record_key(
         &mut self,
         key: &IdempotencyKey,
-        base_offset: i64,
+        state: KeyState,
         time_ms: i64,
         changes: &mut ChangeList,
     ) {
-        let KeyTable { entries, expiry_order } = &mut self.0[usize::from(key.is_fork_work)];
-        let get_rank = |digest: &KeyDigest| (entries[digest].time_ms, *digest);
-        let rank = (time_ms, key.key_digest);
-        let index = match expiry_order.back() {
-            Some(last) if get_rank(last) > rank => {
-                expiry_order.partition_point(|digest| get_rank(digest) < rank)
-            }
-            _ => expiry_order.len(),
-        };
-        expiry_order.insert(index, key.key_digest);
-        let entry = KeyEntry { request_digest: key.request_digest, base_offset, time_ms };
-        entries.insert(key.key_digest, entry);
+        let IdempotencyKey { request_digest, owner_digest, .. } = *key;
+        let entry = KeyEntry { request_digest, owner_digest, state, time_ms };
+        self.0[usize::from(key.is_fork_work)].insert_entry(key.key_digest, entry);
         changes.set(&Key::Idempotency(key.is_fork_work, key.key_digest), &entry);
     }
 
-    pub fn restore(mut entries: Vec<(bool, KeyDigest, KeyEntry)>) -> Self {
-        entries.sort_unstable_by_key(|(_, digest, entry)| (entry.time_ms, *digest));
+    pub fn restore(entries: Vec<(bool, KeyDigest, KeyEntry)>) -> Self {
         let mut keys = Self::default();
         for (is_fork_work, digest, entry) in entries {
-            let table = &mut keys.0[usize::from(is_fork_work)];
-            table.entries.insert(digest, entry);
-            table.expiry_order.push_back(digest);
+            keys.0[usize::from(is_fork_work)].insert_entry(digest, entry);
         }
         keys
     }

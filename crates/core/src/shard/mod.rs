@@ -33,7 +33,7 @@ pub use self::command::{
     ShardOutput, TailOrigin, encode_append, encode_with_batches, find_topic_batches,
 };
 pub use self::idempotency::{
-    IDEMPOTENCY_KEY_LIFETIME_MS, IdempotencyKey, MAX_IDEMPOTENCY_KEY_COUNT,
+    IDEMPOTENCY_KEY_LIFETIME_MS, IdempotencyKey, KeyRouting, MAX_IDEMPOTENCY_KEY_COUNT,
     MIN_IDEMPOTENCY_KEY_LIFETIME_MS,
 };
 pub use self::log::Log;

@@ -3,8 +3,8 @@
 use forklog_core::LogId;
 use forklog_core::shard::{
     AppendCondition, AppendError, AppendItem, IDEMPOTENCY_KEY_LIFETIME_MS, IdempotencyKey,
-    MAX_IDEMPOTENCY_KEY_COUNT, MIN_IDEMPOTENCY_KEY_LIFETIME_MS, ShardCommand, ShardOutput,
-    encode_with_batches,
+    KeyRouting, MAX_IDEMPOTENCY_KEY_COUNT, MIN_IDEMPOTENCY_KEY_LIFETIME_MS, ShardCommand,
+    ShardOutput, encode_with_batches,
 };
 use forklog_kafka::records::ProducerStamp;
 
@@ -16,6 +16,8 @@ fn create_key(index: usize, time_ms: i64) -> IdempotencyKey {
     IdempotencyKey {
         key_digest,
         request_digest: 1,
+        owner_digest: 1,
+        routing: KeyRouting::Named,
         is_fork_work: true,
         expiry_time_ms: Some(time_ms),
     }
@@ -88,4 +90,46 @@ fn refuses_a_new_key_before_it_forgets_a_recent_one() {
         replica.take_checkpoint();
     }
     assert!(replica.entries == restored.entries, "a restored replica expires the same key");
+}
+
+#[test]
+fn owner_at_its_limit_neither_blocks_another_nor_evicts_its_keys() {
+    let mut replica = Replica::new(0);
+    let create_other_key =
+        |index: usize, time_ms| IdempotencyKey { owner_digest: 2, ..create_key(!index, time_ms) };
+    assert_eq!(append(&mut replica, create_other_key(0, 0), None), Ok(0));
+    let mut indexes = 0..;
+    for round in 1..=2 {
+        let time_ms = round as i64 * MIN_IDEMPOTENCY_KEY_LIFETIME_MS;
+        let error =
+            indexes.find_map(|index| append(&mut replica, create_key(index, time_ms), None).err());
+        assert_eq!(error, Some(AppendError::TooManyIdempotencyKeys));
+        assert!(append(&mut replica, create_other_key(round, time_ms), None).is_ok());
+        assert_eq!(append(&mut replica, create_other_key(0, time_ms), None), Ok(0));
+    }
+    // The idle owner gives up keys until both have 2/5 of the table.
+    let time_ms = 3 * MIN_IDEMPOTENCY_KEY_LIFETIME_MS;
+    let is_refused =
+        |&index: &usize| append(&mut replica, create_other_key(index, time_ms), None).is_err();
+    let key_count = (3..).find(is_refused).unwrap();
+    assert!(key_count >= MAX_IDEMPOTENCY_KEY_COUNT * 3 / 5, "{key_count}");
+}
+
+#[test]
+fn fence_and_attempt_with_an_earlier_partition_count_exclude_each_other() {
+    let mut replica = Replica::new(0);
+    let route_key = |index, routing| IdempotencyKey { routing, ..create_key(index, 0) };
+    let fence = KeyRouting::Superseded { partition_count: 3 };
+    let [earlier, later] = [2, 4].map(|partition_count| KeyRouting::Selected { partition_count });
+    assert_eq!(append(&mut replica, route_key(0, earlier), None), Ok(0));
+    assert_eq!(append(&mut replica, route_key(0, fence), None), Ok(0));
+
+    assert_eq!(append(&mut replica, route_key(1, fence), None), Err(AppendError::KeyFenced));
+    replica.take_checkpoint();
+    replica.restart();
+    assert_eq!(append(&mut replica, route_key(1, earlier), None), Err(AppendError::KeyFenced));
+    // A later count can select this partition again.
+    for routing in [later, earlier, fence] {
+        assert_eq!(append(&mut replica, route_key(1, routing), None), Ok(1));
+    }
 }

@@ -1,5 +1,8 @@
 //! DescribeGroups and ConsumerGroupDescribe.
 
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
 use bytes::{BufMut, Bytes, BytesMut};
 use futures::future::join_all;
 use kafka_protocol::ResponseError;
@@ -11,16 +14,38 @@ use kafka_protocol::messages::{
     consumer_group_describe_response as consumer_response,
 };
 use kafka_protocol::protocol::Encodable;
+use tokio::time::timeout;
 
 use super::administration::{EMPTY_STATE, remove_duplicates};
 use super::consumer::group_by_topic;
-use super::{Coordinator, get_error_code};
+use super::{CATALOG_TIMEOUT, Coordinator, get_error_code};
 use crate::classic::ClassicGroup;
 use crate::consumer::{Consumer, ConsumerGroup};
-use crate::{Assignor, ConsumerRecord, GroupBackend, KafkaResult, Partitions, RequestContext};
+use crate::group::Group;
+use crate::shard::Shard;
+use crate::table::GroupScopes;
+use crate::{
+    Assignor, ConsumerRecord, GroupBackend, GroupKey, KafkaResult, Partitions, RequestContext,
+    Scope,
+};
 
 const MISSING_STATE: &str = "Dead";
 const CONSUMER_MEMBER_TYPE: i8 = 1;
+
+/// The forks that a description may name. `None` is all.
+struct VisibleForks(Option<BTreeSet<u64>>);
+
+impl VisibleForks {
+    /// Whether the subscriptions and assignments of `group`, a visible one of `scopes`, are omitted.
+    /// A name that does not resolve can be that of a dropped fork.
+    fn hides_topics(&self, scopes: GroupScopes<'_>, group: &Group) -> bool {
+        let (Some(visible_ids), None) = (&self.0, scopes.get_active(Scope::Primary)) else {
+            return false;
+        };
+        let fork_ids = BTreeSet::from_iter(group.list_consumed_ids(""));
+        fork_ids.is_empty() || !fork_ids.is_subset(visible_ids)
+    }
+}
 
 impl<B: GroupBackend> Coordinator<B> {
     /// Unlike Kafka, this also describes members of the consumer protocol, so that older admin
@@ -52,6 +77,30 @@ impl<B: GroupBackend> Coordinator<B> {
         ConsumerGroupDescribeResponse::default().with_groups(join_all(groups).await)
     }
 
+    /// Only production's namespace has members of several principals. Without the catalog, no fork
+    /// is visible there.
+    async fn find_visible_forks(
+        &self,
+        context: &RequestContext<B::Principal>,
+        key: &GroupKey,
+        shard: &Arc<Shard<B>>,
+    ) -> KafkaResult<VisibleForks> {
+        let backend = &self.dependencies.backend;
+        if !key.is_production() || backend.can_see_all_forks(&context.principal) {
+            return Ok(VisibleForks(None));
+        }
+        let fork_ids = shard.lock_table(|table, _| {
+            let scopes = table.get_scopes(key);
+            let groups = scopes.list_active().take_while(|(scope, _)| *scope != Scope::Primary);
+            Ok(BTreeSet::from_iter(groups.flat_map(|(_, group)| group.list_consumed_ids(""))))
+        })?;
+        let fork_ids = Vec::from_iter(fork_ids);
+        let resolution = backend.resolve_topic_names(&context.principal, &fork_ids);
+        let names = timeout(CATALOG_TIMEOUT, resolution).await.ok().and_then(Result::ok);
+        let forks = fork_ids.iter().zip(names.unwrap_or_default());
+        Ok(VisibleForks(Some(forks.filter_map(|(id, name)| name.map(|_| *id)).collect())))
+    }
+
     async fn describe_group(
         &self,
         context: &RequestContext<B::Principal>,
@@ -59,6 +108,7 @@ impl<B: GroupBackend> Coordinator<B> {
     ) -> KafkaResult<DescribedGroup> {
         let (key, shard) = self.locate_group(context, group_id).await?;
         let header = shard.read_header(&key).await?;
+        let visible_forks = self.find_visible_forks(context, &key, &shard).await?;
         shard.lock_table(|table, _| {
             let scopes = table.get_scopes(&key);
             let Some(group) = scopes.list_visible().next() else {
@@ -79,7 +129,13 @@ impl<B: GroupBackend> Coordinator<B> {
             };
             let members = scopes.list_visible().flat_map(|group| {
                 let consumers = group.consumer.list_members().map(describe_as_classic_member);
-                describe_classic_members(&group.classic).chain(consumers)
+                let hides_topics = visible_forks.hides_topics(scopes, group);
+                describe_classic_members(&group.classic).chain(consumers).map(move |mut member| {
+                    if hides_topics {
+                        (member.member_metadata, member.member_assignment) = Default::default();
+                    }
+                    member
+                })
             });
             Ok(DescribedGroup::default()
                 .with_group_state(state.into())
@@ -96,6 +152,7 @@ impl<B: GroupBackend> Coordinator<B> {
     ) -> KafkaResult<consumer_response::DescribedGroup> {
         let (key, shard) = self.locate_group(context, group_id).await?;
         let header = shard.read_header(&key).await?;
+        let visible_forks = self.find_visible_forks(context, &key, &shard).await?;
         shard.lock_table(|table, _| {
             let scopes = table.get_scopes(&key);
             let description = consumer_response::DescribedGroup::default();
@@ -108,13 +165,26 @@ impl<B: GroupBackend> Coordinator<B> {
                 }
                 _ => return Err(ResponseError::GroupIdNotFound),
             };
-            let members = scopes.list_visible().flat_map(|group| group.consumer.list_members());
+            let members = scopes.list_visible().flat_map(|group| {
+                let hides_topics = visible_forks.hides_topics(scopes, group);
+                group.consumer.list_members().map(move |member| {
+                    let mut member = self.describe_consumer(member);
+                    if hides_topics {
+                        (
+                            member.subscribed_topic_names,
+                            member.assignment,
+                            member.target_assignment,
+                        ) = Default::default();
+                    }
+                    member
+                })
+            });
             Ok(description
                 .with_group_state(group.get_state_name().into())
                 .with_group_epoch(group.get_epoch())
                 .with_assignment_epoch(group.get_epoch())
                 .with_assignor_name(group.select_assignor().get_name().into())
-                .with_members(members.map(|member| self.describe_consumer(member)).collect()))
+                .with_members(members.collect()))
         })
     }
 

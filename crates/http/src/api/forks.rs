@@ -160,6 +160,25 @@ pub(super) async fn renew_fork(
     Ok(Json(execute!(caller, RenewFork { name, lease_ms })?))
 }
 
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub(super) struct Acceptance {
+    /// The expected owner, who can read what the caller appends.
+    owner: String,
+}
+
+/// Accept another user's fork as a destination of the caller's appends
+#[utoipa::path(post, path = "/v1/forks/{name}/accept", tag = "forks", params(NamePath),
+    request_body = Acceptance,
+    responses((status = OK, body = ForkSummary, description = "The fork")))]
+pub(super) async fn accept_fork(
+    Extension(caller): Extension<Caller>,
+    Path(NamePath { name }): Path<NamePath>,
+    JsonBody(Acceptance { owner }): JsonBody<Acceptance>,
+) -> ApiResult<Json<ForkSummary>> {
+    Ok(Json(execute!(caller, AcceptFork { name, owner })?))
+}
+
 /// Compare a fork with its parent
 ///
 /// Returns where the fork diverges, its own records, and what the parent has received since.

@@ -49,6 +49,7 @@ pub(crate) fn create_routes() -> (Router, impl IntoResponse + Clone) {
         .routes(routes!(forks::create_fork, forks::list_forks))
         .routes(routes!(forks::describe_fork, forks::drop_fork))
         .routes(routes!(forks::renew_fork))
+        .routes(routes!(forks::accept_fork))
         .routes(routes!(forks::diff_fork))
         .routes(routes!(forks::list_fork_usage))
         .routes(routes!(promotion::promote_fork))

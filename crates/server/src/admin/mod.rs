@@ -83,6 +83,7 @@ fn is_open_to_all_roles(request: &AdminRequest) -> bool {
             | AdminRequest::GetForkUsage { .. }
             | AdminRequest::RenewFork { .. }
             | AdminRequest::ShareFork { .. }
+            | AdminRequest::AcceptFork { .. }
             | AdminRequest::CreateBranch(_)
             | AdminRequest::ListBranches { .. }
             | AdminRequest::DescribeBranch { .. }
@@ -173,6 +174,9 @@ pub(crate) async fn execute(
         AdminRequest::ShareFork { name, added_users, removed_users } => AdminResponse::ShareFork(
             users::share_fork(node, principal, &name, added_users, removed_users).await?,
         ),
+        AdminRequest::AcceptFork { name, owner } => {
+            AdminResponse::AcceptFork(users::accept_fork(node, principal, &name, &owner).await?)
+        }
         AdminRequest::CreateBranch(options) => {
             AdminResponse::CreateBranch(branches::create_branch(node, principal, options).await?)
         }

@@ -214,3 +214,25 @@ pub(super) async fn share_fork(
         .result?;
     summarize_fork(node, principal, target.get_id()).await
 }
+
+pub(super) async fn accept_fork(
+    node: &Arc<Node>,
+    principal: &Principal,
+    name: &str,
+    owner: &str,
+) -> Result<ForkSummary> {
+    let target = resolve_fork(node, principal, name, Access::Inspect).await?;
+    let Target::Fork { descriptor, .. } = &target else { unreachable!("the target is a fork") };
+    if descriptor.owner != owner {
+        let message = format!("{name} belongs to {}, not to {owner:.249}", descriptor.owner);
+        return Err(RequestError::invalid_request(message));
+    }
+    // Only a user needs an acceptance, and a branch's credential cannot give that of its owner.
+    if let (Some(user_id), None) = (principal.get_owner_id(), principal.get_branch()) {
+        let action = AuditedAction::new("fork.accept", &descriptor.name);
+        let command = CatalogCommand::AcceptFork { fork_id: descriptor.id, user_id };
+        let command = node.audit_command(principal, action, command);
+        commit_command(node, TrafficClass::Fork, command).await?.result?;
+    }
+    summarize_fork(node, principal, descriptor.id).await
+}

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use forklog_api::{FORK_LEASE_MS, FORK_PARENT, ForkMode};
+use forklog_api::{FORK_LEASE_MS, FORK_PARENT, ForkMode, Role};
 use forklog_core::TopicId;
 use forklog_core::catalog::{CatalogCommand, CatalogError, NewFork};
 use forklog_core::fork::{MAX_CONTINUOUS_DEPTH, Prefix, PrefixTable};
@@ -91,6 +91,7 @@ pub(crate) fn create_new_fork(
         parent_id: 0,
         expected_partition_count: None,
         owner: owner.into(),
+        is_created_by_admin: principal.role == Role::Admin,
         max_live_forks: node.get_quotas(owner).live_forks,
         branch_id: principal.get_branch().map(|branch| branch.id),
         created_at_ms: view.clock.get_append_time_ms(),

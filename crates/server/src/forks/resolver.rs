@@ -72,7 +72,7 @@ impl Node {
         let owners_over_quota =
             (access == Access::Write).then(|| self.security.owners_over_quota.clone());
         async move {
-            let target = lookup.await?;
+            let target = lookup.await.map_err(|error| principal.strip_branch_name_from(error))?;
             // An ID must not reveal a name.
             if is_id && principal.authorize(Access::Inspect, &target).is_err() {
                 return Err(TopicKey::Id(target.get_id()).create_missing_error());

@@ -75,8 +75,7 @@ impl Target {
         u32::try_from(partition).ok().filter(|&partition| partition < partition_count).ok_or_else(
             || {
                 let message = format!(
-                    "{} has {partition_count} partitions, and none numbered {partition}",
-                    self.get_name()
+                    "partition {partition} does not exist: the topic or fork has {partition_count} partitions"
                 );
                 RequestError::new(ResponseError::UnknownTopicOrPartition, message)
             },

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
+use forklog_core::catalog::ForkScope;
 use forklog_core::shard::ShardCommand;
 use forklog_core::{ShardId, encode};
 use forklog_env::Pool;
@@ -174,6 +175,10 @@ impl GroupBackend for Backend {
 
     fn can_use_group(&self, principal: &Principal, group_id: &str) -> bool {
         principal.can_use_group(group_id)
+    }
+
+    fn can_see_all_forks(&self, principal: &Principal) -> bool {
+        matches!(principal.get_fork_scope(), ForkScope::All)
     }
 
     async fn list_branch_topics(&self, principal: &Principal) -> Result<Vec<String>, BackendError> {

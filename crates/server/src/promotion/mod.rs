@@ -71,9 +71,10 @@ async fn resolve_parent(node: &Node, principal: &Principal, fork: &Target) -> Re
         let name = principal.get_visible_name(fork);
         RequestError::new(ResponseError::PolicyViolation, format!("cannot promote {name}: {cause}"))
     };
+    let parent_name = principal.strip_branch_name(&descriptor.parent_name);
     let parent = node.revalidate(descriptor.parent_id).await.map_err(|error| {
         match error.is_not_found() {
-            true => create_refusal(format!("its parent {} was dropped", descriptor.parent_name)),
+            true => create_refusal(format!("its parent {parent_name} was dropped")),
             false => error,
         }
     })?;
@@ -82,7 +83,6 @@ async fn resolve_parent(node: &Node, principal: &Principal, fork: &Target) -> Re
     principal.authorize(Access::Use, &parent)?;
     node.security.owners_over_quota.check_append(&parent)?;
     if !accepts_promotions(&parent) {
-        let parent_name = principal.get_visible_name(&parent);
         return Err(create_refusal(format!(
             "its parent {parent_name} lacks {FORK_PROMOTE_ENABLE}=true"
         )));
@@ -162,7 +162,8 @@ impl Coordinator<'_> {
                 match timeout_at(self.deadline, self.node.revalidate(target.get_id())).await {
                     Ok(Ok(validated)) => *target = validated,
                     Ok(Err(error)) if error.is_not_found() => {
-                        let message = format!("{} was dropped", target.get_name());
+                        let message =
+                            format!("{} was dropped", self.principal.get_visible_name(target));
                         return Err(RequestError::new(
                             ResponseError::UnknownTopicOrPartition,
                             message,

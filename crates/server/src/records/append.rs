@@ -2,22 +2,28 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use forklog_api::{
     AdminError, AdminErrorKind, AppendReceipt, AppendRequest, MAX_IDEMPOTENCY_KEY_LENGTH, NewRecord,
 };
 use forklog_core::encode;
-use forklog_core::shard::{AppendCondition, AppendError, IdempotencyKey};
+use forklog_core::shard::{AppendCondition, AppendError, IdempotencyKey, KeyRouting};
 use forklog_kafka::partitioner::select_partition;
 use forklog_kafka::protocol::ResponseError;
 use forklog_kafka::records::{BatchBuilder, Compression, ProducerStamp, RecordHeader};
 use serde::Serialize;
 use sha2::{Digest, Sha256};
+use tokio::time::sleep;
 
 use crate::error::{RequestError, Result};
 use crate::forks::{Access, Principal, Target, retry_on_target};
 use crate::node::{Node, TrafficClass};
+
+/// A fenced attempt is repeated until its node has learned the new partition count.
+const FENCED_RETRY_DELAY: Duration = Duration::from_millis(50);
+const MAX_FENCED_ATTEMPT_COUNT: usize = 20;
 
 pub(crate) fn compute_digest<const LENGTH: usize>(value: &impl Serialize) -> [u8; LENGTH] {
     *Sha256::digest(encode(value)).first_chunk().expect("LENGTH is at most 32")
@@ -95,6 +101,30 @@ fn list_earlier_partitions(records: &[NewRecord], target: &Target, now_ms: i64) 
     counts.filter_map(|(count, _)| select_partition_by_keys(records, count).ok()).collect()
 }
 
+/// Whether the topic has more partitions than `condition` selected among. Fences
+/// cover only recent counts, and a node that was down can have any earlier one.
+fn is_selection_outdated(
+    node: &Node,
+    (target, partition): (&Target, u32),
+    condition: AppendCondition,
+) -> Result<bool> {
+    let routing = condition.idempotency_key.map(|key| key.routing);
+    let (Target::Topic(_), Some(KeyRouting::Selected { partition_count })) = (target, routing)
+    else {
+        return Ok(false);
+    };
+    let (view, map) = (node.gossip.get_view(), node.map.load());
+    // The report that names the leader also has the leader's map version.
+    if view.get_shard(target.get_placement().get_shard_id(partition)).leader.is_none() {
+        return Err(RequestError::not_leader(format!("partition {partition} has no leader")));
+    }
+    if view.live_nodes.values().any(|report| report.map_version > map.version) {
+        return Err(RequestError::not_leader("this node's cluster map is outdated; retry"));
+    }
+    let topic = map.get_topic_by_id(target.get_id());
+    Ok(topic.is_some_and(|topic| topic.placement.partition_count > partition_count))
+}
+
 /// Returns the batch's offset, or the shard's refusal.
 async fn append_with_retries(
     node: &Arc<Node>,
@@ -104,6 +134,9 @@ async fn append_with_retries(
     condition: AppendCondition,
 ) -> Result<Result<i64, AppendError>> {
     let append = |target: Target| async move {
+        if is_selection_outdated(node, (&target, partition), condition)? {
+            return Ok(Ok(Err(AppendError::KeyFenced)));
+        }
         match node.append_batch(principal, &target, partition, batch.clone(), condition).await {
             // Without a key, a second attempt could report its predecessor as a conflict.
             Err(error)
@@ -118,20 +151,20 @@ async fn append_with_retries(
     Ok(retry_on_target(node, target, append).await??.map(|appended| appended.base_offset))
 }
 
-/// Returns the offset of the append that used `key` in `partition`, and appends nothing.
-async fn find_original_offset(
+/// Returns the offset of the attempt that has appended with `key` in `partition`. After `None`, no
+/// attempt with an earlier partition count can do so.
+async fn fence_key(
     node: &Arc<Node>,
     principal: &Principal,
     (target, partition): (&Target, u32),
     key: IdempotencyKey,
 ) -> Result<Option<i64>, AdminError> {
-    // A shard looks up the key before it checks `expected_offset`, and no log ends at -1.
-    let condition = AppendCondition { expected_offset: Some(-1), idempotency_key: Some(key) };
+    let condition = AppendCondition { expected_offset: None, idempotency_key: Some(key) };
     let record = NewRecord { key: None, value: None, headers: Vec::new(), timestamp_ms: None };
     let batch = build_batch(&[record], 0);
     match append_with_retries(node, principal, (target, partition), &batch, condition).await? {
         Ok(base_offset) => Ok(Some(base_offset)),
-        Err(AppendError::UnexpectedOffset { .. } | AppendError::TooManyIdempotencyKeys) => Ok(None),
+        Err(AppendError::KeyFenced) => Ok(None),
         Err(error) => Err(convert_refusal(error)),
     }
 }
@@ -142,45 +175,68 @@ pub(crate) async fn append_records(
     request: AppendRequest,
 ) -> Result<AppendReceipt, AdminError> {
     check_request(&request)?;
-    let AppendRequest { name, partition, records, idempotency_key, expected_offset } = request;
-    let target = &node.resolve_name(principal, &name, Access::Write).await?;
-    let selection = match partition {
-        Some(partition) => target.check_partition(partition),
-        None => select_partition_by_keys(&records, target.get_placement().partition_count),
+    let mut target = node.resolve_name(principal, &request.name, Access::Write).await?;
+    for _ in 0..MAX_FENCED_ATTEMPT_COUNT {
+        match attempt_append(node, principal, &target, &request).await? {
+            (_, Err(AppendError::KeyFenced)) => sleep(FENCED_RETRY_DELAY).await,
+            (partition, result) => {
+                let base_offset = result.map_err(convert_refusal)?;
+                let next_offset = base_offset + request.records.len() as i64;
+                return Ok(AppendReceipt { partition, base_offset, next_offset });
+            }
+        }
+        target = node.revalidate(target.get_id()).await?;
+    }
+    Err(convert_refusal(AppendError::KeyFenced))
+}
+
+/// Returns a partition, and the offset of the records there or the shard's refusal.
+async fn attempt_append(
+    node: &Arc<Node>,
+    principal: &Principal,
+    target: &Target,
+    request: &AppendRequest,
+) -> Result<(u32, Result<i64, AppendError>), AdminError> {
+    let AppendRequest { partition, ref records, ref idempotency_key, expected_offset, .. } =
+        *request;
+    let partition_count = target.get_placement().partition_count;
+    let (selection, routing) = match partition {
+        Some(partition) => (target.check_partition(partition), KeyRouting::Named),
+        None => (
+            select_partition_by_keys(records, partition_count),
+            KeyRouting::Selected { partition_count },
+        ),
     };
-    let (view, record_count) = (node.gossip.get_view().clone(), records.len() as i64);
-    let key_and_digest = idempotency_key
-        .map(|key| (key, u64::from_le_bytes(compute_digest(&(&records, expected_offset)))));
-    let create_key = |partition: u32| {
-        key_and_digest.as_ref().map(|(key, request_digest)| IdempotencyKey {
+    let view = node.gossip.get_view().clone();
+    let key_and_digest = (idempotency_key.as_ref())
+        .map(|key| (key, u64::from_le_bytes(compute_digest(&(records, expected_offset)))));
+    let create_key = |partition: u32, routing| {
+        key_and_digest.map(|(key, request_digest)| IdempotencyKey {
             key_digest: compute_digest(&(&principal.name, target.get_id(), partition, key)),
-            request_digest: *request_digest,
+            request_digest,
+            owner_digest: u64::from_le_bytes(compute_digest(&principal.get_owner_name())),
             is_fork_work: principal.get_class(target) == TrafficClass::Fork,
             expiry_time_ms: view.clock.get_expiry_time_ms(),
+            routing,
         })
-    };
-    let create_receipt = |partition, base_offset| AppendReceipt {
-        partition,
-        base_offset,
-        next_offset: base_offset + record_count,
     };
 
     if partition.is_none() {
-        for partition in list_earlier_partitions(&records, target, view.clock.get_time_ms()) {
+        for partition in list_earlier_partitions(records, target, view.clock.get_time_ms()) {
             if selection.as_ref().ok() != Some(&partition)
-                && let Some(key) = create_key(partition)
-                && let Some(offset) =
-                    find_original_offset(node, principal, (target, partition), key).await?
+                && let Some(key) = create_key(partition, KeyRouting::Superseded { partition_count })
+                && let Some(offset) = fence_key(node, principal, (target, partition), key).await?
             {
-                return Ok(create_receipt(partition, offset));
+                return Ok((partition, Ok(offset)));
             }
         }
     }
     let partition = selection?;
-    let condition = AppendCondition { expected_offset, idempotency_key: create_key(partition) };
-    let batch = build_batch(&records, view.clock.get_time_ms());
-    drop(records);
-    let result =
-        append_with_retries(node, principal, (target, partition), &batch, condition).await?;
-    Ok(create_receipt(partition, result.map_err(convert_refusal)?))
+    let condition =
+        AppendCondition { expected_offset, idempotency_key: create_key(partition, routing) };
+    let batch = build_batch(records, view.clock.get_time_ms());
+    Ok((
+        partition,
+        append_with_retries(node, principal, (target, partition), &batch, condition).await?,
+    ))
 }

@@ -2,6 +2,7 @@
 //! name and ID.
 
 use forklog_api::{Role, matches_any_pattern};
+use forklog_core::fork::ForkDescriptor;
 use forklog_kafka::protocol::ResponseError;
 
 use super::Principal;
@@ -36,12 +37,39 @@ impl Principal {
         match target {
             Target::Topic(topic) => self.authorize_topic(access, &topic.name),
             Target::Fork { descriptor, .. } if self.get_fork_scope().contains_fork(descriptor) => {
-                Ok(())
+                self.check_acceptance(access, descriptor)
             }
             Target::Fork { .. } => {
                 Err(TopicKey::Name(self.get_visible_name(target).into()).create_missing_error())
             }
         }
+    }
+
+    /// Any user can give a fork the name under which a client expects a topic or an earlier fork.
+    /// That must neither divert the client's appends, nor supply a service's input.
+    fn check_acceptance(&self, access: Access, fork: &ForkDescriptor) -> Result<()> {
+        let (Identity::User(user), ForkDescriptor { name, owner, .. }) = (&self.identity, fork)
+        else {
+            return Ok(());
+        };
+        let needs_acceptance = match access {
+            Access::Write => true,
+            Access::Use => self.role == Role::Service && self.authorize_topic(access, name).is_ok(),
+            Access::Inspect | Access::Manage => false,
+        };
+        if !needs_acceptance
+            || fork.is_created_by_admin
+            || fork.accepting_user_ids.contains(&user.id)
+            || user.get_reference().is_owner(owner, fork.id)
+        {
+            return Ok(());
+        }
+        let message = format!(
+            "{name} is a fork of the user {owner}; if {} means that fork, it must first run \
+             `forklog fork accept {name} --owner {owner}`",
+            self.name
+        );
+        Err(RequestError::new(ResponseError::TopicAuthorizationFailed, message))
     }
 
     /// The production topic `name` need not exist.

@@ -8,6 +8,7 @@ use forklog_api::{BRANCH_SEPARATOR, BRANCH_USER_PREFIX, Role};
 use forklog_core::catalog::{Branch, ForkScope, User};
 
 use super::quotas::Account;
+use crate::error::RequestError;
 use crate::forks::Target;
 use crate::node::{Node, TrafficClass};
 
@@ -151,6 +152,12 @@ impl Principal {
             stored_name.strip_prefix(&branch.name)?.strip_prefix(BRANCH_SEPARATOR)
         };
         self.get_branch().and_then(strip).unwrap_or(stored_name)
+    }
+
+    /// For an `error` whose message has one name, which [`Self::get_stored_name`] returned.
+    pub(crate) fn strip_branch_name_from(&self, error: RequestError) -> RequestError {
+        let prefix = self.get_stored_name(String::new());
+        RequestError { message: error.message.replacen(&prefix, "", 1), ..error }
     }
 
     /// The name under which this principal addresses `target`. Use it in every response.

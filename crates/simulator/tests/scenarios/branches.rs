@@ -396,3 +396,23 @@ fn branch_sees_the_parent_of_a_private_fork_under_its_own_name() {
         Ok(())
     });
 }
+
+#[test]
+fn errors_name_a_topic_as_the_branch_addresses_it() {
+    run_scenario(async |production| {
+        let branch = create_branch(production, json!({"name": "storm", "topics": [TOPIC]})).await?;
+        branch.create_fork("draft", TOPIC).await?;
+        branch.create_fork(FORK, "draft").await?;
+        branch.client.delete_topic("draft").await?;
+        let append = json!({"name": TOPIC, "partition": 9, "records": [{}], "expected_offset": 0});
+        for (request, expected) in [
+            (json!({"describe_topic": {"name": "missing"}}), "is named missing"),
+            (json!({"append_records": append}), "partition 9"),
+            (json!({"promote_fork": {"name": FORK}}), "its parent draft was dropped"),
+        ] {
+            let message = branch.execute_json(request).await.unwrap_err().to_string();
+            assert!(message.contains(expected) && !message.contains("storm:"), "{message}");
+        }
+        Ok(())
+    });
+}

@@ -4,8 +4,14 @@ use std::time::Duration;
 use forklog_client::protocol::messages::offset_commit_request::{
     OffsetCommitRequestPartition, OffsetCommitRequestTopic,
 };
-use forklog_client::protocol::messages::{GroupId, OffsetCommitRequest};
-use forklog_client::{Client, ClientConfig, GroupConfig, GroupConsumer, StartOffset};
+use forklog_client::protocol::messages::{
+    ConsumerGroupDescribeRequest, ConsumerGroupHeartbeatRequest, DescribeGroupsRequest, GroupId,
+    OffsetCommitRequest,
+};
+use forklog_client::{
+    Client, ClientConfig, Connection, GroupConfig, GroupConsumer, StartOffset, check_error_code,
+};
+use serde_json::json;
 use tokio::time::timeout;
 
 use crate::scenario::*;
@@ -65,6 +71,47 @@ fn agent_with_a_production_group_id_neither_rebalances_it_nor_moves_its_offsets(
         assert_eq!(production.get_assignment_count(), 1);
         let offsets = scenario.client.fetch_group_offsets(GROUP, None).await?;
         assert_eq!(offsets, BTreeMap::from([(get_partition(TOPIC), 10)]));
+        Ok(())
+    });
+}
+
+#[test]
+fn description_of_a_production_group_names_only_forks_that_the_sender_can_see() {
+    run_scenario(async |scenario| {
+        scenario.append_records(TOPIC, 0..10).await?;
+        let settings = json!({"role": "service", "grants": {"read": [TOPIC], "groups": ["*"]}});
+        let owner = scenario.create_user("router", settings.clone()).await?;
+        let other = scenario.create_user("auditor", settings).await?;
+        owner.create_fork(FORK, TOPIC).await?;
+        let _classic_member = consume_and_commit(&owner.client, FORK).await?;
+        let subscriptions = [(GROUP, FORK), ("modern", FORK), ("late", "dropped-fork")];
+        for (group_id, name) in &subscriptions[1..] {
+            let request = &ConsumerGroupHeartbeatRequest::default()
+                .with_group_id(GroupId((*group_id).into()))
+                .with_member_id("member".into())
+                .with_rebalance_timeout_ms(60_000)
+                .with_subscribed_topic_names(Some(vec![create_topic_name(name)]));
+            let join_group = |connection: Connection| async move {
+                check_error_code(connection.send(request).await?.error_code, None)
+            };
+            owner.client.retry_on_coordinator(group_id, join_group).await?;
+        }
+
+        for (group_id, name) in subscriptions {
+            let describe_group = |connection: Connection| async move {
+                let group_ids = vec![GroupId(group_id.into())];
+                let request = DescribeGroupsRequest::default().with_groups(group_ids.clone());
+                let classic = connection.send(&request).await?;
+                check_error_code(classic.groups[0].error_code, None)?;
+                assert_eq!(classic.groups[0].members.len(), 1);
+                let request = ConsumerGroupDescribeRequest::default().with_group_ids(group_ids);
+                Ok(format!("{classic:?} {:?}", connection.send(&request).await?))
+            };
+            for (sender, expected) in [(scenario, true), (&owner, name == FORK), (&other, false)] {
+                let text = sender.client.retry_on_coordinator(group_id, describe_group).await?;
+                assert_eq!(text.contains(name), expected, "{text}");
+            }
+        }
         Ok(())
     });
 }

@@ -7,7 +7,7 @@ use forklog_api::AdminErrorKind;
 use forklog_client::protocol::messages::FetchRequest;
 use forklog_client::protocol::messages::fetch_request::{FetchPartition, FetchTopic};
 use forklog_client::{FetchOptions, ForkOptions, ResponseError, TopicPartition};
-use futures::future::join;
+use futures::future::{join, try_join_all};
 use serde_json::json;
 use tokio::time::sleep;
 
@@ -153,6 +153,43 @@ fn keyed_retry_after_added_partitions_returns_the_first_receipt() {
         assert_eq!(get_error_kind(&error), Some(AdminErrorKind::IdempotencyKeyReused));
         let topic = scenario.execute_json(json!({"describe_topic": {"name": TOPIC}})).await?;
         assert_eq!(topic["record_count"], 2 * keys.len());
+        Ok(())
+    });
+}
+
+#[test]
+fn keyed_attempts_that_race_added_partitions_append_once() {
+    const KEYS: [&str; 8] = ["a", "b", "c", "d", "e", "f", "g", "h"];
+    const WAVE_COUNT: u64 = 12;
+    run_scenario(async |scenario| {
+        let mut expected_count = 0;
+        for count in 2..8 {
+            // The nodes learn the new count at different times.
+            let append_on_all_nodes = async |wave: u64| {
+                sleep(Duration::from_millis(wave)).await;
+                let request = serde_json::from_value(json!({"append_records": {
+                    "name": TOPIC,
+                    "records": [{"key": KEYS[wave as usize % KEYS.len()]}],
+                    "idempotency_key": format!("{count}-{wave}"),
+                }}))?;
+                let append = async |node| {
+                    anyhow::Ok(json!(scenario.connect(node).await?.execute_admin(&request).await?))
+                };
+                let receipts = try_join_all(scenario.cluster.nodes.iter().map(append)).await?;
+                assert!(receipts.iter().all(|receipt| *receipt == receipts[0]), "{receipts:?}");
+                anyhow::Ok(())
+            };
+            let grow_topic = async {
+                sleep(Duration::from_millis(2)).await;
+                scenario.client.create_partitions(TOPIC, count).await
+            };
+            let appends = try_join_all((0..WAVE_COUNT).map(append_on_all_nodes));
+            let (appends, growth) = join(appends, grow_topic).await;
+            growth?;
+            expected_count += appends?.len();
+        }
+        let topic = scenario.execute_json(json!({"describe_topic": {"name": TOPIC}})).await?;
+        assert_eq!(topic["record_count"], expected_count);
         Ok(())
     });
 }

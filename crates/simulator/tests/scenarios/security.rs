@@ -145,6 +145,7 @@ fn sharing_applies_at_once_and_only_entitled_use_renews_a_lease() {
         assert!(!can_see_fork(&other).await?);
         owner.execute_json(share(&["reviewer"], &[])).await?;
         check_message(other.execute_json(share(&[], &["reviewer"])).await, "only the owner");
+        other.execute_json(json!({"accept_fork": {"name": FORK, "owner": "planner"}})).await?;
         scenario.restart_cluster().await?;
         for index in 0..4 {
             other.append_records(FORK, 10 * index..10 * index + 10).await?;
@@ -359,5 +360,74 @@ fn promotion_needs_the_read_grant_for_the_parent() {
         let result = writer.execute_json(json!({"promote_fork": {"name": FORK}})).await;
         check_message(result, "the read grant");
         Ok(())
+    });
+}
+
+fn create_append_request(name: &str, expected_offset: i64) -> Value {
+    json!({"append_records": {"name": name, "records": [{}], "expected_offset": expected_offset}})
+}
+
+#[test]
+fn fork_of_another_user_receives_appends_only_after_their_sender_has_accepted_it() {
+    run_scenario(async |scenario| {
+        let owner = create_agent(scenario, "planner", json!({})).await?;
+        let writers = [
+            scenario.create_user("operator", json!({"role": "admin"})).await?,
+            create_service(scenario).await?,
+            create_agent(scenario, "reviewer", json!({})).await?,
+        ];
+        let create_acceptance = |owner| json!({"accept_fork": {"name": FORK, "owner": owner}});
+        // An acceptance does not extend to a later fork of the same name.
+        for _ in 0..2 {
+            owner.create_fork(FORK, TOPIC).await?;
+            owner.execute_json(json!({"share_fork": {"name": FORK, "added_users": ["router", "reviewer"], "removed_users": []}})).await?;
+            for (offset, writer) in (0..).zip(&writers) {
+                let (partition, batch) = (get_partition(FORK), writer.prepare_batch(0..1).await?);
+                let leader = writer.client.get_leader_connection(&partition).await?;
+                let error = leader.produce(&partition, batch).await.unwrap_err();
+                assert_eq!(error.get_code(), Some(ResponseError::TopicAuthorizationFailed));
+                let result = writer.execute_json(create_acceptance("reviewer")).await;
+                check_message(result, "belongs to planner");
+                let result = writer.execute_json(create_append_request(FORK, offset)).await;
+                check_message(result, "forklog fork accept what-if --owner planner");
+                writer.execute_json(create_acceptance("planner")).await?;
+                writer.execute_json(create_append_request(FORK, offset)).await?;
+            }
+            owner.client.delete_topic(FORK).await?;
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn service_does_not_read_a_shared_fork_in_place_of_a_granted_topic() {
+    run_scenario(async |scenario| {
+        let agent = create_agent(scenario, "planner", json!({})).await?;
+        let settings = json!({"role": "service", "grants": {"read": ["invoices*"]}});
+        let service = scenario.create_user("billing", settings).await?;
+        let read_records = async |name| {
+            let limits = json!({"record_count": 1, "byte_count": 1});
+            let request = json!({"name": name, "filter": {"headers": []}, "limits": limits});
+            service.execute_json(json!({"search_records": request})).await
+        };
+        for name in [FORK, "invoices-v2"] {
+            agent.create_fork(name, TOPIC).await?;
+            agent.execute_json(json!({"share_fork": {"name": name, "added_users": ["billing"], "removed_users": []}})).await?;
+        }
+        read_records(FORK).await?;
+        check_message(read_records("invoices-v2").await, "forklog fork accept");
+        Ok(())
+    });
+}
+
+#[test]
+fn only_an_administrator_gives_a_fork_the_name_of_a_deleted_topic() {
+    run_scenario(async |scenario| {
+        let agent = create_agent(scenario, "planner", json!({})).await?;
+        scenario.client.create_topic("invoices", 1, &[]).await?;
+        scenario.client.delete_topic("invoices").await?;
+        scenario.restart_cluster().await?;
+        check_message(agent.create_fork("invoices", TOPIC).await, "a deleted topic");
+        scenario.create_fork("invoices", TOPIC).await
     });
 }

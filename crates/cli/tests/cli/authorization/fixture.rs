@@ -241,10 +241,11 @@ impl<'a> Fixture<'a> {
     /// The texts that no response to `caller` may contain, unless its request did.
     pub fn list_hidden_texts(&self, caller: Caller, operands: &Operands) -> Vec<String> {
         let [granted, other, fork, _, branch, user] = self.names.each_ref().map(String::as_str);
+        let stored_prefix = format!("{branch}:");
         let hidden = match caller {
             Caller::Anonymous => vec![granted, other, fork, branch, user, PRODUCTION_METADATA],
             Caller::OtherAgent => vec![other, fork, branch, user, PRODUCTION_METADATA],
-            Caller::Branch => vec![other, fork, user, PRODUCTION_METADATA],
+            Caller::Branch => vec![other, fork, user, &stored_prefix, PRODUCTION_METADATA],
             Caller::Agent => vec![other, user, PRODUCTION_METADATA],
             Caller::Service => vec![other, fork, branch, user],
             Caller::Admin => vec![],

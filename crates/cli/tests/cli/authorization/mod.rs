@@ -53,6 +53,8 @@ fn expect_refusal(
     match (rule, caller, resource) {
         (Rule::Public, ..) => ALLOWED,
         (_, Anonymous, _) => Some(Outcome::Unauthenticated),
+        // It has not accepted these forks of the agent.
+        (Rule::Target(Access::Write), Admin, Fork | BranchFork) => FORBIDDEN,
         (Rule::Authenticated, ..) | (_, Admin, _) | (Rule::Production, Service, _) => ALLOWED,
         (Rule::Admin | Rule::Production, ..) => FORBIDDEN,
         (Rule::Target(access) | Rule::TargetOrId(access), ..) => {

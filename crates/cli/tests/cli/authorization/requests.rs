@@ -144,6 +144,7 @@ pub fn build_admin_request(variant: &str, operands: &Operands) -> Option<Value> 
         }
         "create_fork" => json!({"name": new_name, "parent": name, "offsets": {"0": 1}}),
         "share_fork" => json!({"name": name, "added_users": [], "removed_users": ["nobody"]}),
+        "accept_fork" => json!({"name": name, "owner": "planner"}),
         "create_branch" => json!({"name": new_name, "topics": [name], "copy_groups": ["*"]}),
         "get_group_lag" => json!({"group_id": group_id}),
         "create_user" => json!({"settings": {"name": new_name, "role": "admin"}}),
