@@ -42,4 +42,4 @@ small commits for each lease.
 
 A producer that outlives a drop and a re-creation sends a non-zero sequence to a log that has never seen it.
 The first version answered OUT_OF_ORDER_SEQUENCE_NUMBER. The fork tree property test found that librdkafka
-treats this as fatal. The answer is now UNKNOWN_PRODUCER_ID, on which clients restart their sequence.
+treats this as fatal. The next answer was UNKNOWN_PRODUCER_ID, which [could duplicate records](sequence-gaps.md).

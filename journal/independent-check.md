@@ -129,8 +129,8 @@ It was seen only on forks. The first guess, that `ea75654` had caused it, was wr
 
 A gap that the connection did not cause now gets a retriable error for 5 s, and only then `OUT_OF_ORDER_SEQUENCE_NUMBER`.
 A first version also delayed `UNKNOWN_PRODUCER_ID`, and passed four runs of 130 s with the faults above (seeds 1, 27, 28, 29). But librdkafka
-takes that error as fatal after a retry, which broke a producer that outlives a fork's name. So it is sent at once again, and the same
-duplicate remains possible when the refused batch is a producer's first on its partition.
+takes that error as fatal after a retry, which broke a producer that outlives a fork's name. So it was sent at once again, and the same
+duplicate remained possible for a producer's first batch on a partition, until [gaps had to be confirmed](sequence-gaps.md).
 
 ### Finding 4: a delivery report without an offset
 
@@ -139,7 +139,8 @@ Batches N and N+1 are committed before a failover, and retried on one connection
 reports N as delivered, without an offset. The records are stored once and in order.
 
 `ea75654` answered up to four such successors with an error. That made the reports more frequent, and brought
-them to topics. Probably the next success then acknowledges all of the withheld batches; this was not traced. It was reverted.
+them to topics. Probably the next success then acknowledges all of the withheld batches; this was not traced. It was reverted,
+and [a later version](sequence-gaps.md#reports-without-an-offset) withholds every successor.
 
 ### What failed in the harness
 

@@ -80,19 +80,19 @@ def test_duplicate_returns_original_offset(raw: RawClient, log: str) -> None:
 def test_sequence_gap_and_stale_epoch_are_refused(raw: RawClient, log: str) -> None:
     producer_id, connection = raw.allocate_producer_id(), raw.connect_leader(log)
     for epoch, sequence, expected in [
-        (0, 1, (ErrorCode.UNKNOWN_PRODUCER_ID, -1)),
+        (0, 1, (ErrorCode.NOT_ENOUGH_REPLICAS, -1)),
         (0, 0, (ErrorCode.NONE, 0)),
         (0, 2, (ErrorCode.OUT_OF_ORDER_SEQUENCE_NUMBER, -1)),
         (1, 0, (ErrorCode.NONE, 1)),
         (0, 1, (ErrorCode.INVALID_PRODUCER_EPOCH, -1)),
     ]:
         batch = build_batch([b"value"], producer_id, sequence, epoch=epoch)
-        result = connection.produce_batch(log, batch)
         if expected[0] == ErrorCode.OUT_OF_ORDER_SEQUENCE_NUMBER:
             # At first the missing batch may be on its way, so the error is retriable.
-            assert (result.error_code, result.base_offset) == (ErrorCode.NOT_ENOUGH_REPLICAS, -1)
+            error_codes = [connection.produce_batch(log, batch).error_code for _ in range(3)]
+            assert error_codes == [ErrorCode.NOT_ENOUGH_REPLICAS] * 3
             time.sleep(GAP_TIMEOUT_S)
-            result = connection.produce_batch(log, batch)
+        result = connection.produce_batch(log, batch)
         assert (result.error_code, result.base_offset) == expected
 
 

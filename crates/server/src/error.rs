@@ -103,7 +103,6 @@ impl From<AppendError> for RequestError {
             AppendError::StaleCatalog => ResponseError::NotEnoughReplicas,
             AppendError::StaleEpoch { .. } => ResponseError::InvalidProducerEpoch,
             AppendError::OutOfOrderSequence { .. } => ResponseError::OutOfOrderSequenceNumber,
-            AppendError::UnknownProducer => ResponseError::UnknownProducerId,
             AppendError::DuplicateSequence => ResponseError::DuplicateSequenceNumber,
             AppendError::UnexpectedOffset { .. } | AppendError::IdempotencyKeyReused => {
                 ResponseError::InvalidRecord

@@ -125,6 +125,7 @@ pub async fn measure(
         topology: Topology::new(Default::default(), vec![1, 2, 3], vec![vec![1, 2, 3]; 480]),
     })?;
     generator.apply(CatalogCommand::CreateTopic {
+        created_at_ms: 0,
         name: "shipment-events".to_owned(),
         partition_count: PARTITION_COUNT,
         config: TopicConfig::default(),

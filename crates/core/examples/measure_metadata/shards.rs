@@ -63,7 +63,12 @@ impl Append {
             catalog_index: 0,
             followed: None,
         });
-        let item = AppendItem { log_id: self.log_id, tail_origin, batch_size: batch.len() as u32 };
+        let item = AppendItem {
+            log_id: self.log_id,
+            tail_origin,
+            batch_size: batch.len() as u32,
+            first_sequence: Default::default(),
+        };
         encode_append(self.time_ms, [item].into_iter().collect(), &[batch.into()])
     }
 }

@@ -37,6 +37,7 @@ pub struct Topic {
     pub placement: Placement,
     /// Added to a shard's term to give a partition's leader epoch.
     pub epoch_base: u32,
+    pub created_at_ms: i64,
     pub config: TopicConfig,
     /// Earlier partition counts, each with the time at which it was raised. The retry of an append
     /// must find its idempotency key in the partition that such a count selected.

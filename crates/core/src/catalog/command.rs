@@ -56,6 +56,7 @@ pub enum CatalogCommand {
         partition_count: u32,
         config: TopicConfig,
         highest_term: u32,
+        created_at_ms: i64,
     },
     AlterTopic {
         topic_id: TopicId,

@@ -104,8 +104,20 @@ impl Catalog {
             CatalogCommand::SkipLostEntries { seen_index, map } => {
                 self.skip_lost_entries(seen_index, map)
             }
-            CatalogCommand::CreateTopic { name, partition_count, config, highest_term } => {
-                return self.create_topic(name, partition_count, config, highest_term);
+            CatalogCommand::CreateTopic {
+                name,
+                partition_count,
+                config,
+                highest_term,
+                created_at_ms,
+            } => {
+                return self.create_topic(
+                    name,
+                    partition_count,
+                    config,
+                    highest_term,
+                    created_at_ms,
+                );
             }
             CatalogCommand::AlterTopic { topic_id, expected, config } => {
                 let topic = self.map.get_topic_by_id(topic_id).ok_or(CatalogError::NotFound)?;
@@ -240,6 +252,7 @@ impl Catalog {
         partition_count: u32,
         config: TopicConfig,
         highest_term: u32,
+        created_at_ms: i64,
     ) -> CatalogResult {
         self.check_name_is_free(&name)?;
         let placement = self.allocate_placement(partition_count)?;
@@ -249,6 +262,7 @@ impl Catalog {
             name,
             placement,
             epoch_base,
+            created_at_ms,
             config,
             earlier_partition_counts: Vec::new(),
         });

@@ -1,9 +1,10 @@
 //! Appends a batch to a log, and creates the log on its first append.
 
 use bytes::Bytes;
-use forklog_kafka::records::StoredBatch;
+use forklog_kafka::records::{BatchHeader, StoredBatch};
 
 use super::idempotency::KeyState;
+use super::producer::ProducerTable;
 use super::{
     AppendCondition, AppendError, AppendItem, AppendResult, Appended, Log, Shard, TailOrigin,
 };
@@ -96,7 +97,10 @@ impl Shard {
         }) {
             return Err(AppendError::TooManyRuns);
         }
+        let header = BatchHeader::parse(&batch.bytes).expect("the leader validated the batch");
         if is_new {
+            // A refused batch creates no log, because quotas count a tail at its first append.
+            ProducerTable::default().check_first_batch(&header, item.first_sequence)?;
             let LogId { owner_id, partition } = item.log_id;
             let inherited = item.tail_origin.as_ref().map_or(0..0, |tail| tail.inherited.clone());
             self.owners.entry(owner_id).or_default().insert_log(partition, Log::new(inherited));
@@ -105,7 +109,8 @@ impl Shard {
         let log = self.get_log_for_update(item.log_id).expect("the log exists");
         let own_end = log.end_offset;
         let mut appended =
-            Appended { is_first: is_new, ..log.append(batch.clone(), append_time_ms)? };
+            log.append(batch.clone(), &header, item.first_sequence, append_time_ms)?;
+        appended.is_first = is_new;
         if let Some(parent_end) = parent_end {
             // A retry has a lower offset, and keeps its position.
             if appended.base_offset == own_end {

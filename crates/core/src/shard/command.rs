@@ -26,12 +26,25 @@ pub struct TailOrigin {
     pub followed: Option<Box<FollowedLogs>>,
 }
 
+/// The sequences that a log accepts from a producer for which it has no state.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub enum FirstSequence {
+    /// An earlier batch of the producer can still arrive.
+    #[default]
+    Zero,
+    /// Any, if the producer's state can have expired.
+    AnyIfExpired,
+    /// The producer's earlier batches can be in a dropped log of the same name.
+    Any,
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct AppendItem {
     pub log_id: LogId,
     /// `None` for a topic.
     pub tail_origin: Option<TailOrigin>,
     pub batch_size: u32,
+    pub first_sequence: FirstSequence,
 }
 
 impl AppendItem {
@@ -42,7 +55,8 @@ impl AppendItem {
             catalog_index,
             followed: source.get_followed_logs().map(Box::new),
         });
-        Self { log_id: source.log_id, tail_origin, batch_size: batch.len() as u32 }
+        let (batch_size, first_sequence) = (batch.len() as u32, FirstSequence::Zero);
+        Self { log_id: source.log_id, tail_origin, batch_size, first_sequence }
     }
 }
 
@@ -150,8 +164,6 @@ pub enum AppendError {
     StaleCatalog,
     #[error("the producer epoch is older than {current_epoch}")]
     StaleEpoch { current_epoch: i16 },
-    #[error("the log has no batch of this producer, which must start at sequence 0")]
-    UnknownProducer,
     #[error("expected the sequence {expected_sequence}")]
     OutOfOrderSequence { expected_sequence: i32 },
     #[error("the batch was appended earlier, and its offset is no longer known")]

@@ -10,7 +10,7 @@ use smallvec::SmallVec;
 use super::cache::OpenChunk;
 use super::chunks::{Chunk, ChunkList};
 use super::producer::{Producer, ProducerTable};
-use super::{AppendResult, Appended};
+use super::{AppendResult, Appended, FirstSequence};
 
 /// These bound the time that a read takes to unpack a log.
 const MAX_PACKED_CHUNK_COUNT: usize = 8;
@@ -145,12 +145,17 @@ impl Log {
         self.state = StoredState::Packed(Box::from(&*bytes));
     }
 
-    pub(super) fn append(&mut self, mut batch: StoredBatch, append_time_ms: i64) -> AppendResult {
-        let header = BatchHeader::parse(&batch.bytes).expect("the leader validated the batch");
+    pub(super) fn append(
+        &mut self,
+        mut batch: StoredBatch,
+        header: &BatchHeader,
+        first_sequence: FirstSequence,
+        append_time_ms: i64,
+    ) -> AppendResult {
         let (base_offset, start_offset) = (self.end_offset, self.start_offset);
         let state = self.get_state_mut();
         if let Some(base_offset) =
-            state.producers.accept_batch(&header, base_offset, append_time_ms)?
+            state.producers.accept_batch(header, first_sequence, base_offset, append_time_ms)?
         {
             return Ok(Appended { base_offset, start_offset, is_first: false });
         }

@@ -29,8 +29,8 @@ use self::cache::SegmentCache;
 pub use self::cache::{CachedBatch, SealedChunks};
 pub use self::chunks::Chunk;
 pub use self::command::{
-    AppendCondition, AppendError, AppendItem, AppendResult, Appended, PinnedRanges, ShardCommand,
-    ShardOutput, TailOrigin, encode_append, encode_with_batches, find_topic_batches,
+    AppendCondition, AppendError, AppendItem, AppendResult, Appended, FirstSequence, PinnedRanges,
+    ShardCommand, ShardOutput, TailOrigin, encode_append, encode_with_batches, find_topic_batches,
 };
 pub use self::idempotency::{
     IDEMPOTENCY_KEY_LIFETIME_MS, IdempotencyKey, KeyRouting, MAX_IDEMPOTENCY_KEY_COUNT,
@@ -51,6 +51,11 @@ use crate::{LogId, ShardId, TopicId};
 /// A producer ID is a time-ordered sequence followed by the ID of the shard that issued it.
 const PRODUCER_ID_SHARD_BITS: u32 = 16;
 const PRODUCER_SEQUENCES_PER_SECOND: i64 = 1 << 14;
+
+/// The start of the second in which `producer_id` was allocated.
+pub fn get_allocation_time_ms(producer_id: i64) -> i64 {
+    (producer_id >> PRODUCER_ID_SHARD_BITS) / PRODUCER_SEQUENCES_PER_SECOND * 1000
+}
 
 /// The logs of one topic or fork in this shard.
 #[derive(Default)]

@@ -4,7 +4,7 @@ use forklog_kafka::records::BatchHeader;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use super::AppendError;
+use super::{AppendError, FirstSequence};
 
 /// Kafka clients have at most this many batches in flight for a partition.
 const REMEMBERED_BATCH_COUNT: usize = 5;
@@ -123,10 +123,28 @@ impl ProducerTable {
         &self.producers
     }
 
+    /// Checks the batch of a producer that is not in the table.
+    pub fn check_first_batch(
+        &self,
+        header: &BatchHeader,
+        first_sequence: FirstSequence,
+    ) -> Result<(), AppendError> {
+        let accepts_any_sequence = match first_sequence {
+            FirstSequence::Zero => false,
+            FirstSequence::AnyIfExpired => header.producer_id <= self.max_expired_id,
+            FirstSequence::Any => true,
+        };
+        if header.producer_id < 0 || header.base_sequence == 0 || accepts_any_sequence {
+            return Ok(());
+        }
+        Err(AppendError::OutOfOrderSequence { expected_sequence: 0 })
+    }
+
     /// Returns the original offset of a retry, or else records the batch at `base_offset`.
     pub fn accept_batch(
         &mut self,
         header: &BatchHeader,
+        first_sequence: FirstSequence,
         base_offset: i64,
         append_time_ms: i64,
     ) -> Result<Option<i64>, AppendError> {
@@ -139,10 +157,10 @@ impl ProducerTable {
                 None => &mut self.producers[index],
                 original_offset => return Ok(original_offset),
             },
-            Err(_) if header.base_sequence != 0 && id > self.max_expired_id => {
-                return Err(AppendError::UnknownProducer);
+            Err(index) => {
+                self.check_first_batch(header, first_sequence)?;
+                self.producers.insert_mut(index, Producer::new(id))
             }
-            Err(index) => self.producers.insert_mut(index, Producer::new(id)),
         };
         producer.record_batch(header, base_offset, append_time_ms);
         if !std::mem::replace(&mut producer.is_dirty, true) {

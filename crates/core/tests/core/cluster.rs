@@ -10,8 +10,8 @@ use forklog_core::catalog::{
 use forklog_core::fork::{Prefix, PrefixTable};
 use forklog_core::membership::Topology;
 use forklog_core::shard::{
-    AppendCondition, AppendItem, AppendResult, LogSource, ReadError, ShardCommand, ShardOutput,
-    encode_with_batches,
+    AppendCondition, AppendItem, AppendResult, FirstSequence, LogSource, ReadError, ShardCommand,
+    ShardOutput, encode_with_batches,
 };
 use forklog_core::{LogId, Placement, TopicId, encode};
 use forklog_kafka::records::{BatchBuilder, Compression, ProducerStamp};
@@ -72,13 +72,22 @@ pub struct Cluster {
     /// By shard ID. Only the second of each pair restarts.
     pub shards: Vec<[Replica; 2]>,
     pub time_ms: i64,
+    /// Applies to each append.
+    pub first_sequence: FirstSequence,
 }
 
 impl Cluster {
     pub fn new() -> Self {
         let (catalog, restarted_catalog, catalog_entries) = Default::default();
         let shards = (0..SHARD_COUNT as u32).map(|id| [id, id].map(Replica::new)).collect();
-        let mut cluster = Self { catalog, restarted_catalog, catalog_entries, shards, time_ms: 0 };
+        let mut cluster = Self {
+            catalog,
+            restarted_catalog,
+            catalog_entries,
+            shards,
+            time_ms: 0,
+            first_sequence: FirstSequence::Zero,
+        };
         let shards = vec![vec![1, 2, 3]; SHARD_COUNT];
         let topology = Topology::new(Default::default(), vec![1], shards);
         cluster.commit(CatalogCommand::Bootstrap { cluster_uid: 1, topology }).unwrap();
@@ -115,8 +124,14 @@ impl Cluster {
 
     pub fn create_topic(&mut self, name: &str, partition_count: u32) -> TopicId {
         let (name, config) = (name.to_owned(), TopicConfig::default());
-        self.commit(CatalogCommand::CreateTopic { name, partition_count, config, highest_term: 1 })
-            .unwrap()
+        self.commit(CatalogCommand::CreateTopic {
+            name,
+            partition_count,
+            config,
+            highest_term: 1,
+            created_at_ms: 0,
+        })
+        .unwrap()
     }
 
     pub fn drop_name(&mut self, name: &str) -> TopicId {
@@ -200,7 +215,8 @@ impl Cluster {
     ) -> Result<AppendResult, ReadError> {
         let replica = self.get_replica(target, partition);
         let source = replica.resolve_source(target.get_source(partition))?;
-        let item = AppendItem::new(&source, target.catalog_index, &batch);
+        let mut item = AppendItem::new(&source, target.catalog_index, &batch);
+        item.first_sequence = self.first_sequence;
         let append_time_ms = self.time_ms;
         let command = match expected_offset {
             None => ShardCommand::Append { append_time_ms, items: [item].into_iter().collect() },

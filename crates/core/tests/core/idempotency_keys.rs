@@ -33,7 +33,12 @@ fn append(
     let log_id = LogId { owner_id: 1, partition: 0 };
     let command = ShardCommand::AppendAt {
         append_time_ms: key.expiry_time_ms.unwrap_or(i64::MAX),
-        item: AppendItem { log_id, tail_origin: None, batch_size: batch.len() as u32 },
+        item: AppendItem {
+            log_id,
+            tail_origin: None,
+            batch_size: batch.len() as u32,
+            first_sequence: Default::default(),
+        },
         condition: AppendCondition { expected_offset, idempotency_key: Some(key) },
     };
     match replica.apply(&encode_with_batches(&command, &[batch])) {

@@ -1,10 +1,12 @@
 //! Deduplication, and the expiry of producers.
 
 use forklog_core::TopicId;
-use forklog_core::shard::{AppendError, ShardCommand, ShardOutput};
+use forklog_core::shard::{AppendError, FirstSequence, ShardCommand, ShardOutput};
 use forklog_kafka::records::ProducerStamp;
 
 use crate::cluster::{Cluster, build_batch};
+
+const NOT_AT_ZERO: AppendError = AppendError::OutOfOrderSequence { expected_sequence: 0 };
 
 /// Returns the base offset.
 fn produce(
@@ -24,13 +26,14 @@ fn expire_producers(cluster: &mut Cluster, topic_id: TopicId, before_ms: i64) {
     cluster.commit_to_shard(0, &command);
 }
 
-/// Producer 7 appended offset 0 and has expired.
+/// Producer 7 appended offset 0 and has expired. Later batches follow a confirmed gap.
 fn create_with_expired_producer() -> (Cluster, TopicId) {
     let (mut cluster, id) = Cluster::with_chunks(0);
     produce(&mut cluster, id, (7, 0), 0, 1).unwrap();
     cluster.restart();
     expire_producers(&mut cluster, id, 1);
     cluster.restart();
+    cluster.first_sequence = FirstSequence::AnyIfExpired;
     (cluster, id)
 }
 
@@ -91,7 +94,7 @@ fn epoch_bump_restarts_the_sequence_and_fences_the_old_epoch() {
 #[test]
 fn unknown_producer_starts_at_zero_unless_its_state_can_have_expired() {
     let (mut cluster, id) = create_with_expired_producer();
-    assert_eq!(produce(&mut cluster, id, (8, 0), 1, 1), Err(AppendError::UnknownProducer));
+    assert_eq!(produce(&mut cluster, id, (8, 0), 1, 1), Err(NOT_AT_ZERO));
     assert_eq!(produce(&mut cluster, id, (8, 0), 0, 1), Ok(1));
     assert_eq!(produce(&mut cluster, id, (6, 0), 1, 1), Ok(2));
 }
@@ -101,6 +104,27 @@ fn expired_producer_continues_with_its_sequence() {
     let (mut cluster, id) = create_with_expired_producer();
     assert_eq!(produce(&mut cluster, id, (7, 0), 1, 1), Ok(1));
     assert_eq!(produce(&mut cluster, id, (7, 0), 1, 1), Ok(1));
+}
+
+/// If the second batch were appended, librdkafka would report the first as delivered.
+#[test]
+fn second_batch_of_an_expired_producer_does_not_overtake_the_first() {
+    let (mut cluster, id) = create_with_expired_producer();
+    cluster.first_sequence = FirstSequence::Zero;
+    assert_eq!(produce(&mut cluster, id, (7, 0), 2, 1), Err(NOT_AT_ZERO));
+}
+
+#[test]
+fn refused_first_batch_creates_no_tail() {
+    let (mut cluster, topic_id) = Cluster::with_chunks(0);
+    let fork_id = cluster.create_fork("fork", topic_id, 0..0);
+    assert_eq!(produce(&mut cluster, fork_id, (7, 0), 2, 1), Err(NOT_AT_ZERO));
+    assert!(cluster.shards[0][1].shard.get_logs(fork_id).is_empty());
+    cluster.first_sequence = FirstSequence::Any;
+    assert_eq!(produce(&mut cluster, fork_id, (7, 0), 2, 1), Ok(0));
+    assert_eq!(cluster.shards[0][1].shard.get_logs(fork_id).len(), 1);
+    let expected = AppendError::OutOfOrderSequence { expected_sequence: 3 };
+    assert_eq!(produce(&mut cluster, fork_id, (7, 0), 4, 1), Err(expected));
 }
 
 /// Clients report DUPLICATE_SEQUENCE_NUMBER as success.
@@ -120,7 +144,7 @@ fn fork_starts_without_producer_state() {
     let (mut cluster, topic_id) = Cluster::with_chunks(0);
     produce(&mut cluster, topic_id, (7, 0), 0, 2).unwrap();
     let fork_id = cluster.create_fork("fork", topic_id, 0..2);
-    assert_eq!(produce(&mut cluster, fork_id, (7, 0), 2, 2), Err(AppendError::UnknownProducer));
+    assert_eq!(produce(&mut cluster, fork_id, (7, 0), 2, 2), Err(NOT_AT_ZERO));
     assert_eq!(produce(&mut cluster, fork_id, (7, 0), 0, 2), Ok(2));
 }
 

@@ -4,11 +4,14 @@ use std::sync::Arc;
 
 use forklog_core::catalog::Topic;
 use forklog_core::fork::{ForkDescriptor, Prefix};
-use forklog_core::shard::LogSource;
+use forklog_core::shard::{LogSource, get_allocation_time_ms};
 use forklog_core::{LogId, Placement, TopicId};
 use forklog_kafka::protocol::ResponseError;
 
 use crate::error::{RequestError, Result};
+
+/// Two nodes' estimates of the cluster's time differ by the network's delay.
+const CLOCK_SLACK_MS: i64 = 1000;
 
 #[derive(Clone)]
 pub(crate) enum Target {
@@ -60,13 +63,27 @@ impl Target {
         }
     }
 
-    /// Committed records are never truncated, so an epoch only has to rise with leadership.
-    pub fn get_leader_epoch(&self, term: u64) -> i32 {
-        let base = match self {
+    fn get_epoch_base(&self) -> u32 {
+        match self {
             Self::Topic(topic) => topic.epoch_base,
             Self::Fork { descriptor, .. } => descriptor.epoch_base,
+        }
+    }
+
+    /// Committed records are never truncated, so an epoch only has to rise with leadership.
+    pub fn get_leader_epoch(&self, term: u64) -> i32 {
+        i32::try_from(u64::from(self.get_epoch_base()) + term).unwrap_or(i32::MAX)
+    }
+
+    /// Whether the producer can have appended to an earlier topic or fork of this name.
+    pub fn may_have_replaced_log_of(&self, producer_id: i64) -> bool {
+        let created_at_ms = match self {
+            Self::Topic(topic) => topic.created_at_ms,
+            Self::Fork { descriptor, .. } => descriptor.created_at_ms,
         };
-        i32::try_from(u64::from(base) + term).unwrap_or(i32::MAX)
+        // Reusing a name raises its epoch base.
+        self.get_epoch_base() > 0
+            && get_allocation_time_ms(producer_id) <= created_at_ms.saturating_add(CLOCK_SLACK_MS)
     }
 
     pub fn check_partition(&self, partition: impl Into<i64>) -> Result<u32> {

@@ -72,6 +72,7 @@ pub(crate) async fn create_topic(
         return Err(RequestError::not_leader("the cluster has not formed yet; retry"));
     }
     let highest_term = node.gossip.get_view().get_highest_term();
+    let created_at_ms = node.gossip.get_view().clock.get_append_time_ms();
     let action = AuditedAction::new("topic.create", name)
         .with_detail(format!("partitions={partition_count}"));
     let command = CatalogCommand::CreateTopic {
@@ -79,6 +80,7 @@ pub(crate) async fn create_topic(
         partition_count,
         config,
         highest_term,
+        created_at_ms,
     };
     change_map(node, node.audit_command(principal, action, command)).await
 }

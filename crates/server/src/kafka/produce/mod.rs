@@ -3,6 +3,7 @@
 mod direct;
 mod proposal;
 mod response;
+mod retries;
 mod sources;
 
 use std::collections::BTreeMap;
@@ -11,7 +12,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use forklog_core::ShardId;
-use forklog_core::shard::{AppendItem, Appended};
+use forklog_core::shard::{AppendItem, Appended, FirstSequence};
 use forklog_env::HashMap;
 use forklog_kafka::protocol::ResponseError;
 use forklog_kafka::protocol::messages::{ApiKey, ProduceRequest, RequestHeader, TopicName};
@@ -26,6 +27,7 @@ use self::proposal::propose_append;
 pub(crate) use self::proposal::{
     PendingOutput, check_replica_capacity, propose_entry, wait_for_results,
 };
+use self::retries::RetryTracker;
 use self::sources::ResolvedSources;
 use super::Client;
 use super::connection::{Connection, Outcome, decode_supported};
@@ -48,8 +50,9 @@ const MAX_FORK_ENTRY_SIZE: usize = 128 << 10;
 struct PartitionAppend {
     topic_index: usize,
     partition: i32,
-    /// Present if the batch is well-formed.
+    /// Present if the batch's header is well-formed.
     header: Option<BatchHeader>,
+    is_gap_confirmed: bool,
     result: Result<Appended>,
 }
 
@@ -65,11 +68,7 @@ pub(super) struct ProduceOutcome {
 pub(super) struct ProduceState {
     /// Forks that were validated after all buffered requests had arrived.
     targets: HashMap<String, Target>,
-    /// By topic, partition, producer ID and epoch: the base sequence and the retriable error of the
-    /// first batch that awaits a retry.
-    failures: HashMap<(String, i32, i64, i16), (i32, RequestError)>,
-    /// By the same key: since when the producer has sent batches after a gap in its sequence.
-    gap_times: HashMap<(String, i32, i64, i16), Instant>,
+    retries: RetryTracker,
 }
 
 impl ProduceState {
@@ -140,17 +139,19 @@ impl Connection {
         for (topic_index, topic) in request.topic_data.into_iter().enumerate() {
             for data in topic.partition_data {
                 let result = Err(RequestError::timed_out(""));
+                let (partition, records) = (data.index, data.records.unwrap_or_default());
+                let header = BatchHeader::parse(&records).ok();
+                let retries = &mut self.produce_state.retries;
+                let is_gap_confirmed = header.is_some_and(|header| {
+                    retries.record_arrival(&topic.name, partition, &header, start_time)
+                });
                 let mut append =
-                    PartitionAppend { topic_index, partition: data.index, header: None, result };
+                    PartitionAppend { topic_index, partition, header, is_gap_confirmed, result };
                 let prepare = || {
                     check_request(request.acks, request.transactional_id.is_some())?;
                     let target = &topics[topic_index].1;
-                    let (key, item, batch) = client.prepare_batch(
-                        target,
-                        data.records.unwrap_or_default(),
-                        &mut append,
-                        &sources,
-                    )?;
+                    let (key, item, batch) =
+                        client.prepare_batch(target, records, &append, &sources)?;
                     let entries = appends.entry(key).or_default();
                     let is_full = |entry: &ShardAppend| {
                         key.0 == TrafficClass::Fork
@@ -251,7 +252,7 @@ impl Client {
         &self,
         target: &Result<Target>,
         records: Bytes,
-        append: &mut PartitionAppend,
+        append: &PartitionAppend,
         sources: &ResolvedSources,
     ) -> Result<((TrafficClass, ShardId), AppendItem, Bytes)> {
         if let Ok(target) = target {
@@ -259,7 +260,6 @@ impl Client {
         }
         let (header, batch) = validate_batch(records)
             .map_err(|error| RequestError::new(error.get_error_code(), error))?;
-        append.header = Some(header);
         let target = target.as_ref().map_err(Clone::clone)?;
         let partition = target.check_partition(append.partition)?;
         if header.producer_id < 0
@@ -274,7 +274,13 @@ impl Client {
         }
         let shard_id = target.get_placement().get_shard_id(partition);
         let source = sources.get_source(target, partition)?;
-        let item = AppendItem::new(&source, target.get_catalog_index(), &batch);
+        let mut item = AppendItem::new(&source, target.get_catalog_index(), &batch);
+        if append.is_gap_confirmed {
+            item.first_sequence = match target.may_have_replaced_log_of(header.producer_id) {
+                true => FirstSequence::Any,
+                false => FirstSequence::AnyIfExpired,
+            };
+        }
         Ok(((self.principal.get_class(target), shard_id), item, batch))
     }
 }

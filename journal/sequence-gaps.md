@@ -1,0 +1,62 @@
+# The answer to a gap in a producer's sequence
+
+**Problem.** With librdkafka, failovers [duplicated records](independent-check.md#finding-3-an-epoch-bump-duplicates-a-batch)
+and gave [delivery reports without an offset](independent-check.md#finding-4-a-delivery-report-without-an-offset).
+
+## What the clients do
+
+From the sources of librdkafka at `a0b50d36e`, the Java client 3.8.0 and kafka-python 3.0.13.
+
+| Event | librdkafka | Java |
+| --- | --- | --- |
+| Batch N+1 reaches a new leader before N | A race: the old leader's thread decrements the in-flight count before it requeues N. | By design, once. The retry of N+1 waits for N. |
+| `OUT_OF_ORDER_SEQUENCE_NUMBER` | Fatal for the oldest batch, otherwise a new epoch | A new epoch for the oldest batch, otherwise a retry |
+| `UNKNOWN_PRODUCER_ID` | A new epoch. Fatal after any earlier error of that batch, even `NOT_LEADER_OR_FOLLOWER`. | A new epoch |
+| A new epoch | Renumbers the unacknowledged batches of **all** partitions | Renumbers only the partition that failed |
+| N+1 succeeds while N awaits a retry | Reports N as delivered, without an offset (`IMPLICITACK`) | Retries N |
+
+kafka-python has one batch in flight for each partition.
+
+So with librdkafka both error codes can duplicate, and accepting N+1 loses N. Reading this showed two more defects:
+
+- A producer whose state could have expired was accepted at any sequence, so its second batch could overtake its first,
+  which librdkafka would report as delivered. Kafka 3.8 accepts any sequence from every unknown producer.
+- A producer that outlived a topic's name failed: librdkafka fatally if the leader had changed, and kafka-python with an error for the batch.
+
+## Options
+
+| Option | Result |
+| --- | --- |
+| Delay `OUT_OF_ORDER_SEQUENCE_NUMBER` by 5 s, and send `UNKNOWN_PRODUCER_ID` at once | The previous state. It duplicates on a first batch and on a reused name, and the 5 s also ran while the predecessor kept failing. |
+| Delay both | Fatal in librdkafka for a reused name. |
+| Send `UNKNOWN_PRODUCER_ID` only if the name can have been reused | The new epoch still duplicates another partition's batch. Not measured. |
+| Recognize a batch in a new epoch by its bytes | It would drop a record that a producer sends twice with one timestamp. A loss is worse than a duplicate. Not measured. |
+| **A retriable error until the retries show that the client has no earlier batch** | Chosen. |
+
+Clients retry in order. So a gap is confirmed once the same batch has started three rounds of retries on a connection, over
+at least 250 ms, with no earlier batch in between. An outage confirms nothing, however long it is, because the predecessor
+starts each round.
+
+After that, the log accepts the batch if it has no state for the producer and can have lost it: by expiry, or because the name can be
+reused and the producer ID is older than the log. No client changes its epoch for that. Any other confirmed gap is reported
+after 5 s, because a client that has discarded a batch needs the error to recover. `UNKNOWN_PRODUCER_ID` is no longer sent.
+
+The cost is three retry backoffs for the first batch after a reuse or an expiry: about 0.7 s with the defaults of librdkafka and Java.
+
+A false confirmation needs a librdkafka thread that stops within its race for all of those retries, while the other threads run.
+A server cannot tell that from a lost state. It also cannot prevent the new epoch that librdkafka starts when it gives up on a record.
+
+## Reports without an offset
+
+Kafka answers each request of a connection independently, so by its source it allows the same report. That was not measured.
+
+The first attempt withheld the success of at most four successors, with no time limit, and made the reports more frequent. The probable
+reason: when leadership returned, an old refusal withheld four new batches, and the fifth acknowledged them. Now a success is withheld
+for every successor, until the client rewinds or 1 s passes without a refusal.
+
+The race in the table's first row can still cause such a report, because the new leader never saw N refused.
+
+## Tests
+
+`test_overtaking_batch_duplicates_no_other_partition` reproduces the failover's order of requests with librdkafka and a proxy. Before the
+change it failed for a first batch and for a reused name.

@@ -1,0 +1,138 @@
+"""Gaps in a producer's sequence, and the reaction of stock clients to the answers."""
+
+import contextlib
+import threading
+import time
+
+import pytest
+
+from support.clients import Client, ConfluentClient, ConfluentProducer, make_records
+from support.cluster import Cluster
+from support.proxy import Forward, run_proxy, set_error_code
+from support.raw import Connection, ErrorCode, RawClient, build_batch, build_produce
+from support.waiting import TIMEOUT_S
+
+GAP_REPORT_DELAY_S = 5
+
+
+def open_producer(bootstrap_servers: str) -> contextlib.closing[ConfluentProducer]:
+    config = {"enable.idempotence": True, "batch.num.messages": 1}
+    return contextlib.closing(ConfluentProducer({"bootstrap.servers": bootstrap_servers, **config}))
+
+
+def produce_batches(connection: Connection, log: str, *batches: bytes) -> list[tuple[int, int]]:
+    """Pipelines `batches`, and returns the error code and the offset of each."""
+    connection.send_requests(*(build_produce(log, batch) for batch in batches))
+    results = [connection.receive_response().responses[0].partition_responses[0] for _ in batches]
+    return [(result.error_code, result.base_offset) for result in results]
+
+
+def corrupt_batch(batch: bytes) -> bytes:
+    return batch.replace(b"value", b"VALUE")
+
+
+@pytest.mark.parametrize("history", ["none", "in-fork", "in-dropped-fork"])
+def test_overtaking_batch_duplicates_no_other_partition(
+    cluster: Cluster, confluent: ConfluentClient, topic: str, fork: str, history: str
+) -> None:
+    """As in a failover, the leader gets a batch of `fork` without its predecessor, while a stored
+    batch of `topic` is unacknowledged."""
+    stored, second_sent, first_refused, fork_delivered = (threading.Event() for _ in range(4))
+
+    def handle_produce(request: bytes, forward: Forward) -> bytes:
+        if b"stored-value" in request and not fork_delivered.is_set():
+            response = forward(request)
+            stored.set()
+            return set_error_code(response, topic, ErrorCode.REQUEST_TIMED_OUT)
+        if b"first-value" in request and not first_refused.is_set():
+            second_sent.wait(TIMEOUT_S)
+            first_refused.set()
+            name, other_name = fork.encode(), fork.upper().encode()
+            response = forward(request.replace(name, other_name)).replace(other_name, name)
+            return set_error_code(response, fork, ErrorCode.NOT_LEADER_OR_FOLLOWER)
+        return forward(request)
+
+    def on_request(request: bytes) -> None:
+        if b"second-value" in request:
+            second_sent.set()
+
+    confluent.create_fork(fork, topic)
+    with (
+        run_proxy(cluster, handle_produce, on_request) as address,
+        open_producer(address) as producer,
+    ):
+        if history != "none":
+            producer.send_value(fork, 0, b"earlier-value")
+            producer.wait_for_outcomes(1)
+            producer.acknowledged.clear()
+        if history == "in-dropped-fork":
+            confluent.delete_topic(fork)
+            confluent.create_fork(fork, topic)
+        producer.send_value(topic, 0, b"stored-value")
+        assert stored.wait(TIMEOUT_S)
+        producer.send_value(fork, 0, b"first-value")
+        producer.send_value(fork, 0, b"second-value")
+        producer.wait_for_outcomes(2)
+        fork_delivered.set()
+
+    earlier_values = [b"earlier-value"] if history == "in-fork" else []
+    expected = make_records([*earlier_values, b"first-value", b"second-value"])
+    assert confluent.read_topic(topic) == make_records([b"stored-value"])
+    assert confluent.read_topic(fork) == expected
+    assert producer.acknowledged == expected[-2:] + make_records([b"stored-value"])
+
+
+def test_gap_stays_retriable_while_its_predecessor_fails(
+    confluent: ConfluentClient, raw: RawClient, topic: str, fork: str
+) -> None:
+    producer_id = raw.allocate_producer_id()
+    # The fork would accept any sequence after a confirmed gap.
+    confluent.create_fork(fork, topic)
+    confluent.delete_topic(fork)
+    confluent.create_fork(fork, topic)
+    first, second = (build_batch([b"value"], producer_id, sequence) for sequence in range(2))
+    connection, deadline = raw.connect_leader(fork), time.monotonic() + GAP_REPORT_DELAY_S + 0.5
+    refusal = (ErrorCode.NOT_ENOUGH_REPLICAS, -1)
+    while time.monotonic() < deadline:
+        results = produce_batches(connection, fork, second, corrupt_batch(first), second)
+        assert results == [refusal, (ErrorCode.CORRUPT_MESSAGE, -1), refusal]
+        time.sleep(0.1)
+    assert produce_batches(connection, fork, first, second) == [(0, 0), (0, 1)]
+
+
+def test_producer_newer_than_reused_name_must_start_at_zero(
+    confluent: ConfluentClient, raw: RawClient, topic: str
+) -> None:
+    confluent.delete_topic(topic)
+    confluent.create_topic(topic)
+    # A producer ID has a resolution of 1 s, and clocks may differ by 1 s.
+    time.sleep(2.2)
+    batch = build_batch([b"value"], raw.allocate_producer_id(), 1)
+    connection = raw.connect_leader(topic)
+    for _ in range(6):
+        assert connection.produce_batch(topic, batch).base_offset == -1
+        time.sleep(0.1)
+
+
+def test_producer_continues_on_recreated_topic(client: Client, topic: str) -> None:
+    with contextlib.closing(client.open_producer()) as producer:
+        producer.send_value(topic, 0, b"old")
+        producer.wait_for_outcomes(1)
+        client.delete_topic(topic)
+        client.create_topic(topic)
+        producer.send_value(topic, 0, b"new")
+    assert producer.errors == []
+    assert client.read_topic(topic) == producer.acknowledged[1:] == make_records([b"new"])
+
+
+def test_stored_batch_is_not_acknowledged_before_its_predecessor(
+    raw: RawClient, topic: str
+) -> None:
+    """librdkafka would report the predecessor as delivered, without an offset."""
+    producer_id, connection = raw.allocate_producer_id(), raw.connect_leader(topic)
+    batches = [build_batch([b"value"], producer_id, sequence) for sequence in range(5)]
+    expected = [(ErrorCode.NONE, offset) for offset in range(5)]
+    assert produce_batches(connection, topic, *batches[:3]) == expected[:3]
+    results = produce_batches(connection, topic, corrupt_batch(batches[0]), *batches[1:])
+    assert results[1:] == [(ErrorCode.REQUEST_TIMED_OUT, -1)] * 4
+    assert produce_batches(connection, topic, *batches) == expected
