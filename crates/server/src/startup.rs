@@ -10,7 +10,9 @@ use forklog_api::NodeConfig;
 use forklog_env::{Environment, Listener, Pool, Stream};
 use forklog_isolation::ProbeSchedule;
 use forklog_replication::{Channel, Dialer, Host, HostOptions};
-use forklog_storage::{BlobOptions, SegmentStore, SegmentStoreOptions, SyncMonitor};
+use forklog_storage::{
+    BlobOptions, SegmentStore, SegmentStoreOptions, SyncMonitor, check_format_versions,
+};
 use tokio::sync::{Notify, mpsc};
 use tokio::time::sleep;
 
@@ -56,10 +58,12 @@ pub async fn start_node(
     };
     let kafka_listener = listen("kafka_address", &config.kafka_address).await?;
     let peer_listener = listen("peer_address", &config.peer_address).await?;
+    let format_context = || format!("cannot open the data directory {data_directory}");
+    check_format_versions(&environment, &config.data_dir).await.with_context(format_context)?;
     cluster::check_directory_owner(&environment, &config).await?;
     let node = open_node(environment.clone(), config.clone(), security)
         .await
-        .with_context(|| format!("cannot open the data directory {data_directory}"))?;
+        .with_context(format_context)?;
     security_tasks.spawn_tasks(&node);
 
     let peer_node = node.clone();

@@ -15,8 +15,6 @@ pub(crate) const OPEN_DIRECT: OpenMode = OpenMode { create: false, direct: true 
 pub(crate) const CREATE_DIRECT: OpenMode = OpenMode { create: true, direct: true };
 pub(crate) const TEMPORARY_EXTENSION: &str = "tmp";
 
-const STATE_FILE_FORMAT: Format = Format { name: "state file", magic: b"FLOGSTAT", version: 1 };
-
 pub(crate) fn add_path_to_error(path: &Path, error: io::Error) -> io::Error {
     io::Error::new(error.kind(), format!("{}: {error}", path.display()))
 }
@@ -135,7 +133,7 @@ pub async fn write_checked_file(
 ) -> io::Result<()> {
     let mode = OpenMode { create: true, direct: false };
     let temporary = TemporaryFile::create(environment, path, mode).await?;
-    let result = temporary.file.write_at(0, STATE_FILE_FORMAT.encode_envelope(payload)).await;
+    let result = temporary.file.write_at(0, Format::STATE_FILE.encode_envelope(payload)).await;
     temporary.finish(environment, path, result).await
 }
 
@@ -148,7 +146,7 @@ pub async fn read_checked_file(
     let Some(bytes) = read_file(&*environment.disk, path).await? else { return Ok(None) };
     // A process that was killed after its rename may have left the name unsynced.
     sync_parent_directory(environment, path).await;
-    let payload = STATE_FILE_FORMAT.decode_envelope(&bytes);
+    let payload = Format::STATE_FILE.decode_envelope(&bytes);
     payload.map(Some).map_err(|error| add_path_to_error(path, error))
 }
 

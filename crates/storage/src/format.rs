@@ -40,7 +40,8 @@ pub(crate) fn serialize_value(value: &impl serde::Serialize) -> Vec<u8> {
     postcard::to_stdvec(value).expect("every stored type has a known length")
 }
 
-/// A kind of file, and the version of it that this build writes.
+/// A kind of file, and the version of it that this build writes. `docs/formats.md` says what a
+/// change of a version requires.
 pub(crate) struct Format {
     pub name: &'static str,
     pub magic: &'static [u8; 8],
@@ -48,6 +49,16 @@ pub(crate) struct Format {
 }
 
 impl Format {
+    pub const STATE_FILE: Self = Self { name: "state file", magic: b"FLOGSTAT", version: 1 };
+    pub const WAL: Self = Self { name: "WAL file", magic: b"FLOG_WAL", version: 1 };
+    pub const CHECKPOINT: Self = Self { name: "checkpoint file", magic: b"FLOGCKPT", version: 1 };
+    pub const SNAPSHOT: Self = Self { name: "snapshot", magic: b"FLOGSNAP", version: 1 };
+    pub const SEGMENT: Self = Self { name: "segment", magic: b"FLOG_SEG", version: 1 };
+    pub const BLOB: Self = Self { name: "blob file", magic: b"FLOGBLOB", version: 1 };
+    /// A snapshot is only sent, and never stored.
+    pub const ALL_FILES: [Self; 5] =
+        [Self::STATE_FILE, Self::WAL, Self::CHECKPOINT, Self::SEGMENT, Self::BLOB];
+
     pub fn encode_header(&self) -> [u8; HEADER_LENGTH] {
         let mut header = [0; HEADER_LENGTH];
         header[..8].copy_from_slice(self.magic);

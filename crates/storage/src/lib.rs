@@ -10,6 +10,7 @@ mod format;
 mod scheduler;
 mod segment;
 mod sync_monitor;
+mod version_check;
 mod wal;
 
 pub use blob::{Blob, BlobLocation, BlobOptions, BlobStore};
@@ -21,6 +22,7 @@ pub use segment::{
     SegmentStore, SegmentStoreOptions,
 };
 pub use sync_monitor::SyncMonitor;
+pub use version_check::check_format_versions;
 pub use wal::{Wal, WalOptions, WalRecovery};
 #[cfg(fuzzing)]
 pub use {segment::fuzzing::decode_segment_index, wal::fuzzing::decode_wal_file};

@@ -4,6 +4,7 @@ mod cluster;
 mod conditional_appends;
 mod configurations;
 mod continuous_forks;
+mod encodings;
 mod idempotency_keys;
 mod leases;
 mod model;

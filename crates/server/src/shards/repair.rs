@@ -1,6 +1,7 @@
 //! Finds corrupt or missing segments, and replaces them with a peer's copy.
 
 use std::collections::BTreeSet;
+use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -76,6 +77,10 @@ async fn repair_segment(node: &Node, segment_id: SegmentId) -> bool {
         shrink_segment(node, segment_id).await;
         return true;
     };
+    if matches!(&damage, SegmentError::Io(error) if error.kind() == io::ErrorKind::Unsupported) {
+        // A segment of a later release is intact, and must not be replaced.
+        return node.environment.stop_node(&damage.to_string()).await;
+    }
     for source in replicas.into_iter().filter(|&replica| replica != node.config.node_id) {
         let result = node.files.copy_segment(source, segment_id, Pacing::None).await;
         if result.is_ok() && verify_segment(node, segment_id).await.is_ok() {

@@ -10,6 +10,7 @@ mod disks;
 mod failover;
 mod fetch_sessions;
 mod forks;
+mod formats;
 mod groups;
 mod isolation;
 mod lag;

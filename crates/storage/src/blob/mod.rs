@@ -25,9 +25,8 @@ use self::rate::RateDetector;
 use self::writer::Writer;
 use crate::SegmentId;
 use crate::files::{OPEN_DIRECT, add_path_to_error, allow_not_found, read_unaligned};
-use crate::format::{Format, compute_checksum, create_corruption_error};
+use crate::format::{compute_checksum, create_corruption_error};
 
-const FILE_FORMAT: Format = Format { name: "blob file", magic: b"FLOGBLOB", version: 1 };
 const FILE_SUFFIX: &str = ".blob";
 
 #[derive(Clone, Copy, Debug)]

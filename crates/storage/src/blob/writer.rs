@@ -10,9 +10,9 @@ use forklog_env::{File, HUGE_PAGE_SIZE, allocate_huge};
 use tokio::sync::mpsc;
 use tokio::time::timeout;
 
-use super::{Blob, BlobDirectory, BlobLocation, FILE_FORMAT, FileReference, StoredBlob};
+use super::{Blob, BlobDirectory, BlobLocation, FileReference, StoredBlob};
 use crate::files::{CREATE_DIRECT, sync_directory, sync_file};
-use crate::format::{PAGE_SIZE, compute_checksum};
+use crate::format::{Format, PAGE_SIZE, compute_checksum};
 
 /// Bounds the wait of the first blob in a backlog.
 const MAX_COMMIT_LENGTH: usize = 4 << 20;
@@ -115,7 +115,7 @@ impl Writer {
         let file = environment.disk.open(&path, CREATE_DIRECT).await?;
         sync_directory(environment, directory_path).await;
         let mut active_file = ActiveFile { reference, path, file, position: 0 };
-        self.append_bytes(&mut active_file, &FILE_FORMAT.encode_header()).await?;
+        self.append_bytes(&mut active_file, &Format::BLOB.encode_header()).await?;
         Ok(active_file)
     }
 

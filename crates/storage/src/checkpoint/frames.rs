@@ -11,7 +11,6 @@ use crate::commit::{CommitEncoder, CommitTag, DecodedCommit, decode_first_commit
 use crate::files::write_in_pieces;
 use crate::format::{Format, PAGE_SIZE, create_corruption_error, serialize_value};
 
-const FILE_FORMAT: Format = Format { name: "checkpoint file", magic: b"FLOGCKPT", version: 1 };
 /// Checkpoint files are never recycled.
 const GENERATION: u32 = 1;
 /// A frame of the base ends at the first entry past this many bytes of keys and values.
@@ -98,7 +97,7 @@ impl FrameReader {
     pub async fn read_frame(&mut self) -> io::Result<Option<Frame>> {
         if self.position == 0 {
             self.extend_window().await?;
-            FILE_FORMAT.check_header(&self.window)?;
+            Format::CHECKPOINT.check_header(&self.window)?;
             self.advance_to(PAGE_SIZE as u64);
         }
         loop {
@@ -136,7 +135,7 @@ pub(super) struct BaseWriter<'a> {
 
 impl<'a> BaseWriter<'a> {
     pub async fn new(environment: &'a Environment, file: &'a dyn File) -> io::Result<Self> {
-        file.write_at(0, FILE_FORMAT.encode_header_page()).await?;
+        file.write_at(0, Format::CHECKPOINT.encode_header_page()).await?;
         Ok(Self {
             environment,
             file,

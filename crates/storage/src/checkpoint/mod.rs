@@ -16,7 +16,6 @@ use crate::files::{
 };
 use crate::format::{Format, create_corruption_error, serialize_value};
 
-const SNAPSHOT_FORMAT: Format = Format { name: "snapshot", magic: b"FLOGSNAP", version: 1 };
 /// Below this many bytes of deltas, a compaction costs more than it saves.
 const MIN_COMPACTED_DELTA_LENGTH: u64 = 128 << 10;
 
@@ -34,12 +33,12 @@ impl Checkpoint {
     /// Returns a versioned and checksummed encoding, to send to a peer.
     pub fn encode(&self) -> Bytes {
         let changes: Vec<_> = self.entries.iter().map(|(key, value)| (key, Some(value))).collect();
-        SNAPSHOT_FORMAT.encode_envelope(&serialize_value(&(Some(&self.metadata), changes)))
+        Format::SNAPSHOT.encode_envelope(&serialize_value(&(Some(&self.metadata), changes)))
     }
 
     pub fn decode(bytes: Bytes) -> io::Result<Self> {
         let mut checkpoint = Self::default();
-        checkpoint.apply_frame(decode_frame(&SNAPSHOT_FORMAT.decode_envelope(&bytes)?)?);
+        checkpoint.apply_frame(decode_frame(&Format::SNAPSHOT.decode_envelope(&bytes)?)?);
         Ok(checkpoint)
     }
 

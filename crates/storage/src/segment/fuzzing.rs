@@ -4,7 +4,7 @@ use bytes::Bytes;
 
 use super::SegmentId;
 use super::blob_map::BlobMap;
-use super::index::{FORMAT, Root, decode_group, split_into_runs};
+use super::index::{Root, decode_group, split_into_runs};
 
 /// Decodes a root, an index group and a blob map whose checksums are valid, and follows their extents.
 pub fn decode_segment_index(root: &[u8], group: &[u8], ordinal: u32, offset: i64) {
@@ -21,7 +21,7 @@ pub fn decode_segment_index(root: &[u8], group: &[u8], ordinal: u32, offset: i64
     for chunk in decode_group(id, group).unwrap_or_default() {
         assert!(chunk.find_blocks(offset, i64::MAX).count() <= chunk.blocks.len());
     }
-    let Ok(root) = Root::decode_page(id, &FORMAT.encode_envelope(root)) else { return };
+    let Ok(root) = Root::decode_page(id, &Format::SEGMENT.encode_envelope(root)) else { return };
     let Ok(entry) = root.find_group(ordinal) else { return };
     let _ = (
         root.check_ordinals(&[0, ordinal]),

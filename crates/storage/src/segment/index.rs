@@ -11,7 +11,6 @@ use super::summary::BlockSummary;
 use super::{AppendMark, SegmentError, SegmentId};
 use crate::format::{Format, HEADER_LENGTH, PAGE_SIZE, compute_checksum, serialize_value};
 
-pub(super) const FORMAT: Format = Format { name: "segment", magic: b"FLOG_SEG", version: 1 };
 const MIN_GROUP_LENGTH: usize = 16 << 10;
 /// A [`GroupEntry`] takes at most 25 bytes, so the root always fits in its page.
 const MAX_FULL_GROUP_COUNT: usize = 128;
@@ -132,15 +131,16 @@ impl Root {
         assert!(payload.len() <= payload_length, "the root has {} groups", self.groups.len());
         payload.resize(payload_length, 0);
         let mut page = allocate_aligned(PAGE_SIZE);
-        page.put(FORMAT.encode_envelope(&payload));
+        page.put(Format::SEGMENT.encode_envelope(&payload));
         page.freeze()
     }
 
     pub fn decode_page(id: SegmentId, page: &Bytes) -> Result<Self, SegmentError> {
-        let payload = FORMAT.decode_envelope(page).map_err(|error| match error.kind() {
-            io::ErrorKind::InvalidData => SegmentError::Corrupt(format!("{id}: {error}")),
-            kind => SegmentError::Io(io::Error::new(kind, format!("{id}: {error}"))),
-        })?;
+        let payload =
+            Format::SEGMENT.decode_envelope(page).map_err(|error| match error.kind() {
+                io::ErrorKind::InvalidData => SegmentError::Corrupt(format!("{id}: {error}")),
+                kind => SegmentError::Io(io::Error::new(kind, format!("{id}: {error}"))),
+            })?;
         let root: Self = postcard::from_bytes(&payload)
             .map_err(|error| SegmentError::Corrupt(format!("{id}: malformed root: {error}")))?;
         if root.id != id {

@@ -9,11 +9,12 @@ use std::time::Duration;
 use forklog_env::{Environment, File, allocate_aligned};
 
 use super::manifest::{FILE_SUFFIX, FileEntry, Manifest};
-use super::{DISK_FULL_RETRY_DELAY, FILE_FORMAT, FIRST_COMMIT_POSITION, OpenFile, Shared};
+use super::{DISK_FULL_RETRY_DELAY, FIRST_COMMIT_POSITION, OpenFile, Shared};
 use crate::deallocation::remove_file_gradually;
 use crate::files::{
     BULK_WRITE_SIZE, CREATE_DIRECT, OPEN_DIRECT, allow_not_found, sync_directory, sync_file,
 };
+use crate::format::Format;
 
 const MIN_SPARE_COUNT: usize = 2;
 /// A new log starts with small files, so that many nodes can start at once on one disk.
@@ -126,7 +127,7 @@ impl Allocator {
         let mut zeros = allocate_aligned(piece_size);
         zeros.resize(piece_size, 0);
         let zeros = zeros.freeze();
-        file.write_at(0, FILE_FORMAT.encode_header_page()).await?;
+        file.write_at(0, Format::WAL.encode_header_page()).await?;
         for position in (FIRST_COMMIT_POSITION..length).step_by(piece_size) {
             let piece = zeros.slice(..piece_size.min((length - position) as usize));
             file.write_at(position, piece).await?;

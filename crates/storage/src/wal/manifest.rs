@@ -8,9 +8,8 @@ use std::path::{Path, PathBuf};
 use forklog_env::Environment;
 use serde::{Deserialize, Serialize};
 
-use super::FILE_FORMAT;
 use crate::files::{add_path_to_error, read_checked_file, write_checked_file};
-use crate::format::{HEADER_LENGTH, create_corruption_error, serialize_value};
+use crate::format::{Format, HEADER_LENGTH, create_corruption_error, serialize_value};
 
 const MANIFEST_NAME: &str = "manifest";
 pub(super) const FILE_SUFFIX: &str = ".wal";
@@ -57,7 +56,7 @@ impl Manifest {
     pub async fn read(environment: &Environment, directory: &Path) -> io::Result<Option<Self>> {
         let path = directory.join(MANIFEST_NAME);
         let Some(payload) = read_checked_file(environment, &path).await? else { return Ok(None) };
-        FILE_FORMAT
+        Format::WAL
             .check_header(&payload)
             .and_then(|()| {
                 postcard::from_bytes(&payload[HEADER_LENGTH..]).map_err(create_corruption_error)
@@ -67,7 +66,7 @@ impl Manifest {
     }
 
     pub async fn write(&self, environment: &Environment, directory: &Path) -> io::Result<()> {
-        let payload = [&FILE_FORMAT.encode_header()[..], &serialize_value(self)].concat();
+        let payload = [&Format::WAL.encode_header()[..], &serialize_value(self)].concat();
         write_checked_file(environment, &directory.join(MANIFEST_NAME), &payload).await
     }
 

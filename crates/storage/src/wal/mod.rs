@@ -28,9 +28,8 @@ use self::allocator::Allocator;
 use self::manifest::FileEntry;
 use self::writer::Writer;
 use crate::SyncMonitor;
-use crate::format::{Format, PAGE_SIZE};
+use crate::format::PAGE_SIZE;
 
-const FILE_FORMAT: Format = Format { name: "WAL file", magic: b"FLOG_WAL", version: 1 };
 const FIRST_COMMIT_POSITION: u64 = PAGE_SIZE as u64;
 const DISK_FULL_RETRY_DELAY: Duration = Duration::from_millis(100);
 

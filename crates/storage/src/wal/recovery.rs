@@ -10,10 +10,10 @@ use forklog_env::Environment;
 use super::fragment::RecordAssembler;
 use super::manifest::{FILE_SUFFIX, FileEntry, Manifest};
 use super::writer::ActiveFile;
-use super::{FILE_FORMAT, FIRST_COMMIT_POSITION, OpenFile, SealedFile};
+use super::{FIRST_COMMIT_POSITION, OpenFile, SealedFile};
 use crate::commit::{DecodedCommit, decode_commit, find_commit_from};
 use crate::files::{OPEN_DIRECT, add_path_to_error, allow_not_found, read_prefix, sync_file};
-use crate::format::create_corruption_error;
+use crate::format::{Format, create_corruption_error};
 
 /// How much of a spare file is searched for commits. A used file has them from its start.
 const SPARE_SCAN_LENGTH: u64 = 256 << 10;
@@ -171,7 +171,7 @@ async fn load_file(
     let file = allow_not_found(environment.disk.open(&path, OPEN_DIRECT).await)?
         .ok_or_else(|| create_corruption_error("the file is missing"))?;
     let bytes = read_prefix(&*file, length).await?;
-    FILE_FORMAT.check_header(&bytes)?;
+    Format::WAL.check_header(&bytes)?;
     Ok((OpenFile { entry, path, file }, bytes))
 }
 
