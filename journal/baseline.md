@@ -1,6 +1,6 @@
 # The baseline
 
-Commit `97618b1`, tagged `baseline`, is the first that ran the main job end to end: replication, stock
+Commit `97618b1`, the baseline, is the first that ran the main job end to end: replication, stock
 Kafka clients, forks, the command line and the benchmark. Later versions are measured against it.
 
 ```sh
