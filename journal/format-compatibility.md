@@ -25,7 +25,7 @@ callers showed that a node still did not refuse such files:
 | Written and checked in the simulator (chosen) | The same server code, with a wall clock that the test sets. Writing takes 4 s, including the 10 minutes until an idle shard's checkpoint. One pytest also opens the archive with the real binary. |
 
 The same workload runs twice, before and after a checkpoint, so one set of checks covers both the state's and the
-commands' encodings. A throwaway decoder listed what the archive holds: all 20 kinds of checkpoint key, and all
+commands' encodings. A throwaway decoder listed what the archive holds: every kind of checkpoint key, and all
 commands but seven. Those cause a checkpoint, need a day or more, or belong to the bootstrap or a forced recovery, so a
 unit test has their bytes.
 

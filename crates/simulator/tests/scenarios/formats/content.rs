@@ -166,12 +166,15 @@ impl DataSet<'_> {
                 "replay_mb_per_second": 15, "connections": 16,
             },
         });
-        self.scenario.create_user(&agent, json!({"role": "agent"})).await?;
+        let agent_settings = json!({"role": "agent", "grants": {"read": ["*"]}});
+        let agent_client = self.scenario.create_user(&agent, agent_settings).await?;
+        agent_client.create_fork(&self.get_name("accepted"), &self.get_name("orders")).await?;
         self.scenario.create_user(&dropped, json!({"role": "admin"})).await?;
         for request in [
             json!({"create_user": {"settings": {"name": service, "role": "service"}}}),
             json!({"alter_user": {"settings": settings}}),
             json!({"reset_password": {"name": service, "password": PASSWORD}}),
+            json!({"accept_fork": {"name": self.get_name("accepted"), "owner": agent}}),
             json!({"drop_user": {"name": dropped}}),
             json!({"share_fork": {"name": self.get_name("pinning"), "added_users": [agent], "removed_users": []}}),
         ] {
@@ -274,6 +277,7 @@ impl DataSet<'_> {
         assert_eq!(self.scenario.append_batch(&get_partition(&topic), &batch).await?, 50);
         let record_ids = self.scenario.read_records(&self.get_name("nested-continuous")).await?;
         assert!(record_ids.ends_with(&[409, 50, 51, 52, 53, 54]), "{record_ids:?}");
+        self.append_records("accepted", 50..55).await?;
         self.append_records("pinning", 605..610).await?;
         self.create_fork("later", self.get_fork_options("pinning"), 610..615).await?;
         self.scenario.check_records(&self.get_name("later"), (0..15).chain(600..615)).await
