@@ -58,6 +58,17 @@ def check_contents(events: list[Event]) -> Violations:
             yield "exact_content", f"expected {contents[event['log']]}: {describe_event(event)}"
 
 
+def check_keyed_appends(events: list[Event]) -> Violations:
+    replies: defaultdict[str, dict[str, Any]] = defaultdict(dict)
+    for event in events:
+        if event["kind"] == "keyed_append":
+            expected = replies[event["log"]].setdefault(event["key"], event["reply"])
+            if event["reply"] != expected:
+                yield "idempotency_key", f"expected {expected}: {describe_event(event)}"
+        elif event["kind"] == "record_count" and event["count"] != len(replies[event["log"]]):
+            yield "record_count", f"expected {len(replies[event['log']])}: {describe_event(event)}"
+
+
 def check_group_namespaces(events: list[Event]) -> Violations:
     offsets: defaultdict[tuple[str, str], int] = defaultdict(lambda: -1)
     for event in events:
@@ -109,6 +120,7 @@ def check_completion(events: list[Event]) -> Violations:
 CHECKS = [
     check_access,
     check_contents,
+    check_keyed_appends,
     check_group_namespaces,
     check_leases,
     check_audit_log,

@@ -10,6 +10,7 @@ import random
 import time
 import uuid
 from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, replace
 from functools import partial
 from multiprocessing.synchronize import Event as ProcessEvent
@@ -35,6 +36,10 @@ class Context:
     owner: Target
     other: Target
     stop_load: ProcessEvent
+
+
+def get_user_name(user: Target) -> str:
+    return str(user.token).partition(":")[0]
 
 
 def get_credential_id(user: Target) -> str:
@@ -100,16 +105,16 @@ class Scenarios:
 
     @contextlib.contextmanager
     def change_permission(
-        self, user: Target, log: str, *, is_allowed: bool, is_immediate: bool
+        self, user: Target, log: str, action: str = "read", *, is_allowed: bool, is_immediate: bool
     ) -> Iterator[None]:
-        """The `with` block changes whether `user` may read `log`. Then each node is asked."""
+        """The `with` block changes whether `user` may do `action`. Then each node is asked."""
         start = time.monotonic()
         yield
-        fields = {"credential": get_credential_id(user), "action": "read", "log": log}
+        fields = {"credential": get_credential_id(user), "action": action, "log": log}
         self.write_event(
             "permission", is_allowed=is_allowed, is_immediate=is_immediate, start=start, **fields
         )
-        self.probe_nodes(user, "read", log)
+        self.probe_nodes(user, action, log)
 
     def probe_node(
         self, user: Target, action: str, log: str, address: str, is_final: bool = False
@@ -139,7 +144,7 @@ class Scenarios:
         topic, owner = self.create_topic(), self.context.owner
         with self.change_permission(owner, topic, is_allowed=True, is_immediate=True):
             pass
-        impostor = replace(owner, token=f"{str(owner.token).partition(':')[0]}:{'x' * 32}")
+        impostor = replace(owner, token=f"{get_user_name(owner)}:{'x' * 32}")
         while not self.context.stop_load.wait(0.03):
             self.probe_nodes(owner, "read", topic)
             if self.generator.random() < 0.1:
@@ -171,8 +176,40 @@ class Scenarios:
             with self.change_permission(
                 other, fork, is_allowed=flag == "--with", is_immediate=True
             ):
-                owner.run_command("fork", "share", fork, flag, str(other.token).partition(":")[0])
+                owner.run_command("fork", "share", fork, flag, get_user_name(other))
         self.add_final_probes(other, fork)
+
+    def accept_fork(self) -> None:
+        owner, other = self.context.owner, self.context.other
+        fork = self.create_fork(self.create_topic())
+        owner.run_command("fork", "share", fork, "--with", get_user_name(other))
+        self.probe_nodes(other, "append", fork)
+        with self.change_permission(other, fork, "append", is_allowed=True, is_immediate=True):
+            self.request_change(other, f"/v1/forks/{fork}/accept", {"owner": get_user_name(owner)})
+
+    def grow_topic(self) -> None:
+        """Keyed appends that name no partition are repeated while the partition count changes."""
+        topic, keys = self.create_topic(), []
+
+        def append_record(key: str) -> None:
+            body = {"records": [{"key": key}]}
+            reply = self.request_change(self.admin, f"/v1/topics/{topic}/records", body, key)
+            self.write_event("keyed_append", log=topic, key=key, reply=reply)
+
+        with ThreadPoolExecutor() as executor:
+            for count in ["2", "3", "5", "7"]:
+                arguments = ["topic", "add-partitions", topic, "--total", count]
+                growth = executor.submit(
+                    self.admin.run_command, *arguments, done_error="must be higher"
+                )
+                while not growth.done():
+                    keys.append(uuid.uuid4().hex)
+                    list(executor.map(append_record, [keys[-1]] * 3))
+                growth.result()
+                list(executor.map(append_record, keys[:2] + keys[-10:]))
+        request = partial(self.admin.send_request, f"/v1/topics/{topic}")
+        _, reply = self.session.retry_request(request)
+        self.write_event("record_count", log=topic, count=reply["record_count"])
 
     def exchange_offsets(self, user: Target, namespace: str, topic: str, offset: int) -> None:
         """Reads the offset of the group that is named as `topic`, commits `offset`, and rereads."""
@@ -236,7 +273,7 @@ class Scenarios:
             else:
                 self.drop_resource("fork", logs.pop(self.generator.randint(1, 3)))
             for log in self.generator.choices([logs[0], *logs], k=12):
-                self.append_value(self.admin, log)
+                self.append_value(self.admin if log == logs[0] else self.context.owner, log)
                 self.context.stop_load.wait(0.1)
             self.read_values(self.context.owner, self.generator.choice(logs[1:]))
         if self.generator.random() < 0.5:
@@ -265,6 +302,8 @@ SCENARIOS = [
     Scenarios.probe_initial_users,
     Scenarios.change_user,
     Scenarios.share_fork,
+    Scenarios.accept_fork,
+    Scenarios.grow_topic,
     Scenarios.use_branch,
     Scenarios.use_lease,
     Scenarios.outlive_ancestors,
