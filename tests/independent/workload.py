@@ -144,14 +144,20 @@ def wait_for_group(session: Session, topic: str, protocol: str) -> None:
 
 
 def start_load(
-    processes: ProcessGroup, context: Context, growing: GrowingTopic, service: Target, agent: Target
+    processes: ProcessGroup,
+    context: Context,
+    growing: GrowingTopic,
+    admin: Target,
+    service: Target,
+    agent: Target,
 ) -> None:
     for name, target, worker, count in [
         ("producer", service, run_producer, PRODUCER_COUNT),
         ("prober", service, run_prober, 3),
         ("committer", service, run_committer, 1),
         ("trimmer", service, run_trimmer, 1),
-        ("forker", service, run_forker, 1),
+        # Only an administrator can give a fork the name of a deleted topic.
+        ("forker", admin, run_forker, 1),
         ("agent-forker", agent, run_forker, 3),
     ]:
         for index in range(count):
@@ -192,7 +198,7 @@ def run_workload(
         contextlib.closing(ProcessGroup(directory, seed)) as load,
         contextlib.closing(ProcessGroup(directory, seed)) as members,
     ):
-        start_load(load, context, growing, service, agent)
+        start_load(load, context, growing, target, service, agent)
         start_members(members, context, service)
         yield
         load.join_workers()
