@@ -4,7 +4,14 @@ import kafka
 import pytest
 from confluent_kafka import KafkaException, TopicCollection
 from confluent_kafka.admin import AclOperation, AdminClient, ConfigResource
-from kafka.protocol.admin import DescribeClusterRequest, DescribeLogDirsRequest
+from kafka.protocol.admin import (
+    CreateTopicsRequest,
+    DeleteTopicsRequest,
+    DescribeClusterRequest,
+    DescribeConfigsRequest,
+    DescribeLogDirsRequest,
+    IncrementalAlterConfigsRequest,
+)
 
 from support.clients import ConfluentClient, make_values
 from support.cluster import Cluster
@@ -12,6 +19,8 @@ from support.raw import ErrorCode, RawClient, build_batch, retry_request
 from support.waiting import TIMEOUT_S
 
 CONTROLLER_ENDPOINT_TYPE = 2
+TOPIC_RESOURCE = 2
+BROKER_RESOURCE = 4
 
 
 def test_describe_cluster(cluster: Cluster, raw: RawClient) -> None:
@@ -81,3 +90,52 @@ def test_compaction_cannot_be_turned_on(confluent: ConfluentClient, topic: str) 
         result = admin.alter_configs([resource], raise_on_unknown=False)
     assert "only cleanup.policy=delete" in str(result)
     assert confluent.describe_configs(topic)["cleanup.policy"] == "delete"
+
+
+def test_ambiguous_creations_are_refused(raw: RawClient, name: str) -> None:
+    topic_type = CreateTopicsRequest.CreatableTopic
+    fields = {"name": name, "num_partitions": -1, "replication_factor": -1}
+    null_parent = topic_type.CreatableTopicConfig(name="fork.parent", value=None)
+    for topics, expected_code in [
+        ([topic_type(**fields, configs=[null_parent])], ErrorCode.INVALID_CONFIG),
+        ([topic_type(**fields)] * 2, ErrorCode.INVALID_REQUEST),
+    ]:
+        response = raw.connect_node().call(CreateTopicsRequest(version=7, topics=topics))
+        assert {result.error_code for result in response.topics} == {expected_code}
+    assert raw.describe_topic(name).error_code == ErrorCode.UNKNOWN_TOPIC_OR_PARTITION
+
+
+def test_deletion_by_name_and_id_is_refused(raw: RawClient, topic: str) -> None:
+    topic_id = raw.describe_topic(topic).topic_id
+    topics = [DeleteTopicsRequest.DeleteTopicState(name="another-name", topic_id=topic_id)]
+    [result] = raw.connect_node().call(DeleteTopicsRequest(version=6, topics=topics)).responses
+    assert result.error_code == ErrorCode.INVALID_REQUEST
+    assert raw.describe_topic(topic).error_code == ErrorCode.NONE
+
+
+def test_null_value_does_not_reset_retention(
+    confluent: ConfluentClient, raw: RawClient, name: str
+) -> None:
+    confluent.create_topic(name, configs={"retention.ms": "-1"})
+    resource_type = IncrementalAlterConfigsRequest.AlterConfigsResource
+    config = resource_type.AlterableConfig(name="retention.ms", config_operation=0, value=None)
+    resource = resource_type(resource_type=TOPIC_RESOURCE, resource_name=name, configs=[config])
+    request = IncrementalAlterConfigsRequest(version=1, resources=[resource])
+    assert raw.connect_node().call(request).responses[0].error_code == ErrorCode.INVALID_REQUEST
+    assert confluent.describe_configs(name)["retention.ms"] == "-1"
+
+
+def test_node_describes_only_its_own_configs(raw: RawClient) -> None:
+    resource_type = DescribeConfigsRequest.DescribeConfigsResource
+    resources = [
+        resource_type(resource_type=BROKER_RESOURCE, resource_name=name) for name in ("1", "2", "")
+    ]
+    response = raw.connect_node(1).call(DescribeConfigsRequest(version=4, resources=resources))
+    results = [(result.error_code, bool(result.configs)) for result in response.results]
+    assert results == [(0, True), (ErrorCode.INVALID_REQUEST, False), (0, False)]
+
+
+def test_group_has_authorized_operations(confluent: ConfluentClient, name: str) -> None:
+    futures = confluent.admin.describe_consumer_groups([name], include_authorized_operations=True)
+    expected = {AclOperation.READ, AclOperation.DELETE, AclOperation.DESCRIBE}
+    assert set(futures[name].result(TIMEOUT_S).authorized_operations) == expected

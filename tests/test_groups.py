@@ -187,3 +187,17 @@ def test_group_administration(
     assert [item.offset for item in stored.result(TIMEOUT_S).topic_partitions] == [5]
     admin.delete_consumer_groups([name])[name].result(TIMEOUT_S)
     assert get_listing() is None
+
+
+def test_commits_continue_after_reset_to_timestamp(confluent: ConfluentClient, topic: str) -> None:
+    """librdkafka commits only a position above the last one, and compares leader epochs first."""
+    # This raises the leader epoch above that of the batches, as a failover does.
+    confluent.delete_topic(topic)
+    confluent.create_topic(topic)
+    confluent.produce_values(topic, {0: make_values("a", 10)})
+    with confluent.open_consumer(topic, topic) as consumer:
+        consumer.read_records(10)
+        start = consumer.consumer.offsets_for_times([TopicPartition(topic, 0, 0)], TIMEOUT_S)
+        consumer.consumer.commit(offsets=start, asynchronous=False)
+        consumer.commit_offsets()
+        assert consumer.consumer.committed(start, TIMEOUT_S)[0].offset == 10

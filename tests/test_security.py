@@ -193,3 +193,17 @@ def test_listener_off_loopback_needs_tls_and_authentication(tmp_path: Path, list
         assert f"{listener} log-1:9000 is not on loopback" in check_settings(partial)
     assert check_settings(settings) == check_settings({"insecure": "true"}) == ""
     assert {path.stat().st_mode & 0o777 for path in tmp_path.iterdir()} == {0o600}
+
+
+def test_offsets_of_topic_without_grant_get_an_error(
+    secure: Cluster, service: Any, name: str
+) -> None:
+    """Without the error, a consumer whose grant returns would reset its position."""
+    secure.run_command("user", "alter", name, "--read=", "--write=")
+    consumer = confluent_kafka.Consumer({**service["kafka_config"], "group.id": name})
+    position = confluent_kafka.TopicPartition(name, 0, 0)
+    [result] = consumer.committed([position], TIMEOUT_S)
+    with pytest.raises(confluent_kafka.KafkaException, match="TOPIC_AUTHORIZATION_FAILED"):
+        consumer.commit(offsets=[position], asynchronous=False)
+    consumer.close()
+    assert result.error == confluent_kafka.KafkaError.TOPIC_AUTHORIZATION_FAILED

@@ -108,6 +108,11 @@ pub trait GroupBackend: Send + Sync + 'static {
         true
     }
 
+    /// Whether `name` is a production topic that the sender has no grant for.
+    fn is_topic_forbidden(&self, _principal: &Self::Principal, _name: &str) -> bool {
+        false
+    }
+
     /// Whether no fork's name is hidden from the sender.
     fn can_see_all_forks(&self, _principal: &Self::Principal) -> bool {
         true

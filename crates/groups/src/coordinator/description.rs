@@ -30,6 +30,8 @@ use crate::{
 };
 
 const MISSING_STATE: &str = "Dead";
+/// The bits of Kafka's ACL operations READ, DELETE and DESCRIBE. One grant allows them all.
+const GROUP_OPERATIONS: i32 = 1 << 3 | 1 << 6 | 1 << 8;
 const CONSUMER_MEMBER_TYPE: i8 = 1;
 
 /// The forks that a description may name. `None` is all.
@@ -58,7 +60,11 @@ impl<B: GroupBackend> Coordinator<B> {
         let groups = remove_duplicates(request.groups).map(|group_id| async move {
             let result = self.describe_group(context, &group_id).await;
             let error_code = get_error_code(&result);
-            result.unwrap_or_default().with_error_code(error_code).with_group_id(group_id)
+            let mut group = result.unwrap_or_default();
+            if request.include_authorized_operations && error_code == 0 {
+                group.authorized_operations = GROUP_OPERATIONS;
+            }
+            group.with_error_code(error_code).with_group_id(group_id)
         });
         DescribeGroupsResponse::default().with_groups(join_all(groups).await)
     }
@@ -72,7 +78,11 @@ impl<B: GroupBackend> Coordinator<B> {
         let groups = remove_duplicates(request.group_ids).map(|group_id| async move {
             let result = self.describe_consumer_group(context, &group_id).await;
             let error_code = get_error_code(&result);
-            result.unwrap_or_default().with_error_code(error_code).with_group_id(group_id)
+            let mut group = result.unwrap_or_default();
+            if request.include_authorized_operations && error_code == 0 {
+                group.authorized_operations = GROUP_OPERATIONS;
+            }
+            group.with_error_code(error_code).with_group_id(group_id)
         });
         ConsumerGroupDescribeResponse::default().with_groups(join_all(groups).await)
     }

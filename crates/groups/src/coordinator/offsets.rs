@@ -39,7 +39,8 @@ const NO_OFFSET: CommittedOffset =
 
 /// Without duplicates, so that a small request cannot repeat large metadata in the response.
 type RequestedPartitions = BTreeMap<TopicName, BTreeSet<i32>>;
-type FetchedOffsets = Vec<(TopicName, Vec<(i32, CommittedOffset)>)>;
+/// For each topic: its name, the error code of its partitions, and their offsets.
+type FetchedOffsets = Vec<(TopicName, i16, Vec<(i32, CommittedOffset)>)>;
 
 impl<B: GroupBackend> Coordinator<B> {
     pub async fn commit_offsets(
@@ -133,9 +134,12 @@ impl<B: GroupBackend> Coordinator<B> {
             let scopes = table.get_scopes(&key);
             let mut offsets = BTreeMap::new();
             for (requested_topic, resolution) in request.topics.iter().zip(resolutions) {
-                let topic = require_topic(resolution).and_then(|topic| {
-                    check_commit_topic(&key, scopes, scope, is_simple_commit, topic).map(|()| topic)
-                });
+                let topic = self
+                    .require_topic(context, &requested_topic.name, resolution)
+                    .and_then(|topic| {
+                        check_commit_topic(&key, scopes, scope, is_simple_commit, topic)
+                            .map(|()| topic)
+                    });
                 results.extend(requested_topic.partitions.iter().map(|partition| {
                     let partition_id = require_partition(topic?, partition.partition_index)?;
                     offsets.insert(partition_id, parse_offset(partition)?);
@@ -166,10 +170,11 @@ impl<B: GroupBackend> Coordinator<B> {
         let topics: Result<Vec<_>, _> =
             self.resolve_topics(context, &names).await.into_iter().collect();
         let topics = requested.clone().into_iter().zip(topics.map_err(|_| CATALOG_ERROR)?);
+        let grants = Vec::from_iter(names.iter().map(|name| self.check_grant(context, name)));
         let initial_offsets = self.get_initial_offsets(context, group_id).await?;
         let read = shard.read_store(move |store| {
             let group = store.get_group(&key);
-            let offsets = topics.map(|((name, indexes), topic)| {
+            let offsets = topics.zip(grants).map(|(((name, indexes), topic), grant)| {
                 let find_offset = |index| {
                     let partition = require_partition(topic?, index).ok()?;
                     group
@@ -178,7 +183,7 @@ impl<B: GroupBackend> Coordinator<B> {
                 };
                 let offsets = (indexes.into_iter())
                     .map(|index| (index, find_offset(index).cloned().unwrap_or(NO_OFFSET)));
-                (name, offsets.collect())
+                (name, get_error_code(&grant), offsets.collect())
             });
             offsets.collect()
         });
@@ -222,7 +227,9 @@ impl<B: GroupBackend> Coordinator<B> {
             return Err(CATALOG_ERROR);
         };
         let topics = names.into_iter().zip(offsets_by_topic.into_values());
-        Ok(topics.filter_map(|(name, offsets)| Some((TopicName(name?.into()), offsets))).collect())
+        Ok(topics
+            .filter_map(|(name, offsets)| Some((TopicName(name?.into()), 0, offsets)))
+            .collect())
     }
 
     async fn try_delete_offsets(
@@ -248,10 +255,13 @@ impl<B: GroupBackend> Coordinator<B> {
             let mut partitions = BTreeSet::new();
             let mut topics = Vec::new();
             for (requested_topic, resolution) in request.topics.iter().zip(resolutions) {
-                let topic = require_topic(resolution).and_then(|topic| {
-                    let is_consumed = list_groups().any(|g| g.may_consume(&requested_topic.name));
-                    (!is_consumed).then_some(topic).ok_or(ResponseError::GroupSubscribedToTopic)
-                });
+                let topic = self
+                    .require_topic(context, &requested_topic.name, resolution)
+                    .and_then(|topic| {
+                        let is_consumed =
+                            list_groups().any(|g| g.may_consume(&requested_topic.name));
+                        (!is_consumed).then_some(topic).ok_or(ResponseError::GroupSubscribedToTopic)
+                    });
                 let responses = requested_topic.partitions.iter().map(|partition| {
                     let index = partition.partition_index;
                     let result = topic.and_then(|topic| require_partition(topic, index));
@@ -271,10 +281,27 @@ impl<B: GroupBackend> Coordinator<B> {
         })?;
         commit.await.map(|()| topics)
     }
-}
 
-fn require_topic(resolution: Resolution) -> KafkaResult<TopicReference> {
-    resolution.map_err(|_| CATALOG_ERROR)?.ok_or(ResponseError::UnknownTopicOrPartition)
+    fn check_grant(&self, context: &RequestContext<B::Principal>, name: &str) -> KafkaResult<()> {
+        match self.dependencies.backend.is_topic_forbidden(&context.principal, name) {
+            true => Err(ResponseError::TopicAuthorizationFailed),
+            false => Ok(()),
+        }
+    }
+
+    fn require_topic(
+        &self,
+        context: &RequestContext<B::Principal>,
+        name: &str,
+        resolution: Resolution,
+    ) -> KafkaResult<TopicReference> {
+        match resolution.map_err(|_| CATALOG_ERROR)? {
+            Some(topic) => Ok(topic),
+            None => {
+                self.check_grant(context, name).and(Err(ResponseError::UnknownTopicOrPartition))
+            }
+        }
+    }
 }
 
 fn require_partition(topic: TopicReference, index: i32) -> KafkaResult<PartitionId> {
@@ -315,9 +342,9 @@ fn build_single_group_response(
         // Version 1 has no top-level error code, so it repeats the error for each partition.
         let topics = requested.filter(|_| version < 2).into_iter().flatten();
         let list_missing = |indexes: BTreeSet<_>| indexes.into_iter().map(|i| (i, NO_OFFSET));
-        topics.map(|(name, indexes)| (name, list_missing(indexes).collect())).collect()
+        topics.map(|(name, indexes)| (name, error_code, list_missing(indexes).collect())).collect()
     });
-    let topics = fetched.into_iter().map(|(name, offsets)| {
+    let topics = fetched.into_iter().map(|(name, error_code, offsets)| {
         let partitions = offsets.into_iter().map(|(index, committed)| {
             OffsetFetchResponsePartition::default()
                 .with_partition_index(index)
@@ -334,13 +361,14 @@ fn build_single_group_response(
 /// One group of the OffsetFetch response since version 8.
 fn build_group_response(result: KafkaResult<FetchedOffsets>) -> OffsetFetchResponseGroup {
     let error_code = get_error_code(&result);
-    let topics = result.into_iter().flatten().map(|(name, offsets)| {
+    let topics = result.into_iter().flatten().map(|(name, error_code, offsets)| {
         let partitions = offsets.into_iter().map(|(index, committed)| {
             OffsetFetchResponsePartitions::default()
                 .with_partition_index(index)
                 .with_committed_offset(committed.offset)
                 .with_committed_leader_epoch(committed.leader_epoch)
                 .with_metadata(Some(committed.metadata.into()))
+                .with_error_code(error_code)
         });
         OffsetFetchResponseTopics::default().with_name(name).with_partitions(partitions.collect())
     });

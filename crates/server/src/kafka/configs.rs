@@ -20,6 +20,7 @@ use forklog_kafka::protocol::messages::{
 use forklog_kafka::protocol::protocol::StrBytes;
 
 use super::produce::get_max_batch_size;
+use super::topics::split_admin_error;
 use super::{Client, split_error};
 use crate::controller::ControllerRequest;
 use crate::error::{RequestError, Result};
@@ -140,13 +141,38 @@ async fn describe_topic(
 }
 
 /// The settings that clients ask for. The Python package finds the HTTP API through these.
-fn describe_broker(config: &NodeConfig) -> Vec<DescribeConfigsResourceResult> {
+fn describe_broker(config: &NodeConfig, name: &str) -> Result<Vec<DescribeConfigsResourceResult>> {
+    if name.is_empty() {
+        // The empty name denotes the cluster-wide dynamic settings.
+        return Ok(Vec::new());
+    }
+    if name.parse() != Ok(config.node_id) {
+        let message = format!("node {} cannot describe the broker {name:.20}", config.node_id);
+        return Err(RequestError::invalid_request(message));
+    }
     let entries = [
         ("advertised.http.address", config.get_advertised_http_address()),
         ("auto.create.topics.enable", false.to_string()),
         ("broker.id", config.node_id.to_string()),
     ];
-    entries.map(|(name, value)| create_entry(name, value, true, true)).into()
+    Ok(entries.map(|(name, value)| create_entry(name, value, true, true)).into())
+}
+
+/// Kafka refuses a null value with `error`, which depends on the API.
+pub(super) fn require_value<'a>(
+    name: &str,
+    value: Option<&'a str>,
+    error: ResponseError,
+) -> Result<&'a str> {
+    value.ok_or_else(|| RequestError::new(error, format!("the value of {name:.80} is null")))
+}
+
+/// Returns the change that sets `name` to `value`.
+fn parse_assignment<'a>(
+    name: &'a str,
+    value: Option<&'a str>,
+) -> Result<(&'a str, Option<&'a str>)> {
+    Ok((name, Some(require_value(name, value, ResponseError::InvalidRequest)?)))
 }
 
 fn check_topic_resource(resource_type: i8) -> Result<()> {
@@ -192,7 +218,7 @@ impl Client {
                         .await
                 }
                 Err(_) if resource.resource_type == BROKER_RESOURCE => {
-                    Ok(describe_broker(&self.node.config))
+                    describe_broker(&self.node.config, &resource.resource_name)
                 }
                 Err(error) => Err(error),
             };
@@ -213,13 +239,13 @@ impl Client {
     ) -> AlterConfigsResponse {
         let mut response = AlterConfigsResponse::default();
         for resource in request.resources {
-            let changes: Vec<_> = resource
-                .configs
-                .iter()
-                .map(|config| (config.name.as_str(), config.value.as_deref()))
-                .collect();
             let alter = async {
                 check_topic_resource(resource.resource_type)?;
+                let changes = resource
+                    .configs
+                    .iter()
+                    .map(|config| parse_assignment(&config.name, config.value.as_deref()));
+                let changes = changes.collect::<Result<Vec<_>>>()?;
                 alter_topic(
                     &self.node,
                     &self.principal,
@@ -232,7 +258,7 @@ impl Client {
             };
             let mut entry = alter_configs_response::AlterConfigsResourceResponse::default()
                 .with_resource_type(resource.resource_type);
-            (entry.error_code, entry.error_message) = split_error(&alter.await);
+            (entry.error_code, entry.error_message) = split_admin_error(&alter.await);
             response.responses.push(entry.with_resource_name(resource.resource_name));
         }
         response
@@ -247,7 +273,7 @@ impl Client {
             let alter = async {
                 check_topic_resource(resource.resource_type)?;
                 let changes = resource.configs.iter().map(|config| match config.config_operation {
-                    SET_OPERATION => Ok((config.name.as_str(), config.value.as_deref())),
+                    SET_OPERATION => parse_assignment(&config.name, config.value.as_deref()),
                     DELETE_OPERATION => Ok((config.name.as_str(), None)),
                     _ => Err(RequestError::invalid_config(
                         "no config is a list, so only SET and DELETE are supported",
@@ -267,7 +293,7 @@ impl Client {
             let mut entry =
                 incremental_alter_configs_response::AlterConfigsResourceResponse::default()
                     .with_resource_type(resource.resource_type);
-            (entry.error_code, entry.error_message) = split_error(&alter.await);
+            (entry.error_code, entry.error_message) = split_admin_error(&alter.await);
             response.responses.push(entry.with_resource_name(resource.resource_name));
         }
         response

@@ -116,7 +116,7 @@ impl Connection {
                 respond!(Box::pin(client.describe_log_dirs(decode!())).await)
             }
             ApiKey::ListOffsets => {
-                respond!(Box::pin(client.list_offsets(version, decode!())).await)
+                respond!(Box::pin(client.list_offsets(decode!())).await)
             }
             ApiKey::OffsetForLeaderEpoch => {
                 respond!(Box::pin(client.find_epoch_ends(decode!())).await)

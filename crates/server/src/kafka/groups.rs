@@ -177,6 +177,16 @@ impl GroupBackend for Backend {
         principal.can_use_group(group_id)
     }
 
+    fn is_topic_forbidden(&self, principal: &Principal, name: &str) -> bool {
+        let key = TopicKey::Name(principal.get_stored_name(name.to_owned()));
+        let topic = self.node.find_topic(&key).map(Target::Topic);
+        topic.is_some_and(|topic| {
+            principal
+                .authorize(Access::Use, &topic)
+                .is_err_and(|error| error.is(ResponseError::TopicAuthorizationFailed))
+        })
+    }
+
     fn can_see_all_forks(&self, principal: &Principal) -> bool {
         matches!(principal.get_fork_scope(), ForkScope::All)
     }

@@ -43,7 +43,6 @@ struct ConfirmedLog {
     shard_id: ShardId,
     source: Arc<LogSource>,
     contents: Prefix,
-    term: u64,
 }
 
 /// Returns `None` if no record matches.
@@ -110,13 +109,7 @@ impl Client {
                         source.clone(),
                         target.get_catalog_index(),
                     ));
-                    Ok(ConfirmedLog {
-                        target,
-                        shard_id,
-                        source,
-                        contents: Prefix::default(),
-                        term: 0,
-                    })
+                    Ok(ConfirmedLog { target, shard_id, source, contents: Prefix::default() })
                 });
                 logs.push(log);
             }
@@ -126,16 +119,10 @@ impl Client {
             let read = self.node.shards.read_confirmed(
                 self.get_class().get_priority(),
                 shard_id,
-                move |machine, term| {
-                    (
-                        term,
-                        reads
-                            .iter()
-                            .map(|(_, source, catalog_index)| {
-                                machine.shard.get_contents(source, *catalog_index)
-                            })
-                            .collect::<Vec<_>>(),
-                    )
+                move |machine, _| {
+                    Vec::from_iter(reads.iter().map(|(_, source, catalog_index)| {
+                        machine.shard.get_contents(source, *catalog_index)
+                    }))
                 },
             );
             (indexes, read)
@@ -148,10 +135,10 @@ impl Client {
             for (position, index) in indexes.into_iter().enumerate() {
                 let result = outcome.as_ref().map_err(|&error| RequestError::from(error));
                 match (
-                    result.and_then(|(term, contents)| Ok((*term, contents[position].clone()?))),
+                    result.and_then(|contents| Ok(contents[position].clone()?)),
                     &mut logs[index],
                 ) {
-                    (Ok(confirmed), Ok(log)) => (log.term, log.contents) = confirmed,
+                    (Ok(contents), Ok(log)) => log.contents = contents,
                     (Err(error), log) => *log = Err(error),
                     (Ok(_), Err(_)) => unreachable!("only valid partitions are read"),
                 }
@@ -160,15 +147,14 @@ impl Client {
         logs
     }
 
-    /// Returns each record's position and the partition's leader epoch.
     async fn look_up_offsets(
         &self,
         logs: Vec<Result<ConfirmedLog>>,
         timestamps: Vec<i64>,
-    ) -> Vec<Result<(Option<RecordPosition>, i32)>> {
+    ) -> Vec<Result<Option<RecordPosition>>> {
         let fork_deadline = self.get_fork_deadline();
         let look_up = |(log, timestamp): (Result<ConfirmedLog>, i64)| async move {
-            let ConfirmedLog { target, shard_id, source, contents, term } = log?;
+            let ConfirmedLog { target, shard_id, source, contents } = log?;
             let (node, class, principal_key) =
                 (self.node.clone(), self.principal.get_class(&target), self.principal.key);
             let is_immediate = contents.is_resolved() && matches!(timestamp, LATEST | EARLIEST);
@@ -180,7 +166,7 @@ impl Client {
                 )
                 .await
             };
-            let record = match class {
+            match class {
                 _ if is_immediate => lookup.await,
                 TrafficClass::Production => {
                     self.node.environment.spawn_with_handle(class.get_worker_pool(), lookup).await
@@ -192,8 +178,7 @@ impl Client {
                     )
                     .await
                 }
-            };
-            Ok((record?, target.get_leader_epoch(term)))
+            }
         };
         futures::stream::iter(logs.into_iter().zip(timestamps))
             .map(look_up)
@@ -204,7 +189,6 @@ impl Client {
 
     pub(super) async fn list_offsets(
         &mut self,
-        version: i16,
         request: ListOffsetsRequest,
     ) -> ListOffsetsResponse {
         let topics = request
@@ -227,12 +211,10 @@ impl Client {
                     let mut entry = ListOffsetsPartitionResponse::default()
                         .with_partition_index(partition.partition_index);
                     entry.error_code = split_error(&result).0;
-                    if let Ok((Some(record), epoch)) = result {
-                        (entry.offset, entry.timestamp, entry.leader_epoch) = (
-                            record.offset,
-                            record.timestamp,
-                            if version >= 4 { epoch } else { -1 },
-                        );
+                    // The leader epoch stays unknown. After a commit with an epoch above those of the
+                    // batches, librdkafka would take each later position for an older one, and skip it.
+                    if let Ok(Some(record)) = result {
+                        (entry.offset, entry.timestamp) = (record.offset, record.timestamp);
                     }
                     entry
                 });
@@ -265,7 +247,7 @@ impl Client {
                     let mut entry = EpochEndOffset::default()
                         .with_partition(partition.partition)
                         .with_error_code(split_error(&result).0);
-                    if let Ok((Some(end), _)) = result {
+                    if let Ok(Some(end)) = result {
                         (entry.end_offset, entry.leader_epoch) =
                             (end.offset, partition.leader_epoch.max(0));
                     }

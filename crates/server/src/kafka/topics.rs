@@ -17,6 +17,7 @@ use forklog_kafka::protocol::messages::{
 use futures::StreamExt;
 use uuid::Uuid;
 
+use super::configs::require_value;
 use super::{Client, split_error};
 use crate::error::{RequestError, Result};
 use crate::forks::{Access, Principal, create_fork};
@@ -61,8 +62,12 @@ async fn create(
     }
     let partition_count =
         (topic.num_partitions != -1).then_some(topic.num_partitions.max(0) as u32);
-    let to_pair = |config: &forklog_kafka::protocol::messages::create_topics_request::CreatableTopicConfig| Some((config.name.to_string(), config.value.as_ref()?.to_string()));
-    let configs: BTreeMap<_, _> = topic.configs.iter().filter_map(to_pair).collect();
+    let mut configs = BTreeMap::new();
+    for config in &topic.configs {
+        let value =
+            require_value(&config.name, config.value.as_deref(), ResponseError::InvalidConfig)?;
+        configs.insert(config.name.to_string(), value.to_owned());
+    }
     if is_dry_run && node.resolve_name(&principal, &topic.name, Access::Inspect).await.is_ok() {
         return Err(CatalogError::AlreadyExists.into());
     }
@@ -97,9 +102,18 @@ pub(super) fn split_admin_error<T>(
 
 impl Client {
     pub(super) async fn create_topics(&self, request: CreateTopicsRequest) -> CreateTopicsResponse {
-        let client = self;
+        let mut name_counts = BTreeMap::<_, usize>::new();
+        for topic in &request.topics {
+            *name_counts.entry(topic.name.clone()).or_default() += 1;
+        }
+        let (client, name_counts) = (self, &name_counts);
         let create_entry = |topic: CreatableTopic| async move {
             let mut entry = CreatableTopicResult::default().with_name(topic.name.clone());
+            if name_counts[&topic.name] > 1 {
+                return entry
+                    .with_error_code(ResponseError::InvalidRequest.code())
+                    .with_error_message(Some("the request repeats this name".into()));
+            }
             let pool = if find_parent(&topic).is_some() { Pool::Fork } else { Pool::Background };
             let creation =
                 create(client.node.clone(), client.principal.clone(), topic, request.validate_only);
@@ -128,7 +142,10 @@ impl Client {
             .collect();
         let client = self;
         let delete_entry = |(name, uuid): (Option<TopicName>, Uuid)| async move {
-            let key = client.create_key(name.as_ref().map_or("", |name| name), uuid);
+            let key = match name.as_ref().map_or("", |name| name) {
+                name if name.is_empty() != uuid.is_nil() => client.create_key(name, uuid),
+                _ => Err(RequestError::invalid_request("specify either a name or a topic ID")),
+            };
             let is_topic = key.as_ref().is_ok_and(|key| client.node.find_topic(key).is_some());
             let (node, principal) = (client.node.clone(), client.principal.clone());
             let deletion = async move { drop_topic_or_fork(&node, &principal, key?).await };
