@@ -57,7 +57,7 @@ groups:
         for: 30s
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.instance }} hears from no majority of the nodes."
+          summary: "{{ $labels.instance }} has reports from no majority of the nodes."
           action: "Check the network to the other nodes' peer_address."
       - alert: ForklogShardsUnderReplicated
         expr: sum by (job) (forklog_under_replicated_shards) > 0

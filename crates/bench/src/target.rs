@@ -1,15 +1,13 @@
 //! The cluster under test: a temporary local one, or one that exists.
 
-use std::future::Future;
 use std::path::PathBuf;
 
 use anyhow::{Context, bail, ensure};
 use clap::Args;
 use forklog_api::ClusterFile;
 use forklog_client::{CredentialArguments, Credentials};
-use forklog_launcher::{ClusterOptions, LocalCluster, PortSelection};
+use forklog_launcher::{ClusterOptions, LocalCluster, PortSelection, listen_for_termination};
 use tempfile::TempDir;
-use tokio::signal::unix::{SignalKind, signal};
 
 use crate::resources::{MetricsEndpoint, ProcessSource, read_total_usage};
 use crate::workload::BYTES_PER_MB;
@@ -179,7 +177,7 @@ pub fn run_with_target(
     body: impl AsyncFnOnce(&Target) -> anyhow::Result<()>,
 ) -> anyhow::Result<()> {
     tokio::runtime::Runtime::new()?.block_on(async {
-        let interruption = listen_for_interruption()?;
+        let interruption = listen_for_termination()?;
         let target = Target::open(arguments, requirements)?;
         let result = tokio::select! {
             biased;
@@ -188,17 +186,5 @@ pub fn run_with_target(
         };
         target.close(result.is_err());
         result
-    })
-}
-
-/// The handlers are installed before this function returns.
-fn listen_for_interruption() -> std::io::Result<impl Future<Output = ()>> {
-    let mut interrupt = signal(SignalKind::interrupt())?;
-    let mut terminate = signal(SignalKind::terminate())?;
-    Ok(async move {
-        tokio::select! {
-            _ = interrupt.recv() => (),
-            _ = terminate.recv() => (),
-        }
     })
 }

@@ -35,14 +35,14 @@ pub enum MembershipCommand {
     /// Let a drained node take replicas again, or cancel its removal
     #[command(after_help = "Example:\n  forklog cluster resume 4")]
     Resume { node_id: u32 },
-    /// Drain nodes, running or dead, and remove them for good
+    /// Drain nodes, running or dead, and remove them permanently
     #[command(after_help = "\
 A node is added by starting it: forklog server --node-id 7 --seed-addresses HOST:PORT
 
 Example:
   forklog cluster remove 4 5 6")]
     Remove(DrainArguments),
-    /// Continue after the majority of a shard or of the controller is lost for good
+    /// Continue after the majority of a shard or of the controller is lost permanently
     #[command(after_help = format!("{DATA_LOSS_WARNING}
 
 Examples:

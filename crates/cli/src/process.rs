@@ -5,7 +5,6 @@ use std::io::{self, IsTerminal};
 use anyhow::Context;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::runtime::Builder;
-use tokio::signal::unix::{SignalKind, signal};
 use tracing_subscriber::filter::Targets;
 use tracing_subscriber::prelude::*;
 
@@ -40,18 +39,6 @@ pub fn raise_file_descriptor_limit() {
     if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }) {
         tracing::warn!("cannot raise the file descriptor limit: {error}");
     }
-}
-
-/// Installs handlers for SIGINT and SIGTERM, and returns a future that the first signal completes.
-pub fn listen_for_termination() -> io::Result<impl Future<Output = ()>> {
-    let mut interrupt = signal(SignalKind::interrupt())?;
-    let mut terminate = signal(SignalKind::terminate())?;
-    Ok(async move {
-        tokio::select! {
-            _ = interrupt.recv() => {}
-            _ = terminate.recv() => {}
-        }
-    })
 }
 
 /// Runs a future on the calling thread. Spawned tasks have a thread of their own, so they continue

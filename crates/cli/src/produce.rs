@@ -66,7 +66,7 @@ pub async fn run_produce(
     output: &mut Output,
 ) -> anyhow::Result<()> {
     let name = &arguments.name;
-    // A wrong name or partition is reported before anybody types a line.
+    // A wrong name or partition is reported before any input is read.
     client.get_topic_metadata(name).await?.get_partition(arguments.partition.unwrap_or(0))?;
 
     let summary = Arc::new(Mutex::new(DeliverySummary::default()));

@@ -11,12 +11,13 @@ use forklog_client::{CA_FILE_VARIABLE, TOKEN_FILE_VARIABLE, TOKEN_VARIABLE};
 use forklog_env::system::{ThreadCounts, create_node_environment};
 use forklog_env::{Environment, Pool};
 use forklog_http::SharedNode;
+use forklog_launcher::listen_for_termination;
 use tokio::net::TcpListener;
 
 use crate::allocator::read_memory_usage;
 use crate::connection::BOOTSTRAP_SERVER_VARIABLE;
 use crate::output::Output;
-use crate::process::{LOG_VARIABLE, block_on, listen_for_termination};
+use crate::process::{LOG_VARIABLE, block_on};
 
 const BACKGROUND_THREAD_COUNT: usize = 2;
 /// The time for handing over leadership. Exiting without that loses no data.

@@ -66,7 +66,7 @@ pub trait GroupBackend: Send + Sync + 'static {
     /// `None` until the cluster is formed.
     fn get_shard_id(&self, key: &GroupKey) -> Option<u32>;
 
-    /// `Some` while this node believes that it leads the shard. Called for every request.
+    /// `Some` while this node's replica has the leader role. Called for every request.
     fn get_leader_term(&self, shard_id: u32) -> Option<u64>;
 
     fn list_led_shards(&self) -> Vec<u32>;

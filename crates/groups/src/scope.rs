@@ -73,11 +73,11 @@ fn check_primary_subscription(
     topics: &[(&str, Resolution)],
 ) -> KafkaResult<()> {
     let primary = scopes.get_active(Scope::Primary);
-    let is_outsider = primary.is_some_and(|group| !group.has_member(member_id));
+    let is_non_member = primary.is_some_and(|group| !group.has_member(member_id));
     for (name, resolution) in topics {
         let error = match resolution {
             Ok(Some(topic)) if topic.is_fork => ResponseError::InconsistentGroupProtocol,
-            Ok(None) if is_outsider && key.is_production() => {
+            Ok(None) if is_non_member && key.is_production() => {
                 ResponseError::UnknownTopicOrPartition
             }
             Err(_) if primary.is_some() => ResponseError::CoordinatorLoadInProgress,

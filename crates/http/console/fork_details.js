@@ -8,7 +8,7 @@ import { showPromotionDialog } from "./promotion.js";
 
 const DIFF_QUERY = { own_only: true, partition_limit: 10, record_limit: 4, max_value_bytes: 200 };
 
-function createFacts(fork) {
+function createProperties(fork) {
   const lease =
     fork.expires_at_ms === null
       ? "No expiry"
@@ -100,7 +100,7 @@ export function showForkDetails(container, name, signal, actions) {
     const text = html(
       "p",
       {},
-      "Its own records are deleted for good. Its parent and its children stay whole.",
+      "Its own records are deleted permanently. Its parent and its children stay whole.",
     );
     showDialog(`Drop ${name}?`, text, html("button.danger", {}, "Drop fork"), async () => {
       await callApi(["forks", name], { method: "DELETE" });
@@ -132,6 +132,6 @@ export function showForkDetails(container, name, signal, actions) {
     html("h2", {}, "Changes"),
     diff,
   );
-  fillWith(facts, callApi(["forks", name], { signal }).then(createFacts));
+  fillWith(facts, callApi(["forks", name], { signal }).then(createProperties));
   fillWith(diff, callApi(["forks", name, "diff"], { query: DIFF_QUERY, signal }).then(createDiff));
 }

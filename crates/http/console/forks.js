@@ -1,4 +1,4 @@
-// The fork tree. Only the rows in sight exist as elements.
+// The fork tree. Only the visible rows exist as elements.
 
 import { callApi } from "./api.js";
 import {

@@ -21,6 +21,7 @@ mod options;
 mod ports;
 mod process;
 mod security_files;
+mod termination;
 
 pub use cluster::{LocalCluster, NodeExit};
 pub use directory::read_node_count;
@@ -29,3 +30,4 @@ pub use options::{ClusterOptions, NodeCustomizer};
 pub use ports::{PortRange, PortSelection};
 pub use rustix::process::Signal;
 pub use security_files::SecurityFiles;
+pub use termination::listen_for_termination;

@@ -1,7 +1,7 @@
 //! Detects a disk that has forgotten something: one that is empty, copied, rolled back or corrupt.
 //!
 //! Every Raft frame carries the sender's durable [`DiskPosition`], and the receiver remembers it.
-//! A starting node compares what its peers remember with its own history of boots. On any doubt it
+//! A starting node compares what its peers remember with its own history of boots. On any mismatch it
 //! takes a new incarnation, which makes each of its replicas recover before it votes.
 
 use std::io;
@@ -101,7 +101,7 @@ impl DiskIdentity {
             result => result?.and_then(|bytes| postcard::from_bytes::<BootHistory>(&bytes).ok()),
         };
         let directory_identity = environment.disk.get_file_identity(directory).await?;
-        let doubt = match &stored {
+        let mismatch = match &stored {
             _ if wal.corruption.is_some() => wal.corruption.as_deref(),
             None if wal.last_sequence > 0 => Some("the identity file is missing or corrupt"),
             Some(history) if history.directory_identity != directory_identity => {
@@ -118,7 +118,7 @@ impl DiskIdentity {
             }
             _ => None,
         };
-        let is_trusted = stored.is_some() && doubt.is_none();
+        let is_trusted = stored.is_some() && mismatch.is_none();
         let mut identity =
             Self { environment: environment.clone(), path, history: stored.unwrap_or_default() };
         let history = &mut identity.history;
@@ -129,7 +129,7 @@ impl DiskIdentity {
         if history.boots.len() > MAX_REMEMBERED_BOOTS {
             history.boots.remove(0);
         }
-        if let Some(reason) = doubt {
+        if let Some(reason) = mismatch {
             tracing::warn!(directory = %directory.display(), reason, "replicas will recover from peers");
         }
         if is_trusted {

@@ -55,7 +55,7 @@ pub trait StateMachine: Sized + Send + Sync + 'static {
         false
     }
 
-    /// The applied bytes that a checkpoint would discard. While memory is ample, they delay it.
+    /// The applied bytes that a checkpoint would discard. Without memory pressure, they delay it.
     fn get_transient_bytes(&self) -> u64 {
         0
     }
@@ -66,7 +66,7 @@ pub trait StateMachine: Sized + Send + Sync + 'static {
 /// Stores and transfers the files that checkpoints refer to.
 #[async_trait]
 pub trait GroupFiles<M: StateMachine>: Send + Sync + 'static {
-    /// Unless `is_urgent`, no later checkpoint waits and memory is ample.
+    /// Unless `is_urgent`, no later checkpoint waits and there is no memory pressure.
     async fn write_files(
         &self,
         group_id: GroupId,

@@ -77,13 +77,13 @@ impl Node {
     pub fn check_cluster_time(&self) -> crate::error::Result<()> {
         if !self.gossip.get_view().clock.is_known() {
             return Err(crate::error::RequestError::not_leader(
-                "this node has not heard from a peer yet",
+                "this node has no report from a peer yet",
             ));
         }
         Ok(())
     }
 
-    /// The shards that this node believes it leads.
+    /// The shards whose local replica has the leader role.
     pub fn list_led_shards(&self) -> Vec<ShardId> {
         let status = self.shards.get_status();
         status

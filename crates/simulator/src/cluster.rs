@@ -134,11 +134,7 @@ impl Cluster {
                 node.get_id()
             );
             for shard in status.shards {
-                ensure!(
-                    shard.leader.is_some() && shard.in_sync_replicas.len() == shard.replicas.len(),
-                    "node {} reports {shard:?}",
-                    node.get_id()
-                );
+                ensure!(shard.is_healthy(), "node {} reports {shard:?}", node.get_id());
             }
         }
         Ok(())

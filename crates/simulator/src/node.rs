@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
-use forklog_api::{AdminRequest, AdminResponse, ClusterStatus, NodeConfig};
+use forklog_api::{AdminRequest, AdminResponse, ClusterStatus, NodeConfig, execute_admin};
 use forklog_env::{Environment, Pool};
 use forklog_server::{NodeHandle, Principal};
 use forklog_simenv::{Host, INJECTED_SYNC_ERROR};
@@ -19,7 +19,7 @@ const REMOVAL_REASON: &str = "was removed";
 
 #[derive(Default)]
 struct NodeState {
-    /// The node has not joined yet, or is gone for good. Nothing starts it.
+    /// The node has not joined yet, or is gone permanently. Nothing starts it.
     is_outside_cluster: bool,
 
     start_count: u64,
@@ -53,7 +53,7 @@ impl Node {
         self.state.lock().is_outside_cluster = !is_member;
     }
 
-    /// Loses the machine and its disk for good.
+    /// Loses the machine and its disk permanently.
     pub fn destroy(&self) {
         self.set_membership(false);
         self.host.erase_disk();
@@ -153,10 +153,7 @@ impl Node {
     }
 
     pub async fn get_cluster_status(&self) -> Result<ClusterStatus> {
-        match self.execute_admin(AdminRequest::ClusterStatus).await? {
-            AdminResponse::ClusterStatus(status) => Ok(status),
-            response => bail!("expected a cluster status, but got {response:?}"),
-        }
+        execute_admin!(self, ClusterStatus)
     }
 
     /// Like SIGTERM, followed by SIGKILL if the server does not finish in time.

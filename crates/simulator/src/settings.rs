@@ -1,5 +1,5 @@
 //! The settings of one run. Each seed enables its own subset of faults and draws every size and
-//! delay anew (swarm testing), because a fault that is always present masks the bugs of others.
+//! delay independently (swarm testing), because a fault that is always present masks the bugs of others.
 
 use std::time::Duration;
 

@@ -69,6 +69,11 @@ impl ShardStatus {
         self.leader.is_some() && self.iter_lagging_replicas().next().is_some()
     }
 
+    /// Whether it has a leader, and all replicas are in sync.
+    pub fn is_healthy(&self) -> bool {
+        self.leader.is_some() && self.in_sync_replicas.len() == self.replicas.len()
+    }
+
     pub fn iter_lagging_replicas(&self) -> impl Iterator<Item = u32> {
         self.replicas.iter().copied().filter(|node_id| !self.in_sync_replicas.contains(node_id))
     }

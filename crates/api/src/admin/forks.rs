@@ -71,7 +71,7 @@ pub struct ForkDescription {
     pub throttle: ThrottleState,
 }
 
-/// Whether work on a fork is now delayed or refused for the sake of production.
+/// Whether work on a fork is now delayed or refused to protect production.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct ThrottleState {
     pub is_throttled: bool,

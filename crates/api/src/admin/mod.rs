@@ -46,7 +46,7 @@ pub enum AdminRequest {
     ResumeNode {
         node_id: u32,
     },
-    /// Starts a drain, after which the node leaves the cluster for good.
+    /// Starts a drain, after which the node leaves the cluster permanently.
     RemoveNode {
         node_id: u32,
     },

@@ -48,7 +48,7 @@ pub struct PromotionRequest {
 pub enum PromotionStatus {
     /// Every record that the fork had when the request began is in the parent.
     Promoted,
-    /// The dry run found no obstacle.
+    /// The dry run found no conflict and no exceeded limit.
     Ready,
     /// A conflict or a limit stops at least one partition.
     Refused,

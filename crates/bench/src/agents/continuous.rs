@@ -147,7 +147,7 @@ impl Agent {
         tokio::try_join!(read_records, write_records).map(drop)
     }
 
-    /// The records have keys that nobody else uses, so each check scans all that it must and passes.
+    /// The records have keys that no other client uses, so each check scans all that it must and passes.
     async fn promote_records(
         &mut self,
         client: &Client,

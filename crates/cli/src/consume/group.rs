@@ -8,12 +8,12 @@ use anyhow::{Context, bail};
 use forklog_client::{
     Client, GroupConfig, GroupConsumer, ResponseError, StartOffset, TopicPartition,
 };
+use forklog_launcher::listen_for_termination;
 use tokio::sync::oneshot;
 use tokio::time::{MissedTickBehavior, interval, sleep};
 
 use super::ConsumeArguments;
 use super::printer::RecordPrinter;
-use crate::process::listen_for_termination;
 
 const COMMIT_INTERVAL: Duration = Duration::from_millis(250);
 /// The time after a signal for committing and leaving the group.

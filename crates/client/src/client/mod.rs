@@ -27,7 +27,7 @@ pub(crate) use router::Router;
 
 use crate::{ClientConfig, ClientError, Connection, Result};
 
-/// A node that gives unhelpful answers is replaced at most this often.
+/// A node that returns errors or stale metadata is replaced at most this often.
 const MIN_ROTATION_INTERVAL: Duration = Duration::from_secs(1);
 
 /// A client of one cluster. Clones share its connections and metadata.

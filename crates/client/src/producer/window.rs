@@ -121,7 +121,7 @@ impl Window {
             Err(error) => error,
         };
         batch.was_outcome_unknown |= error.is_outcome_unknown();
-        // A later batch is judged only once it is first: its error, such as an out-of-order
+        // A later batch is classified only once it is first: its error, such as an out-of-order
         // sequence, can be a consequence of an earlier batch's.
         let recovery = if index == 0 { select_recovery(&error) } else { Recovery::Resend };
         if index == 0 || self.failure.is_none() {

@@ -14,7 +14,7 @@ const PAGE_SIZE: usize = 8 << 10;
 /// For each [`AuditStream`].
 const MAX_PAGE_COUNT: u64 = 1024;
 
-/// Each is limited separately, so that a storm of forks cannot push out a change of a user.
+/// Each is limited separately, so that a burst of forks cannot push out a change of a user.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(super) enum AuditStream {
     ForksAndBranches,

@@ -60,11 +60,11 @@ impl Scale {
     }
 
     /// Returns by how much more than the margin the potential falls if `load` moves, if it does.
-    /// Unless `is_rate_mature`, the shard counts alone must also call for the move.
+    /// Unless `has_full_rate_window`, the shard counts alone must also call for the move.
     fn compute_gain(
         &self,
         load: Load,
-        is_rate_mature: bool,
+        has_full_rate_window: bool,
         [source, destination]: [&NodeLayout; 2],
     ) -> Option<f64> {
         let (from, to) = (self.get_levels(source), self.get_levels(destination));
@@ -72,7 +72,8 @@ impl Scale {
         let gains: Load = std::array::from_fn(|i| {
             load[i] / self.mean[i] * (from[i] - to[i] - (removed[i] + added[i]) / 2.0 - MARGIN)
         });
-        Some(gains.iter().sum()).filter(|&gain| gain > 0.0 && (is_rate_mature || gains[0] > 0.0))
+        Some(gains.iter().sum())
+            .filter(|&gain| gain > 0.0 && (has_full_rate_window || gains[0] > 0.0))
     }
 }
 
@@ -120,11 +121,13 @@ fn find_replica_move(
             continue;
         }
         for &group in groups {
-            let is_rate_mature = layout.get_observation(group).is_rate_mature;
+            let has_full_rate_window = layout.get_observation(group).has_full_rate_window;
             let count_rack_peers = |node_id| layout.count_rack_peers(group, node_id, Some(from));
-            if let Some(gain) =
-                scale.compute_gain(layout.get_load(group), is_rate_mature, [source, destination])
-                && best.is_none_or(|(best_gain, _)| gain >= best_gain)
+            if let Some(gain) = scale.compute_gain(
+                layout.get_load(group),
+                has_full_rate_window,
+                [source, destination],
+            ) && best.is_none_or(|(best_gain, _)| gain >= best_gain)
                 && layout.can_hold(group, to)
                 && count_rack_peers(to) <= count_rack_peers(from)
             {
@@ -144,9 +147,9 @@ pub(super) fn balance_leaders(layout: &mut Layout) {
     for led_groups in chunks.collect::<Vec<_>>() {
         let evaluate_move = |(group, to): (Group, NodeId)| {
             let [shard_count, rate, _] = layout.get_load(group);
-            let is_rate_mature = layout.get_observation(group).is_rate_mature;
+            let has_full_rate_window = layout.get_observation(group).has_full_rate_window;
             let nodes = [&layout.nodes[&layout.targets[&group][0]], &layout.nodes[&to]];
-            let gain = scale.compute_gain([shard_count, rate, 0.0], is_rate_mature, nodes)?;
+            let gain = scale.compute_gain([shard_count, rate, 0.0], has_full_rate_window, nodes)?;
             nodes[1].can_lead().then_some((gain, group, to))
         };
         let moves = led_groups

@@ -10,7 +10,7 @@ use crate::NodeId;
 
 /// The replicas that one node copies at a time.
 pub const MAX_INCOMING_REPLICAS: usize = 4;
-/// Moves that only improve the placement leave room for repairs.
+/// Moves that only improve the placement leave capacity for repairs.
 pub(super) const MAX_OPTIONAL_INCOMING_REPLICAS: usize = 2;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -37,7 +37,7 @@ pub struct ShardObservation {
     pub disk_bytes: u64,
     pub append_bytes_per_second: u64,
     /// The rate covers a long time, so that it alone can justify a move.
-    pub is_rate_mature: bool,
+    pub has_full_rate_window: bool,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -63,16 +63,16 @@ pub fn create_plan(topology: &Topology, observation: &Observation, is_balancing:
         }
     }
     // A node that is down may return, and until then the groups have no redundancy to spare.
-    let is_quiet = layout
+    let are_all_nodes_up = layout
         .nodes
         .values()
         .all(|node| node.state != NodeState::Active || node.observation.health != Health::Down);
-    if is_quiet {
+    if are_all_nodes_up {
         add_shards(&mut layout);
         led_groups.iter().for_each(|&group| spread_over_racks(&mut layout, group));
     }
-    led_groups.iter().for_each(|&group| replace_unfit_leader(&mut layout, group));
-    if is_quiet && is_balancing {
+    led_groups.iter().for_each(|&group| replace_ineligible_leader(&mut layout, group));
+    if are_all_nodes_up && is_balancing {
         balance_replicas(&mut layout);
         balance_leaders(&mut layout);
     }
@@ -222,7 +222,7 @@ fn spread_over_racks(layout: &mut Layout, group: Group) {
 }
 
 /// A node that is down keeps its rank, since elections pass it over and it may return.
-fn replace_unfit_leader(layout: &mut Layout, group: Group) {
+fn replace_ineligible_leader(layout: &mut Layout, group: Group) {
     let leader = layout.targets[&group].first().map(|leader| &layout.nodes[leader]);
     if leader.is_some_and(|node| node.observation.health == Health::Up && !node.can_lead()) {
         choose_leader(layout, group);

@@ -11,7 +11,7 @@ const MEDIAN_MULTIPLE: u32 = 5;
 /// A node is slow if this many of its last 8 samples are.
 const MIN_SLOW_SAMPLES: u32 = 6;
 /// The rounds for which a node still counts as slow once it has recovered. Its leaderships may have
-/// been the cause, so the number doubles with each relapse.
+/// been the cause, so the number doubles with each recurrence.
 const MIN_PENALTY_ROUNDS: u64 = 30;
 const MAX_PENALTY_ROUNDS: u64 = 2000;
 
@@ -44,9 +44,10 @@ impl SlownessDetector {
                 continue;
             }
             if self.round >= history.penalty_end_round {
-                let is_relapse = self.round < history.penalty_end_round + MAX_PENALTY_ROUNDS;
-                history.penalty_rounds = (history.penalty_rounds * if is_relapse { 2 } else { 0 })
-                    .clamp(MIN_PENALTY_ROUNDS, MAX_PENALTY_ROUNDS);
+                let is_recurrence = self.round < history.penalty_end_round + MAX_PENALTY_ROUNDS;
+                history.penalty_rounds = (history.penalty_rounds
+                    * if is_recurrence { 2 } else { 0 })
+                .clamp(MIN_PENALTY_ROUNDS, MAX_PENALTY_ROUNDS);
             }
             history.penalty_end_round = self.round + history.penalty_rounds;
         }

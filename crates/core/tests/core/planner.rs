@@ -23,7 +23,7 @@ struct Model {
     loads: Vec<(u64, u64)>,
     /// The relative error of each observed load.
     noise: f64,
-    is_rate_mature: bool,
+    has_full_rate_window: bool,
 }
 
 impl Model {
@@ -50,7 +50,7 @@ impl Model {
             slow_ids,
             loads,
             noise: 0.0,
-            is_rate_mature: true,
+            has_full_rate_window: true,
         }
     }
 
@@ -107,7 +107,7 @@ impl Model {
                 is_fully_in_sync: configuration.voters.iter().all(|&id| self.is_up(id)),
                 disk_bytes,
                 append_bytes_per_second: (rate as f64 * factor) as u64,
-                is_rate_mature: self.is_rate_mature,
+                has_full_rate_window: self.has_full_rate_window,
             });
         }
         Observation { nodes, shards }
@@ -259,21 +259,21 @@ fn noise_in_the_rates_causes_no_oscillation() {
 #[test]
 fn rates_of_a_short_time_move_nothing() {
     let mut model = Model::new(1, 6, 3);
-    model.is_rate_mature = false;
+    model.has_full_rate_window = false;
     assert_eq!(model.converge(), 0);
-    model.is_rate_mature = true;
+    model.has_full_rate_window = true;
     assert_ne!(model.converge(), 0);
-    model.is_rate_mature = false;
+    model.has_full_rate_window = false;
     assert_eq!(model.converge(), 0, "a restart of all nodes undoes no move");
 }
 
 #[test]
 fn node_that_is_down_stops_balancing_and_a_lost_one_is_rebuilt_on_many() {
     let mut model = Model::new(1, 60, 3);
-    model.is_rate_mature = false;
+    model.has_full_rate_window = false;
     model.converge();
     model.health.insert(7, Health::Down);
-    model.is_rate_mature = true;
+    model.has_full_rate_window = true;
     assert_eq!(model.converge(), 0);
 
     model.health.insert(7, Health::Lost);
@@ -346,7 +346,7 @@ fn last_three_nodes_cannot_leave_and_an_id_is_never_reused() {
 }
 
 #[test]
-fn slowness_needs_a_lasting_outlier_and_relapses_cost_longer() {
+fn slowness_needs_a_persistent_outlier_and_a_recurrence_extends_the_penalty() {
     let mut detector = SlownessDetector::default();
     let mut add_rounds = |round_count, latencies_ms: [u64; 3]| {
         let latencies = BTreeMap::from_iter((1..).zip(latencies_ms.map(Duration::from_millis)));

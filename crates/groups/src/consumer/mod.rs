@@ -1,7 +1,7 @@
 //! The state machine of one scope under the consumer protocol (KIP-848).
 //!
 //! An assignor computes a target for each member. Each heartbeat moves its sender towards that
-//! target: it first gives up the partitions outside it, and then gets those that nobody owns.
+//! target: it first gives up the partitions outside it, and then gets those without an owner.
 //! Only the members' records are replicated. A new coordinator computes the targets again.
 
 mod assignor;

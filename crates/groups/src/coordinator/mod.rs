@@ -67,7 +67,7 @@ impl<B: GroupBackend> Coordinator<B> {
         coordinator
     }
 
-    /// Opens shards without waiting for a request, so that groups that nobody contacts expire.
+    /// Opens shards without waiting for a request, so that groups without requests expire.
     async fn follow_leadership(coordinator: Weak<Self>, dependencies: Arc<Dependencies<B>>) {
         let backend = &dependencies.backend;
         while let Some(coordinator) = coordinator.upgrade() {

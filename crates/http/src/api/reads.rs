@@ -250,7 +250,7 @@ pub(super) async fn stream_records(
     Path(PartitionPath { name, index }): Path<PartitionPath>,
     FilteredQuery(parameters, mut filter): FilteredQuery<StreamParameters>,
 ) -> ApiResult<Response> {
-    // Each page would otherwise interpret a time such as `-2h` anew. An invalid one is refused later.
+    // Each page would otherwise interpret a time such as `-2h` again. An invalid one is refused later.
     for time in [&mut filter.since, &mut filter.until].into_iter().flatten() {
         if let Ok(time_ms) = parse_time(&time.0, caller.get_wall_time_ms()) {
             time.0 = time_ms.to_string();

@@ -186,7 +186,7 @@ impl McpServer {
         create_result(result)
     }
 
-    /// Append a fork's own records to its parent, for good. The parent must allow it, and an agent
+    /// Append a fork's own records to its parent, permanently. The parent must allow it, and an agent
     /// cannot promote into a production topic. Repeat the call while the status is "incomplete"; it
     /// appends nothing twice.
     #[tool(annotations(destructive_hint = true, idempotent_hint = true))]

@@ -122,7 +122,7 @@ impl OutputBuffer {
 
     fn collect_slices<'a>(&'a self, mut max_size: usize) -> Vec<IoSlice<'a>> {
         let mut slices = Vec::with_capacity(MAX_WRITE_SLICES.min(2 * self.shared.len() + 1));
-        // Returns whether there is room for more.
+        // Returns whether more slices fit.
         let mut add_slice = |bytes: &'a [u8]| {
             let bytes = &bytes[..bytes.len().min(max_size)];
             max_size -= bytes.len();

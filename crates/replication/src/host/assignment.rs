@@ -134,7 +134,7 @@ impl<M: StateMachine> Host<M> {
     }
 
     /// Runs `read` on the state from which [`Self::force_sole_voter`] would continue. It takes the
-    /// replica's whole log for committed, so the other voters must be gone for good.
+    /// replica's whole log for committed, so the other voters must be gone permanently.
     pub async fn read_forced_state<T: Send + 'static>(
         &self,
         group_id: GroupId,
@@ -149,7 +149,7 @@ impl<M: StateMachine> Host<M> {
     }
 
     /// Makes this node's replica the only voter of its group, with at least `version` and `term`.
-    /// Entries that its log lacks are lost, so the other voters must be gone for good.
+    /// Entries that its log lacks are lost, so the other voters must be gone permanently.
     pub async fn force_sole_voter(
         &self,
         group_id: GroupId,

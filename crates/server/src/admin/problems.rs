@@ -66,7 +66,7 @@ fn explain_leaderless_shards(
             )
         } else if replicas.iter().any(is_down) && replicas.iter().any(is_recovering) {
             format!(
-                "a replica with an empty or old disk must hear from all others; start {down_nodes}"
+                "a replica with an empty or old disk needs a response from all others; start {down_nodes}"
             )
         } else {
             "an election is due; if this lasts, check the network between the replicas".into()
@@ -165,7 +165,7 @@ pub(super) fn find_problems(
         problems.push((Health::Unavailable, message.into()));
     } else if 2 * view.live_nodes.len() <= status.nodes.len() {
         let message = format!(
-            "node {} hears from no majority of the nodes; it may be the one that is cut off, so ask \
+            "node {} has reports from no majority of the nodes; it may be the one that is cut off, so ask \
              another",
             status.reporting_node
         );
@@ -177,7 +177,7 @@ pub(super) fn find_problems(
         Vec::from_iter(new_shards.filter(|s| s.leader.is_none()).map(|s| s.shard_id));
     if !unformed_ids.is_empty() {
         let message = format!(
-            "the new {} cannot take partitions before all of the first replicas have started; if one is lost for good, see `forklog cluster recover`",
+            "the new {} cannot take partitions before all of the first replicas have started; if one is lost permanently, see `forklog cluster recover`",
             format_items("shard", unformed_ids)
         );
         problems.push((Health::Degraded, message));

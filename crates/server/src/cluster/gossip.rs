@@ -22,7 +22,7 @@ use crate::node::Node;
 
 /// The cluster's clock is updated with each view.
 const MAX_VIEW_AGE: Duration = Duration::from_secs(1);
-/// Below the time for which the cluster's clock distrusts a step.
+/// Below the time for which the cluster's clock ignores a step.
 const MAX_CLOCK_SAMPLE_AGE: Duration = Duration::from_secs(3);
 /// About 25 times what a view takes to build.
 const VIEW_INTERVAL_PER_NODE: Duration = Duration::from_micros(50);

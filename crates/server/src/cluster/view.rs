@@ -1,4 +1,4 @@
-//! What one node believes about the others. It is only ever a hint for routing and admission.
+//! One node's view of the others. It is only a hint for routing and admission.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -9,6 +9,7 @@ use tokio::time::Instant;
 
 use super::clock::ClusterClock;
 use super::liveness::Absence;
+use crate::error::{RequestError, Result};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct DiskReport {
@@ -124,6 +125,13 @@ impl ClusterView {
             leaderless_since: None,
         };
         self.shards.get(shard_id as usize).unwrap_or(&UNKNOWN)
+    }
+
+    /// Returns the leader of `shard_id`, or a retriable error that names `partition`.
+    pub fn get_partition_leader(&self, shard_id: ShardId, partition: u32) -> Result<NodeId> {
+        let create_error =
+            || RequestError::not_leader(format!("partition {partition} has no leader"));
+        self.get_shard(shard_id).leader.ok_or_else(create_error)
     }
 
     /// How far the wall clock of a live node is ahead of the median of all.

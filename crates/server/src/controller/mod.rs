@@ -1,4 +1,4 @@
-//! The controller: the catalog on its own Raft host, so that a storm of forks shares no thread, WAL
+//! The controller: the catalog on its own Raft host, so that a burst of forks shares no thread, WAL
 //! or connection with production.
 
 mod catalog_queries;
@@ -210,9 +210,9 @@ fn list_initial_voters(node: &Node) -> Vec<NodeId> {
 /// Opens the controller's host if this node has its directory, or helps to form the cluster.
 pub(crate) async fn restore_controller(node: &Arc<Node>) -> io::Result<()> {
     let voters = list_initial_voters(node);
-    let is_founder = node.map.load().version == 0 && voters.contains(&node.config.node_id);
+    let is_initial_node = node.map.load().version == 0 && voters.contains(&node.config.node_id);
     let names = node.environment.disk.list_directory(&node.config.data_dir).await?;
-    if is_founder {
+    if is_initial_node {
         open_controller(node).await?.host.assign_group(GROUP_ID, &Assignment::new(voters)).await?;
     } else if names.iter().any(|name| node.membership.controller_options.directory.ends_with(name))
     {

@@ -40,7 +40,7 @@ impl TopicKey {
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Lookup {
     Topic(Arc<Topic>),
-    /// For `covered_ms`, use of the fork needs no renewal. `None` is for ever.
+    /// For `covered_ms`, use of the fork needs no renewal. `None` is no limit.
     Fork {
         descriptor: Arc<ForkDescriptor>,
         covered_ms: Option<u64>,
@@ -76,7 +76,7 @@ fn look_up(catalog: &Catalog, key: &TopicKey) -> Lookup {
     }
 }
 
-/// Renews the leases that a use would otherwise outrun, before the use is answered.
+/// Renews the leases that a use would otherwise exceed, before the use is answered.
 pub(super) async fn resolve_keys(
     node: &Node,
     controller: &Controller,

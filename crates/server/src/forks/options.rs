@@ -23,6 +23,7 @@ pub(super) struct ForkOptions {
     pub history_ms: Option<i64>,
     pub lease_ms: i64,
     pub requires_idempotence: Option<bool>,
+    accepts_promotions: bool,
     /// What `DescribeConfigs` cannot derive later.
     pub stored_configs: Vec<(String, String)>,
 }
@@ -67,6 +68,33 @@ pub(crate) fn list_inherited_partitions(fork: &forklog_core::fork::ForkDescripto
 }
 
 impl ForkOptions {
+    fn set_config(
+        &mut self,
+        name: &str,
+        value: &str,
+        partition_count: u32,
+        now_ms: i64,
+    ) -> Result<()> {
+        let invalid = |message: String| RequestError::invalid_config(format!("{name}: {message}"));
+        match name {
+            FORK_PARENT => {}
+            FORK_OFFSETS => self.offsets = parse_fork_offsets(value).map_err(invalid)?,
+            FORK_TIMESTAMP => self.timestamp = Some(parse_time(value, now_ms).map_err(invalid)?),
+            FORK_PARTITIONS => {
+                self.partitions = parse_partitions(value, partition_count).map_err(invalid)?
+            }
+            FORK_HISTORY_MS => self.history_ms = Some(parse_integer(name, value, 0)?),
+            FORK_LEASE_MS => self.lease_ms = parse_integer(name, value, -1)?,
+            FORK_MODE => self.mode = value.parse().map_err(invalid)?,
+            FORK_PROMOTE_ENABLE => self.accepts_promotions = parse_boolean(name, value)?,
+            PRODUCER_IDEMPOTENCE_REQUIRED => {
+                self.requires_idempotence = Some(parse_boolean(name, value)?)
+            }
+            _ => return Err(invalid("this is not a config of a fork".into())),
+        }
+        Ok(())
+    }
+
     pub fn parse(
         node: &crate::node::Node,
         principal: &Principal,
@@ -82,31 +110,11 @@ impl ForkOptions {
             history_ms: None,
             lease_ms: DEFAULT_LEASE_MS.min(node_config.max_fork_lease_ms),
             requires_idempotence: None,
+            accepts_promotions: false,
             stored_configs: Vec::new(),
         };
-        let mut accepts_promotions = false;
         for (name, value) in configs {
-            let invalid =
-                |message: String| RequestError::invalid_config(format!("{name}: {message}"));
-            match name.as_str() {
-                FORK_PARENT => {}
-                FORK_OFFSETS => options.offsets = parse_fork_offsets(value).map_err(invalid)?,
-                FORK_TIMESTAMP => {
-                    options.timestamp = Some(parse_time(value, now_ms).map_err(invalid)?)
-                }
-                FORK_PARTITIONS => {
-                    options.partitions =
-                        parse_partitions(value, partition_count).map_err(invalid)?
-                }
-                FORK_HISTORY_MS => options.history_ms = Some(parse_integer(name, value, 0)?),
-                FORK_LEASE_MS => options.lease_ms = parse_integer(name, value, -1)?,
-                FORK_MODE => options.mode = value.parse().map_err(invalid)?,
-                FORK_PROMOTE_ENABLE => accepts_promotions = parse_boolean(name, value)?,
-                PRODUCER_IDEMPOTENCE_REQUIRED => {
-                    options.requires_idempotence = Some(parse_boolean(name, value)?)
-                }
-                _ => return Err(invalid("this is not a config of a fork".into())),
-            }
+            options.set_config(name, value, partition_count, now_ms)?;
         }
         if options.mode == ForkMode::Continuous
             && (options.timestamp.is_some() || !options.offsets.is_empty())
@@ -118,7 +126,7 @@ impl ForkOptions {
         check_lease(node_config, principal, options.mode, options.lease_ms)?;
         // Canonical forms have a bounded length.
         let stored = [
-            (FORK_PROMOTE_ENABLE, accepts_promotions.then(|| true.to_string())),
+            (FORK_PROMOTE_ENABLE, options.accepts_promotions.then(|| true.to_string())),
             (FORK_TIMESTAMP, options.timestamp.map(|timestamp| timestamp.to_string())),
             (FORK_HISTORY_MS, options.history_ms.map(|history_ms| history_ms.to_string())),
             (

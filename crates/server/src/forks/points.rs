@@ -143,10 +143,7 @@ async fn query_leaders(
     let mut shards_by_leader = BTreeMap::<NodeId, BTreeMap<ShardId, Vec<_>>>::new();
     for &(partition, point) in points {
         let shard_id = placement.get_shard_id(partition);
-        let leader = view.get_shard(shard_id).leader;
-        let leader = leader.ok_or_else(|| {
-            RequestError::not_leader(format!("partition {partition} has no leader"))
-        })?;
+        let leader = view.get_partition_leader(shard_id, partition)?;
         shards_by_leader
             .entry(leader)
             .or_default()
@@ -220,6 +217,31 @@ async fn cut_at_offset(
     reader.resolve_prefix(prefix).await
 }
 
+/// Cuts `contents` at a `point` that can take reads of records.
+async fn resolve_point(
+    reader: &LogReader<'_>,
+    contents: Prefix,
+    point: PointRequest,
+    history_ms: Option<i64>,
+    now_ms: i64,
+) -> Result<Prefix> {
+    match point {
+        PointRequest::End | PointRequest::Timestamp(_) => Ok(contents),
+        PointRequest::Offset(offset) => {
+            cut_at_offset(reader, contents, offset, history_ms, now_ms).await
+        }
+        // A lookup on first use would also find the records that arrive until then.
+        PointRequest::Continuous => {
+            let start_timestamp = history_ms.map(|length| (now_ms - length).max(0));
+            reader.resolve_prefix(Prefix { start_timestamp, ..contents }).await
+        }
+        PointRequest::ResolvedEnd => reader.resolve_prefix(contents).await,
+        PointRequest::ResolvedForkPoint => {
+            reader.resolve_prefix(reader.source.prefix.clone()).await
+        }
+    }
+}
+
 pub(crate) async fn answer_point_query(
     node: &Node,
     query: PointQuery,
@@ -267,21 +289,7 @@ pub(crate) async fn answer_point_query(
         let mut prefixes = Vec::new();
         for (contents, source, point) in read.await?? {
             let reader = create_reader(source);
-            let prefix = match point {
-                PointRequest::End | PointRequest::Timestamp(_) => contents,
-                PointRequest::Offset(offset) => {
-                    cut_at_offset(&reader, contents, offset, history_ms, now_ms).await?
-                }
-                // A lookup on first use would also find the records that arrive until then.
-                PointRequest::Continuous => {
-                    let start_timestamp = history_ms.map(|length| (now_ms - length).max(0));
-                    reader.resolve_prefix(Prefix { start_timestamp, ..contents }).await?
-                }
-                PointRequest::ResolvedEnd => reader.resolve_prefix(contents).await?,
-                PointRequest::ResolvedForkPoint => {
-                    reader.resolve_prefix(reader.source.prefix.clone()).await?
-                }
-            };
+            let prefix = resolve_point(&reader, contents, point, history_ms, now_ms).await?;
             prefixes.push((reader.source.log_id.partition, prefix));
         }
         Result::<_>::Ok(prefixes)

@@ -176,7 +176,7 @@ impl ForkCache {
     }
 
     /// Answers `queries`, except those whose cached fork this round invalidates, and those that
-    /// turn out to be entitled to a renewal.
+    /// are found to need a renewal.
     async fn run_round(&mut self, node: &Arc<Node>, queries: Vec<Query>) -> Vec<Query> {
         let request_time = Instant::now();
         let mut keys = BTreeMap::<TopicKey, bool>::new();

@@ -80,7 +80,7 @@ impl Connection {
         macro_rules! coordinate {
             ($method:ident) => {{
                 let (context, request) = (self.create_group_context(version), decode!());
-                // Boxed, so that an idle connection does not have room for every handler's state.
+                // Boxed, so that an idle connection does not allocate every handler's state.
                 respond!(
                     Box::pin(
                         self.broker

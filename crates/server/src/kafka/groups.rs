@@ -265,7 +265,7 @@ impl Client {
             .with_node_id(BrokerId(-1))
             .with_port(-1);
         if key_type != GROUP_KEY_TYPE {
-            // Clients retry most errors for ever, and treat this one as fatal.
+            // Clients retry most errors indefinitely, and treat this one as fatal.
             let error = ResponseError::TransactionalIdAuthorizationFailed;
             return entry
                 .with_error_code(error.code())

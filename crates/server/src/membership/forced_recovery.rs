@@ -1,4 +1,4 @@
-//! The operator's last resort for groups that have lost their majority for good. The surviving
+//! The operator's forced recovery of groups that have lost their majority permanently. The surviving
 //! replica with the most recent log becomes the only voter, and the planner then adds others.
 //! It needs no controller, since the controller can be one of those groups.
 
@@ -77,13 +77,13 @@ async fn list_survivors(
     map: &ClusterMap,
     lost_ids: &BTreeSet<NodeId>,
 ) -> Result<BTreeMap<Group, Survivors>> {
-    let ask_node = async |(node_id, _)| {
+    let query_node = async |(node_id, _)| {
         let request = MembershipRequest::GetReplicaSummaries;
         (node_id, call_node::<Vec<(Group, _)>>(node, node_id, request).await)
     };
     let mut survivors = BTreeMap::<_, Survivors>::new();
     for (node_id, summaries) in
-        futures::future::join_all(map.topology.iter_members().map(ask_node)).await
+        futures::future::join_all(map.topology.iter_members().map(query_node)).await
     {
         match (summaries, lost_ids.contains(&node_id)) {
             (Ok(summaries), false) => summaries.into_iter().for_each(|(group, summary)| {

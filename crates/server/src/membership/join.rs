@@ -98,14 +98,14 @@ async fn send_request(
 pub(super) async fn maintain_registration(node: Arc<Node>) {
     let config = &node.config;
     let (peer_address, rack) = (config.get_advertised_peer_address(), &config.rack);
-    let is_founder = !config.get_initial_nodes().is_empty();
+    let is_initial_node = !config.get_initial_nodes().is_empty();
     let mut attempt_count = 0;
     loop {
         let map = node.map.load_full();
         let is_outdated = !is_registered(&map.topology, config.node_id, peer_address, rack)
-            && (map.version > 0 || !is_founder);
+            && (map.version > 0 || !is_initial_node);
         if is_outdated || is_possibly_cut_off(&node, &map) {
-            let is_new = map.version == 0 && !is_founder;
+            let is_new = map.version == 0 && !is_initial_node;
             let request = JoinRequest {
                 peer_address: peer_address.into(),
                 rack: rack.clone(),

@@ -94,7 +94,7 @@ impl Observer {
                 is_fully_in_sync: voters.iter().all(|voter| shard.in_sync_replicas.contains(voter)),
                 disk_bytes: loads().map(|load| load.disk_bytes).max().unwrap_or(0),
                 append_bytes_per_second: load.append_bytes_per_second as u64,
-                is_rate_mature: load.measured_time >= window,
+                has_full_rate_window: load.measured_time >= window,
             });
         }
         observation

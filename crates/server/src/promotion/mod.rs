@@ -27,7 +27,7 @@ use tokio::time::{Instant, sleep, timeout_at};
 
 use self::leader::{PartitionAnswer, PartitionResult, PartitionTask};
 pub(crate) use self::leader::{PromotionQuery, PromotionResources, answer_promotion_query};
-use self::report::{create_report, find_obstacle};
+use self::report::{create_report, find_refusal};
 use crate::admin::resolve_fork;
 use crate::cluster::Request;
 use crate::controller::commit_command;
@@ -120,13 +120,13 @@ impl Coordinator<'_> {
         audit_command: CatalogCommand,
     ) -> Result<PromotionReport> {
         let partitions = 0..self.fork.get_placement().partition_count;
-        self.ask_until_answered(partitions.map(|partition| (partition, None)).collect()).await?;
-        let obstacle = find_obstacle(&request, &self.results);
+        self.query_with_retries(partitions.map(|partition| (partition, None)).collect()).await?;
+        let refusal = find_refusal(&request, &self.results);
         let is_stopped = |result: &PartitionResult| {
             !matches!(result.report.state, PartitionState::Ready | PartitionState::Promoted)
         };
         let mut interruption = None;
-        if !request.is_dry_run && obstacle.is_none() && !self.results.values().any(is_stopped) {
+        if !request.is_dry_run && refusal.is_none() && !self.results.values().any(is_stopped) {
             let ready = self.results.values().filter(|r| r.report.state == PartitionState::Ready);
             let selection = ready.map(|result| (result.report.partition, Some(result.own_end)));
             let selection: Selection = selection.collect();
@@ -136,23 +136,23 @@ impl Coordinator<'_> {
             interruption = self.promote_partitions(selection).await.err();
         }
         let parent_name = self.principal.get_visible_name(&self.parent).to_owned();
-        Ok(create_report(request, parent_name, self.results, obstacle, interruption))
+        Ok(create_report(request, parent_name, self.results, refusal, interruption))
     }
 
-    /// The first partition goes alone, so that of two rivals for the same keys one gets none.
+    /// The first partition goes alone, so that of two promotions of the same keys one gets none.
     async fn promote_partitions(&mut self, mut selection: Selection) -> Result<()> {
         let Some(&(first_partition, _)) = selection.first() else { return Ok(()) };
         let others = selection.split_off(1);
-        self.ask_until_answered(selection).await?;
+        self.query_with_retries(selection).await?;
         if self.results[&first_partition].report.state == PartitionState::Promoted {
-            self.ask_until_answered(others).await?;
+            self.query_with_retries(others).await?;
         }
         Ok(())
     }
 
     /// Returns an error if a selected partition has no answer by the deadline.
-    async fn ask_until_answered(&mut self, mut selection: Selection) -> Result<()> {
-        while let Some(error) = self.ask_leaders(&mut selection).await {
+    async fn query_with_retries(&mut self, mut selection: Selection) -> Result<()> {
+        while let Some(error) = self.query_leaders(&mut selection).await {
             if !error.is_retriable() || error.is_not_found() || Instant::now() >= self.deadline {
                 return Err(error);
             }
@@ -177,7 +177,7 @@ impl Coordinator<'_> {
     }
 
     /// Removes the answered partitions from `selection`, and returns an error of one that remains.
-    async fn ask_leaders(&mut self, selection: &mut Selection) -> Option<RequestError> {
+    async fn query_leaders(&mut self, selection: &mut Selection) -> Option<RequestError> {
         let (placement, view) = (self.fork.get_placement(), self.node.gossip.get_view().clone());
         let mut selections = BTreeMap::<Option<NodeId>, BTreeMap<ShardId, Selection>>::new();
         for (partition, own_end) in selection.drain(..) {
@@ -185,7 +185,7 @@ impl Coordinator<'_> {
             let shards = selections.entry(view.get_shard(shard_id).leader).or_default();
             shards.entry(shard_id).or_default().push((partition, own_end));
         }
-        let calls = selections.iter().map(|(leader, shards)| self.ask_leader(*leader, shards));
+        let calls = selections.iter().map(|(leader, shards)| self.query_leader(*leader, shards));
         let (responses, mut first_error) = (join_all(calls).await, None);
         for (shards, response) in selections.into_values().zip(responses) {
             let selected: Selection = shards.into_values().flatten().collect();
@@ -200,7 +200,7 @@ impl Coordinator<'_> {
         first_error
     }
 
-    async fn ask_leader(
+    async fn query_leader(
         &self,
         leader: Option<NodeId>,
         shards: &BTreeMap<ShardId, Selection>,

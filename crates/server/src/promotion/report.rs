@@ -1,4 +1,4 @@
-//! Judges a promotion from the results of its partitions.
+//! Builds the report of a promotion from the results of its partitions.
 
 use std::collections::BTreeMap;
 
@@ -11,7 +11,7 @@ use super::PartitionResult;
 use crate::error::RequestError;
 
 /// Returns what forbids the promotion although no single partition does.
-pub(super) fn find_obstacle(
+pub(super) fn find_refusal(
     request: &PromotionRequest,
     results: &BTreeMap<u32, PartitionResult>,
 ) -> Option<String> {
@@ -44,7 +44,7 @@ pub(super) fn create_report(
     request: PromotionRequest,
     parent_name: String,
     results: BTreeMap<u32, PartitionResult>,
-    obstacle: Option<String>,
+    refusal: Option<String>,
     interruption: Option<RequestError>,
 ) -> PromotionReport {
     let mut partitions = Vec::from_iter(results.into_values().map(|result| result.report));
@@ -57,8 +57,7 @@ pub(super) fn create_report(
     let describe_refusal = |p: &PartitionPromotion| {
         Some(format!("in partition {}, {}", p.partition, p.reason.as_ref()?))
     };
-    let (status, message) = match obstacle.or_else(|| partitions.iter().find_map(describe_refusal))
-    {
+    let (status, message) = match refusal.or_else(|| partitions.iter().find_map(describe_refusal)) {
         Some(cause) => (PromotionStatus::Refused, format!("{cause}; {progress}")),
         None if done_count == total_count => (
             PromotionStatus::Promoted,

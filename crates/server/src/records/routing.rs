@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use super::RecordRequest;
 use crate::cluster::Request;
-use crate::error::{RequestError, Result};
+use crate::error::Result;
 use crate::forks::{Principal, Target, retry_on_target};
 use crate::node::{Node, TrafficClass};
 use crate::shards::{LogReader, ShardRequest};
@@ -56,9 +56,7 @@ impl TargetReader<'_> {
         let shard_id = target.get_placement().get_shard_id(partition);
         let request = &request;
         let call = |target: Target| async move {
-            let leader = node.gossip.get_view().get_shard(shard_id).leader.ok_or_else(|| {
-                RequestError::not_leader(format!("partition {partition} has no leader"))
-            })?;
+            let leader = node.gossip.get_view().get_partition_leader(shard_id, partition)?;
             let address = PartitionAddress {
                 class,
                 principal_key: principal.key,

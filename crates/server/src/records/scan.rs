@@ -190,7 +190,7 @@ impl Scanner<'_> {
         Ok(node.access_shard(class.get_priority(), shard_id, access).await??)
     }
 
-    async fn pay_for_work(&self, mut cost: usize) {
+    async fn admit_work(&self, mut cost: usize) {
         let LogReader { node, class, principal_key, .. } = self.reader;
         while class == TrafficClass::Fork && cost > 0 {
             let byte_count = cost.min(MAX_ADMITTED_BYTES);
@@ -222,7 +222,7 @@ impl Scanner<'_> {
                 self.builder.examine_batch(&batch)?;
             }
             drop(permit);
-            self.pay_for_work(self.builder.get_cost() - earlier_cost).await;
+            self.admit_work(self.builder.get_cost() - earlier_cost).await;
             self.step_bytes = (2 * max_bytes).min(MAX_STEP_BYTES);
         }
         Ok(true)
@@ -261,7 +261,7 @@ impl Scanner<'_> {
             let offsets = self.builder.offsets.clone();
             let selection = self.reader.select_candidates(offsets, &query, self.deadline).await?;
             drop(permit);
-            self.pay_for_work(selection.read_bytes).await;
+            self.admit_work(selection.read_bytes).await;
             self.summarized_bytes += selection.read_bytes as u64;
             for candidate in selection.candidates {
                 self.builder.skip_to(candidate.start);

@@ -59,10 +59,10 @@ impl ReadPlan {
                         / (chunk.end_offset - chunk.base_offset) as f64;
                     let byte_count = (f64::from(chunk.byte_count) * share) as usize;
                     // A later piece is left for the next fetch if its first block might not fit.
-                    let has_room = plan.pieces.is_empty() || max_bytes >= MAX_BLOCK_LENGTH;
+                    let has_capacity = plan.pieces.is_empty() || max_bytes >= MAX_BLOCK_LENGTH;
                     (
                         chunk.end_offset,
-                        if has_room { byte_count.min(max_bytes) } else { byte_count }.max(1),
+                        if has_capacity { byte_count.min(max_bytes) } else { byte_count }.max(1),
                     )
                 }
             };

@@ -61,8 +61,8 @@ impl Watcher {
             return false;
         }
         let Subscriber { sender, queued_bytes } = &*self.subscriber;
-        let has_room = queued_bytes.load(Ordering::Relaxed) < MAX_QUEUED_BYTES;
-        let batch = batch.filter(|_| self.is_sent_batches && has_room).cloned();
+        let has_capacity = queued_bytes.load(Ordering::Relaxed) < MAX_QUEUED_BYTES;
+        let batch = batch.filter(|_| self.is_sent_batches && has_capacity).cloned();
         let (is_kept, entry_size) = (batch.is_some(), entry_size as isize);
         queued_bytes.fetch_add(entry_size, Ordering::Relaxed);
         let _ = sender.send(LogChange { slot_index: self.slot_index, log_id, batch, entry_size });

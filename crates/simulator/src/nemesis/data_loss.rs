@@ -33,7 +33,7 @@ pub enum DataLossFault {
     CheckpointBitFlip,
     StateFileBitFlip,
     SegmentBitFlip,
-    /// A spare node joins, and a machine is lost for good and removed.
+    /// A spare node joins, and a machine is lost permanently and removed.
     LostMachine,
 }
 

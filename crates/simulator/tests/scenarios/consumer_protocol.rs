@@ -29,7 +29,7 @@ const SESSION_TIMEOUT_MS: i32 = 1_800_000;
 
 struct Group<'a> {
     scenario: &'a Scenario,
-    /// The member that consumes each partition of the topic and of the fork, by its own belief.
+    /// The member that consumes each partition of the topic and of the fork, by its own state.
     owners: RefCell<BTreeMap<(&'static str, i32), String>>,
     is_churning: Cell<bool>,
     grant_count: Cell<usize>,

@@ -92,7 +92,10 @@ fn long_poll_wakes_on_an_append_to_any_log_that_the_fork_follows() {
             let (records, result) = join(fetch, append).await;
             result?;
             assert_eq!(parse_record_ids(&records?)?, [offset]);
-            assert!(start_time.elapsed() < options.max_wait, "the append to {topic} woke nobody");
+            assert!(
+                start_time.elapsed() < options.max_wait,
+                "the append to {topic} woke no reader"
+            );
         }
         Ok(())
     });

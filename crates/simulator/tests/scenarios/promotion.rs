@@ -329,7 +329,7 @@ fn race_promotions_with_a_busy_topic(parent: &str) {
 }
 
 #[test]
-fn of_two_rivals_one_gets_every_partition_and_a_repeated_request_appends_nothing() {
+fn one_of_two_conflicting_promotions_gets_every_partition_and_a_repetition_appends_nothing() {
     run_scenario(async |scenario| {
         scenario.create_wide_forks(6, &["first", "second"]).await?;
         let promote = async |node_index: usize, name: &str| {
@@ -412,7 +412,7 @@ fn promotion_that_a_power_loss_interrupts_reports_exactly_and_resumes() {
 
 /// With small segments, checkpoints discard the staged batches; with large ones they do not.
 #[test]
-fn large_rival_promotions_beside_appends_arrive_whole_and_only_one_wins() {
+fn large_conflicting_promotions_beside_appends_are_atomic_and_only_one_commits() {
     for segment_size_kb in [8, 4096] {
         let mut settings = forklog_simulator::ClusterSettings::default();
         settings.node_config.segment_size_kb = Some(segment_size_kb);

@@ -87,7 +87,7 @@ fn node_with_an_empty_disk_does_not_call_a_password_wrong() {
 fn each_change_of_a_user_closes_its_connections_during_a_long_poll() {
     run_scenario(async |scenario| {
         let (service, partition) = (create_service(scenario).await?, get_partition(TOPIC));
-        let bystander = create_agent(scenario, "planner", json!({}))
+        let other_connection = create_agent(scenario, "planner", json!({}))
             .await?
             .connect(&scenario.cluster.nodes[0])
             .await?;
@@ -106,7 +106,7 @@ fn each_change_of_a_user_closes_its_connections_during_a_long_poll() {
             scenario.append_records(TOPIC, 0..10).await?;
             assert!(fetch.await.is_err() && connection.is_closed());
         }
-        assert!(!bystander.is_closed());
+        assert!(!other_connection.is_closed());
         service.expect_refused_login().await
     });
 }
@@ -129,7 +129,7 @@ fn dropping_a_user_ends_its_branches_and_a_successor_inherits_nothing() {
 }
 
 #[test]
-fn sharing_applies_at_once_and_only_entitled_use_renews_a_lease() {
+fn sharing_applies_at_once_and_only_authorized_use_renews_a_lease() {
     const LEASE: Duration = Duration::from_secs(10);
     run_scenario(async |scenario| {
         let (owner, other) = (
@@ -277,7 +277,7 @@ fn replay_quota_delays_only_its_principal() {
 }
 
 #[test]
-fn connection_limits_leave_room_for_production_and_idle_connections_close() {
+fn connection_limits_reserve_a_share_for_production_and_idle_connections_close() {
     let mut settings = ClusterSettings::default();
     (settings.node_config.max_connections, settings.node_config.connection_idle_timeout_ms) =
         (16, 8000);

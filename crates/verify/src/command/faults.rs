@@ -217,10 +217,7 @@ async fn check_replicas(client: &Client) -> anyhow::Result<()> {
     let status = execute_admin!(client, ClusterStatus)?;
     ensure!(status.controller_leader.is_some(), "the controller has no leader");
     for shard in &status.shards {
-        ensure!(
-            shard.leader.is_some() && shard.in_sync_replicas.len() == shard.replicas.len(),
-            "a shard has no leader or lacks an in-sync replica: {shard:?}"
-        );
+        ensure!(shard.is_healthy(), "a shard has no leader or lacks an in-sync replica: {shard:?}");
     }
     Ok(())
 }

@@ -260,7 +260,7 @@ pub async fn run_final_checks(mut client: Client) {
     };
     let mut producer = client.create_keyed_producer(fork.clone()).await;
     producer.append_batches(&mut client, 0, usize::MAX).await;
-    // A delayed promotion of another fork could make a check refuse this one for ever.
+    // A delayed promotion of another fork could make a check refuse this one indefinitely.
     while !matches!(
         client.connect_to_any_node().await.promote_fork(&fork, ConflictCheck::None, false).await,
         Outcome::Ok(Response::Promotion(partitions)) if partitions.iter().all(|p| p.state == PartitionState::Promoted)

@@ -228,7 +228,20 @@ impl<'a> Tree<'a, '_> {
                 entries[index - 1].latest_ns.min(entries[index].latest_ns);
         }
 
-        let (reached_ends, mut claims) = (Timeline::new(reached_ends), Vec::new());
+        let fork_start = (number > 0 && !entries.is_empty()).then_some(start_offset);
+        let claims = self.check_claims(operations, &Timeline::new(reached_ends), fork_start);
+        Model { entries, claims }
+    }
+
+    /// Compares each reply with the end offsets that the log had reached before its request.
+    /// `fork_start` is present for a fork with observed records.
+    fn check_claims(
+        &mut self,
+        operations: &[&'a Operation],
+        reached_ends: &Timeline<'a, i64>,
+        fork_start: Option<i64>,
+    ) -> Vec<Claim<'a>> {
+        let mut claims = Vec::new();
         for &operation in operations {
             claims.extend(
                 get_claimed_ends(operation).map(|(_, end_offset)| Claim { end_offset, operation }),
@@ -238,11 +251,10 @@ impl<'a> Tree<'a, '_> {
             };
             let out_of_range = match operation.request {
                 Request::Read { offset, .. }
-                    if number > 0
-                        && operation.outcome.has_error(ResponseError::OffsetOutOfRange) =>
+                    if operation.outcome.has_error(ResponseError::OffsetOutOfRange) =>
                 {
                     Some(offset).filter(|offset| {
-                        (start_offset..=reached.value).contains(offset) && !entries.is_empty()
+                        fork_start.is_some_and(|start| (start..=reached.value).contains(offset))
                     })
                 }
                 _ => None,
@@ -255,7 +267,7 @@ impl<'a> Tree<'a, '_> {
                 self.add_violation(promise, offset, &[operation, reached.operation], message);
             }
         }
-        Model { entries, claims }
+        claims
     }
 
     pub(super) fn check_real_time_order(&mut self, model: &Model<'a>) {
