@@ -88,13 +88,13 @@ proptest! {
             let encoded = encode_with_reference(&records, compression);
             let (header, validated) = validate_batch(encoded.clone()).unwrap();
             prop_assert_eq!(validated.as_ptr(), encoded.as_ptr());
-            prop_assert_eq!(header.get_end_offset(), BASE_OFFSET + records.len() as i64);
+            prop_assert_eq!((header.base_offset, header.record_count), (BASE_OFFSET, records.len() as i32));
             let decoded = StoredBatch::from_encoded(encoded).decode().unwrap();
             prop_assert_eq!(decoded.iter().count(), records.len());
             for (actual, expected) in decoded.iter().map(Result::unwrap).zip(&records) {
                 prop_assert_eq!((actual.offset, actual.timestamp), (expected.offset, expected.timestamp));
                 prop_assert_eq!(actual.key, expected.key.as_deref());
-                prop_assert_eq!(&actual.value.map(|value| decoded.share_field(value)), &expected.value);
+                prop_assert_eq!(actual.value, expected.value.as_deref());
                 let expected_headers = expected.headers.iter()
                     .map(|(key, value)| RecordHeader { key: key.as_bytes(), value: value.as_deref() });
                 prop_assert!(actual.headers.eq(expected_headers));

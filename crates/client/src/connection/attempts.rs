@@ -112,7 +112,6 @@ pub struct FetchedRecords {
     /// is inside that batch.
     pub next_offset: i64,
     pub high_watermark: i64,
-    pub log_start_offset: i64,
     /// Whole batches, which refer to the response's buffer. Their CRCs are not checked.
     pub batches: Vec<StoredBatch>,
 }
@@ -132,7 +131,6 @@ impl FetchedRecords {
             start_offset,
             next_offset: end_offset.max(start_offset),
             high_watermark: data.high_watermark,
-            log_start_offset: data.log_start_offset,
             batches,
         })
     }

@@ -9,7 +9,7 @@ use anyhow::{Context, Result};
 use bytes::Bytes;
 use forklog_core::fork::Prefix;
 use forklog_core::shard::{
-    AppendItem, Log, LogSource, Shard, ShardCommand, ShardOutput, TailOrigin, encode_append,
+    AppendItem, Log, LogSource, Shard, ShardCommand, ShardOutput, TailOrigin, encode_with_batches,
 };
 use forklog_core::{Change, LogId, TopicId, encode};
 use forklog_kafka::records::{BatchBuilder, Compression, ProducerStamp};
@@ -69,7 +69,11 @@ impl Append {
             batch_size: batch.len() as u32,
             first_sequence: Default::default(),
         };
-        encode_append(self.time_ms, [item].into_iter().collect(), &[batch.into()])
+        let command = ShardCommand::Append {
+            append_time_ms: self.time_ms,
+            items: [item].into_iter().collect(),
+        };
+        encode_with_batches(&command, &[batch.into()])
     }
 }
 

@@ -62,7 +62,7 @@ impl AppendItem {
 
 #[derive(Serialize, Deserialize)]
 pub enum ShardCommand {
-    /// The items' batches follow the command. See [`encode_append`].
+    /// The items' batches follow the command. See [`encode_with_batches`].
     Append {
         append_time_ms: i64,
         items: SmallVec<[AppendItem; 2]>,
@@ -115,16 +115,7 @@ pub struct AppendCondition {
     pub idempotency_key: Option<IdempotencyKey>,
 }
 
-/// Encodes an entry that appends each validated batch. The cache keeps slices of this buffer.
-pub fn encode_append(
-    append_time_ms: i64,
-    items: SmallVec<[AppendItem; 2]>,
-    batches: &[Bytes],
-) -> Bytes {
-    encode_with_batches(&ShardCommand::Append { append_time_ms, items }, batches)
-}
-
-/// Encodes a command that is followed by its batches.
+/// Encodes a command that is followed by its batches. The cache keeps slices of this buffer.
 pub fn encode_with_batches(command: &ShardCommand, batches: &[Bytes]) -> Bytes {
     let header_size =
         postcard::experimental::serialized_size(command).expect("a command is serializable");

@@ -100,11 +100,6 @@ impl BatchHeader {
             None => Err(BatchError::Truncated { expected: header.size, actual: bytes.len() }),
         }
     }
-
-    /// Returns the offset after the last record, given dense offsets.
-    pub fn get_end_offset(&self) -> i64 {
-        self.base_offset.saturating_add(self.record_count.into())
-    }
 }
 
 fn compute_crc(batch: &[u8]) -> u32 {

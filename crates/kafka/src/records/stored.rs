@@ -162,14 +162,6 @@ impl DecodedBatch {
     pub fn get_size(&self) -> usize {
         self.records.len()
     }
-
-    /// Returns a key, value or header of one of this batch's records as `Bytes`, without a copy.
-    ///
-    /// # Panics
-    /// If `field` is not borrowed from this batch.
-    pub fn share_field(&self, field: &[u8]) -> Bytes {
-        self.records.slice_ref(field)
-    }
 }
 
 /// Splits concatenated batches without copying them or checking their CRCs. It ignores a partial

@@ -7,7 +7,7 @@ use forklog_api::{
     PromotionRequest, PromotionStatus,
 };
 
-use super::PartitionResult;
+use super::leader::PartitionResult;
 use crate::error::RequestError;
 
 /// Returns what forbids the promotion although no single partition does.

@@ -62,6 +62,34 @@ async fn read_first_records(
     Ok(side.records.iter().map(Record::get_size).sum())
 }
 
+/// Adds the records to `changes`, and returns as many of them as fit in `max_bytes`, but at least one.
+async fn read_changes(
+    fork: TargetReader<'_>,
+    parent: Option<TargetReader<'_>>,
+    changes: Vec<PartitionDiff>,
+    limits: PageLimits,
+    max_bytes: u32,
+) -> Result<Vec<PartitionDiff>> {
+    let add_records = |mut change: PartitionDiff| async move {
+        let mut size =
+            read_first_records(fork, change.partition, &mut change.fork, limits, true).await?;
+        if let (Some(parent), Some(side)) = (parent, &mut change.parent) {
+            size += read_first_records(parent, change.partition, side, limits, false).await?;
+        }
+        Result::<_>::Ok((change, size))
+    };
+    let mut reads = futures::stream::iter(changes).map(add_records).buffered(CONCURRENT_PARTITIONS);
+    let (mut page, mut byte_count) = (Vec::new(), 0);
+    while let Some((change, size)) = reads.try_next().await? {
+        byte_count += size;
+        if byte_count > max_bytes as usize && !page.is_empty() {
+            break;
+        }
+        page.push(change);
+    }
+    Ok(page)
+}
+
 /// Returns `None` if the parent was dropped, or `principal` may not read it.
 async fn resolve_parent(node: &Node, principal: &Principal, id: u64) -> Result<Option<Target>> {
     match node.resolve(principal, TopicKey::Id(id), Access::Use).await {
@@ -127,23 +155,7 @@ pub(crate) async fn diff_fork(
     };
     let fork = TargetReader { node, principal, target: fork, class: TrafficClass::Fork };
     let parent = parent.as_ref().map(|target| TargetReader { target, ..fork });
-    let add_records = |mut change: PartitionDiff| async move {
-        let mut size =
-            read_first_records(fork, change.partition, &mut change.fork, limits, true).await?;
-        if let (Some(parent), Some(side)) = (parent, &mut change.parent) {
-            size += read_first_records(parent, change.partition, side, limits, false).await?;
-        }
-        Result::<_>::Ok((change, size))
-    };
-    let mut reads = futures::stream::iter(changes).map(add_records).buffered(CONCURRENT_PARTITIONS);
-    let mut byte_count = 0;
-    while let Some((change, size)) = reads.try_next().await? {
-        byte_count += size;
-        if byte_count > request.max_bytes as usize && !diff.partitions.is_empty() {
-            break;
-        }
-        diff.partitions.push(change);
-    }
+    diff.partitions = read_changes(fork, parent, changes, limits, request.max_bytes).await?;
     diff.next_partition = partitions.get(diff.partitions.len()).copied();
     Ok(diff)
 }

@@ -1,33 +1,18 @@
-//! Counts Kafka connections, and closes those that are idle or whose credential has ended.
-//!
-//! Closing makes the stream fail, so it reaches a connection in any state. An open connection costs
-//! its thread no lock and no timer.
+//! Counts Kafka connections against the limits of the node and of their principals.
 
-use std::collections::BTreeMap;
-use std::io;
-use std::pin::Pin;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
-use std::sync::{Arc, OnceLock, Weak};
-use std::task::{Context, Poll};
-use std::time::Duration;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, Weak};
 
 use forklog_core::TopicId;
-use forklog_env::{Pool, Stream, forward_writes};
+use forklog_env::{Pool, Stream};
 use forklog_kafka::protocol::ResponseError;
-use futures::task::AtomicWaker;
-use tokio::io::{AsyncRead, ReadBuf};
 use tokio::sync::mpsc;
-use tokio::time::{Instant, timeout_at};
 
 use super::Principal;
-use super::principal::Identity;
+use super::connection_guard::{ConnectionState, GuardedStream, watch_branches, watch_connections};
 use super::quotas::Account;
-use crate::controller::CatalogQuery;
 use crate::error::Result;
 use crate::node::Node;
-
-const REVOCATION_INTERVAL: Duration = Duration::from_millis(250);
-const MAX_IDLE_CHECK_INTERVAL: Duration = Duration::from_secs(10);
 
 pub(super) struct ConnectionTable {
     /// Includes connections that have not authenticated yet.
@@ -113,18 +98,13 @@ impl ConnectionSlot {
 
     /// Returns `stream`, which fails once it is idle or the credential of `principal` has ended.
     pub fn guard_stream(self, principal: &Principal, stream: Box<dyn Stream>) -> Box<dyn Stream> {
-        let state = Arc::new(ConnectionState {
-            identity: principal.identity.clone(),
-            close_reason: OnceLock::new(),
-            waker: AtomicWaker::new(),
-            was_active: AtomicBool::new(true),
-        });
+        let state = ConnectionState::new(principal);
         let table = &self.node.security.connections;
         let _ = table.all_connections.send(Arc::downgrade(&state));
         if let Some(branch) = principal.get_branch() {
             let _ = table.branch_connections.send((branch.id, Arc::downgrade(&state)));
         }
-        Box::new(GuardedStream { stream, state, _slot: self })
+        Box::new(GuardedStream::new(stream, state, self))
     }
 }
 
@@ -139,135 +119,10 @@ impl Drop for ConnectionSlot {
     }
 }
 
-struct ConnectionState {
-    identity: Identity,
-    close_reason: OnceLock<&'static str>,
-    /// One task both reads and writes the stream.
-    waker: AtomicWaker,
-    /// The stream was read or written since the last check.
-    was_active: AtomicBool,
-}
-
-impl ConnectionState {
-    fn close_connection(&self, reason: &'static str) {
-        let _ = self.close_reason.set(reason);
-        self.waker.wake();
-    }
-}
-
-struct GuardedStream {
-    stream: Box<dyn Stream>,
-    state: Arc<ConnectionState>,
-    _slot: ConnectionSlot,
-}
-
-impl GuardedStream {
-    fn get_open_stream(&mut self, context: &Context<'_>) -> io::Result<&mut Box<dyn Stream>> {
-        self.state.waker.register(context.waker());
-        if let Some(reason) = self.state.close_reason.get() {
-            return Err(io::Error::new(io::ErrorKind::ConnectionAborted, *reason));
-        }
-        self.state.was_active.store(true, Ordering::Relaxed);
-        Ok(&mut self.stream)
-    }
-}
-
-impl AsyncRead for GuardedStream {
-    fn poll_read(
-        mut self: Pin<&mut Self>,
-        context: &mut Context<'_>,
-        target: &mut ReadBuf<'_>,
-    ) -> Poll<io::Result<()>> {
-        Pin::new(self.get_open_stream(context)?).poll_read(context, target)
-    }
-}
-
-forward_writes!(GuardedStream, |stream, context| stream.get_open_stream(context)?);
-
-impl Stream for GuardedStream {
-    fn move_to_current_pool(mut self: Box<Self>) -> io::Result<Box<dyn Stream>> {
-        self.stream = self.stream.move_to_current_pool()?;
-        Ok(self)
-    }
-}
-
 impl ConnectionWatcher {
     pub fn spawn_tasks(self, node: &Arc<Node>) {
         node.environment
             .spawn(Pool::Background, watch_connections(node.clone(), self.all_connections));
         node.environment.spawn(Pool::Fork, watch_branches(node.clone(), self.branch_connections));
-    }
-}
-
-async fn watch_connections(
-    node: Arc<Node>,
-    mut new_connections: mpsc::UnboundedReceiver<Weak<ConnectionState>>,
-) {
-    let idle_timeout = Duration::from_millis(node.config.connection_idle_timeout_ms);
-    let check_revocation = |connection: &Weak<ConnectionState>| {
-        if let Some(state) = connection.upgrade().filter(|state| node.is_revoked(&state.identity)) {
-            state.close_connection("the user was changed or dropped");
-        }
-    };
-    // Each connection with the time at which it was last found active.
-    let mut connections = Vec::new();
-    let (mut checked_version, mut last_idle_check) = (0, Instant::now());
-    loop {
-        let deadline = Instant::now() + REVOCATION_INTERVAL;
-        while let Ok(Some(connection)) = timeout_at(deadline, new_connections.recv()).await {
-            check_revocation(&connection);
-            connections.push((connection, Instant::now()));
-        }
-        let (version, now) = (node.map.load().version, Instant::now());
-        if std::mem::replace(&mut checked_version, version) != version {
-            connections.iter().for_each(|(connection, _)| check_revocation(connection));
-        }
-        if now - last_idle_check < MAX_IDLE_CHECK_INTERVAL.min(idle_timeout / 4) {
-            continue;
-        }
-        last_idle_check = now;
-        connections.retain_mut(|(connection, active_time)| {
-            let Some(state) = connection.upgrade() else { return false };
-            if state.was_active.swap(false, Ordering::Relaxed) {
-                *active_time = now;
-            } else if now - *active_time >= idle_timeout {
-                state.close_connection("the connection was idle for connection_idle_timeout_ms");
-            }
-            true
-        });
-        node.security.accounts.remove_unused();
-    }
-}
-
-/// A dropped branch's forks are gone at once, so its connections reach nothing until they close.
-async fn watch_branches(
-    node: Arc<Node>,
-    mut new_connections: mpsc::UnboundedReceiver<(TopicId, Weak<ConnectionState>)>,
-) {
-    let mut connections = BTreeMap::<TopicId, Vec<_>>::new();
-    loop {
-        let deadline = Instant::now() + REVOCATION_INTERVAL;
-        if connections.is_empty() {
-            connections.extend(
-                new_connections.recv().await.map(|(id, connection)| (id, vec![connection])),
-            );
-        }
-        while let Ok(Some((branch_id, connection))) =
-            timeout_at(deadline, new_connections.recv()).await
-        {
-            connections.entry(branch_id).or_default().push(connection);
-        }
-        connections.retain(|_, connections| {
-            connections.retain(|connection| connection.strong_count() > 0);
-            !connections.is_empty()
-        });
-        let request =
-            CatalogQuery::FindDroppedBranches { branch_ids: connections.keys().copied().collect() };
-        let dropped_ids: Vec<TopicId> = node.query_catalog(request).await.unwrap_or_default();
-        let dropped =
-            dropped_ids.iter().filter_map(|branch_id| connections.remove(branch_id)).flatten();
-        for state in dropped.filter_map(|connection| connection.upgrade()) {
-            state.close_connection("the branch was dropped");
-        }
     }
 }

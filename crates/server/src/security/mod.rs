@@ -3,6 +3,7 @@
 mod audit;
 mod authentication;
 mod authorization;
+mod connection_guard;
 mod connections;
 mod metrics;
 mod principal;
