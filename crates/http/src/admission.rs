@@ -10,7 +10,7 @@ use axum::middleware::Next;
 use axum::response::Response;
 use bytes::Bytes;
 use forklog_api::{AdminError, AdminErrorKind};
-use forklog_server::ForkWork;
+use forklog_server::{ForkWork, TrafficClass};
 use futures::future::RemoteHandle;
 use futures::{StreamExt, TryStreamExt, stream};
 use http_body_util::{BodyExt, LengthLimitError, Limited};
@@ -18,7 +18,6 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::timeout;
 
 use crate::caller::Caller;
-use crate::connection::WorkClass;
 use crate::error::ApiResult;
 
 /// For all requests but appends. Twice the largest batch of a fork, which MCP can carry.
@@ -93,7 +92,7 @@ impl Caller {
         work: impl Future<Output = T> + Send + 'static,
     ) -> RemoteHandle<T> {
         self.connection_use.record_use(self.class);
-        self.server.environment.spawn_with_handle(self.class.get_pool(), work)
+        self.server.environment.spawn_with_handle(self.class.get_worker_pool(), work)
     }
 
     /// Call it within [`Self::spawn_work`].
@@ -101,11 +100,11 @@ impl Caller {
         let byte_count = byte_count.min(MIN_PRODUCTION_BYTES as u32);
         let acquire_permits = async {
             match self.class {
-                WorkClass::Production => {
+                TrafficClass::Production => {
                     let semaphore = self.server.budgets.production_bytes.clone();
                     semaphore.acquire_many_owned(byte_count).await.into_iter().collect()
                 }
-                WorkClass::Fork => {
+                TrafficClass::Fork => {
                     self.node.reserve_fork_memory(&self.principal, byte_count as usize).await.into()
                 }
             }
@@ -124,7 +123,8 @@ impl Caller {
 
     pub fn pace_response(&self, response: Response) -> Response {
         let length = response.body().size_hint().exact();
-        if self.class == WorkClass::Production || length.is_some_and(|n| n <= MAX_UNPACED_BYTES) {
+        if self.class == TrafficClass::Production || length.is_some_and(|n| n <= MAX_UNPACED_BYTES)
+        {
             return response;
         }
         let ((mut parts, body), caller) = (response.into_parts(), self.clone());

@@ -8,29 +8,14 @@ use axum::http::{HeaderMap, header};
 use axum::middleware::Next;
 use axum::response::Response;
 use forklog_api::{AdminError, AdminErrorKind, AdminRequest, AdminResponse, is_loopback_host};
-use forklog_server::{ForkWork, NodeHandle, Principal};
+use forklog_server::{ForkWork, NodeHandle, Principal, TrafficClass};
 
 use crate::Server;
-use crate::connection::{ConnectionUse, WorkClass};
+use crate::connection::ConnectionUse;
 use crate::error::ApiResult;
 
 const CLIENT_ID_HEADER: &str = "x-client-id";
 const MAX_CLIENT_ID_LENGTH: usize = 255;
-
-/// Sends an `AdminRequest`, and returns the content of the `AdminResponse` of the same name.
-macro_rules! execute {
-    ($backend:expr, $variant:ident $($fields:tt)?) => {
-        match $backend.execute(forklog_api::AdminRequest::$variant $($fields)?).await {
-            Ok(forklog_api::AdminResponse::$variant(content)) => Ok(content),
-            Ok(_) => Err(forklog_api::AdminError::new(
-                forklog_api::AdminErrorKind::Unavailable,
-                concat!("the response does not match the request ", stringify!($variant)),
-            )),
-            Err(error) => Err(error),
-        }
-    };
-}
-pub(crate) use execute;
 
 #[derive(Clone)]
 pub(crate) struct Caller {
@@ -38,7 +23,7 @@ pub(crate) struct Caller {
     pub node: NodeHandle,
     pub principal: Principal,
     bearer_token: Option<Arc<str>>,
-    pub class: WorkClass,
+    pub class: TrafficClass,
     pub connection_use: ConnectionUse,
 }
 
@@ -99,7 +84,7 @@ pub(crate) async fn authenticate(
     let caller = Caller {
         principal: node.authenticate_http(bearer_token, client_name).await?,
         bearer_token: bearer_token.map(Arc::from),
-        class: WorkClass::Fork,
+        class: TrafficClass::Fork,
         connection_use: ConnectionUse::from_request(&request),
         server,
         node,
@@ -113,8 +98,8 @@ pub(crate) async fn authenticate(
 
 impl Caller {
     /// Call it within [`Self::spawn_work`].
-    pub async fn execute(&self, request: AdminRequest) -> Result<AdminResponse, AdminError> {
-        if self.class == WorkClass::Fork {
+    pub async fn execute_admin(&self, request: AdminRequest) -> Result<AdminResponse, AdminError> {
+        if self.class == TrafficClass::Fork {
             let work = match request {
                 AdminRequest::CreateFork(_)
                 | AdminRequest::CreateBranch(_)
@@ -147,7 +132,7 @@ impl Caller {
     /// Puts the caller in the class of its appends to `name`, and of its unfiltered reads.
     pub fn select_class(&mut self, name: &str) {
         if self.node.is_production_work(&self.principal, name) {
-            self.class = WorkClass::Production;
+            self.class = TrafficClass::Production;
         }
     }
 

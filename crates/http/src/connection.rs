@@ -11,6 +11,7 @@ use axum::Router;
 use axum::extract::Request;
 use forklog_env::{Environment, Pool};
 use forklog_security::NodeTls;
+use forklog_server::TrafficClass;
 use futures::FutureExt;
 use futures::future::{BoxFuture, poll_fn};
 use hyper::server::conn::http1;
@@ -34,21 +35,6 @@ const WRITE_TIMEOUT: Duration = Duration::from_secs(20);
 /// It also limits a request's line and headers.
 const MAX_BUFFER_SIZE: usize = 64 << 10;
 
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum WorkClass {
-    Production,
-    Fork,
-}
-
-impl WorkClass {
-    pub fn get_pool(self) -> Pool {
-        match self {
-            Self::Production => Pool::Background,
-            Self::Fork => Pool::Fork,
-        }
-    }
-}
-
 /// The classes of work that a connection has carried.
 #[derive(Clone, Default)]
 pub(crate) struct ConnectionUse(Arc<[AtomicBool; 2]>);
@@ -59,15 +45,15 @@ impl ConnectionUse {
     }
 
     /// Call it on the connection's task.
-    pub fn record_use(&self, class: WorkClass) {
+    pub fn record_use(&self, class: TrafficClass) {
         self.0[class as usize].store(true, Ordering::Relaxed);
     }
 
     /// As with Kafka, a connection is on the fork pool while it has carried only fork work.
     fn get_pool(&self) -> Pool {
         match self.0.each_ref().map(|is_used| is_used.load(Ordering::Relaxed)) {
-            [false, true] => WorkClass::Fork.get_pool(),
-            _ => WorkClass::Production.get_pool(),
+            [false, true] => TrafficClass::Fork.get_worker_pool(),
+            _ => TrafficClass::Production.get_worker_pool(),
         }
     }
 }

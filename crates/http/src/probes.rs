@@ -10,10 +10,10 @@ use axum::middleware::{Next, from_fn, from_fn_with_state, map_request};
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use forklog_api::{AdminError, AdminErrorKind};
-use forklog_server::NodeHandle;
+use forklog_server::{NodeHandle, TrafficClass};
 
 use crate::caller::{Caller, authenticate};
-use crate::connection::{ConnectionUse, WorkClass};
+use crate::connection::ConnectionUse;
 use crate::error::ApiResult;
 use crate::{Server, SharedNode, process_metrics};
 
@@ -27,7 +27,7 @@ pub(crate) fn create_routes(server: Arc<Server>, is_authentication_required: boo
             .route_layer(from_fn_with_state(server.clone(), authenticate));
     }
     let keep_off_fork_pool = async |request: Request| {
-        ConnectionUse::from_request(&request).record_use(WorkClass::Production);
+        ConnectionUse::from_request(&request).record_use(TrafficClass::Production);
         request
     };
     Router::new()

@@ -24,5 +24,6 @@ mod topics;
 
 pub use forks::ForkWork;
 pub use handle::NodeHandle;
+pub use node::TrafficClass;
 pub use security::{Principal, load_tls};
 pub use startup::start_node;

@@ -21,13 +21,13 @@ use crate::shards::{FollowerRelay, ShardFiles, ShardMachine};
 #[derive(
     Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, serde::Serialize, serde::Deserialize,
 )]
-pub(crate) enum TrafficClass {
+pub enum TrafficClass {
     Production,
     Fork,
 }
 
 impl TrafficClass {
-    pub fn get_priority(self) -> Priority {
+    pub(crate) fn get_priority(self) -> Priority {
         match self {
             Self::Production => Priority::High,
             Self::Fork => Priority::Low,
@@ -42,7 +42,7 @@ impl TrafficClass {
         }
     }
 
-    pub fn get_rpc_channel(self) -> Channel {
+    pub(crate) fn get_rpc_channel(self) -> Channel {
         match self {
             Self::Production => Channel::ControlRpc,
             Self::Fork => Channel::ForkRpc,

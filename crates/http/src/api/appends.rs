@@ -3,13 +3,13 @@
 use axum::body::Body;
 use axum::http::HeaderMap;
 use axum::{Extension, Json};
-use forklog_api::{AppendReceipt, AppendRequest, NewRecord};
+use forklog_api::{AppendReceipt, AppendRequest, NewRecord, execute_admin};
 use serde::Deserialize;
 use utoipa::{IntoParams, ToSchema};
 
 use super::reads::PartitionPath;
 use super::topics::NamePath;
-use crate::caller::{Caller, execute, get_header};
+use crate::caller::{Caller, get_header};
 use crate::error::{ApiResult, create_invalid_argument};
 use crate::extract::{Path, Query, parse_json};
 
@@ -64,7 +64,7 @@ async fn append(
         }
         let expected_offset = expected_offset.or(parameters.expected_offset);
         let request = AppendRequest { name, partition, records, idempotency_key, expected_offset };
-        execute!(caller, AppendRecords(request))
+        execute_admin!(caller, AppendRecords(request))
     });
     Ok(Json(receipt.await?))
 }

@@ -2,13 +2,13 @@
 
 use axum::http::StatusCode;
 use axum::{Extension, Json};
-use forklog_api::{BranchOptions, BranchSummary, CreatedBranch};
+use forklog_api::{BranchOptions, BranchSummary, CreatedBranch, execute_admin};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
 use super::forks::Renewal;
 use super::topics::{ListParameters, check_list_limit};
-use crate::caller::{Caller, execute};
+use crate::caller::Caller;
 use crate::error::ApiResult;
 use crate::extract::{JsonBody, Path, Query};
 
@@ -36,7 +36,7 @@ pub(super) async fn create_branch(
     Extension(caller): Extension<Caller>,
     JsonBody(options): JsonBody<BranchOptions>,
 ) -> ApiResult<(StatusCode, Json<CreatedBranch>)> {
-    Ok((StatusCode::CREATED, Json(execute!(caller, CreateBranch(options))?)))
+    Ok((StatusCode::CREATED, Json(execute_admin!(caller, CreateBranch(options))?)))
 }
 
 /// List branches, in name order
@@ -47,7 +47,7 @@ pub(super) async fn list_branches(
     Query(ListParameters { cursor, limit }): Query<ListParameters>,
 ) -> ApiResult<Json<BranchList>> {
     let limit = check_list_limit(limit)?;
-    let page = execute!(caller, ListBranches { after_name: cursor, limit })?;
+    let page = execute_admin!(caller, ListBranches { after_name: cursor, limit })?;
     Ok(Json(BranchList { branches: page.branches, next_cursor: page.next_name }))
 }
 
@@ -58,7 +58,7 @@ pub(super) async fn describe_branch(
     Extension(caller): Extension<Caller>,
     Path(BranchPath { name }): Path<BranchPath>,
 ) -> ApiResult<Json<BranchSummary>> {
-    Ok(Json(execute!(caller, DescribeBranch { name })?))
+    Ok(Json(execute_admin!(caller, DescribeBranch { name })?))
 }
 
 /// Drop a branch, its forks and its credential
@@ -68,7 +68,7 @@ pub(super) async fn drop_branch(
     Extension(caller): Extension<Caller>,
     Path(BranchPath { name }): Path<BranchPath>,
 ) -> ApiResult<StatusCode> {
-    execute!(caller, DropBranch { name })?;
+    execute_admin!(caller, DropBranch { name })?;
     Ok(StatusCode::NO_CONTENT)
 }
 
@@ -81,5 +81,5 @@ pub(super) async fn renew_branch(
     Path(BranchPath { name }): Path<BranchPath>,
     JsonBody(Renewal { lease_ms }): JsonBody<Renewal>,
 ) -> ApiResult<Json<BranchSummary>> {
-    Ok(Json(execute!(caller, RenewBranch { name, lease_ms })?))
+    Ok(Json(execute_admin!(caller, RenewBranch { name, lease_ms })?))
 }

@@ -1,11 +1,11 @@
 //! The state of the cluster, and the caller's identity.
 
 use axum::{Extension, Json};
-use forklog_api::{ClusterStatus, Role, TrafficHistory};
+use forklog_api::{ClusterStatus, Role, TrafficHistory, execute_admin};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
-use crate::caller::{Caller, execute};
+use crate::caller::Caller;
 use crate::error::ApiResult;
 use crate::extract::Query;
 
@@ -21,7 +21,7 @@ pub(super) struct Identity {
 pub(super) async fn get_cluster_status(
     Extension(caller): Extension<Caller>,
 ) -> ApiResult<Json<ClusterStatus>> {
-    Ok(Json(execute!(caller, ClusterStatus)?))
+    Ok(Json(execute_admin!(caller, ClusterStatus)?))
 }
 
 /// Get the caller's name and role
@@ -46,5 +46,5 @@ pub(super) async fn get_traffic(
     Extension(caller): Extension<Caller>,
     Query(TrafficParameters { after_ms }): Query<TrafficParameters>,
 ) -> ApiResult<Json<TrafficHistory>> {
-    Ok(Json(execute!(caller, GetTraffic { after_ms: after_ms.unwrap_or(0) })?))
+    Ok(Json(execute_admin!(caller, GetTraffic { after_ms: after_ms.unwrap_or(0) })?))
 }

@@ -5,7 +5,7 @@ use axum::response::Response;
 use axum::{Extension, Json};
 use forklog_api::{
     CreatedFork, DiffRequest, ForkDescription, ForkDiff, ForkPartition, ForkRequest, ForkSummary,
-    ForkUsage, ThrottleState,
+    ForkUsage, ThrottleState, execute_admin,
 };
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
@@ -13,7 +13,7 @@ use utoipa::{IntoParams, ToSchema};
 use super::create_reserved_response;
 use super::reads::DEFAULT_PAGE_BYTES;
 use super::topics::{NamePath, check_list_limit};
-use crate::caller::{Caller, execute};
+use crate::caller::Caller;
 use crate::error::ApiResult;
 use crate::extract::{JsonBody, Path, Query};
 
@@ -104,7 +104,7 @@ pub(super) async fn create_fork(
     Extension(caller): Extension<Caller>,
     JsonBody(request): JsonBody<ForkRequest>,
 ) -> ApiResult<(StatusCode, Json<CreatedFork>)> {
-    let fork = execute!(caller, CreateFork(request))?;
+    let fork = execute_admin!(caller, CreateFork(request))?;
     Ok((if fork.is_new { StatusCode::CREATED } else { StatusCode::OK }, Json(fork)))
 }
 
@@ -119,7 +119,7 @@ pub(super) async fn list_forks(
     let limit = check_list_limit(limit)?;
     let byte_count = limit.saturating_mul(SUMMARY_BYTES);
     let reservation = caller.reserve_bytes(byte_count).await?;
-    let page = execute!(caller, ListForks { root_topic: topic, after_name: cursor, limit })?;
+    let page = execute_admin!(caller, ListForks { root_topic: topic, after_name: cursor, limit })?;
     let list = ForkList { forks: page.forks, next_cursor: page.next_name };
     Ok(create_reserved_response(reservation, &list))
 }
@@ -132,7 +132,7 @@ pub(super) async fn describe_fork(
     Path(NamePath { name }): Path<NamePath>,
 ) -> ApiResult<Json<Fork>> {
     let ForkDescription { summary, partitions, usage, throttle } =
-        execute!(caller, DescribeFork { name })?;
+        execute_admin!(caller, DescribeFork { name })?;
     let ForkUsage { pinned_bytes, exclusive_bytes, tail_bytes, .. } = usage;
     Ok(Json(Fork { summary, partitions, pinned_bytes, exclusive_bytes, tail_bytes, throttle }))
 }
@@ -144,7 +144,7 @@ pub(super) async fn drop_fork(
     Extension(caller): Extension<Caller>,
     Path(NamePath { name }): Path<NamePath>,
 ) -> ApiResult<StatusCode> {
-    execute!(caller, DropFork { name })?;
+    execute_admin!(caller, DropFork { name })?;
     Ok(StatusCode::NO_CONTENT)
 }
 
@@ -157,7 +157,7 @@ pub(super) async fn renew_fork(
     Path(NamePath { name }): Path<NamePath>,
     JsonBody(Renewal { lease_ms }): JsonBody<Renewal>,
 ) -> ApiResult<Json<ForkSummary>> {
-    Ok(Json(execute!(caller, RenewFork { name, lease_ms })?))
+    Ok(Json(execute_admin!(caller, RenewFork { name, lease_ms })?))
 }
 
 #[derive(Deserialize, ToSchema)]
@@ -176,7 +176,7 @@ pub(super) async fn accept_fork(
     Path(NamePath { name }): Path<NamePath>,
     JsonBody(Acceptance { owner }): JsonBody<Acceptance>,
 ) -> ApiResult<Json<ForkSummary>> {
-    Ok(Json(execute!(caller, AcceptFork { name, owner })?))
+    Ok(Json(execute_admin!(caller, AcceptFork { name, owner })?))
 }
 
 /// Compare a fork with its parent
@@ -200,7 +200,7 @@ pub(super) async fn diff_fork(
         max_value_bytes: parameters.max_value_bytes,
     };
     let reservation = caller.reserve_bytes(max_bytes).await?;
-    Ok(create_reserved_response(reservation, &execute!(caller, DiffFork(request))?))
+    Ok(create_reserved_response(reservation, &execute_admin!(caller, DiffFork(request))?))
 }
 
 /// List the forks that hold the most disk, largest first
@@ -211,5 +211,5 @@ pub(super) async fn list_fork_usage(
     Query(UsageParameters { limit }): Query<UsageParameters>,
 ) -> ApiResult<Json<UsageList>> {
     let limit = check_list_limit(limit)?;
-    Ok(Json(UsageList { forks: execute!(caller, GetForkUsage { limit })? }))
+    Ok(Json(UsageList { forks: execute_admin!(caller, GetForkUsage { limit })? }))
 }

@@ -2,12 +2,14 @@
 
 use axum::http::StatusCode;
 use axum::{Extension, Json};
-use forklog_api::{ConflictCheck, PromotionReport, PromotionRequest, PromotionStatus};
+use forklog_api::{
+    ConflictCheck, PromotionReport, PromotionRequest, PromotionStatus, execute_admin,
+};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use super::topics::NamePath;
-use crate::caller::{Caller, execute};
+use crate::caller::Caller;
 use crate::error::{ApiResult, ErrorBody};
 use crate::extract::{JsonBody, Path};
 
@@ -49,7 +51,7 @@ pub(super) async fn promote_fork(
 ) -> ApiResult<(StatusCode, Json<PromotionReport>)> {
     let PromotionOptions { check, dry_run: is_dry_run, expected_record_count } = options;
     let request = PromotionRequest { name, check, is_dry_run, expected_record_count };
-    let report = execute!(caller, PromoteFork(request))?;
+    let report = execute_admin!(caller, PromoteFork(request))?;
     let status = match report.status {
         PromotionStatus::Promoted | PromotionStatus::Ready => StatusCode::OK,
         PromotionStatus::Refused => StatusCode::CONFLICT,

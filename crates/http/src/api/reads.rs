@@ -10,7 +10,7 @@ use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use forklog_api::{
     AdminError, MAX_PAGE_RECORD_COUNT, MAX_WAIT_MS, PageLimits, ReadRequest, Record, RecordFilter,
-    RecordPage, parse_time,
+    RecordPage, execute_admin, parse_time,
 };
 use futures::future::{self, BoxFuture};
 use futures::{FutureExt, StreamExt, stream};
@@ -22,7 +22,7 @@ use utoipa::IntoParams;
 
 use super::create_reserved_response;
 use crate::admission::Reservation;
-use crate::caller::{Caller, execute};
+use crate::caller::Caller;
 use crate::error::{ApiResult, ErrorBody, create_invalid_argument};
 use crate::extract::{FilteredQuery, Path};
 
@@ -133,7 +133,7 @@ impl PageReader {
         loop {
             let request = self.request.clone();
             let reservation = self.caller.reserve_bytes(request.limits.byte_count).await?;
-            let page = execute!(self.caller, ReadRecords(request))?;
+            let page = execute_admin!(self.caller, ReadRecords(request))?;
             let offset = page.next_offset;
             (self.request.offset, self.request.expected_id) = (Some(offset), Some(page.topic_id));
             let wait_ms = deadline.saturating_duration_since(Instant::now()).as_millis() as u32;
@@ -148,7 +148,7 @@ impl PageReader {
             self.caller.reauthenticate().await?;
             let _wait = self.caller.reserve_wait()?;
             let (name, partition) = (self.request.name.clone(), self.request.partition);
-            execute!(self.caller, WaitForRecords { name, partition, offset, wait_ms })?;
+            execute_admin!(self.caller, WaitForRecords { name, partition, offset, wait_ms })?;
         }
     }
 

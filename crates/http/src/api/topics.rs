@@ -2,13 +2,15 @@
 
 use axum::response::Response;
 use axum::{Extension, Json};
-use forklog_api::{Partitioner, SearchPage, SearchRequest, TopicDescription, TopicPage};
+use forklog_api::{
+    Partitioner, SearchPage, SearchRequest, TopicDescription, TopicPage, execute_admin,
+};
 use serde::Deserialize;
 use utoipa::IntoParams;
 
 use super::create_reserved_response;
 use super::reads::{FilterParameters, create_limits};
-use crate::caller::{Caller, execute};
+use crate::caller::Caller;
 use crate::error::{ApiResult, create_invalid_argument};
 use crate::extract::{FilteredQuery, Path, Query};
 
@@ -71,7 +73,7 @@ pub(super) async fn list_topics(
     Query(ListParameters { cursor, limit }): Query<ListParameters>,
 ) -> ApiResult<Json<TopicPage>> {
     let limit = check_list_limit(limit)?;
-    Ok(Json(execute!(caller, ListTopics { after_name: cursor, limit })?))
+    Ok(Json(execute_admin!(caller, ListTopics { after_name: cursor, limit })?))
 }
 
 /// Get the offsets of each partition of a topic or fork
@@ -81,7 +83,7 @@ pub(super) async fn describe_topic(
     Extension(caller): Extension<Caller>,
     Path(NamePath { name }): Path<NamePath>,
 ) -> ApiResult<Json<TopicDescription>> {
-    Ok(Json(execute!(caller, DescribeTopic { name })?))
+    Ok(Json(execute_admin!(caller, DescribeTopic { name })?))
 }
 
 /// Search a topic or fork by key, header and time
@@ -100,5 +102,5 @@ pub(super) async fn search_records(
     let limits = create_limits(parameters.limit, parameters.max_bytes, parameters.max_value_bytes);
     let reservation = caller.reserve_bytes(limits.byte_count).await?;
     let request = SearchRequest { name, partitions, partitioner, filter, limits, cursor };
-    Ok(create_reserved_response(reservation, &execute!(caller, SearchRecords(request))?))
+    Ok(create_reserved_response(reservation, &execute_admin!(caller, SearchRecords(request))?))
 }

@@ -42,7 +42,7 @@ impl McpServer {
         Ok(())
     }
 
-    async fn execute(&self, request: AdminRequest) -> AdminResult {
+    async fn execute_admin(&self, request: AdminRequest) -> AdminResult {
         self.0(request).await
     }
 }
@@ -53,7 +53,7 @@ pub(crate) async fn handle_request(
 ) -> impl IntoResponse {
     let server = McpServer::new(move |request| {
         let caller = caller.clone();
-        async move { caller.execute(request).await }
+        async move { caller.execute_admin(request).await }
     });
     // `authenticate` has checked the host and the origin.
     let config = StreamableHttpServerConfig::default()

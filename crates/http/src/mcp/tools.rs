@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use forklog_api::{
     AppendRequest, DiffRequest, PartitionDiff, PromotionRequest, ReadRequest, SearchRequest,
+    execute_admin,
 };
 use rmcp::handler::server::tool::ToolRouter;
 use rmcp::handler::server::wrapper::Parameters;
@@ -18,7 +19,6 @@ use super::results::{
     render_diff_side, render_fork, render_promotion, render_records,
 };
 use super::{McpServer, parameters};
-use crate::caller::execute;
 
 const LIST_LIMIT: u32 = 50;
 const PARTITION_LIMIT: usize = 100;
@@ -53,14 +53,17 @@ impl McpServer {
         &self,
         Parameters(list): Parameters<parameters::ListTopics>,
     ) -> ToolResult {
-        create_result(execute!(self, ListTopics { after_name: list.cursor, limit: LIST_LIMIT })?)
+        create_result(execute_admin!(
+            self,
+            ListTopics { after_name: list.cursor, limit: LIST_LIMIT }
+        )?)
     }
 
     /// List forks, with their parents, owners and expiry times.
     #[tool(annotations(read_only_hint = true))]
     async fn list_forks(&self, Parameters(list): Parameters<parameters::ListForks>) -> ToolResult {
         let (root_topic, after_name) = (list.topic, list.cursor);
-        let page = execute!(self, ListForks { root_topic, after_name, limit: LIST_LIMIT })?;
+        let page = execute_admin!(self, ListForks { root_topic, after_name, limit: LIST_LIMIT })?;
         let forks: Vec<_> = page.forks.iter().map(render_fork).collect();
         create_result(json!({"forks": forks, "next_cursor": page.next_name}))
     }
@@ -71,7 +74,7 @@ impl McpServer {
         &self,
         Parameters(arguments): Parameters<parameters::DescribeTopic>,
     ) -> ToolResult {
-        let mut topic = execute!(self, DescribeTopic { name: arguments.name })?;
+        let mut topic = execute_admin!(self, DescribeTopic { name: arguments.name })?;
         topic.partitions.retain(|entry| {
             entry.partition >= arguments.first_partition && entry.start_offset < entry.end_offset
         });
@@ -89,7 +92,7 @@ impl McpServer {
         &self,
         Parameters(fork): Parameters<parameters::CreateFork>,
     ) -> ToolResult {
-        create_result(render_fork(&execute!(self, CreateFork(fork.into()))?.summary))
+        create_result(render_fork(&execute_admin!(self, CreateFork(fork.into()))?.summary))
     }
 
     /// Read consecutive records of one partition of a topic or fork. Continue from next_offset.
@@ -105,7 +108,7 @@ impl McpServer {
             is_low_priority: true,
             ..ReadRequest::new(read.name, read.partition, limits)
         };
-        let page = execute!(self, ReadRecords(request))?;
+        let page = execute_admin!(self, ReadRecords(request))?;
         create_result(json!({
             "records": render_records(&page.records),
             "next_offset": page.next_offset,
@@ -131,7 +134,7 @@ impl McpServer {
         };
         let deadline = Instant::now() + SEARCH_TIME;
         loop {
-            let page = execute!(self, SearchRecords(request.clone()))?;
+            let page = execute_admin!(self, SearchRecords(request.clone()))?;
             if !page.records.is_empty() || page.next_cursor.is_none() || Instant::now() >= deadline
             {
                 return create_result(json!({
@@ -155,7 +158,7 @@ impl McpServer {
             append;
         let records = append.records.into_iter().map(Into::into).collect();
         let request = AppendRequest { name, partition, records, idempotency_key, expected_offset };
-        create_result(execute!(self, AppendRecords(request))?)
+        create_result(execute_admin!(self, AppendRecords(request))?)
     }
 
     /// Compare a fork with its parent: where it diverges, its own records, and what the parent has
@@ -171,7 +174,7 @@ impl McpServer {
             max_bytes: MAX_RESULT_BYTES,
             max_value_bytes: Some(DEFAULT_VALUE_BYTES),
         };
-        let mut diff = execute!(self, DiffFork(request))?;
+        let mut diff = execute_admin!(self, DiffFork(request))?;
         let render_partition = |change: PartitionDiff| {
             json!({
                 "partition": change.partition,
@@ -196,7 +199,7 @@ impl McpServer {
     ) -> ToolResult {
         let parameters::PromoteFork { name, dry_run, check, expected_record_count } = arguments;
         let request = PromotionRequest { name, check, is_dry_run: dry_run, expected_record_count };
-        create_result(render_promotion(&execute!(self, PromoteFork(request))?))
+        create_result(render_promotion(&execute_admin!(self, PromoteFork(request))?))
     }
 
     /// Fork several topics at once. An application that connects with the returned kafka_config
@@ -206,7 +209,7 @@ impl McpServer {
         &self,
         Parameters(branch): Parameters<parameters::CreateBranch>,
     ) -> ToolResult {
-        create_result(execute!(self, CreateBranch(branch.into()))?)
+        create_result(execute_admin!(self, CreateBranch(branch.into()))?)
     }
 
     /// Drop a branch, its forks and its credential.
@@ -215,13 +218,15 @@ impl McpServer {
         &self,
         Parameters(branch): Parameters<parameters::BranchName>,
     ) -> ToolResult {
-        create_result(json!({"dropped": execute!(self, DropBranch { name: branch.name })?.name}))
+        create_result(
+            json!({"dropped": execute_admin!(self, DropBranch { name: branch.name })?.name}),
+        )
     }
 
     /// Drop a fork and its own records. Its parent and its children stay whole.
     #[tool(annotations(destructive_hint = true))]
     async fn drop_fork(&self, Parameters(fork): Parameters<parameters::ForkName>) -> ToolResult {
-        execute!(self, DropFork { name: fork.name.clone() })?;
+        execute_admin!(self, DropFork { name: fork.name.clone() })?;
         create_result(json!({"dropped": fork.name}))
     }
 }
