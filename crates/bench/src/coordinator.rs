@@ -9,7 +9,7 @@ use futures::future::try_join_all;
 use crate::credentials::{RunCredentials, SETUP_CLIENT_ID};
 use crate::measurements::Counter;
 use crate::operations::create_client;
-use crate::plan::{Plan, Share};
+use crate::plan::{MachineShares, Plan, Share};
 use crate::report::RunResult;
 use crate::resources::{ProcessSource, sample_resources};
 use crate::series::sample_servers;
@@ -30,8 +30,7 @@ const START_DELAY_MS: i64 = 100;
 
 pub struct RunOptions {
     pub workload: Workload,
-    /// This machine's part of the load.
-    pub share: Share,
+    pub shares: MachineShares,
     /// Epoch milliseconds. `None` starts as soon as the workers are ready.
     pub start_at: Option<i64>,
     /// For each role. `None` derives it from the load.
@@ -76,17 +75,17 @@ pub async fn run_workload(target: &Target, options: &RunOptions) -> anyhow::Resu
     let client = create_client(&plan.bootstrap_servers, SETUP_CLIENT_ID);
     let node_count = setup::create_topic(&client, &plan).await?;
     let result = async {
-        plan.supports_forks = setup::detect_fork_support(&client, &plan, options.share).await?;
+        plan.supports_forks = setup::detect_fork_support(&client, &plan, options.shares.machine).await?;
         if plan.workload.history_mb > 0 {
             eprintln!("Writing {} MB of history", plan.workload.history_mb);
-            setup::preload_history(&plan, options.share).await?;
+            setup::preload_history(&plan, options.shares.machine).await?;
         }
         setup::wait_for_history(&client, &plan).await?;
         run_workers(&client, target, options, &plan, node_count).await
     }
     .await;
     // With several machines, none knows when the others have finished.
-    if plan.needs_cleanup && options.share == Share::ALL {
+    if plan.needs_cleanup && options.shares.machine == Share::ALL {
         setup::delete_topic_or_warn(&client, &plan.topic).await;
     }
     result
@@ -100,9 +99,9 @@ async fn run_workers(
     node_count: usize,
 ) -> anyhow::Result<RunResult> {
     eprintln!("Connecting the consumer groups and the agents");
-    let start_workers = |role| {
-        let process_count = count_processes(options, role, node_count as u64);
-        let shares = options.share.split(process_count);
+    let start_workers = |role, share: Option<Share>| {
+        let split_share = move |share: Share| share.split(count_processes(options, role, share, node_count as u64));
+        let shares = share.into_iter().flat_map(split_share);
         shares.map(move |share| {
             WorkerProcess::start(Assignment {
                 plan: plan.clone(),
@@ -113,8 +112,8 @@ async fn run_workers(
         })
     };
     // Agents come first, so that the groups do not idle through the creation of the forks.
-    let mut workers = try_join_all(start_workers(Role::Agents)).await?;
-    workers.extend(try_join_all(start_workers(Role::Production)).await?);
+    let mut workers = try_join_all(start_workers(Role::Agents, options.shares.agents)).await?;
+    workers.extend(try_join_all(start_workers(Role::Production, options.shares.production)).await?);
 
     let earliest_start_ms = get_unix_time_ms() + START_DELAY_MS;
     let start_unix_ms = options.start_at.unwrap_or(earliest_start_ms);
@@ -160,12 +159,12 @@ async fn run_workers(
     )?;
     measurements.server_samples = server_samples;
     parts.iter().for_each(|part| measurements.merge(part));
-    let Share { index, count: worker_count } = options.share;
+    let Share { index, count: worker_count } = options.shares.machine;
     let plan = plan.clone();
     Ok(RunResult { plan, node_count, worker_indexes: vec![index], worker_count, measurements })
 }
 
-fn count_processes(options: &RunOptions, role: Role, node_count: u64) -> u32 {
+fn count_processes(options: &RunOptions, role: Role, share: Share, node_count: u64) -> u32 {
     let workload = &options.workload;
     // A client connects to its bootstrap node or coordinator, and to the leaders that it uses.
     let (item_count, connections_per_item, processes_for_rate) = match role {
@@ -181,9 +180,9 @@ fn count_processes(options: &RunOptions, role: Role, node_count: u64) -> u32 {
             workload.get_replay_demand_mb_s() / REPLAY_MB_S_PER_PROCESS,
         ),
     };
-    let local_item_count = options.share.select_items(item_count).count() as u32;
+    let local_item_count = share.select_items(item_count).count() as u32;
     let connection_count = u64::from(local_item_count) * connections_per_item;
     let for_connections = connection_count.div_ceil(CONNECTIONS_PER_PROCESS) as u32;
-    let for_rate = (processes_for_rate / f64::from(options.share.count)).ceil() as u32;
+    let for_rate = (processes_for_rate / f64::from(share.count)).ceil() as u32;
     options.process_count.unwrap_or(for_connections.max(for_rate)).min(local_item_count)
 }

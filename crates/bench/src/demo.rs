@@ -6,7 +6,7 @@ use clap::Args;
 
 use crate::coordinator::{RunOptions, get_local_requirements, run_workload};
 use crate::measurements::Latency;
-use crate::plan::Share;
+use crate::plan::{MachineShares, Share};
 use crate::report::{Report, format_figure};
 use crate::target::{TargetArguments, run_with_target};
 use crate::workload::{Profile, Workload};
@@ -36,7 +36,7 @@ pub fn run_demo(arguments: DemoArguments) -> anyhow::Result<()> {
         workload.agents
     );
     let requirements = get_local_requirements(&workload);
-    let options = RunOptions { workload, share: Share::ALL, start_at: None, process_count: None };
+    let options = RunOptions { workload, shares: MachineShares::new(Share::ALL, 0), start_at: None, process_count: None };
     let target_arguments = TargetArguments { data_dir, base_port, ..Default::default() };
     run_with_target(&target_arguments, &requirements, async |target| {
         let report = Report::new(run_workload(target, &options).await?);

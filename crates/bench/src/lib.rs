@@ -39,7 +39,7 @@ pub use demo::{DemoArguments, run_demo};
 
 use crate::coordinator::{RunOptions, get_local_requirements, run_workload};
 use crate::fork_benchmarks::{ForkArguments, run_fork_benchmarks};
-use crate::plan::Share;
+use crate::plan::{MachineShares, Share};
 use crate::report::{Report, RunResult};
 use crate::target::{TargetArguments, run_with_target};
 use crate::workload::{Profile, WorkloadOverrides};
@@ -77,6 +77,9 @@ struct DistributionArguments {
     /// This machine's index, from 0
     #[arg(long, default_value_t = 0)]
     worker_index: u32,
+    /// The last N machines run only agents, and the others only production; with 0 each runs both
+    #[arg(long, value_name = "N", default_value_t = 0)]
+    agent_workers: u32,
     /// When the warm-up starts, in epoch milliseconds or RFC 3339; the same on every machine
     #[arg(long, value_name = "TIME", value_parser = forklog_api::parse_timestamp)]
     start_at: Option<i64>,
@@ -117,19 +120,20 @@ pub fn run_bench(arguments: BenchArguments) -> anyhow::Result<()> {
 fn run_profile(arguments: &BenchArguments) -> anyhow::Result<()> {
     let workload = arguments.overrides.apply(arguments.profile.get_workload());
     workload.validate()?;
-    let DistributionArguments { worker_count: count, worker_index: index, start_at, processes } =
+    let DistributionArguments { worker_count: count, worker_index: index, agent_workers, start_at, processes } =
         arguments.distribution;
     ensure!(index < count, "--worker-index must be below --worker-count {count}, but is {index}");
-    let share = Share { index, count };
-    let options = RunOptions { workload, share, start_at, process_count: processes };
+    ensure!(agent_workers < count, "--agent-workers must be below --worker-count {count}, but is {agent_workers}");
+    let shares = MachineShares::new(Share { index, count }, agent_workers);
+    let options = RunOptions { workload, shares, start_at, process_count: processes };
     let requirements = get_local_requirements(&options.workload);
     run_with_target(&arguments.target, &requirements, async |target| {
         ensure!(
             options.workload.behavior != workload::Behavior::Stall || !target.is_secure(),
             "--behavior stall uses bare sockets, so it cannot run with TLS or authentication"
         );
-        let agents =
-            credentials::AgentUsers::OneEach(share.select_items(options.workload.agents).collect());
+        let indexes = shares.agents.iter().flat_map(|share| share.select_items(options.workload.agents));
+        let agents = credentials::AgentUsers::OneEach(indexes.collect());
         let run = credentials::run_with_users(target, agents, run_workload(target, &options));
         let report = Report::new(run.await?);
         report.print(arguments.json)?;

@@ -54,9 +54,49 @@ impl Share {
     }
 }
 
+/// One machine's parts of the load. `None` is a role that it does not run.
+#[derive(Clone, Copy, Debug)]
+pub struct MachineShares {
+    /// Among all machines. Each writes this part of the history.
+    pub machine: Share,
+    pub production: Option<Share>,
+    pub agents: Option<Share>,
+}
+
+impl MachineShares {
+    /// The last `agent_machine_count` machines run the agents. With 0, every machine runs both roles.
+    pub fn new(machine: Share, agent_machine_count: u32) -> Self {
+        if agent_machine_count == 0 {
+            return Self { machine, production: Some(machine), agents: Some(machine) };
+        }
+        let production_count = machine.count - agent_machine_count;
+        let agent_index = machine.index.checked_sub(production_count);
+        Self {
+            machine,
+            production: agent_index.is_none().then_some(Share { count: production_count, ..machine }),
+            agents: agent_index.map(|index| Share { index, count: agent_machine_count }),
+        }
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn agent_machines_run_all_agents_and_no_production() {
+        let list_items = |share: Option<Share>| share.map(|share| Vec::from_iter(share.select_items(4)));
+        let shares = Share::ALL.split(5).map(|machine| MachineShares::new(machine, 2));
+        let items: Vec<_> = shares.map(|shares| (list_items(shares.production), list_items(shares.agents))).collect();
+        let expected = [
+            (Some(vec![0, 3]), None),
+            (Some(vec![1]), None),
+            (Some(vec![2]), None),
+            (None, Some(vec![0, 2])),
+            (None, Some(vec![1, 3])),
+        ];
+        assert_eq!(items, expected);
+    }
 
     #[test]
     fn unequal_splits_cover_each_item_once() {
