@@ -27,7 +27,7 @@ pub use self::command::{CatalogCommand, CatalogError, CatalogResult, NewFork};
 pub use self::forks::{ForkEntry, MAX_TICK_MS};
 pub use self::pins::{CatalogSnapshot, PinTable};
 pub use self::quotas::TailUsage;
-pub use self::usage::{ForkBytes, ShardHoldings, UsageTable};
+pub use self::usage::{ForkBytes, ShardHoldings, ShardPass, UsageTable};
 pub use self::users::{ForkScope, MAX_SHARES_PER_FORK, User, UserReference};
 use crate::{LogId, Placement, TopicId};
 

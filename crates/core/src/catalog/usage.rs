@@ -1,13 +1,14 @@
 //! Attributes disk usage to forks.
 
 use std::ops::Range;
+use std::sync::Arc;
 
 use forklog_env::{HashMap, HashSet};
 use serde::{Deserialize, Serialize};
 
 use crate::fork::{Extent, ForkDescriptor};
 use crate::shard::HeldChunk;
-use crate::{LogId, TopicId};
+use crate::{LogId, ShardId, TopicId};
 
 /// What one shard stores only for forks.
 #[derive(Default, Serialize, Deserialize)]
@@ -55,58 +56,104 @@ impl HeldLog {
     }
 }
 
-/// Adding 30,000 forks takes seconds, so the caller adds them one at a time.
-#[derive(Default)]
-pub struct UsageTable {
-    logs: HashMap<LogId, HeldLog>,
+/// Takes the shards one at a time, so it holds the chunks of only one.
+pub struct UsageTable<'a> {
+    forks: &'a [Arc<ForkDescriptor>],
     tail_bytes: HashMap<TopicId, u64>,
     inherited_ids: HashSet<TopicId>,
-    usages: Vec<(TopicId, ForkBytes)>,
+    /// In the order of `forks`.
+    usages: Vec<ForkBytes>,
 }
 
-impl UsageTable {
-    /// Add all shards before the first fork.
-    pub fn add_shard(&mut self, shard: ShardHoldings) {
-        self.logs.extend(
-            shard.held_chunks.into_iter().map(|(log_id, chunks)| (log_id, HeldLog::new(chunks))),
-        );
-        for (fork_id, bytes) in shard.tail_bytes {
+impl<'a> UsageTable<'a> {
+    pub fn new(forks: &'a [Arc<ForkDescriptor>]) -> Self {
+        let (tail_bytes, inherited_ids) = Default::default();
+        Self { forks, tail_bytes, inherited_ids, usages: vec![ForkBytes::default(); forks.len()] }
+    }
+
+    /// The shard counts once [`ShardPass::add_next_forks`] has returned `false`.
+    pub fn start_shard(&mut self, shard_id: ShardId, holdings: ShardHoldings) -> ShardPass<'_, 'a> {
+        for (fork_id, bytes) in holdings.tail_bytes {
             *self.tail_bytes.entry(fork_id).or_default() += bytes;
         }
+        let logs = holdings.held_chunks.into_iter();
+        let logs = logs.map(|(log_id, chunks)| (log_id, HeldLog::new(chunks))).collect();
+        ShardPass { table: self, shard_id, logs, partitions: HashMap::default(), fork_index: 0 }
     }
 
-    pub fn add_fork(&mut self, fork: &ForkDescriptor) {
-        let (root_id, mut usage) = (fork.placement.root_id, ForkBytes::default());
-        fork.prefixes.visit_extents(root_id, |partition, Extent { owner_id, offsets }| {
+    /// Returns the usage of each fork, in bytes of one replica.
+    pub fn into_usages(mut self) -> Vec<ForkBytes> {
+        for (fork, usage) in self.forks.iter().zip(&mut self.usages) {
+            usage.tail_bytes = self.tail_bytes.get(&fork.id).copied().unwrap_or(0);
+            if !self.inherited_ids.contains(&fork.id) {
+                usage.exclusive_bytes += usage.tail_bytes;
+            }
+        }
+        self.usages
+    }
+}
+
+/// Attributes one shard's chunks to the forks, in steps between which the caller can yield.
+pub struct ShardPass<'t, 'a> {
+    table: &'t mut UsageTable<'a>,
+    shard_id: ShardId,
+    logs: HashMap<LogId, HeldLog>,
+    /// The shard's partitions, by root and partition count.
+    partitions: HashMap<(TopicId, u32), Vec<u32>>,
+    fork_index: usize,
+}
+
+impl ShardPass<'_, '_> {
+    /// Under a millisecond of work.
+    const ROWS_PER_STEP: usize = 5000;
+
+    /// Returns whether it must be called again.
+    pub fn add_next_forks(&mut self) -> bool {
+        let mut row_count = 0;
+        while row_count < Self::ROWS_PER_STEP {
+            let Some(fork) = self.table.forks.get(self.fork_index) else {
+                self.add_exclusive_bytes();
+                return false;
+            };
+            row_count += 1 + self.add_pins(fork);
+            self.fork_index += 1;
+        }
+        true
+    }
+
+    /// Returns the number of extents that the fork has in the shard.
+    fn add_pins(&mut self, fork: &ForkDescriptor) -> usize {
+        let (placement, root_id, mut extent_count) = (fork.placement, fork.placement.root_id, 0);
+        let is_in_shard = |partition: &u32| placement.get_shard_id(*partition) == self.shard_id;
+        let list_partitions = || (0..placement.partition_count).filter(is_in_shard).collect();
+        let partitions = self
+            .partitions
+            .entry((root_id, placement.partition_count))
+            .or_insert_with(list_partitions);
+        let add_extent = |partition, Extent { owner_id, offsets }| {
+            extent_count += 1;
             if owner_id != root_id {
-                self.inherited_ids.insert(owner_id);
+                self.table.inherited_ids.insert(owner_id);
             }
             if let Some(log) = self.logs.get_mut(&LogId { owner_id, partition }) {
-                usage.pinned_bytes += log.add_pin(self.usages.len(), offsets);
+                self.table.usages[self.fork_index].pinned_bytes +=
+                    log.add_pin(self.fork_index, offsets);
             }
-        });
-        self.usages.push((fork.id, usage));
+        };
+        fork.prefixes.visit_partition_extents(root_id, partitions, add_extent);
+        extent_count
     }
 
-    /// Returns the usage of each fork in the order of their addition, in bytes of one replica.
-    pub fn into_usages(mut self) -> Vec<ForkBytes> {
-        for log in self.logs.values() {
+    fn add_exclusive_bytes(&mut self) {
+        for (_, log) in self.logs.drain() {
             let (mut pin_count, mut index_sum) = (0, 0);
             for (chunk, (count_delta, index_delta)) in log.chunks.iter().zip(&log.pin_deltas) {
                 (pin_count, index_sum) = (pin_count + count_delta, index_sum + index_delta);
                 if pin_count == 1 {
-                    self.usages[index_sum as usize].1.exclusive_bytes +=
+                    self.table.usages[index_sum as usize].exclusive_bytes +=
                         u64::from(chunk.byte_count);
                 }
             }
         }
-        let add_tails = |(fork_id, mut usage): (TopicId, ForkBytes)| {
-            usage.tail_bytes = self.tail_bytes.get(&fork_id).copied().unwrap_or(0);
-            if !self.inherited_ids.contains(&fork_id) {
-                usage.exclusive_bytes += usage.tail_bytes;
-            }
-            usage
-        };
-        self.usages.into_iter().map(add_tails).collect()
     }
 }

@@ -225,28 +225,72 @@ impl PrefixTable {
         (row_end - self.tail_distances.get(index), self.tail_owners.get(index) as TopicId)
     }
 
-    pub fn get(&self, partition: u32) -> Prefix {
-        let (mut low, mut high) = (0, self.row_count as usize);
+    fn find_row(&self, partition: u32) -> Option<usize> {
+        // No partition is below its row, and in a fork of all partitions each equals it.
+        let (mut low, mut high) = (0, (self.row_count as usize).min(partition as usize + 1));
+        if high > 0 && self.get_partition(high - 1) == partition {
+            return Some(high - 1);
+        }
         while low < high {
             let middle = low.midpoint(high);
             if self.get_partition(middle) < partition { low = middle + 1 } else { high = middle }
         }
+        (low < self.row_count as usize && self.get_partition(low) == partition).then_some(low)
+    }
+
+    pub fn get(&self, partition: u32) -> Prefix {
         let mut prefix = Prefix::default();
-        if low < self.row_count as usize && self.get_partition(low) == partition {
-            self.read_row(low, &mut prefix);
+        if let Some(row) = self.find_row(partition) {
+            self.read_row(row, &mut prefix);
         }
         prefix
     }
 
     /// Visits what [`Prefix::list_pinned_extents`] returns for each row, several times faster.
-    pub(crate) fn visit_extents(&self, root_id: TopicId, mut visit: impl FnMut(u32, Extent)) {
+    pub(crate) fn visit_extents(&self, root_id: TopicId, visit: impl FnMut(u32, Extent)) {
+        self.visit_row_extents(root_id, 0..self.row_count as usize, visit);
+    }
+
+    /// The same for the ascending `partitions`, in a time that grows with the shorter of the two lists.
+    pub(crate) fn visit_partition_extents(
+        &self,
+        root_id: TopicId,
+        partitions: &[u32],
+        visit: impl FnMut(u32, Extent),
+    ) {
+        if partitions.len() < self.row_count as usize {
+            let rows = partitions.iter().filter_map(|&partition| self.find_row(partition));
+            self.visit_row_extents(root_id, rows, visit);
+        } else {
+            let is_selected =
+                |row: &usize| partitions.binary_search(&self.get_partition(*row)).is_ok();
+            self.visit_row_extents(
+                root_id,
+                (0..self.row_count as usize).filter(is_selected),
+                visit,
+            );
+        }
+    }
+
+    fn visit_row_extents(
+        &self,
+        root_id: TopicId,
+        rows: impl Iterator<Item = usize>,
+        mut visit: impl FnMut(u32, Extent),
+    ) {
         if self.merges.as_ref().is_some_and(|merges| merges.merge_count > 0) {
-            return self.visit_rows(|partition, prefix| {
-                prefix.list_pinned_extents(root_id).into_iter().for_each(|e| visit(partition, e))
+            let mut prefix = Prefix::default();
+            return rows.for_each(|row| {
+                self.read_row(row, &mut prefix);
+                let extents = prefix.list_pinned_extents(root_id).into_iter();
+                extents.for_each(|extent| visit(self.get_partition(row), extent));
             });
         }
-        let (mut first_tail, is_continuous) = (0, self.is_continuous());
-        for row in 0..self.row_count as usize {
+        let (mut next_row, mut first_tail, is_continuous) = (0, 0, self.is_continuous());
+        for row in rows {
+            if std::mem::replace(&mut next_row, row + 1) != row {
+                first_tail = self.get_tail_end(row - 1);
+            }
             let (partition, end) = (self.get_partition(row), self.ends.get(row));
             let (mut offset, mut owner_id) = (self.starts.get(row), root_id);
             let tail_end = self.get_tail_end(row);

@@ -1,13 +1,27 @@
 //! The attribution of disk usage to forks.
 
-use forklog_core::LogId;
 use forklog_core::catalog::{ForkBytes, ShardHoldings, UsageTable};
+use forklog_core::fork::Prefix;
 use forklog_core::shard::HeldChunk;
+use forklog_core::{LogId, ShardId};
 
-use crate::cluster::Cluster;
+use crate::cluster::{Cluster, describe_fork};
 
 fn create_chunk(base_offset: i64, byte_count: u32) -> HeldChunk {
     HeldChunk { offsets: base_offset..base_offset + 10, byte_count }
+}
+
+fn measure_usage(
+    cluster: &Cluster,
+    shards: impl Iterator<Item = (ShardId, ShardHoldings)>,
+) -> Vec<ForkBytes> {
+    let forks = cluster.catalog.take_snapshot().forks;
+    let mut table = UsageTable::new(&forks);
+    for (shard_id, holdings) in shards {
+        let mut pass = table.start_shard(shard_id, holdings);
+        while pass.add_next_forks() {}
+    }
+    table.into_usages()
 }
 
 #[test]
@@ -41,8 +55,41 @@ fn exclusive_bytes_are_what_only_one_fork_keeps() {
             tail_bytes,
         },
     );
-    let mut table = UsageTable::default();
-    shards.into_iter().for_each(|shard| table.add_shard(shard));
-    cluster.catalog.take_snapshot().forks.iter().for_each(|fork| table.add_fork(fork));
-    assert_eq!(table.into_usages(), expected);
+    let shard_id = cluster.catalog.take_snapshot().forks[0].placement.get_shard_id(0);
+    assert_eq!(measure_usage(&cluster, (shard_id..).zip(shards)), expected);
+}
+
+#[test]
+fn each_shard_attributes_the_partitions_that_it_holds() {
+    const PARTITION_COUNT: u32 = 24;
+    let mut cluster = Cluster::new();
+    let topic_id = cluster.create_topic("events", PARTITION_COUNT);
+    let selections = [Vec::from_iter(0..PARTITION_COUNT), Vec::from_iter(5..22), vec![2, 7]];
+    for (index, partitions) in selections.iter().enumerate() {
+        let create_row = |&partition| (partition, Prefix { end: 10, ..Prefix::default() });
+        let rows = Vec::from_iter(partitions.iter().map(create_row));
+        cluster.commit_fork(describe_fork(&format!("fork-{index}"), topic_id, &rows)).unwrap();
+    }
+    let placement = cluster.catalog.take_snapshot().forks[0].placement;
+    assert!(placement.iter_shard_ids().count() > 1);
+    let list_holdings = |shard_id| {
+        let partitions = (0..PARTITION_COUNT).filter(|&p| placement.get_shard_id(p) == shard_id);
+        let create_log = |partition| {
+            (LogId { owner_id: topic_id, partition }, vec![create_chunk(0, 1 << partition)])
+        };
+        (
+            shard_id,
+            ShardHoldings {
+                held_chunks: partitions.map(create_log).collect(),
+                tail_bytes: Vec::new(),
+            },
+        )
+    };
+    let [all, most, few] =
+        selections.map(|partitions| partitions.iter().map(|p| 1 << p).sum::<u64>());
+    let expected =
+        [(all, all & !most & !few), (most, 0), (few, 0)].map(|(pinned_bytes, exclusive_bytes)| {
+            ForkBytes { pinned_bytes, exclusive_bytes, tail_bytes: 0 }
+        });
+    assert_eq!(measure_usage(&cluster, placement.iter_shard_ids().map(list_holdings)), expected);
 }

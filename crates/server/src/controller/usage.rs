@@ -8,7 +8,7 @@ use forklog_core::catalog::{Catalog, ForkBytes, ForkScope, ShardHoldings, UsageT
 use forklog_core::fork::ForkDescriptor;
 use forklog_core::{ShardId, TopicId};
 use forklog_env::Pool;
-use futures::{StreamExt, TryStreamExt};
+use futures::{StreamExt, TryFutureExt, TryStreamExt};
 use tokio::sync::Mutex;
 use tokio::time::Instant;
 
@@ -18,7 +18,8 @@ use crate::node::{Node, TrafficClass};
 use crate::shards::ShardRequest;
 
 const MAX_LISTED_FORK_COUNT: usize = 10_000;
-const CONCURRENT_HOLDING_QUERIES: usize = 16;
+/// Each response lists all held chunks of a shard, so this bounds the memory of a measurement.
+const CONCURRENT_HOLDING_QUERIES: usize = 4;
 /// With fewer forks, every request measures anew.
 const MIN_REUSED_FORK_COUNT: usize = 1000;
 /// A measurement is reused for this many times as long as it took.
@@ -38,19 +39,6 @@ fn find_bytes(measurement: &Measurement, fork_id: TopicId) -> ForkBytes {
     index.map_or_else(|_| ForkBytes::default(), |index| measurement[index].1)
 }
 
-async fn fetch_holdings(
-    node: &Arc<Node>,
-    shard_ids: Vec<ShardId>,
-    fork_id: Option<TopicId>,
-) -> Result<Vec<ShardHoldings>> {
-    let get_holdings = |shard_id| {
-        let request = ShardRequest::GetHoldings { shard_id, fork_id };
-        node.call_shard_leader(TrafficClass::Fork, shard_id, request)
-    };
-    let holdings = futures::stream::iter(shard_ids).map(get_holdings);
-    holdings.buffered(CONCURRENT_HOLDING_QUERIES).try_collect().await
-}
-
 async fn measure_all(node: &Arc<Node>, cache: &UsageCache, forks: &Forks) -> Result<Measurement> {
     let mut cached = cache.0.lock().await;
     if let Some((measurement, expiry_time)) = &*cached
@@ -60,8 +48,7 @@ async fn measure_all(node: &Arc<Node>, cache: &UsageCache, forks: &Forks) -> Res
         return Ok(measurement.clone());
     }
     let (start_time, shard_count) = (Instant::now(), node.map.load().topology.active_shard_count);
-    let holdings = fetch_holdings(node, (0..shard_count).collect(), None).await?;
-    let usages = measure_forks(forks, holdings).await;
+    let usages = measure_forks(node, forks, (0..shard_count).collect(), None).await?;
     let mut usages: Vec<_> = forks.iter().map(|f| f.id).zip(usages).collect();
     usages.sort_unstable_by_key(|(fork_id, _)| *fork_id);
     let measurement = Measurement::from(usages);
@@ -71,19 +58,29 @@ async fn measure_all(node: &Arc<Node>, cache: &UsageCache, forks: &Forks) -> Res
 }
 
 /// Yields often, since its thread also answers every node's resolution of fork names.
-async fn measure_forks(forks: &Forks, holdings: Vec<ShardHoldings>) -> Vec<ForkBytes> {
-    let mut table = UsageTable::default();
-    for shard in holdings {
-        table.add_shard(shard);
-        tokio::task::yield_now().await;
-    }
-    for fork in forks {
-        table.add_fork(fork);
-        if fork.prefixes.get_row_count() > 1 {
+/// With `fork_id`, only that fork's tails are measured.
+async fn measure_forks(
+    node: &Arc<Node>,
+    forks: &Forks,
+    shard_ids: Vec<ShardId>,
+    fork_id: Option<TopicId>,
+) -> Result<Vec<ForkBytes>> {
+    let get_holdings = |shard_id| {
+        let request = ShardRequest::GetHoldings { shard_id, fork_id };
+        let holdings =
+            node.call_shard_leader::<ShardHoldings>(TrafficClass::Fork, shard_id, request);
+        holdings.map_ok(move |holdings| (shard_id, holdings))
+    };
+    let mut shards =
+        futures::stream::iter(shard_ids).map(get_holdings).buffered(CONCURRENT_HOLDING_QUERIES);
+    let mut table = UsageTable::new(forks);
+    while let Some((shard_id, holdings)) = shards.try_next().await? {
+        let mut pass = table.start_shard(shard_id, holdings);
+        while pass.add_next_forks() {
             tokio::task::yield_now().await;
         }
     }
-    table.into_usages()
+    Ok(table.into_usages())
 }
 
 /// Only the exclusive bytes of a fork with pinned history depend on all other forks.
@@ -93,8 +90,6 @@ async fn measure_one(
     forks: &Forks,
     fork: &Arc<ForkDescriptor>,
 ) -> Result<ForkBytes> {
-    let holdings =
-        fetch_holdings(node, fork.placement.iter_shard_ids().collect(), Some(fork.id)).await?;
     let may_inherit_tails = |other: &&Arc<ForkDescriptor>| {
         other.depth > fork.depth
             && other.id > fork.id
@@ -102,7 +97,8 @@ async fn measure_one(
     };
     let family: Forks =
         [fork].into_iter().chain(forks.iter().filter(may_inherit_tails)).cloned().collect();
-    let mut bytes = measure_forks(&family, holdings).await[0];
+    let shard_ids = fork.placement.iter_shard_ids().collect();
+    let mut bytes = measure_forks(node, &family, shard_ids, Some(fork.id)).await?[0];
     if bytes.pinned_bytes > 0 {
         let overall = find_bytes(&measure_all(node, cache, forks).await?, fork.id);
         bytes.exclusive_bytes = bytes.exclusive_bytes.min(overall.exclusive_bytes);
