@@ -86,9 +86,11 @@ fn get_block_weight(block: &Bytes) -> usize {
     ENTRY_OVERHEAD_BYTES + block.len() + alignment
 }
 
-/// Returns the capacities for roots, blob maps, groups and blocks.
-fn divide_capacity(capacity: u64) -> [u64; 4] {
-    let (root_bytes, map_bytes, group_bytes) = (capacity / 64, capacity / 32, capacity / 8);
+/// Returns the capacities for roots, blob maps, groups and blocks. Below `max_capacity` the blocks
+/// shrink first, to about a third of the cache: without its indexes, a small chunk takes three reads.
+fn divide_capacity(capacity: u64, max_capacity: u64) -> [u64; 4] {
+    let index_basis = max_capacity.min(4 * capacity);
+    let [root_bytes, map_bytes, group_bytes] = [64, 32, 8].map(|divisor| index_basis / divisor);
     [root_bytes, map_bytes, group_bytes, capacity - root_bytes - map_bytes - group_bytes]
 }
 
@@ -102,13 +104,14 @@ pub(super) struct BlockCache {
     /// Any pool may use these two. They are exchanged with the caches at each maintenance.
     pub capacity: AtomicU64,
     pub used_bytes: AtomicU64,
+    max_capacity: u64,
     was_used: AtomicBool,
     is_maintained: AtomicBool,
 }
 
 impl BlockCache {
     pub fn new(capacity: u64) -> Self {
-        let [root_bytes, map_bytes, group_bytes, block_bytes] = divide_capacity(capacity);
+        let [root_bytes, map_bytes, group_bytes, block_bytes] = divide_capacity(capacity, capacity);
         Self {
             roots: create_cache(root_bytes, 256, get_root_weight),
             blob_maps: create_cache(map_bytes, 8 << 10, get_blob_map_weight),
@@ -116,6 +119,7 @@ impl BlockCache {
             blocks: create_cache(block_bytes, 64 << 10, get_block_weight),
             capacity: capacity.into(),
             used_bytes: 0.into(),
+            max_capacity: capacity,
             was_used: false.into(),
             is_maintained: false.into(),
         }
@@ -133,7 +137,7 @@ impl BlockCache {
         let mut last_use_time = Instant::now();
         while last_use_time.elapsed() < IDLE_TIMEOUT {
             let [root_bytes, map_bytes, group_bytes, block_bytes] =
-                divide_capacity(self.capacity.load(Relaxed));
+                divide_capacity(self.capacity.load(Relaxed), self.max_capacity);
             self.roots.set_capacity(root_bytes);
             self.blob_maps.set_capacity(map_bytes);
             self.groups.set_capacity(group_bytes);

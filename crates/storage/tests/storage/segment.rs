@@ -151,6 +151,25 @@ fn replay_looks_up_each_block_once() {
 }
 
 #[test]
+fn shrunk_replay_cache_keeps_the_indexes_of_small_chunks() {
+    const CHUNK_COUNT: u32 = 2000;
+    run_test(1, async |simulation| {
+        let store = open_store(&simulation.add_host("node").start_process()).await;
+        let chunks = Vec::from_iter((0..CHUNK_COUNT).map(|seed| build_chunk(seed.into(), 1, 100)));
+        store.write_segment(ID, &chunks).await.unwrap();
+        store.set_fork_cache_capacity(1 << 20);
+        let read_chunks = async || {
+            for ordinal in (0..CHUNK_COUNT).step_by(20) {
+                check_chunk(&store, FORK, &chunks, ordinal).await.unwrap();
+            }
+            tokio::time::sleep(Duration::from_secs(1)).await;
+            store.get_statistics().fork.disk_read_bytes
+        };
+        assert_eq!(read_chunks().await, read_chunks().await);
+    });
+}
+
+#[test]
 fn marks_each_four_seconds_of_append_time() {
     run_test(1, async |simulation| {
         let store = open_store(&simulation.add_host("node").start_process()).await;
