@@ -75,7 +75,8 @@ pub async fn run_workload(target: &Target, options: &RunOptions) -> anyhow::Resu
     let client = create_client(&plan.bootstrap_servers, SETUP_CLIENT_ID);
     let node_count = setup::create_topic(&client, &plan).await?;
     let result = async {
-        plan.supports_forks = setup::detect_fork_support(&client, &plan, options.shares.machine).await?;
+        plan.supports_forks =
+            setup::detect_fork_support(&client, &plan, options.shares.machine).await?;
         if plan.workload.history_mb > 0 {
             eprintln!("Writing {} MB of history", plan.workload.history_mb);
             setup::preload_history(&plan, options.shares.machine).await?;
@@ -100,7 +101,9 @@ async fn run_workers(
 ) -> anyhow::Result<RunResult> {
     eprintln!("Connecting the consumer groups and the agents");
     let start_workers = |role, share: Option<Share>| {
-        let split_share = move |share: Share| share.split(count_processes(options, role, share, node_count as u64));
+        let split_share = move |share: Share| {
+            share.split(count_processes(options, role, share, node_count as u64))
+        };
         let shares = share.into_iter().flat_map(split_share);
         shares.map(move |share| {
             WorkerProcess::start(Assignment {

@@ -36,7 +36,12 @@ pub fn run_demo(arguments: DemoArguments) -> anyhow::Result<()> {
         workload.agents
     );
     let requirements = get_local_requirements(&workload);
-    let options = RunOptions { workload, shares: MachineShares::new(Share::ALL, 0), start_at: None, process_count: None };
+    let options = RunOptions {
+        workload,
+        shares: MachineShares::new(Share::ALL, 0),
+        start_at: None,
+        process_count: None,
+    };
     let target_arguments = TargetArguments { data_dir, base_port, ..Default::default() };
     run_with_target(&target_arguments, &requirements, async |target| {
         let report = Report::new(run_workload(target, &options).await?);

@@ -120,10 +120,18 @@ pub fn run_bench(arguments: BenchArguments) -> anyhow::Result<()> {
 fn run_profile(arguments: &BenchArguments) -> anyhow::Result<()> {
     let workload = arguments.overrides.apply(arguments.profile.get_workload());
     workload.validate()?;
-    let DistributionArguments { worker_count: count, worker_index: index, agent_workers, start_at, processes } =
-        arguments.distribution;
+    let DistributionArguments {
+        worker_count: count,
+        worker_index: index,
+        agent_workers,
+        start_at,
+        processes,
+    } = arguments.distribution;
     ensure!(index < count, "--worker-index must be below --worker-count {count}, but is {index}");
-    ensure!(agent_workers < count, "--agent-workers must be below --worker-count {count}, but is {agent_workers}");
+    ensure!(
+        agent_workers < count,
+        "--agent-workers must be below --worker-count {count}, but is {agent_workers}"
+    );
     let shares = MachineShares::new(Share { index, count }, agent_workers);
     let options = RunOptions { workload, shares, start_at, process_count: processes };
     let requirements = get_local_requirements(&options.workload);
@@ -132,7 +140,8 @@ fn run_profile(arguments: &BenchArguments) -> anyhow::Result<()> {
             options.workload.behavior != workload::Behavior::Stall || !target.is_secure(),
             "--behavior stall uses bare sockets, so it cannot run with TLS or authentication"
         );
-        let indexes = shares.agents.iter().flat_map(|share| share.select_items(options.workload.agents));
+        let indexes =
+            shares.agents.iter().flat_map(|share| share.select_items(options.workload.agents));
         let agents = credentials::AgentUsers::OneEach(indexes.collect());
         let run = credentials::run_with_users(target, agents, run_workload(target, &options));
         let report = Report::new(run.await?);

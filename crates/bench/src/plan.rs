@@ -73,7 +73,9 @@ impl MachineShares {
         let agent_index = machine.index.checked_sub(production_count);
         Self {
             machine,
-            production: agent_index.is_none().then_some(Share { count: production_count, ..machine }),
+            production: agent_index
+                .is_none()
+                .then_some(Share { count: production_count, ..machine }),
             agents: agent_index.map(|index| Share { index, count: agent_machine_count }),
         }
     }
@@ -85,9 +87,12 @@ mod tests {
 
     #[test]
     fn agent_machines_run_all_agents_and_no_production() {
-        let list_items = |share: Option<Share>| share.map(|share| Vec::from_iter(share.select_items(4)));
+        let list_items =
+            |share: Option<Share>| share.map(|share| Vec::from_iter(share.select_items(4)));
         let shares = Share::ALL.split(5).map(|machine| MachineShares::new(machine, 2));
-        let items: Vec<_> = shares.map(|shares| (list_items(shares.production), list_items(shares.agents))).collect();
+        let items: Vec<_> = shares
+            .map(|shares| (list_items(shares.production), list_items(shares.agents)))
+            .collect();
         let expected = [
             (Some(vec![0, 3]), None),
             (Some(vec![1]), None),

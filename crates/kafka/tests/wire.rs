@@ -44,12 +44,14 @@ proptest! {
     fn transfers_frames_when_every_pending_call_is_cancelled(
         sizes in vec(prop_oneof![0..10usize, 0..5000usize, 0..200_000usize], 0..12),
         pipe_size in prop_oneof![3..50usize, 50..100_000usize],
+        peek_choices in vec(any::<bool>(), 1..8),
     ) {
         let frames: Vec<Bytes> =
             sizes.iter().map(|&size| (size..2 * size).map(|index| (index % 251) as u8).collect()).collect();
         let (mut sender, mut receiver) = tokio::io::duplex(pipe_size);
         let (mut output, mut reader) = (OutputBuffer::default(), FrameReader::new(200_000));
         let (mut unsent, mut received) = (frames.iter(), Vec::new());
+        let mut peek_choices = peek_choices.into_iter().cycle();
         while received.len() < frames.len() {
             if let Some(frame) = unsent.next() {
                 let mut response = OutputBuffer::default();
@@ -60,6 +62,10 @@ proptest! {
                 prop_assert_eq!(output.len(), expected_size);
             }
             prop_assert!(!matches!(poll_once(output.write_to(&mut sender)), Poll::Ready(Err(_))));
+            if peek_choices.next() == Some(true) {
+                let Poll::Ready(size) = poll_once(reader.peek_frame_size(&mut receiver)) else { continue };
+                prop_assert_eq!(size.unwrap(), Some(sizes[received.len()]));
+            }
             if let Poll::Ready(frame) = poll_once(reader.read_frame(&mut receiver)) {
                 received.push(frame.unwrap().unwrap());
             }

@@ -9,7 +9,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::admin;
 use crate::controller::TopicKey;
-use crate::forks::{ForkWork, Principal, ResponsePermit, Target};
+use crate::forks::{ForkWork, Principal, MemoryPermit, Target};
 use crate::node::{Node, TrafficClass};
 
 const REMOVAL_POLL_INTERVAL: Duration = Duration::from_millis(250);
@@ -72,7 +72,7 @@ impl NodeHandle {
         &self,
         principal: &Principal,
         byte_count: usize,
-    ) -> ResponsePermit {
+    ) -> MemoryPermit {
         self.0.admission.admit_response(principal.key, byte_count).await
     }
 

@@ -50,11 +50,55 @@ impl FrameReader {
         poll_fn(|context| self.poll_frame(context, stream)).await
     }
 
+    /// Returns the size of the next frame, or `None` if the stream ends before its prefix does. It
+    /// buffers at most one read of the frame. Cancel-safe.
+    pub async fn peek_frame_size(
+        &mut self,
+        stream: &mut (impl AsyncRead + Unpin),
+    ) -> io::Result<Option<usize>> {
+        poll_fn(|context| self.poll_frame_size(context, stream)).await
+    }
+
+    /// The bytes that have arrived of a frame that is incomplete.
+    pub fn get_received_size(&self) -> usize {
+        self.partial.len()
+    }
+
     /// Returns whether [`read_frame`](Self::read_frame) will return a frame without reading.
     pub fn has_buffered_frame(&self) -> bool {
         // `unparsed` is empty whenever a frame is partially received.
         let mut unparsed = &self.unparsed[..];
         unparsed.try_get_u32().is_ok_and(|size| size as usize <= unparsed.len())
+    }
+
+    fn poll_frame_size(
+        &mut self,
+        context: &mut Context<'_>,
+        stream: &mut (impl AsyncRead + Unpin),
+    ) -> Poll<io::Result<Option<usize>>> {
+        while self.frame_size.is_none() {
+            if let Ok(frame_size) = (&self.unparsed[..]).try_get_u32() {
+                return Poll::Ready(self.check_frame_size(frame_size as usize).map(Some));
+            }
+            let mut storage = [MaybeUninit::uninit(); READ_SIZE];
+            let mut target = ReadBuf::uninit(&mut storage);
+            ready!(Pin::new(&mut *stream).poll_read(context, &mut target))?;
+            if target.filled().is_empty() {
+                break;
+            }
+            let partial_prefix = std::mem::take(&mut self.partial);
+            self.unparsed = [&partial_prefix, &self.unparsed[..], target.filled()].concat().into();
+        }
+        Poll::Ready(Ok(self.frame_size))
+    }
+
+    fn check_frame_size(&self, frame_size: usize) -> io::Result<usize> {
+        let limit = self.max_frame_size;
+        if frame_size > limit {
+            let message = format!("frame of {frame_size} bytes exceeds the limit {limit}");
+            return Err(io::Error::new(io::ErrorKind::InvalidData, message));
+        }
+        Ok(frame_size)
     }
 
     fn poll_frame(
@@ -108,12 +152,7 @@ impl FrameReader {
             Some(frame_size) => frame_size,
             None => {
                 let Some(frame_size) = self.parse_prefix(input) else { return Ok(None) };
-                if frame_size > self.max_frame_size {
-                    let limit = self.max_frame_size;
-                    let message = format!("frame of {frame_size} bytes exceeds the limit {limit}");
-                    return Err(io::Error::new(io::ErrorKind::InvalidData, message));
-                }
-                *self.frame_size.insert(frame_size)
+                *self.frame_size.insert(self.check_frame_size(frame_size)?)
             }
         };
         if !self.fill_partial(input, frame_size) {

@@ -9,14 +9,15 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use super::{ForkWork, WorkPacer};
 use crate::error::RequestError;
+use crate::memory::MemoryBudget;
 
 /// Fork appends share the WAL's group commit with production, so this bounds how much longer they
 /// can make one sync.
 const MAX_APPEND_BYTES_IN_FLIGHT: usize = 256 << 10;
 /// What a batch costs beside its bytes: an entry, a tail, a producer's state.
 const APPEND_OVERHEAD_BYTES: usize = 256;
-/// One principal, with any number of stalled readers, holds at most this part of the response memory.
-const RESPONSE_SHARE_DIVISOR: usize = 4;
+/// One principal, with any number of stalled connections, holds at most this part of a buffer budget.
+const PRINCIPAL_SHARE_DIVISOR: usize = 4;
 const BUDGET_CREDIT: u64 = 256 << 10;
 
 /// A request above the budget takes all of it.
@@ -41,26 +42,50 @@ impl ByteBudget {
     }
 }
 
-/// The memory of one response.
-pub(crate) type ResponsePermit = [OwnedSemaphorePermit; 2];
+/// The memory of one request or response.
+pub(crate) type MemoryPermit = [OwnedSemaphorePermit; 2];
+
+/// Memory that a client can hold by not sending or not reading.
+pub(crate) struct BufferBudget {
+    total: ByteBudget,
+    principal_shares: KeyedSemaphore<u64>,
+}
+
+impl BufferBudget {
+    fn new(capacity: u64) -> Self {
+        let total = ByteBudget::new(capacity as usize);
+        let principal_share = (total.capacity / PRINCIPAL_SHARE_DIVISOR) as u32;
+        Self { total, principal_shares: KeyedSemaphore::new(principal_share) }
+    }
+
+    pub async fn reserve_bytes(&self, principal_key: u64, byte_count: usize) -> MemoryPermit {
+        [
+            self.principal_shares.acquire_permits(principal_key, byte_count).await,
+            self.total.reserve_bytes(principal_key, byte_count).await,
+        ]
+    }
+
+    /// A waiter takes all the bytes that are left. Takes no lock.
+    pub fn is_exhausted(&self) -> bool {
+        self.total.semaphore.available_permits() == 0
+    }
+}
 
 /// Its methods take locks that threads of idle priority hold, so call them on the fork pool.
 pub(crate) struct ForkAdmission {
     pub pacer: WorkPacer,
     appends: ByteBudget,
-    responses: ByteBudget,
-    principal_responses: KeyedSemaphore<u64>,
+    pub requests: BufferBudget,
+    responses: BufferBudget,
 }
 
 impl ForkAdmission {
-    pub fn new(response_bytes: u64, pacer: WorkPacer) -> Self {
-        let responses = ByteBudget::new(response_bytes as usize);
-        let principal_share = (responses.capacity / RESPONSE_SHARE_DIVISOR) as u32;
+    pub fn new(budget: &MemoryBudget, pacer: WorkPacer) -> Self {
         Self {
             pacer,
             appends: ByteBudget::new(MAX_APPEND_BYTES_IN_FLIGHT),
-            responses,
-            principal_responses: KeyedSemaphore::new(principal_share),
+            requests: BufferBudget::new(budget.fork_requests),
+            responses: BufferBudget::new(budget.fork_responses),
         }
     }
 
@@ -77,15 +102,12 @@ impl ForkAdmission {
     }
 
     /// Hold the permit until the response is written.
-    pub async fn admit_response(&self, principal_key: u64, byte_count: usize) -> ResponsePermit {
-        [
-            self.principal_responses.acquire_permits(principal_key, byte_count).await,
-            self.responses.reserve_bytes(principal_key, byte_count).await,
-        ]
+    pub async fn admit_response(&self, principal_key: u64, byte_count: usize) -> MemoryPermit {
+        self.responses.reserve_bytes(principal_key, byte_count).await
     }
 
     pub fn is_response_memory_exhausted(&self) -> bool {
-        self.responses.turns.has_waiters()
+        self.responses.total.turns.has_waiters()
     }
 }
 

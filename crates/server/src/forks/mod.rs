@@ -9,7 +9,7 @@ mod resolver;
 mod target;
 mod work_pacer;
 
-pub(crate) use self::admission::{ForkAdmission, ResponsePermit, create_pin_budget_error};
+pub(crate) use self::admission::{ForkAdmission, MemoryPermit, create_pin_budget_error};
 pub(crate) use self::creation::{
     commit_creation, compute_request_digest, create_fork, create_new_fork, prepare_fork,
 };

@@ -22,7 +22,8 @@ use super::paced_output::FORK_WRITE_TIMEOUT;
 use super::produce::{ProduceOutcome, ProduceState};
 use super::topic_pipeline::TopicOutcome;
 use super::{Broker, Client};
-use crate::forks::{ForkWork, ResponsePermit};
+use crate::forks::{ForkWork, MemoryPermit};
+use crate::memory::ConnectionMemory;
 use crate::node::TrafficClass;
 use crate::security::ConnectionSlot;
 
@@ -44,12 +45,15 @@ pub(super) struct Connection {
     pub fetch_session: FetchSession,
     pub produce_state: ProduceState,
     /// Fork memory that `output` holds.
-    pub response_permit: Option<ResponsePermit>,
+    pub response_permit: Option<MemoryPermit>,
     pub frames: FrameReader,
+    /// Fork memory that the frame being read, or `next_request`, holds.
+    pub request_permit: Option<MemoryPermit>,
+    memory: ConnectionMemory,
     /// Requests of one API key, whose commits overlap.
     pipeline: FuturesOrdered<BoxFuture<'static, Outcome>>,
-    /// The size of each request in `pipeline`.
-    request_sizes: VecDeque<usize>,
+    /// The size of each request in `pipeline`, and its fork memory.
+    request_sizes: VecDeque<(usize, Option<MemoryPermit>)>,
     pipelined_key: Option<i16>,
     /// The topics and forks that `pipeline` is creating or deleting.
     pub pipelined_names: HashSet<String>,
@@ -62,6 +66,8 @@ impl Connection {
     pub fn new(broker: Arc<Broker>, client: Client) -> Self {
         Self {
             broker,
+            request_permit: None,
+            memory: ConnectionMemory::new(client.node.clone()),
             client,
             output: OutputBuffer::default(),
             fetch_session: FetchSession::default(),
@@ -100,6 +106,12 @@ impl Connection {
         });
     }
 
+    /// Call it for a fork connection whose fetch session has `partition_count` partitions.
+    pub(super) fn reserve_memory(&mut self, partition_count: usize) -> io::Result<()> {
+        let result = self.memory.reserve_partitions(partition_count);
+        result.map_err(|reason| self.client.refuse_connection(reason))
+    }
+
     fn log_end(&self, error: &io::Error) {
         if error.kind() == io::ErrorKind::InvalidData {
             self.client.node.metrics.malformed_requests.inc();
@@ -135,13 +147,21 @@ impl Connection {
         stream: Box<dyn Stream>,
         class: TrafficClass,
     ) -> io::Result<Box<dyn Stream>> {
+        if self.client.principal.is_agent() {
+            self.reserve_memory(0)?;
+        }
         let (mut reader, mut writer) = tokio::io::split(stream);
         loop {
             let next_key = self.next_request.as_ref().map(|(header, _)| header.request_api_key);
             let is_misplaced = self.client.get_class() != class;
             if is_misplaced || next_key.is_some_and(|key| Some(key) != self.pipelined_key) {
                 self.drain_pipeline().await?;
-                self.output.write_to(&mut writer).await?;
+                match self.request_permit {
+                    Some(_) => {
+                        timeout(FORK_WRITE_TIMEOUT, self.output.write_to(&mut writer)).await??
+                    }
+                    None => self.output.write_to(&mut writer).await?,
+                }
                 if is_misplaced {
                     return Ok(reader.unsplit(writer));
                 }
@@ -167,7 +187,9 @@ impl Connection {
                 Some((header, body)) => {
                     // It can drop a fork that the next request names.
                     self.produce_state.forget_targets();
+                    let permit = self.request_permit.take().filter(|_| !is_long_poll(&header));
                     self.handle_request(header, body).await?;
+                    drop(permit);
                     self.write_response(&mut writer, class).await?;
                 }
                 None => {}
@@ -186,8 +208,9 @@ impl Connection {
                 biased;
                 Some(outcome) = self.pipeline.next() => self.finish_request(outcome)?,
                 result = self.output.write_to(&mut writer), if !self.output.is_empty() => result?,
-                frame = self.frames.read_frame(&mut reader), if has_capacity => {
+                frame = self.client.read_frame(&mut self.frames, &mut self.request_permit, &mut reader), if has_capacity => {
                     if let Err(error) = frame.and_then(|frame| self.accept_frame(frame)) {
+                        self.request_permit = None;
                         // A client that has closed only its own direction still gets its responses.
                         self.drain_pipeline().await?;
                         timeout(FORK_WRITE_TIMEOUT, self.output.write_to(&mut writer)).await??;
@@ -201,7 +224,7 @@ impl Connection {
     pub fn push_request(&mut self, key: ApiKey, size: usize, outcome: BoxFuture<'static, Outcome>) {
         (self.pipelined_key, self.pipelined_bytes) =
             (Some(key as i16), self.pipelined_bytes + size);
-        self.request_sizes.push_back(size);
+        self.request_sizes.push_back((size, self.request_permit.take()));
         self.pipeline.push_back(outcome);
     }
 
@@ -214,12 +237,18 @@ impl Connection {
     }
 
     fn finish_request(&mut self, outcome: Outcome) -> io::Result<()> {
-        self.pipelined_bytes -= self.request_sizes.pop_front().expect("each request has a size");
+        self.pipelined_bytes -= self.request_sizes.pop_front().expect("each request has a size").0;
         match outcome {
             Outcome::Produce(outcome) => self.finish_produce(outcome),
             Outcome::Topics(outcome) => self.finish_topic_request(outcome),
         }
     }
+}
+
+/// The client chooses how long such a request takes, so it must not keep others from request memory.
+fn is_long_poll(header: &RequestHeader) -> bool {
+    let key = ApiKey::try_from(header.request_api_key);
+    matches!(key, Ok(ApiKey::Fetch | ApiKey::JoinGroup | ApiKey::SyncGroup))
 }
 
 /// An append is admitted by its size, once it is validated.

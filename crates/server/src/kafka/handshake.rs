@@ -71,7 +71,8 @@ impl Connection {
         &mut self,
         stream: &mut Box<dyn Stream>,
     ) -> io::Result<(RequestHeader, Bytes)> {
-        let frame = self.frames.read_frame(stream).await?;
+        let frame =
+            self.client.read_frame(&mut self.frames, &mut self.request_permit, stream).await?;
         self.decode_frame(frame)
     }
 

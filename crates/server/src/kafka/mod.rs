@@ -14,6 +14,7 @@ mod paced_output;
 mod partitions;
 mod produce;
 mod producer_ids;
+mod request_reader;
 mod topic_pipeline;
 mod topics;
 mod versions;
@@ -47,6 +48,9 @@ const SHARED_CONNECTION_TIMEOUT: Duration = Duration::from_millis(25);
 const SHARED_METADATA_TIMEOUT: Duration = Duration::from_millis(200);
 /// Below the request timeouts of clients.
 const FORK_WORK_TIMEOUT: Duration = Duration::from_secs(8);
+/// The longest wait for memory. Under overload each request is admitted just before this timeout, and
+/// its work is lost unless time remains for it.
+const FORK_ADMISSION_TIMEOUT: Duration = Duration::from_secs(4);
 
 pub(crate) struct Broker {
     node: Arc<Node>,

@@ -8,9 +8,9 @@ pub(crate) const MIB: u64 = 1 << 20;
 const MIN_ENFORCED_LIMIT: u64 = 256 * MIB;
 /// The caches shrink to keep the process at this share of the limit. The rest is for freed pages, and
 /// for growth between two measurements.
-const TARGET_PERCENT: u64 = 88;
+const TARGET_PERCENT: u64 = 85;
 /// Forks are refused above this share, until the process can meet its target again.
-const REFUSAL_PERCENT: u64 = 92;
+const REFUSAL_PERCENT: u64 = 90;
 
 /// The most that each part takes. The rest is for state machines, connections and buffers.
 #[derive(Clone, Copy)]
@@ -19,6 +19,9 @@ pub(crate) struct MemoryBudget {
     pub replay_cache: u64,
     pub catch_up_cache: u64,
     pub descriptor_cache: u64,
+    pub fork_requests: u64,
+    /// Applies only while the memory is exhausted.
+    pub fork_connections: u64,
     pub fork_responses: u64,
     pub controller_log: u64,
     /// For the whole process.
@@ -50,10 +53,16 @@ impl MemoryBudget {
             replay_cache: total * 20 / 100,
             catch_up_cache: total * 5 / 100,
             descriptor_cache: total.max(MIN_ENFORCED_LIMIT) * 5 / 100,
+            fork_requests: total.max(MIN_ENFORCED_LIMIT) * 3 / 100,
+            fork_connections: total.max(MIN_ENFORCED_LIMIT) * 5 / 100,
             fork_responses: total * 10 / 100,
             controller_log: (total / 64).min(disk_share / 4).min(segment_share).min(32 * MIB),
             limit: total.max(MIN_ENFORCED_LIMIT),
         }
+    }
+
+    pub(super) fn is_near_target(&self, resident_bytes: u64) -> bool {
+        resident_bytes > self.limit * (TARGET_PERCENT - 5) / 100
     }
 
     /// Divides what `other_bytes` leave of the target. The replay cache shrinks first, to an eighth,
@@ -89,14 +98,14 @@ mod tests {
         // (other MiB, unflushed MiB, was exhausted), (write cache MiB, replay cache MiB, is exhausted)
         let cases = [
             ((100, 50, false), (350, 200, false)),
-            ((430, 50, false), (350, 100, false)),
-            ((605, 50, false), (250, 25, false)),
-            ((730, 50, true), (125, 25, false)),
-            ((750, 120, false), (120, 25, false)),
-            ((750, 120, true), (120, 25, true)),
-            ((780, 120, false), (120, 25, true)),
+            ((400, 50, false), (350, 100, false)),
+            ((575, 50, false), (250, 25, false)),
+            ((700, 50, true), (125, 25, false)),
+            ((720, 120, false), (120, 25, false)),
+            ((720, 120, true), (120, 25, true)),
+            ((760, 120, false), (120, 25, true)),
             ((2000, 120, false), (120, 25, true)),
-            ((400, 420, false), (420, 60, false)),
+            ((370, 420, false), (420, 60, false)),
         ];
         for ((other, unflushed, was_exhausted), (write, replay, is_exhausted)) in cases {
             assert_eq!(

@@ -3,6 +3,7 @@
 
 mod account;
 mod budget;
+mod connections;
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -16,22 +17,30 @@ use tokio::time::sleep;
 
 pub(crate) use self::account::{Component, register_metrics};
 pub(crate) use self::budget::{MIB, MemoryBudget};
+pub(crate) use self::connections::ConnectionMemory;
 use crate::cluster::ClusterView;
 use crate::error::{RequestError, Result};
 use crate::node::Node;
 
 const MEASUREMENT_INTERVAL: Duration = Duration::from_millis(500);
+const NEAR_TARGET_INTERVAL: Duration = Duration::from_millis(100);
 
 pub(crate) struct Memory {
     pub budget: MemoryBudget,
     /// Indexed by [`Component`].
     component_bytes: [AtomicU64; Component::NAMES.len()],
+    fork_connection_bytes: AtomicU64,
     is_exhausted: AtomicBool,
 }
 
 impl Memory {
     pub fn new(budget: MemoryBudget) -> Self {
-        Self { budget, component_bytes: Default::default(), is_exhausted: false.into() }
+        Self {
+            budget,
+            component_bytes: Default::default(),
+            fork_connection_bytes: 0.into(),
+            is_exhausted: false.into(),
+        }
     }
 
     pub fn record(&self, component: Component, byte_count: u64) {
@@ -69,9 +78,11 @@ pub(crate) fn spawn_tasks(node: &Arc<Node>) {
 
 async fn enforce_limit(node: Arc<Node>) {
     let (memory, statistics) = (&node.memory, node.shards.get_statistics());
+    let mut is_near_target = false;
     loop {
-        sleep(MEASUREMENT_INTERVAL).await;
+        sleep(if is_near_target { NEAR_TARGET_INTERVAL } else { MEASUREMENT_INTERVAL }).await;
         let usage = node.environment.runtime.read_memory_usage().unwrap_or_default();
+        is_near_target = memory.budget.is_near_target(usage.resident_bytes);
         let [_, replay_bytes] = node.segments.get_cache_bytes();
         let shrinkable_bytes = statistics.memory_bytes.load(Relaxed) + replay_bytes;
         let allotment = memory.budget.allot_caches(

@@ -107,6 +107,9 @@ impl Connection {
         let (max_bytes, min_bytes) =
             (request.max_bytes.max(0) as usize, request.min_bytes.max(0) as usize);
         drop(request);
+        if self.client.get_class() == TrafficClass::Fork {
+            self.reserve_memory(self.fetch_session.slots.len())?;
+        }
         self.resolve_session_topics().await;
         let max_bytes = max_bytes.min(match self.client.get_class() {
             TrafficClass::Production => MAX_PRODUCTION_RESPONSE_BYTES,

@@ -6,7 +6,7 @@ use crate::error::{RequestError, Result};
 use crate::forks::ForkWork;
 use crate::kafka::Client;
 use crate::kafka::connection::Connection;
-use crate::kafka::finish_fork_work;
+use crate::kafka::{FORK_ADMISSION_TIMEOUT, finish_fork_work};
 use crate::node::TrafficClass;
 use crate::shards::{LogReader, ReadPlan};
 use forklog_env::Pool;
@@ -178,7 +178,8 @@ impl Connection {
         let fork_deadline = self.client.get_fork_deadline();
         if pass.byte_count > 0 && (self.client.has_fork_traffic || self.client.principal.is_agent())
         {
-            Box::pin(self.admit_fork_contents(pass, fork_deadline)).await;
+            let admission_deadline = fork_deadline.min(Instant::now() + FORK_ADMISSION_TIMEOUT);
+            Box::pin(self.admit_fork_contents(pass, admission_deadline)).await;
         }
         // Cached batches do not count here, or they could crowd out a large sealed one for ever.
         let (mut plans, mut byte_count) = (std::collections::VecDeque::new(), 0);
