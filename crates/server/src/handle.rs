@@ -9,7 +9,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::admin;
 use crate::controller::TopicKey;
-use crate::forks::{ForkWork, Principal, MemoryPermit, Target};
+use crate::forks::{ForkWork, MemoryPermit, Principal, Target};
 use crate::node::{Node, TrafficClass};
 
 const REMOVAL_POLL_INTERVAL: Duration = Duration::from_millis(250);

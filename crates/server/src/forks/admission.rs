@@ -14,6 +14,9 @@ use crate::memory::MemoryBudget;
 /// Fork appends share the WAL's group commit with production, so this bounds how much longer they
 /// can make one sync.
 const MAX_APPEND_BYTES_IN_FLIGHT: usize = 256 << 10;
+/// Appends that have passed the queue, and are validated or wait for room in flight. It covers a
+/// round of the controller at the rate that `MAX_APPEND_BYTES_IN_FLIGHT` allows.
+const MAX_STAGED_APPEND_BYTES: usize = 8 * MAX_APPEND_BYTES_IN_FLIGHT;
 /// What a batch costs beside its bytes: an entry, a tail, a producer's state.
 const APPEND_OVERHEAD_BYTES: usize = 256;
 /// One principal, with any number of stalled connections, holds at most this part of a buffer budget.
@@ -71,9 +74,16 @@ impl BufferBudget {
     }
 }
 
+pub(crate) struct StagedAppend {
+    principal_key: u64,
+    byte_count: usize,
+    _permit: OwnedSemaphorePermit,
+}
+
 /// Its methods take locks that threads of idle priority hold, so call them on the fork pool.
 pub(crate) struct ForkAdmission {
     pub pacer: WorkPacer,
+    staged_appends: ByteBudget,
     appends: ByteBudget,
     pub requests: BufferBudget,
     responses: BufferBudget,
@@ -83,22 +93,29 @@ impl ForkAdmission {
     pub fn new(budget: &MemoryBudget, pacer: WorkPacer) -> Self {
         Self {
             pacer,
+            staged_appends: ByteBudget::new(MAX_STAGED_APPEND_BYTES),
             appends: ByteBudget::new(MAX_APPEND_BYTES_IN_FLIGHT),
             requests: BufferBudget::new(budget.fork_requests),
             responses: BufferBudget::new(budget.fork_responses),
         }
     }
 
-    /// Hold the permit until the append is applied.
-    pub async fn admit_append(
+    /// The long wait of an append. Do whatever else it waits for before [`Self::admit_append`].
+    pub async fn stage_append(
         &self,
         principal_key: u64,
         batch_count: usize,
         byte_count: usize,
-    ) -> OwnedSemaphorePermit {
+    ) -> StagedAppend {
         let byte_count = byte_count + batch_count * APPEND_OVERHEAD_BYTES;
         self.pacer.admit_work(principal_key, ForkWork::Append { byte_count }).await;
-        self.appends.reserve_bytes(principal_key, byte_count).await
+        let _permit = self.staged_appends.reserve_bytes(principal_key, byte_count).await;
+        StagedAppend { principal_key, byte_count, _permit }
+    }
+
+    /// Hold the permit until the append is applied.
+    pub async fn admit_append(&self, append: StagedAppend) -> OwnedSemaphorePermit {
+        self.appends.reserve_bytes(append.principal_key, append.byte_count).await
     }
 
     /// Hold the permit until the response is written.

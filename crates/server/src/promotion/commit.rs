@@ -59,7 +59,10 @@ impl Committer<'_> {
     async fn admit_entry(&self, entry: &Bytes) -> Result<Option<impl Send + use<>>> {
         self.node.check_cluster_time()?;
         check_replica_capacity(self.node, TrafficClass::Fork, self.shard_id)?;
-        let admission = self.node.admission.admit_append(self.principal_key, 1, entry.len());
+        let admission = async {
+            let staged = self.node.admission.stage_append(self.principal_key, 1, entry.len()).await;
+            self.node.admission.admit_append(staged).await
+        };
         Ok(timeout_at(self.deadline, admission)
             .await
             .ok()

@@ -8,6 +8,7 @@ use forklog_client::protocol::messages::produce_request::{PartitionProduceData, 
 use forklog_client::{ForkOptions, ResponseError, TopicPartition};
 use forklog_simenv::Latency;
 use forklog_simulator::{ClusterSettings, wait_until};
+use futures::future::try_join_all;
 use tokio::time::{sleep, timeout};
 
 use crate::scenario::*;
@@ -202,6 +203,29 @@ fn each_retry_of_a_wide_append_progresses_while_timestamp_lookups_outlast_the_re
             request_count += 1;
         }
         ensure!(request_count > 1, "the lookups did not outlast one request");
+        Ok(())
+    });
+}
+
+/// One batch is in flight at a time. The request timeout has room for one round trip of each, but not
+/// for a validation at the controller as well.
+#[test]
+fn backlog_of_fork_appends_ends_without_a_refusal() {
+    const APPEND_COUNT: usize = 120;
+    let mut settings = ClusterSettings::default();
+    (settings.node_config.memory_limit_mb, settings.node_config.segment_size_kb) = (256, None);
+    settings.network_profile.latency =
+        Latency { delay_probability: 1.0, max_delay_ms: 40, ..Latency::default() };
+    run_scenario_with(&settings, async |scenario| {
+        scenario.create_fork(FORK, TOPIC).await?;
+        let (leader, _) = scenario.get_roles().await?;
+        let append_batch = async |_| {
+            let batch = scenario.prepare_batch(0..650).await?;
+            anyhow::Ok(scenario.connect(leader).await?.produce(&get_partition(FORK), batch).await?)
+        };
+        let mut offsets = try_join_all((0..APPEND_COUNT).map(append_batch)).await?;
+        offsets.sort();
+        assert_eq!(offsets, Vec::from_iter((0..).step_by(650).take(APPEND_COUNT)));
         Ok(())
     });
 }

@@ -17,7 +17,7 @@ use futures::future::Either;
 use smallvec::SmallVec;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
-use tokio::sync::oneshot;
+use tokio::sync::{OwnedSemaphorePermit, oneshot};
 use tokio::time::{Instant, timeout_at};
 
 /// The share of the write cache that unflushed entries may take before appends of a class wait.
@@ -103,6 +103,25 @@ async fn revalidate_forks(node: &Node, append: &mut ShardAppend, min_catalog_ind
     }
 }
 
+/// The controller's round precedes the permit. With the permit held, it would slow every append of a
+/// backlog, to a rate at which the backlog never ends.
+async fn admit_fork_append(
+    node: Arc<Node>,
+    principal_key: u64,
+    mut append: ShardAppend,
+) -> (ShardAppend, OwnedSemaphorePermit) {
+    let get_collected_index = || node.gossip.shard_catalog_index.load(Ordering::Relaxed);
+    let start_time = Instant::now();
+    let staged =
+        node.admission.stage_append(principal_key, append.batches.len(), append.byte_count).await;
+    let min_catalog_index =
+        if start_time.elapsed() > MAX_VALIDATION_AGE { u64::MAX } else { get_collected_index() };
+    revalidate_forks(&node, &mut append, min_catalog_index).await;
+    let permit = node.admission.admit_append(staged).await;
+    revalidate_forks(&node, &mut append, get_collected_index()).await;
+    (append, permit)
+}
+
 /// Queues the entry, after admission if it is fork work, and returns a future of its results.
 pub(super) async fn propose_append(
     node: &Arc<Node>,
@@ -117,26 +136,14 @@ pub(super) async fn propose_append(
     check_replica_capacity(node, class, shard_id)?;
     let (mut permit, mut tail_appends) = (None, Vec::new());
     if class == TrafficClass::Fork {
-        let (batch_count, byte_count, admitting_node) =
-            (append.batches.len(), append.byte_count, node.clone());
-        // A connection that also carries production traffic is not on the fork pool.
-        let admission = node.environment.spawn_with_handle(Pool::Fork, async move {
-            admitting_node.admission.admit_append(principal_key, batch_count, byte_count).await
-        });
-        let refusal = |_| {
-            RequestError::new(ResponseError::NotEnoughReplicas, "fork appends are throttled; retry")
-        };
         tail_appends.extend(append.items.iter().map(TailAppend::from_item));
-        let start_time = Instant::now();
-        permit = Some(timeout_at(fork_deadline, admission).await.map_err(refusal)?);
-        let min_catalog_index = if start_time.elapsed() > MAX_VALIDATION_AGE {
-            u64::MAX
-        } else {
-            node.gossip.shard_catalog_index.load(Ordering::Relaxed)
-        };
-        timeout_at(fork_deadline, revalidate_forks(node, &mut append, min_catalog_index))
-            .await
-            .map_err(refusal)?;
+        // A connection that also carries production traffic is not on the fork pool.
+        let admission = admit_fork_append(node.clone(), principal_key, append);
+        let admission = node.environment.spawn_with_handle(Pool::Fork, admission);
+        let admitted = timeout_at(fork_deadline, admission).await.map_err(|_| {
+            RequestError::new(ResponseError::NotEnoughReplicas, "fork appends are throttled; retry")
+        })?;
+        (append, permit) = (admitted.0, Some(admitted.1));
     }
     let append_time_ms = node.gossip.get_view().clock.get_append_time_ms();
     let command = match append.condition {
