@@ -12,7 +12,7 @@ use tokio::time::Instant;
 /// A principal that has had no turn for this long gets its credit back.
 const IDLE_TIME: Duration = Duration::from_secs(1);
 
-/// The start tag, which is 0 for a turn on credit, and the arrival number.
+/// The start tag plus 1, or 0 for a turn on credit, and the arrival number.
 type Position = (u64, u64);
 
 struct Flow {
@@ -59,8 +59,8 @@ impl State {
     fn pass_turn(&mut self) -> Option<Waker> {
         let next = self.waiters.pop_first();
         self.holder = next.as_ref().map(|(position, _)| *position);
-        let ((start_tag, _), waker) = next?;
-        self.virtual_time = self.virtual_time.max(start_tag);
+        let ((rank, _), waker) = next?;
+        self.virtual_time = self.virtual_time.max(rank.saturating_sub(1));
         waker
     }
 }
@@ -127,7 +127,7 @@ impl FairQueue {
         flow.finish_tag = start_tag + cost;
         flow.turn_count += 1;
         state.arrival_count += 1;
-        let position = (if is_on_credit { 0 } else { start_tag }, state.arrival_count);
+        let position = (if is_on_credit { 0 } else { start_tag + 1 }, state.arrival_count);
         state.waiters.insert(position, None);
         if state.holder.is_none() {
             state.pass_turn();
