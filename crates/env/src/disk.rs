@@ -65,6 +65,11 @@ pub trait File: Send + Sync {
         self.write_at(position, data).await?;
         self.sync().await.map_err(io::Error::other)
     }
+    /// Returns `false` if another handle has the lock. It lasts until this handle is closed and its
+    /// writes have finished, which can be after its process has ended.
+    fn try_lock(&self) -> io::Result<bool> {
+        Ok(true)
+    }
     async fn get_length(&self) -> io::Result<u64>;
     async fn set_length(&self, length: u64) -> io::Result<()>;
     /// Frees a range, which then reads as zeros.

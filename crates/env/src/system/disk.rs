@@ -36,14 +36,28 @@ async fn run_on_path<T: Send + 'static>(
     .await
 }
 
-fn create_directory_durably(path: &Path) -> io::Result<()> {
-    let path = std::path::absolute(path)?;
-    let missing_count = path.ancestors().take_while(|ancestor| !ancestor.exists()).count();
-    fs::create_dir_all(&path)?;
-    path.ancestors()
-        .skip(1)
-        .take(missing_count)
-        .try_for_each(|parent| fs::File::open(parent)?.sync_all())
+fn sync_directory(path: &Path) -> io::Result<()> {
+    fs::File::open(path)?.sync_all()
+}
+
+/// `path` is absolute. Each directory is durable before the next is created, so only the last one
+/// that exists can have been left unsynced, by `mkdir` or by a killed process.
+fn create_directory_durably(
+    path: &Path,
+    sync_directory: &mut impl FnMut(&Path) -> io::Result<()>,
+) -> io::Result<()> {
+    let Some(parent) = path.parent() else { return Ok(()) };
+    if path.is_dir() {
+        use io::ErrorKind::{InvalidInput, PermissionDenied, ReadOnlyFilesystem};
+        // The parent of a mount point can be unreadable, or on a file system without a sync.
+        return sync_directory(parent).or_else(|error| match error.kind() {
+            PermissionDenied | InvalidInput | ReadOnlyFilesystem => Ok(()),
+            _ => Err(error),
+        });
+    }
+    create_directory_durably(parent, sync_directory)?;
+    fs::create_dir_all(path)?;
+    sync_directory(parent)
 }
 
 pub(super) struct SystemDisk;
@@ -59,7 +73,8 @@ impl Disk for SystemDisk {
     }
 
     async fn create_directory(&self, path: &Path) -> io::Result<()> {
-        run_on_path(path, create_directory_durably).await
+        let path = std::path::absolute(path)?;
+        run_on_path(&path, |path| create_directory_durably(path, &mut sync_directory)).await
     }
 
     async fn list_directory(&self, path: &Path) -> io::Result<Vec<String>> {
@@ -74,7 +89,7 @@ impl Disk for SystemDisk {
     }
 
     async fn sync_directory(&self, path: &Path) -> io::Result<()> {
-        run_on_path(path, |path| fs::File::open(path)?.sync_all()).await
+        run_on_path(path, sync_directory).await
     }
 
     async fn rename(&self, from: &Path, to: &Path) -> io::Result<()> {
@@ -174,6 +189,13 @@ impl File for SystemFile {
         Ok(())
     }
 
+    fn try_lock(&self) -> io::Result<bool> {
+        match self.file.try_lock() {
+            Err(fs::TryLockError::WouldBlock) => Ok(false),
+            result => Ok(result.map(|()| true)?),
+        }
+    }
+
     async fn get_length(&self) -> io::Result<u64> {
         self.run(|file| Ok(file.metadata()?.len())).await
     }
@@ -185,5 +207,29 @@ impl File for SystemFile {
     async fn punch_hole(&self, position: u64, length: u64) -> io::Result<()> {
         let flags = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
         self.run(move |file| Ok(rustix::fs::fallocate(file, flags, position, length)?)).await
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn syncs_the_entry_of_an_existing_directory_before_those_of_new_ones() {
+        let root = tempfile::tempdir().unwrap();
+        let [existing, middle, last] = ["a", "a/b", "a/b/c"].map(|name| root.path().join(name));
+        fs::create_dir(&existing).unwrap();
+        let mut synced_paths = Vec::new();
+        let mut record_sync = |path: &Path| {
+            synced_paths.push(path.to_owned());
+            Ok(())
+        };
+        create_directory_durably(&last, &mut record_sync).unwrap();
+        assert_eq!(synced_paths, [root.path(), &existing, &middle]);
+        assert!(last.is_dir());
+
+        let mut refuse_sync = |_: &Path| Err(io::ErrorKind::PermissionDenied.into());
+        create_directory_durably(&last, &mut refuse_sync).unwrap();
+        create_directory_durably(&last.join("new"), &mut refuse_sync).unwrap_err();
     }
 }

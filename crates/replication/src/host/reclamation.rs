@@ -5,8 +5,7 @@ use std::sync::atomic::Ordering;
 use super::{HostOptions, Replicas};
 use crate::{Replica, StateMachine};
 
-/// Copying this much forward costs less than keeping a WAL file for it.
-const CHEAP_COPY_BYTES: u64 = 32 << 10;
+const MAX_CHEAP_COPY_BYTES: u64 = 32 << 10;
 
 const MAX_CHECKPOINT_BYTES: u64 = 64 << 20;
 /// A few busy groups get no larger shares, which leaves room for what arrives during a paced flush.
@@ -15,6 +14,11 @@ const MIN_SHARE_COUNT: usize = 4;
 const MIN_CATCH_UP_BYTES: u64 = 4 << 20;
 
 impl HostOptions {
+    /// Copying this much forward costs less than keeping a WAL file for it.
+    fn get_cheap_copy_bytes(&self) -> u64 {
+        (self.wal_file_size / 8).min(MAX_CHEAP_COPY_BYTES)
+    }
+
     /// Above this size of the WAL, a group that needs its oldest file takes a checkpoint.
     fn get_wal_soft_limit(&self) -> u64 {
         self.memory_bytes + 2 * self.wal_file_size
@@ -92,7 +96,7 @@ impl<M: StateMachine> Replicas<M> {
             |sequence: Option<u64>| sequence.is_some_and(|sequence| sequence < end_sequence);
         for replica in self.replicas.values_mut().filter(|r| is_old(r.get_oldest_needed_sequence()))
         {
-            let is_cheap = replica.are_live_entries_smaller_than(CHEAP_COPY_BYTES);
+            let is_cheap = replica.are_live_entries_smaller_than(options.get_cheap_copy_bytes());
             if is_cheap || wal_size > (soft_limit * 3 / 2).max(2 * self.unflushed_bytes) {
                 replica.copy_records_forward(context);
             } else if wal_size > soft_limit {

@@ -32,11 +32,18 @@ pub(super) struct Writer {
     file_size: u64,
     active_file: Option<ActiveFile>,
     buffer: BytesMut,
+    is_directory_durable: bool,
 }
 
 impl Writer {
     pub fn new(directory: BlobDirectory, file_size: u64) -> Self {
-        Self { directory, file_size, active_file: None, buffer: BytesMut::new() }
+        Self {
+            directory,
+            file_size,
+            active_file: None,
+            buffer: BytesMut::new(),
+            is_directory_durable: false,
+        }
     }
 
     pub async fn run(mut self, mut queue: mpsc::UnboundedReceiver<Blob>) {
@@ -111,7 +118,10 @@ impl Writer {
         let BlobDirectory { environment, path: directory_path, .. } = &self.directory;
         let reference = self.directory.create_reference(environment.generate_random_u64());
         let path = self.directory.get_file_path(reference.id);
-        environment.disk.create_directory(directory_path).await?;
+        if !self.is_directory_durable {
+            environment.disk.create_directory(directory_path).await?;
+            self.is_directory_durable = true;
+        }
         let file = environment.disk.open(&path, CREATE_DIRECT).await?;
         sync_directory(environment, directory_path).await;
         let mut active_file = ActiveFile { reference, path, file, position: 0 };

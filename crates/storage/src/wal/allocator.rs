@@ -7,6 +7,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use forklog_env::{Environment, File, allocate_aligned};
+use futures::future::try_join_all;
+use tokio::time::{Instant, timeout_at};
 
 use super::manifest::{FILE_SUFFIX, FileEntry, Manifest};
 use super::{DISK_FULL_RETRY_DELAY, FIRST_COMMIT_POSITION, OpenFile, Shared};
@@ -22,6 +24,9 @@ const FIRST_FILE_SIZE: u64 = 1 << 20;
 const FILE_SIZE_GROWTH_FACTOR: u64 = 4;
 /// The pause after each zero-filling write, unless the writer has no spare file.
 const ZERO_FILL_PAUSE: Duration = Duration::from_millis(4);
+/// No spare file is removed for this long after a file had to be created. A backlog needs more than
+/// `retained_file_count` files, and never drains if they are removed and zero-filled in turn.
+const SURPLUS_DELAY: Duration = Duration::from_secs(5);
 
 pub(super) struct Allocator {
     pub environment: Environment,
@@ -32,6 +37,8 @@ pub(super) struct Allocator {
     pub manifest: Manifest,
     /// False for a new log, and for one whose corrupt suffix `manifest` omits.
     pub is_manifest_durable: bool,
+    /// See [`SURPLUS_DELAY`].
+    pub earliest_removal_time: Instant,
 }
 
 impl Allocator {
@@ -41,7 +48,11 @@ impl Allocator {
             match self.maintain_files().await {
                 Ok(()) => {
                     has_failed = false;
-                    self.shared.allocator_event.notified().await;
+                    let event = self.shared.allocator_event.notified();
+                    match self.get_surplus_time() {
+                        Some(time) => drop(timeout_at(time, event).await),
+                        None => event.await,
+                    }
                 }
                 Err(error) => {
                     if !std::mem::replace(&mut has_failed, true) {
@@ -61,6 +72,7 @@ impl Allocator {
         }
         loop {
             self.recycle_released_files().await?;
+            self.unlist_surplus_file().await?;
             self.remove_unlisted_files().await?;
             if self.get_spare_count() >= MIN_SPARE_COUNT || self.shared.state.lock().is_closed {
                 return Ok(());
@@ -77,25 +89,39 @@ impl Allocator {
             manifest.first_sequence = manifest.first_sequence.max(last_file.end_sequence);
             state.released_files.len()
         };
-        let released_entries: Vec<_> = manifest.files.drain(..released_count).collect();
-        let mut spare_files = Vec::new();
-        for released_entry @ FileEntry { id, length, .. } in released_entries {
-            let is_surplus = manifest.files.len() >= self.retained_file_count
-                && self.get_spare_count() + spare_files.len() >= MIN_SPARE_COUNT;
-            if length != self.file_size || is_surplus {
-                continue;
-            }
-            let path = released_entry.get_path(&self.directory);
-            if let Some(file) =
-                allow_not_found(self.environment.disk.open(&path, OPEN_DIRECT).await)?
-            {
-                spare_files.push(OpenFile { entry: manifest.push_file(id, length), path, file });
-            }
+        let reopen_file = async |entry| {
+            allow_not_found(
+                OpenFile::open(&self.environment, &self.directory, entry, OPEN_DIRECT).await,
+            )
+        };
+        let entries = manifest.files.drain(..released_count).filter(|e| e.length == self.file_size);
+        let files = try_join_all(Vec::from_iter(entries.map(reopen_file))).await?;
+        let mut spare_files = Vec::from_iter(files.into_iter().flatten());
+        for OpenFile { entry, .. } in &mut spare_files {
+            *entry = manifest.push_file(entry.id, entry.length);
         }
         self.commit_manifest(manifest).await?;
         self.shared.state.lock().released_files.drain(..released_count);
         self.publish_spare_files(spare_files);
         Ok(())
+    }
+
+    /// When a spare file may be removed, if there are more files than are retained.
+    fn get_surplus_time(&self) -> Option<Instant> {
+        let has_surplus = self.manifest.files.len() > self.retained_file_count
+            && self.get_spare_count() > MIN_SPARE_COUNT;
+        has_surplus.then_some(self.earliest_removal_time)
+    }
+
+    /// Unlists one file at a time, so that no released file waits for a series of removals.
+    async fn unlist_surplus_file(&mut self) -> io::Result<()> {
+        if self.get_surplus_time().is_none_or(|time| Instant::now() < time) {
+            return Ok(());
+        }
+        let Some(file) = self.shared.state.lock().spare_files.pop_back() else { return Ok(()) };
+        let mut manifest = self.manifest.clone();
+        manifest.files.pop_back();
+        self.commit_manifest(manifest).await.inspect_err(|_| self.publish_spare_files([file]))
     }
 
     async fn create_spare_file(&mut self) -> io::Result<()> {
@@ -111,13 +137,14 @@ impl Allocator {
             return Err(io::Error::new(io::ErrorKind::StorageFull, message));
         }
         let entry = manifest.push_file(manifest.next_generation, length);
-        let path = entry.get_path(&self.directory);
-        let file = self.environment.disk.open(&path, CREATE_DIRECT).await?;
-        self.fill_file(&*file, length).await?;
-        sync_file(&self.environment, &*file, &path).await;
+        let spare =
+            OpenFile::open(&self.environment, &self.directory, entry, CREATE_DIRECT).await?;
+        self.fill_file(&*spare.file, length).await?;
+        sync_file(&self.environment, &*spare.file, &spare.path).await;
         sync_directory(&self.environment, &self.directory).await;
         self.commit_manifest(manifest).await?;
-        self.publish_spare_files([OpenFile { entry, path, file }]);
+        self.publish_spare_files([spare]);
+        self.earliest_removal_time = Instant::now() + SURPLUS_DELAY;
         Ok(())
     }
 

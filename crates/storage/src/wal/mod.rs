@@ -14,12 +14,12 @@ mod writer;
 
 use std::collections::VecDeque;
 use std::io;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use forklog_env::{Environment, File, Pool};
+use forklog_env::{Environment, File, OpenMode, Pool};
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
@@ -31,6 +31,7 @@ use crate::SyncMonitor;
 use crate::format::PAGE_SIZE;
 
 const FIRST_COMMIT_POSITION: u64 = PAGE_SIZE as u64;
+const LOCK_RETRY_DELAY: Duration = Duration::from_millis(10);
 const DISK_FULL_RETRY_DELAY: Duration = Duration::from_millis(100);
 
 #[derive(Clone)]
@@ -60,6 +61,27 @@ struct OpenFile {
     entry: FileEntry,
     path: PathBuf,
     file: Arc<dyn File>,
+}
+
+impl OpenFile {
+    /// A write through io_uring can outlive its process, and would then overwrite a commit of the
+    /// next one. It keeps its handle open, so the file's lock is free only once it has finished.
+    async fn open(
+        environment: &Environment,
+        directory: &Path,
+        entry: FileEntry,
+        mode: OpenMode,
+    ) -> io::Result<Self> {
+        let path = entry.get_path(directory);
+        let file = environment.disk.open(&path, mode).await?;
+        if !file.try_lock()? {
+            tracing::warn!(path = %path.display(), "waiting for a write of an earlier process");
+            while !file.try_lock()? {
+                tokio::time::sleep(LOCK_RETRY_DELAY).await;
+            }
+        }
+        Ok(Self { entry, path, file })
+    }
 }
 
 /// A full file that precedes the active one.
@@ -156,6 +178,7 @@ impl Wal {
             retained_file_count,
             manifest: log.manifest,
             is_manifest_durable: log.is_manifest_durable,
+            earliest_removal_time: tokio::time::Instant::now(),
         };
         let mut wal = Wal {
             environment: environment.clone(),

@@ -167,12 +167,11 @@ async fn load_file(
     entry: FileEntry,
     length: u64,
 ) -> io::Result<(OpenFile, Bytes)> {
-    let path = entry.get_path(directory);
-    let file = allow_not_found(environment.disk.open(&path, OPEN_DIRECT).await)?
+    let file = allow_not_found(OpenFile::open(environment, directory, entry, OPEN_DIRECT).await)?
         .ok_or_else(|| create_corruption_error("the file is missing"))?;
-    let bytes = read_prefix(&*file, length).await?;
+    let bytes = read_prefix(&*file.file, length).await?;
     Format::WAL.check_header(&bytes)?;
-    Ok((OpenFile { entry, path, file }, bytes))
+    Ok((file, bytes))
 }
 
 async fn check_file_length(file: &OpenFile) -> io::Result<()> {

@@ -1,12 +1,43 @@
 //! Direct I/O and hole punching on a real file system.
 
+use std::path::Path;
+
 use forklog_env::system::create_client_environment;
 use forklog_env::{OpenMode, Pool, allocate_aligned};
 use forklog_storage::{CheckpointFile, Wal, WalOptions};
 
 use crate::segment::*;
 use crate::segment_faults::transfer_segment;
-use crate::support::generate_bytes;
+use crate::support::{generate_bytes, sleep_ms};
+
+fn get_wal_options(directory: &Path) -> WalOptions {
+    WalOptions {
+        directory: directory.join("wal"),
+        file_size: 1 << 20,
+        retained_file_count: 5,
+        pool: Pool::Background,
+        sync_monitor: None,
+    }
+}
+
+/// The first WAL stands for a killed process whose last write still keeps its file open.
+#[tokio::test]
+async fn wal_recovery_waits_for_the_writes_of_an_earlier_process() {
+    let directory = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+    let (environment, options) = (create_client_environment(), get_wal_options(directory.path()));
+    let (mut earlier_wal, _) = Wal::open(&environment, options.clone(), |_, _| ()).await.unwrap();
+    earlier_wal.append(vec!["first".into()]);
+    earlier_wal.wait_for_sync().await;
+    let write_late = async move {
+        sleep_ms(300).await;
+        earlier_wal.append(vec!["late".into()]);
+        earlier_wal.wait_for_sync().await;
+    };
+    let mut records = Vec::new();
+    let recover = Wal::open(&environment, options, |_, record| records.push(record));
+    tokio::join!(recover, write_late).0.unwrap();
+    assert_eq!(records, ["first", "late"]);
+}
 
 #[tokio::test]
 async fn reads_back_each_kind_of_file() {
@@ -14,13 +45,7 @@ async fn reads_back_each_kind_of_file() {
     let environment = create_client_environment();
     let value = generate_bytes(1, 3 << 20);
 
-    let options = WalOptions {
-        directory: directory.path().join("wal"),
-        file_size: 1 << 20,
-        retained_file_count: 5,
-        pool: Pool::Background,
-        sync_monitor: None,
-    };
+    let options = get_wal_options(directory.path());
     let (mut wal, _) = Wal::open(&environment, options.clone(), |_, _| ()).await.unwrap();
     wal.append(vec![value.clone()]);
     wal.wait_for_sync().await;

@@ -1,4 +1,4 @@
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -247,6 +247,30 @@ fn recycles_released_files() {
         }
         sleep_ms(500).await;
         assert_eq!(host.get_disk().list_files(DIRECTORY), paths);
+    });
+}
+
+#[test]
+fn reuses_the_files_of_a_backlog_and_removes_them_after_it() {
+    run_test(1, async |simulation| {
+        let host = simulation.add_host("node");
+        let (mut wal, ..) = open_wal(&host.start_process()).await;
+        let mut paths = BTreeSet::new();
+        for _ in 0..10 {
+            let record = generate_bytes(1, 20 * FILE_SIZE as usize);
+            let sequence = append_durably(&mut wal, record).await;
+            paths.extend(host.get_disk().list_files(DIRECTORY));
+            wal.release_before(sequence + 1);
+        }
+        assert!(paths.len() < 30, "{} files were created", paths.len());
+        sleep_ms(10_000).await;
+        // One file is the manifest.
+        assert_eq!(
+            host.get_disk().list_files(DIRECTORY).len(),
+            get_options().retained_file_count + 1
+        );
+        let (_, recovery, _) = open_wal(&restart_after_power_loss(&host)).await;
+        assert_eq!((recovery.last_sequence, recovery.corruption), (10, None));
     });
 }
 
