@@ -1,7 +1,11 @@
 //! Writes a shard's segments, and copies them from a peer for catch-up and repair.
 
+use std::convert::Infallible;
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -9,18 +13,19 @@ use forklog_core::NodeId;
 use forklog_core::shard::SealedChunks;
 use forklog_kafka::protocol::ResponseError;
 use forklog_replication::{Channel, GroupFiles, GroupId};
-use forklog_storage::{Blob, ChunkBatch, SegmentId, SegmentManifest, SegmentStore};
-use futures::{StreamExt, TryStreamExt};
+use forklog_storage::{Blob, ChunkBatch, SegmentId, SegmentManifest, SegmentStore, TransferClass};
+use futures::TryStreamExt;
+use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use prometheus_client::metrics::gauge::Gauge;
 use serde::de::DeserializeOwned;
 use tokio::sync::mpsc;
 
-use super::moves::{Direction, MoveTransfers, Pacing};
+use super::moves::{Direction, MoveTransfers, Pacing, choose_transfer_class};
 use super::{ShardMachine, ShardRequest};
 use crate::cluster::{Peers, Request};
 
-const CONCURRENT_COPIES: usize = 3;
+const GROWTH_POLL_INTERVAL: Duration = Duration::from_millis(500);
 
 #[derive(Clone)]
 pub(crate) struct ShardFiles {
@@ -55,17 +60,20 @@ impl ShardFiles {
         source: NodeId,
         segment_id: SegmentId,
         pacing: Pacing,
+        class: TransferClass,
     ) -> io::Result<()> {
         let manifest: Option<SegmentManifest> =
-            self.call(source, ShardRequest::DescribeSegment { segment_id }).await?;
+            self.call(source, ShardRequest::DescribeSegment { segment_id, class }).await?;
         let Some(manifest) = manifest else { return Ok(()) };
         let read_range = |position, length| async move {
             let paced_length = pacing.get_paced_length(length);
             self.moves.admit_transfer(Direction::Inbound, paced_length).await;
-            let request = ShardRequest::ReadSegment { segment_id, position, length, paced_length };
+            let request =
+                ShardRequest::ReadSegment { segment_id, position, length, paced_length, class };
+            let _permit = self.moves.requested_bytes.acquire_many(length).await;
             self.call(source, request).await
         };
-        Ok(self.segments.import_segment(segment_id, manifest, read_range).await?)
+        Ok(self.segments.import_segment(class, segment_id, manifest, read_range).await?)
     }
 
     /// Tries all `sources`, from the one at `turn`. The first of them is the leader. Any other is
@@ -79,13 +87,14 @@ impl ShardFiles {
         sources: &Mutex<Vec<NodeId>>,
         turn: usize,
         segment_id: SegmentId,
+        class: TransferClass,
     ) -> io::Result<()> {
         let mut order = sources.lock().clone();
         let (leader, rotation) = (order[0], turn % order.len());
         order.rotate_left(rotation);
         let (pacing, mut leader_result) = (self.moves.get_pacing(segment_id.shard_id), Ok(()));
         for source in order {
-            match self.copy_segment(source, segment_id, pacing).await {
+            match self.copy_segment(source, segment_id, pacing, class).await {
                 Ok(()) => return Ok(()),
                 Err(error) if source == leader => leader_result = Err(error),
                 Err(error) if error.kind() == io::ErrorKind::InvalidData => {}
@@ -100,6 +109,44 @@ impl ShardFiles {
                 Ok(())
             }
             result => result,
+        }
+    }
+
+    /// `new_count` is the number of segments that the leader has written since the snapshot.
+    async fn copy_segments(
+        &self,
+        leader: NodeId,
+        shard_id: GroupId,
+        seal_indexes: Vec<u64>,
+        new_count: &AtomicUsize,
+    ) -> io::Result<()> {
+        let sources = Mutex::new(self.moves.list_sources(shard_id, leader));
+        let (share, mut copies) = (self.moves.copy_share.clone(), FuturesUnordered::new());
+        for (turn, seal_index) in seal_indexes.into_iter().enumerate() {
+            let class = choose_transfer_class(turn, new_count.load(Relaxed));
+            while copies.len() >= share.get_concurrency(class) {
+                copies.try_next().await?;
+            }
+            let segment_id = SegmentId { shard_id, seal_index };
+            copies.push(self.copy_or_defer_segment(&sources, turn, segment_id, class));
+        }
+        copies.try_collect().await
+    }
+
+    /// Keeps `count` at the number of the leader's segments from `first_index`.
+    async fn track_growth(
+        &self,
+        leader: NodeId,
+        shard_id: GroupId,
+        first_index: u64,
+        count: &AtomicUsize,
+    ) -> Infallible {
+        loop {
+            tokio::time::sleep(GROWTH_POLL_INTERVAL).await;
+            let request = ShardRequest::CountSegments { shard_id, first_index };
+            if let Ok(new_count) = self.call(leader, request).await {
+                count.store(new_count, Relaxed);
+            }
         }
     }
 }
@@ -146,14 +193,13 @@ impl GroupFiles<ShardMachine> for ShardFiles {
             .iter_segments(0)
             .filter(|index| present.binary_search(index).is_err())
             .collect();
-        let sources = Mutex::new(self.moves.list_sources(shard_id, source));
-        futures::stream::iter(missing.into_iter().enumerate())
-            .map(|(turn, seal_index)| {
-                self.copy_or_defer_segment(&sources, turn, SegmentId { shard_id, seal_index })
-            })
-            .buffer_unordered(CONCURRENT_COPIES)
-            .try_collect::<()>()
-            .await?;
+        let end_index = machine.shard.iter_segments(0).last().map_or(0, |index| index + 1);
+        let new_count = AtomicUsize::new(0);
+        tokio::select! {
+            biased;
+            result = self.copy_segments(source, shard_id, missing, &new_count) => result?,
+            never = self.track_growth(source, shard_id, end_index, &new_count) => match never {},
+        }
         self.moves.finish_round(shard_id);
         Ok(())
     }

@@ -8,9 +8,46 @@ use arc_swap::ArcSwap;
 use forklog_api::NodeConfig;
 use forklog_core::catalog::ClusterMap;
 use forklog_core::{NodeId, ShardId};
+use forklog_storage::TransferClass;
 use parking_lot::Mutex;
+use tokio::sync::Semaphore;
 
 use crate::rate_limiter::RateLimiter;
+
+/// The segments that one replica copies at a time.
+const MIN_CONCURRENT_COPIES: usize = 3;
+/// Urgent copies share this many. Syncs and round trips limit the rate of small segments.
+const MAX_CONCURRENT_COPIES: usize = 48;
+/// Bounds the responses that queue ahead of other traffic to this node.
+const MAX_REQUESTED_BYTES: usize = 8 << 20;
+/// A copy is urgent while it is not this many times as fast as its shard grows.
+const MIN_SPEED_RATIO: usize = 3;
+
+/// A replica has begun to copy `started_count` segments while its leader wrote `new_count`. The
+/// first of those was partly filled before.
+pub(super) fn choose_transfer_class(started_count: usize, new_count: usize) -> TransferClass {
+    if started_count < MIN_SPEED_RATIO * new_count.saturating_sub(1) {
+        TransferClass::Urgent
+    } else {
+        TransferClass::Repair
+    }
+}
+
+/// Each replica holds a clone while it copies.
+#[derive(Clone, Default)]
+pub(crate) struct CopyShare(Arc<()>);
+
+impl CopyShare {
+    pub fn get_concurrency(&self, class: TransferClass) -> usize {
+        let replica_count = Arc::strong_count(&self.0) - 1;
+        match class {
+            TransferClass::Repair => MIN_CONCURRENT_COPIES,
+            TransferClass::Urgent => {
+                (MAX_CONCURRENT_COPIES / replica_count).max(MIN_CONCURRENT_COPIES)
+            }
+        }
+    }
+}
 
 #[derive(Clone, Copy)]
 pub(crate) enum Pacing {
@@ -42,6 +79,8 @@ pub(crate) struct MoveTransfers {
     bytes_per_second: u64,
     /// Indexed by [`Direction`].
     limiters: [RateLimiter; 2],
+    pub copy_share: CopyShare,
+    pub requested_bytes: Semaphore,
     /// The snapshots that each learner has copied in full.
     rounds: Mutex<BTreeMap<ShardId, u32>>,
 }
@@ -53,6 +92,8 @@ impl MoveTransfers {
             map,
             bytes_per_second: config.move_rate_mb << 20,
             limiters: Default::default(),
+            copy_share: CopyShare::default(),
+            requested_bytes: Semaphore::new(MAX_REQUESTED_BYTES),
             rounds: Mutex::default(),
         }
     }

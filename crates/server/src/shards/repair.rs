@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use forklog_core::ShardId;
-use forklog_storage::{SegmentError, SegmentId};
+use forklog_storage::{SegmentError, SegmentId, TransferClass};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, sleep_until};
 
@@ -82,7 +82,8 @@ async fn repair_segment(node: &Node, segment_id: SegmentId) -> bool {
         return node.environment.stop_node(&damage.to_string()).await;
     }
     for source in replicas.into_iter().filter(|&replica| replica != node.config.node_id) {
-        let result = node.files.copy_segment(source, segment_id, Pacing::None).await;
+        let result =
+            node.files.copy_segment(source, segment_id, Pacing::None, TransferClass::Repair).await;
         if result.is_ok() && verify_segment(node, segment_id).await.is_ok() {
             tracing::warn!(?segment_id, source, %damage, "repaired a segment");
             node.metrics.repaired_segments.inc();

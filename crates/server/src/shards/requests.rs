@@ -7,9 +7,10 @@ use forklog_core::catalog::ShardHoldings;
 use forklog_core::shard::{ShardCommand, ShardOutput};
 use forklog_core::{LogId, ShardId, TopicId, encode};
 use forklog_replication::Priority;
-use forklog_storage::{MAX_TRANSFER_LENGTH, SegmentId, SegmentManifest};
+use forklog_storage::{MAX_TRANSFER_LENGTH, SegmentId, SegmentManifest, TransferClass};
 use serde::{Deserialize, Serialize};
 
+use super::ShardMachine;
 use super::moves::Direction;
 use crate::error::{RequestError, Result};
 use crate::forks::{PointQuery, answer_point_query};
@@ -43,9 +44,17 @@ pub(crate) enum ShardRequest {
     /// The checkpoint.
     GetSnapshot { shard_id: ShardId },
     /// The [`SegmentManifest`], or `None` if all of the segment was deleted.
-    DescribeSegment { segment_id: SegmentId },
+    DescribeSegment { segment_id: SegmentId, class: TransferClass },
     /// The bytes, of which `paced_length` count against `move_rate_mb`.
-    ReadSegment { segment_id: SegmentId, position: u64, length: u32, paced_length: u32 },
+    ReadSegment {
+        segment_id: SegmentId,
+        position: u64,
+        length: u32,
+        paced_length: u32,
+        class: TransferClass,
+    },
+    /// The number of live segments from `first_index`.
+    CountSegments { shard_id: ShardId, first_index: u64 },
     /// See `RecordRequest`.
     Records(crate::records::PartitionRequest),
     /// An answer for each partition.
@@ -96,28 +105,38 @@ pub(crate) async fn handle_request(node: &Arc<Node>, request: ShardRequest) -> B
                 .await
                 .ok_or_else(|| RequestError::timed_out("no checkpoint is readable")),
         ),
-        ShardRequest::DescribeSegment { segment_id } => {
-            encode(&describe_segment(node, segment_id).await)
+        ShardRequest::CountSegments { shard_id, first_index } => {
+            let count_segments =
+                move |machine: &mut ShardMachine| machine.shard.iter_segments(first_index).count();
+            encode(&node.access_shard(Priority::Low, shard_id, count_segments).await)
         }
-        ShardRequest::ReadSegment { segment_id, position, length, paced_length } => {
+        ShardRequest::DescribeSegment { segment_id, class } => {
+            encode(&describe_segment(node, class, segment_id).await)
+        }
+        ShardRequest::ReadSegment { segment_id, position, length, paced_length, class } => {
             node.files
                 .moves
                 .admit_transfer(Direction::Outbound, paced_length.min(MAX_TRANSFER_LENGTH))
                 .await;
-            let result = node.segments.read_segment_range(segment_id, position, length).await;
+            let result =
+                node.segments.read_segment_range(class, segment_id, position, length).await;
             encode(&result.map_err(|error| node.report_segment_error(segment_id, error)))
         }
     }
 }
 
-async fn describe_segment(node: &Node, segment_id: SegmentId) -> Result<Option<SegmentManifest>> {
+async fn describe_segment(
+    node: &Node,
+    class: TransferClass,
+    segment_id: SegmentId,
+) -> Result<Option<SegmentManifest>> {
     let ordinals = super::reclamation::get_live_ordinals(node, segment_id).await?;
     let ordinals = ordinals
         .ok_or_else(|| RequestError::timed_out("this replica has not written the segment yet"))?;
     if ordinals.is_empty() {
         return Ok(None);
     }
-    let result = node.segments.describe_segment(segment_id, ordinals).await;
+    let result = node.segments.describe_segment(class, segment_id, ordinals).await;
     result.map(Some).map_err(|error| node.report_segment_error(segment_id, error))
 }
 

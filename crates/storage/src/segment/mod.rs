@@ -28,13 +28,13 @@ use parking_lot::Mutex;
 
 pub use self::builder::MAX_BLOCK_LENGTH;
 use self::directory::SegmentDirectory;
-use self::file::MAX_STEP_LENGTH;
+use self::file::{MAX_STEP_LENGTH, SegmentFile};
 use self::index::{Root, split_into_runs};
 use self::output::{OutputRegistry, SegmentOutput};
 use self::reader::CachedReader;
 pub use self::summary::BlockQuery;
 use self::transfer::Import;
-pub use self::transfer::{MAX_TRANSFER_LENGTH, SegmentManifest};
+pub use self::transfer::{MAX_TRANSFER_LENGTH, SegmentManifest, TransferClass};
 pub use self::types::{
     AppendMark, ChunkBatch, ChunkId, ClassStatistics, ReadClass, SegmentError, SegmentId,
     SegmentStatistics, SegmentStoreOptions,
@@ -212,13 +212,23 @@ impl SegmentStore {
         Ok(byte_count)
     }
 
+    async fn open_for_transfer(
+        &self,
+        class: TransferClass,
+        id: SegmentId,
+    ) -> Result<SegmentFile<'_>, SegmentError> {
+        let file = self.directory.open_for_repair(id).await?;
+        Ok(SegmentFile { requester: class.get_reader(), ..file })
+    }
+
     /// Returns what a peer passes to [`Self::import_segment`] to copy `live_ordinals`.
     pub async fn describe_segment(
         &self,
+        class: TransferClass,
         id: SegmentId,
         live_ordinals: Vec<u32>,
     ) -> Result<SegmentManifest, SegmentError> {
-        let root = self.directory.open_for_repair(id).await?.read_root().await?;
+        let root = self.open_for_transfer(class, id).await?.read_root().await?;
         root.check_ordinals(&live_ordinals)?;
         let root_page = Root { blob_map: None, ..root }.encode_page();
         Ok(SegmentManifest { root_page, live_ordinals })
@@ -228,6 +238,7 @@ impl SegmentStore {
     /// [`MAX_TRANSFER_LENGTH`].
     pub async fn read_segment_range(
         &self,
+        class: TransferClass,
         id: SegmentId,
         position: u64,
         length: u32,
@@ -238,7 +249,7 @@ impl SegmentStore {
                  {MAX_TRANSFER_LENGTH}"
             )));
         }
-        let mut file = self.directory.open_for_repair(id).await?;
+        let mut file = self.open_for_transfer(class, id).await?;
         file.load_layout().await?;
         file.read_range(position, length as usize).await
     }
@@ -248,6 +259,7 @@ impl SegmentStore {
     /// existing local file, if it is intact there.
     pub async fn import_segment<F: Future<Output = io::Result<Bytes>> + Send>(
         &self,
+        class: TransferClass,
         id: SegmentId,
         manifest: SegmentManifest,
         read_range: impl Fn(u64, u32) -> F + Send + Sync,
@@ -258,7 +270,7 @@ impl SegmentStore {
             let _ = file.load_layout().await;
         }
         let mut output =
-            SegmentOutput::create(&self.directory, &self.outputs, Requester::Repair, id).await?;
+            SegmentOutput::create(&self.directory, &self.outputs, class.get_writer(), id).await?;
         let root = Import { id, read_range, local_file }.copy_segment(&manifest, &mut output).await;
         output.finish(root).await
     }

@@ -8,10 +8,36 @@ use serde::{Deserialize, Serialize};
 use super::file::SegmentFile;
 use super::index::{Extent, Root, split_into_runs};
 use super::output::SegmentOutput;
-use super::{SegmentError, SegmentId};
+use super::{ReadClass, SegmentError, SegmentId};
+use crate::scheduler::Requester;
 
 /// The longest range that an import requests, and that `read_segment_range` returns.
 pub const MAX_TRANSFER_LENGTH: u32 = 512 << 10;
+
+/// The I/O classes of a transfer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum TransferClass {
+    Repair,
+    /// For a copy that would not gain on its shard's appends in the repair class. It reads like a
+    /// production consumer, and writes like the flushes that it replaces.
+    Urgent,
+}
+
+impl TransferClass {
+    pub(super) fn get_reader(self) -> Requester {
+        match self {
+            Self::Repair => Requester::Repair,
+            Self::Urgent => Requester::Reader(ReadClass::CatchUp),
+        }
+    }
+
+    pub(super) fn get_writer(self) -> Requester {
+        match self {
+            Self::Repair => Requester::Repair,
+            Self::Urgent => Requester::Flush,
+        }
+    }
+}
 
 /// What a peer needs in order to import a segment.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -2,6 +2,7 @@ use std::io;
 use std::path::Path;
 
 use forklog_simenv::{Host, run_test};
+use forklog_storage::TransferClass::Repair;
 use forklog_storage::{Blob, ChunkBatch, ReadClass, SegmentError, SegmentId, SegmentStore};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
@@ -67,10 +68,11 @@ fn stores_large_batches_once_and_sends_a_peer_the_plain_segment() {
         peer_store.write_segment(ID, &chunks).await.unwrap();
         let expected = peer.get_disk().read_file(PATH).unwrap();
         peer_store.retain_chunks(ID, &[]).await.unwrap();
-        let manifest = store.describe_segment(ID, ordinals).await.unwrap();
-        let read_range =
-            async |position, length| Ok(store.read_segment_range(ID, position, length).await?);
-        peer_store.import_segment(ID, manifest, read_range).await.unwrap();
+        let manifest = store.describe_segment(Repair, ID, ordinals).await.unwrap();
+        let read_range = async |position, length| {
+            Ok(store.read_segment_range(Repair, ID, position, length).await?)
+        };
+        peer_store.import_segment(Repair, ID, manifest, read_range).await.unwrap();
         assert!(peer.get_disk().read_file(PATH).unwrap() == expected);
 
         // Any range is the same, also one that starts inside a batch's rewritten prefix.
@@ -78,7 +80,7 @@ fn stores_large_batches_once_and_sends_a_peer_the_plain_segment() {
         let positions =
             (4096..4800).chain((0..200).map(|_| random.random_range(4096..batch_bytes - 9000)));
         for (position, length) in positions.zip([1, 7, 16, 5000, 9000].into_iter().cycle()) {
-            let bytes = store.read_segment_range(ID, position, length).await.unwrap();
+            let bytes = store.read_segment_range(Repair, ID, position, length).await.unwrap();
             assert!(bytes == expected[position as usize..][..length as usize], "at {position}");
         }
     });
@@ -181,11 +183,11 @@ fn a_corrupt_blob_is_not_served_and_an_import_replaces_it() {
         assert!(matches!(result, Err(SegmentError::Corrupt(_))), "{result:?}");
         assert!(matches!(store.verify_segment(ID, &[0]).await, Err(SegmentError::Corrupt(_))));
 
-        let manifest = peer_store.describe_segment(ID, vec![0]).await.unwrap();
+        let manifest = peer_store.describe_segment(Repair, ID, vec![0]).await.unwrap();
         let read_range = async |position, length| {
-            Ok(peer_store.read_segment_range(ID, position, length).await?)
+            Ok(peer_store.read_segment_range(Repair, ID, position, length).await?)
         };
-        store.import_segment(ID, manifest, read_range).await.unwrap();
+        store.import_segment(Repair, ID, manifest, read_range).await.unwrap();
         sleep_ms(COLLECTION_TIME_MS).await;
         check_segment(&store, &chunks, &[0]).await;
         assert_eq!(host.get_disk().list_files(BLOB_DIRECTORY).len(), 0);

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use forklog_env::Pool;
 use forklog_simenv::run_test;
+use forklog_storage::TransferClass::Repair;
 use forklog_storage::{ReadClass, SegmentError, SegmentStore};
 use tokio::time::timeout;
 
@@ -19,11 +20,11 @@ pub async fn transfer_segment(
     destination: &SegmentStore,
     live_ordinals: &[u32],
 ) -> Result<(), SegmentError> {
-    let manifest = source.describe_segment(ID, live_ordinals.to_vec()).await?;
+    let manifest = source.describe_segment(Repair, ID, live_ordinals.to_vec()).await?;
     let read_range = |position, length| async move {
-        Ok(source.read_segment_range(ID, position, length).await?)
+        Ok(source.read_segment_range(Repair, ID, position, length).await?)
     };
-    destination.import_segment(ID, manifest, read_range).await
+    destination.import_segment(Repair, ID, manifest, read_range).await
 }
 
 #[test]
@@ -145,8 +146,8 @@ fn removes_the_file_of_a_failed_or_cancelled_write() {
 
         host.get_disk().set_capacity_bytes(10 << 20);
         store.write_segment(ID, &chunks).await.unwrap();
-        let manifest = store.describe_segment(ID, vec![0]).await.unwrap();
-        let import = store.import_segment(ID, manifest, |_, _| std::future::pending());
+        let manifest = store.describe_segment(Repair, ID, vec![0]).await.unwrap();
+        let import = store.import_segment(Repair, ID, manifest, |_, _| std::future::pending());
         assert!(timeout(Duration::from_secs(1), import).await.is_err());
         store.write_segment(ID, &chunks).await.unwrap();
         assert_eq!(host.get_disk().list_files(DIRECTORY), [Path::new(PATH)]);

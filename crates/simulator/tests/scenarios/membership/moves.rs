@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use forklog_client::TopicPartition;
+use forklog_simenv::Latency;
 
 use super::*;
 
@@ -150,5 +151,34 @@ fn move_copies_no_faster_than_its_rate() {
         scenario.wait_until_vacant(learner, 3).await?;
         assert!(learner.get_segment_bytes() > 4_000_000);
         Ok(())
+    });
+}
+
+/// The shard's segments are written faster than the repair class copies them.
+#[test]
+fn move_finishes_while_the_shard_grows_quickly() {
+    let mut settings = create_settings(4, 0, 1);
+    settings.disk_latency =
+        Latency { delay_probability: 1.0, max_delay_ms: 20, ..Latency::default() };
+    settings.node_config.wal_file_size_kb = Some(1024);
+    run_scenario_with(&settings, async |scenario| {
+        let append_forever = async {
+            let producer = scenario.client.init_producer_id().await?;
+            for first_id in (0..).step_by(50) {
+                let batch = create_batch(producer, first_id as i32, first_id..first_id + 50);
+                scenario.append_batch(&get_partition(TOPIC), &batch).await?;
+            }
+            Ok(())
+        };
+        let move_replica = async {
+            sleep(Duration::from_secs(20)).await;
+            scenario.start_move(3, 0).await?;
+            scenario.wait_until_vacant(scenario.cluster.get_node(1), 3).await.map(drop)
+        };
+        tokio::select! {
+            biased;
+            result = append_forever => result,
+            result = move_replica => result,
+        }
     });
 }
