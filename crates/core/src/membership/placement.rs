@@ -1,5 +1,7 @@
 //! The first placement of a cluster's replicas.
 
+use std::collections::BTreeMap;
+
 use super::REPLICATION_FACTOR;
 use crate::NodeId;
 
@@ -12,11 +14,13 @@ pub fn get_controller_size(node_count: usize) -> usize {
 
 /// Gives each node an equal share of preferred leaders and of replicas. A node's shards have
 /// different followers, so that its failure spreads its load. Replicas are on different racks as
-/// far as there are racks.
+/// far as there are racks. The second replica takes over from a failed leader, and each node is
+/// that for an equal share of another rack's leaders.
 pub fn assign_replicas(nodes: &[(NodeId, Option<String>)], shard_count: u32) -> Vec<Vec<NodeId>> {
     let node_count = nodes.len();
     let mut follower_counts = vec![0; node_count];
     let mut pair_counts = vec![vec![0; node_count]; node_count];
+    let mut successor_counts = BTreeMap::new();
     let assign_shard = |shard_index: usize| {
         let (leader, round) = (shard_index % node_count, shard_index / node_count);
         let mut chosen = vec![leader];
@@ -37,6 +41,11 @@ pub fn assign_replicas(nodes: &[(NodeId, Option<String>)], shard_count: u32) -> 
             pair_counts[leader][follower] += 1;
             chosen.push(follower);
         }
+        // A node without a rack fails alone.
+        let failure_domain = nodes[leader].1.as_ref().ok_or(leader);
+        let counts = successor_counts.entry(failure_domain).or_insert_with(|| vec![0; node_count]);
+        chosen[1..].sort_by_key(|&follower| counts[follower]);
+        chosen.iter().skip(1).take(1).for_each(|&successor| counts[successor] += 1);
         chosen.into_iter().map(|index| nodes[index].0).collect()
     };
     (0..shard_count as usize).map(assign_shard).collect()

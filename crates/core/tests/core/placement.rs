@@ -56,3 +56,17 @@ fn replicas_are_on_as_many_racks_as_possible() {
         }
     }
 }
+
+#[test]
+fn failure_of_a_rack_spreads_its_leaderships_evenly() {
+    for node_count in [6, 9, 12, 60] {
+        let shards = assign_and_check(node_count, |id| Some(id % 3), 2);
+        for failed_rack in 0..3 {
+            let orphans = || shards.iter().filter(|shard| shard[0] % 3 == failed_rack);
+            let counts = (0..node_count).map(|id| orphans().filter(|shard| shard[1] == id).count());
+            // Each node leads 8 shards, so the mean is 4.
+            let max_count = counts.max().unwrap();
+            assert!(max_count <= 5, "a node of {node_count} takes over {max_count} shards");
+        }
+    }
+}
