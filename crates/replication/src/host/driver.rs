@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use forklog_storage::Wal;
@@ -79,25 +80,12 @@ impl<M: StateMachine> Replicas<M> {
         contents: WalContents,
     ) -> Self {
         let (options, now) = (&host.0.options, Instant::now());
+        let (dialer, link_events) = (&options.dialer, host.0.link_events.clone());
+        let outbox = Outbox::new(dialer.clone(), options.channel, options.pool, link_events);
         let mut context = Context {
-            environment: options.dialer.environment.clone(),
-            wal,
             blob_store: options.blob_store.clone(),
-            outbox: Outbox::new(
-                options.dialer.clone(),
-                options.channel,
-                options.pool,
-                host.0.link_events.clone(),
-            ),
-            now,
-            heartbeat_phase: 0,
-            incarnation: identity.get_incarnation(),
             last_appended_sequence: last_sequence,
-            is_unfit_to_lead: false,
-            checkpoint_bytes: u64::MAX,
-            is_memory_ample: true,
-            has_status_changed: true,
-            has_evidence_of_loss: false,
+            ..Context::new(dialer.environment.clone(), wal, outbox, identity.get_incarnation())
         };
         context.outbox.set_addresses(options.peer_addresses.clone());
         Self {
@@ -271,6 +259,9 @@ impl<M: StateMachine> Replicas<M> {
         self.context.is_unfit_to_lead =
             self.is_shutting_down || now > self.disk_progress_time + stall_timeout;
         self.context.heartbeat_phase = (self.context.heartbeat_phase + 1) % TICKS_PER_HEARTBEAT;
+        self.context.catch_up_limits.tick(now);
+        let copy_rate_limit = self.context.catch_up_limits.get_copy_rate_limit().unwrap_or(0);
+        self.host.0.statistics.copy_rate_limit.store(copy_rate_limit, Ordering::Relaxed);
         for replica in self.replicas.values_mut() {
             replica.tick(&mut self.context);
         }

@@ -7,20 +7,23 @@ use raft::eraftpb::{Message, MessageType};
 use tokio::time::Instant;
 
 use super::leadership::Leadership;
-use super::{Context, MAX_INFLIGHT_MESSAGES, Replica};
+use super::{Context, Replica};
 use crate::{NodeId, StateMachine};
 
 /// The lease at the default election timeout. Nodes with longer timeouts can therefore differ.
 const MAX_LEASE_DURATION: Duration = Duration::from_millis(405);
-/// A follower that is catching up shares its connection with other groups' appends.
-pub(super) const LAGGING_INFLIGHT_MESSAGES: usize = 8;
 /// Election timeouts for which the preferred leader must be in sync before it takes over.
-const PREFERRED_LEADER_DELAY: u32 = 5;
+pub(super) const PREFERRED_LEADER_DELAY: u32 = 5;
 
 impl<M: StateMachine> Replica<M> {
-    /// For how long after a leader's message a follower grants no vote.
-    pub(super) fn get_promise_duration(&self) -> Duration {
+    /// For how long after a leader's message a follower neither votes nor campaigns.
+    fn get_promise_duration(&self) -> Duration {
         self.options.election_timeout * 3 / 4
+    }
+
+    /// Whether the leader's lease may still count on this replica.
+    pub(super) fn is_bound_by_promise(&self, context: &Context) -> bool {
+        context.now < self.last_leader_contact + self.get_promise_duration()
     }
 
     /// Shorter than the promise, to allow for 10% between the rates of two clocks.
@@ -58,6 +61,7 @@ impl<M: StateMachine> Replica<M> {
         self.repair_checkpoint(context);
         if self.leadership.is_some() {
             self.update_in_sync_followers(context);
+            self.update_windows(context);
             self.advance_configuration(context);
             self.hand_over_if_required(context);
             self.propose_checkpoint_if_old(context);
@@ -88,6 +92,7 @@ impl<M: StateMachine> Replica<M> {
         let (log, node_id) = (&self.raft.raft.raft_log, self.options.node_id);
         let configuration = self.membership.get_latest();
         self.is_fit_to_lead(context)
+            && !self.is_bound_by_promise(context)
             && configuration.is_voter(node_id)
             && (log.persisted == log.last_index()
                 || !configuration.has_quorum(|voter| voter == node_id))
@@ -130,32 +135,6 @@ impl<M: StateMachine> Replica<M> {
         let term = self.raft.raft.term;
         self.raft.raft.become_follower(term, raft::INVALID_ID);
         self.update_leadership(context);
-    }
-
-    /// A follower is in sync if it has what was committed one election timeout ago.
-    fn update_in_sync_followers(&mut self, context: &mut Context) {
-        let Some(leadership) = &mut self.leadership else { return };
-        let (now, timeout) = (context.now, self.options.election_timeout);
-        let raft = &mut self.raft.raft;
-        leadership.commit_samples.push_back((now, raft.raft_log.committed));
-        while leadership.commit_samples.pop_front_if(|(time, _)| *time + timeout < now).is_some() {}
-        let required_index = leadership.commit_samples[0].1;
-        for node_id in self.membership.get_latest().iter_members() {
-            let Some(follower) = leadership.followers.get(&node_id) else { continue };
-            let matched_index =
-                raft.prs().get(node_id.into()).map_or(0, |progress| progress.matched);
-            let is_in_sync = follower.is_healthy
-                && matched_index >= required_index
-                && leadership.is_stamp_younger_than(follower.echoed_stamp, now, timeout);
-            let follower = leadership.followers.entry(node_id).or_default();
-            if is_in_sync != follower.in_sync_since.is_some() {
-                follower.in_sync_since = is_in_sync.then_some(now);
-                context.has_status_changed = true;
-                let window =
-                    if is_in_sync { MAX_INFLIGHT_MESSAGES } else { LAGGING_INFLIGHT_MESSAGES };
-                raft.adjust_max_inflight_msgs(node_id.into(), window);
-            }
-        }
     }
 
     fn hand_over_if_required(&mut self, context: &mut Context) {

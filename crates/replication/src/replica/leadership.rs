@@ -23,6 +23,8 @@ pub(super) type ConfirmedRead<M> = Box<dyn FnOnce(&mut M, u64) + Send>;
 pub(super) struct Follower {
     /// The latest heartbeat stamp that it echoed.
     pub echoed_stamp: u64,
+    /// The latest heartbeat stamp when entries were last sent to it.
+    pub stamp_before_entries: u64,
     /// It is not recovering, and its disk makes progress.
     pub is_healthy: bool,
     /// Since when it has been healthy, responsive and caught up.
@@ -129,7 +131,17 @@ impl<M: StateMachine> Leadership<M> {
     }
 
     pub fn is_stamp_younger_than(&self, stamp: u64, now: Instant, age: Duration) -> bool {
-        stamp > 0 && now < self.lease.start_time + Duration::from_nanos(stamp) + age
+        stamp > 0 && self.get_stamp_age(stamp, now) < age
+    }
+
+    pub fn get_stamp_age(&self, stamp: u64, now: Instant) -> Duration {
+        (now - self.lease.start_time).saturating_sub(Duration::from_nanos(stamp))
+    }
+
+    pub fn record_sent_entries(&mut self, node_id: NodeId) {
+        if let Some(follower) = self.followers.get_mut(&node_id) {
+            follower.stamp_before_entries = self.last_stamp;
+        }
     }
 
     pub fn record_echo(&mut self, node_id: NodeId, stamp: u64, is_healthy: bool) {

@@ -11,8 +11,8 @@ use raft::eraftpb::{ConfChangeSingle, ConfChangeType, Entry};
 use raft::{Changer, ProgressTracker};
 use serde::{Deserialize, Serialize};
 
+use super::catch_up::MAX_CATCH_UP_WINDOW;
 use super::configurations::{LoggedConfiguration, Membership};
-use super::election::LAGGING_INFLIGHT_MESSAGES;
 use super::log::{LogPosition, create_configuration_entry};
 use super::{Context, MAX_INFLIGHT_MESSAGES, Replica};
 use crate::{NodeId, StateMachine};
@@ -66,7 +66,7 @@ fn create_tracker(
         match previous.get(node_id) {
             Some(known) => *progress = known.clone(),
             None if learners.contains(&(node_id as NodeId)) => {
-                progress.ins.set_cap(LAGGING_INFLIGHT_MESSAGES)
+                progress.ins.set_cap(MAX_CATCH_UP_WINDOW)
             }
             None => {}
         }

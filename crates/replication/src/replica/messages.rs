@@ -44,9 +44,8 @@ impl<M: StateMachine> Replica<M> {
         match message.msg_type {
             MessageType::MsgRequestVote | MessageType::MsgRequestPreVote => {
                 let is_transfer = !message.context.is_empty();
-                let promise_end = self.last_leader_contact + self.get_promise_duration();
                 let last = LogPosition { term: message.log_term, index: message.index };
-                (is_transfer || context.now >= promise_end)
+                (is_transfer || !self.is_bound_by_promise(context))
                     && self.recovery.as_ref().is_none_or(|recovery| {
                         recovery.is_vote_required(context.now)
                             && recovery.is_covered_by(last, self.get_commit_index())
@@ -64,19 +63,7 @@ impl<M: StateMachine> Replica<M> {
                 context.has_evidence_of_loss |= has_forgotten;
                 !has_forgotten
             }
-            MessageType::MsgHeartbeatResponse => {
-                let leadership = self.leadership.as_mut().filter(|l| l.term == message.term);
-                if let (Some(leadership), Ok(stamp)) = (leadership, message.context[..].try_into())
-                {
-                    leadership.record_echo(
-                        message.from as NodeId,
-                        u64::from_le_bytes(stamp),
-                        !message.reject,
-                    );
-                }
-                message.context.clear();
-                true
-            }
+            MessageType::MsgHeartbeatResponse => self.admit_heartbeat_response(context, message),
             _ => true,
         }
     }
@@ -126,6 +113,11 @@ impl<M: StateMachine> Replica<M> {
                         let stamp =
                             stamp.get_or_insert_with(|| leadership.create_stamp(context.now));
                         message.context = Bytes::copy_from_slice(&stamp.to_le_bytes());
+                    }
+                }
+                MessageType::MsgAppend if !message.entries.is_empty() => {
+                    if let Some(leadership) = &mut self.leadership {
+                        leadership.record_sent_entries(message.to as NodeId);
                     }
                 }
                 // Raft does not use `reject` in this message.

@@ -1,9 +1,11 @@
 //! One replica: raft-rs, its log and its state machine. It performs no I/O itself.
 
 pub(crate) mod blobs;
+mod catch_up;
 mod commands;
 mod configurations;
 mod election;
+mod followers;
 mod leadership;
 pub(crate) mod log;
 mod membership;
@@ -11,6 +13,8 @@ mod messages;
 mod persistence;
 pub(crate) mod recovery;
 mod recovery_exchange;
+#[cfg(test)]
+mod tests;
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -48,6 +52,7 @@ pub(crate) struct Context {
     pub wal: Wal,
     pub blob_store: Option<std::sync::Arc<BlobStore>>,
     pub outbox: Outbox,
+    pub catch_up_limits: catch_up::CatchUpLimits,
     pub now: Instant,
     /// Ticks since the last round of heartbeats. All groups send theirs together, so that those for
     /// one peer share a frame.
@@ -65,6 +70,27 @@ pub(crate) struct Context {
     pub has_evidence_of_loss: bool,
 }
 
+impl Context {
+    pub fn new(environment: Environment, wal: Wal, outbox: Outbox, incarnation: u64) -> Self {
+        Self {
+            environment,
+            wal,
+            blob_store: None,
+            outbox,
+            catch_up_limits: Default::default(),
+            now: Instant::now(),
+            heartbeat_phase: 0,
+            incarnation,
+            last_appended_sequence: 0,
+            is_unfit_to_lead: false,
+            checkpoint_bytes: u64::MAX,
+            is_memory_ample: true,
+            has_status_changed: true,
+            has_evidence_of_loss: false,
+        }
+    }
+}
+
 #[derive(Clone, Copy)]
 pub(crate) struct ReplicaOptions {
     pub node_id: NodeId,
@@ -77,6 +103,8 @@ pub(crate) struct ReplicaOptions {
 struct PendingWrite {
     sequence: u64,
     ready_number: u64,
+    /// The term that the record makes durable.
+    term: u64,
     messages: Vec<Message>,
     /// Recovery reads them until this write is durable.
     _replaced_blobs: Vec<blobs::EntryBlob>,
@@ -97,6 +125,7 @@ pub struct Replica<M: StateMachine> {
     membership: Membership,
     applied_index: u64,
     known_commit_index: u64,
+    durable_term: u64,
     leadership: Option<Leadership<M>>,
     staged_proposals: Vec<(Entry, Option<ProposalReply<M>>)>,
     last_leader_contact: Instant,
@@ -189,6 +218,7 @@ impl<M: StateMachine> Replica<M> {
             membership,
             applied_index: restored.position.index,
             known_commit_index: state.commit_index,
+            durable_term: state.term,
             leadership: None,
             staged_proposals: Vec::new(),
             last_leader_contact: if is_new_group { options.boot_time } else { context.now },

@@ -79,8 +79,13 @@ impl<M: StateMachine> Replica<M> {
             return;
         }
         let mut ready = self.raft.ready();
-        let (messages, mut deferred_messages) =
+        let (mut messages, mut deferred_messages) =
             (ready.take_messages(), ready.take_persisted_messages());
+        // A sole voter leads before its term is durable. After a crash it would lead that term
+        // again, with other entries than those that its learners had received.
+        if self.durable_term < self.raft.raft.term {
+            deferred_messages.append(&mut messages);
+        }
         let entries = ready.take_entries();
         let raft_applied_index = ready.committed_entries().last().map(|entry| entry.index);
         let ready_number = ready.number();
@@ -108,6 +113,7 @@ impl<M: StateMachine> Replica<M> {
             self.pending_writes.push_back(PendingWrite {
                 sequence,
                 ready_number,
+                term: self.raft.raft.term,
                 messages: deferred_messages,
                 _replaced_blobs,
             });
@@ -123,6 +129,7 @@ impl<M: StateMachine> Replica<M> {
     pub(crate) fn handle_wal_sync(&mut self, context: &mut Context, durable_sequence: u64) {
         while let Some(write) = self.pending_writes.pop_front_if(|w| w.sequence <= durable_sequence)
         {
+            self.durable_term = write.term;
             self.raft.on_persist_ready(write.ready_number);
             self.send_raft_messages(context, write.messages);
             self.is_poll_required = true;
@@ -144,6 +151,7 @@ impl<M: StateMachine> Replica<M> {
                 .expect("a committed entry is in the log");
             let position = LogPosition { term: entry.term, index: entry.index };
             self.checkpoints.applied_bytes_since += get_memory_size(entry);
+            context.catch_up_limits.applied_bytes += entry.data.len() as u64;
             let kind = EntryKind::from_entry(entry);
             if kind == EntryKind::Configuration {
                 self.membership.commit_through(entry.index);

@@ -160,6 +160,17 @@ impl Outbox {
         self.encode_for(peer, |output| encode_header(output, group_id, header));
     }
 
+    /// Removes the messages for `peer` that have not been flushed.
+    #[cfg(test)]
+    pub async fn take_frame(&mut self, peer: NodeId) -> io::Result<RaftFrame> {
+        let (mut output, mut bytes) = (OutputBuffer::default(), Vec::new());
+        self.encode_for(peer, |messages| {
+            encode_raft_frame(&mut output, DiskPosition::default(), std::mem::take(messages))
+        });
+        output.write_to(&mut bytes).await?;
+        RaftFrame::decode(&bytes[4..])
+    }
+
     /// Sends one frame to each peer that has messages. An idle peer gets an empty frame now and
     /// then, so that it too remembers a recent `position`.
     pub fn flush(&mut self, position: DiskPosition, now: Instant) {

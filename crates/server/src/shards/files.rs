@@ -70,7 +70,6 @@ impl ShardFiles {
             self.moves.admit_transfer(Direction::Inbound, paced_length).await;
             let request =
                 ShardRequest::ReadSegment { segment_id, position, length, paced_length, class };
-            let _permit = self.moves.requested_bytes.acquire_many(length).await;
             self.call(source, request).await
         };
         Ok(self.segments.import_segment(class, segment_id, manifest, read_range).await?)

@@ -10,7 +10,6 @@ use forklog_core::catalog::ClusterMap;
 use forklog_core::{NodeId, ShardId};
 use forklog_storage::TransferClass;
 use parking_lot::Mutex;
-use tokio::sync::Semaphore;
 
 use crate::rate_limiter::RateLimiter;
 
@@ -18,8 +17,6 @@ use crate::rate_limiter::RateLimiter;
 const MIN_CONCURRENT_COPIES: usize = 3;
 /// Urgent copies share this many. Syncs and round trips limit the rate of small segments.
 const MAX_CONCURRENT_COPIES: usize = 48;
-/// Bounds the responses that queue ahead of other traffic to this node.
-const MAX_REQUESTED_BYTES: usize = 8 << 20;
 /// A copy is urgent while it is not this many times as fast as its shard grows.
 const MIN_SPEED_RATIO: usize = 3;
 
@@ -79,8 +76,8 @@ pub(crate) struct MoveTransfers {
     bytes_per_second: u64,
     /// Indexed by [`Direction`].
     limiters: [RateLimiter; 2],
+    congestion_limiter: RateLimiter,
     pub copy_share: CopyShare,
-    pub requested_bytes: Semaphore,
     /// The snapshots that each learner has copied in full.
     rounds: Mutex<BTreeMap<ShardId, u32>>,
 }
@@ -92,8 +89,8 @@ impl MoveTransfers {
             map,
             bytes_per_second: config.move_rate_mb << 20,
             limiters: Default::default(),
+            congestion_limiter: RateLimiter::default(),
             copy_share: CopyShare::default(),
-            requested_bytes: Semaphore::new(MAX_REQUESTED_BYTES),
             rounds: Mutex::default(),
         }
     }
@@ -102,6 +99,14 @@ impl MoveTransfers {
     pub async fn admit_transfer(&self, direction: Direction, byte_count: u32) {
         let limiter = &self.limiters[direction as usize];
         limiter.pace_amount(byte_count.into(), self.bytes_per_second, Duration::from_secs(1)).await;
+    }
+
+    /// Waits until this node may send `byte_count` bytes. A `rate_limit` of 0 means no congestion.
+    pub async fn yield_to_congestion(&self, byte_count: u32, rate_limit: u64) {
+        if rate_limit > 0 {
+            let limiter = &self.congestion_limiter;
+            limiter.pace_amount(byte_count.into(), rate_limit, Duration::from_secs(1)).await;
+        }
     }
 
     /// Returns `leader`, and then the shard's other voters.

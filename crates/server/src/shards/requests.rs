@@ -1,6 +1,7 @@
 //! Requests from other nodes to a shard's replica.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
 use forklog_core::catalog::ShardHoldings;
@@ -118,6 +119,14 @@ pub(crate) async fn handle_request(node: &Arc<Node>, request: ShardRequest) -> B
                 .moves
                 .admit_transfer(Direction::Outbound, paced_length.min(MAX_TRANSFER_LENGTH))
                 .await;
+            if class == TransferClass::Repair {
+                let rate_limit =
+                    node.shards.get_statistics().copy_rate_limit.load(Ordering::Relaxed);
+                node.files
+                    .moves
+                    .yield_to_congestion(length.min(MAX_TRANSFER_LENGTH), rate_limit)
+                    .await;
+            }
             let result =
                 node.segments.read_segment_range(class, segment_id, position, length).await;
             encode(&result.map_err(|error| node.report_segment_error(segment_id, error)))

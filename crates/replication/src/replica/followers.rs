@@ -1,0 +1,86 @@
+//! On a leader: which followers are in sync, and how many appends each may have in flight.
+
+use raft::ProgressState;
+use raft::eraftpb::Message;
+
+use super::catch_up::{MAX_CATCH_UP_WINDOW, Rank};
+use super::{Context, MAX_INFLIGHT_MESSAGES, Replica};
+use crate::{NodeId, StateMachine};
+
+impl<M: StateMachine> Replica<M> {
+    /// A follower is in sync if it has what was committed one election timeout ago.
+    pub(super) fn update_in_sync_followers(&mut self, context: &mut Context) {
+        let Some(leadership) = &mut self.leadership else { return };
+        let (now, timeout, raft) = (context.now, self.options.election_timeout, &self.raft.raft);
+        leadership.commit_samples.push_back((now, raft.raft_log.committed));
+        while leadership.commit_samples.pop_front_if(|(time, _)| *time + timeout < now).is_some() {}
+        let required_index = leadership.commit_samples[0].1;
+        for node_id in self.membership.get_latest().iter_members() {
+            let Some(follower) = leadership.followers.get(&node_id) else { continue };
+            let matched_index =
+                raft.prs().get(node_id.into()).map_or(0, |progress| progress.matched);
+            let is_in_sync = follower.is_healthy
+                && matched_index >= required_index
+                && leadership.is_stamp_younger_than(follower.echoed_stamp, now, timeout);
+            let follower = leadership.followers.entry(node_id).or_default();
+            if is_in_sync != follower.in_sync_since.is_some() {
+                follower.in_sync_since = is_in_sync.then_some(now);
+                context.has_status_changed = true;
+            }
+        }
+    }
+
+    pub(super) fn update_windows(&mut self, context: &mut Context) {
+        let Some(leadership) = &self.leadership else { return };
+        let (configuration, followers) = (self.membership.get_latest(), &leadership.followers);
+        let is_in_sync =
+            |node_id| followers.get(&node_id).is_none_or(|f| f.in_sync_since.is_some());
+        for &node_id in followers.keys() {
+            let Some(progress) = self.raft.raft.mut_prs().get_mut(node_id.into()) else { continue };
+            if is_in_sync(node_id) {
+                progress.ins.set_cap(MAX_INFLIGHT_MESSAGES);
+                continue;
+            }
+            // If the messages in flight were lost, raft-rs would free one with each heartbeat
+            // response, and send nothing until they fit the smaller window.
+            if progress.ins.count() > MAX_CATCH_UP_WINDOW {
+                progress.become_probe();
+            }
+            let rank = if self.membership.get_preferred_leader() == Some(node_id) {
+                Rank::PreferredLeader
+            } else if configuration.is_voter(node_id) {
+                Rank::Voter
+            } else {
+                Rank::Learner
+            };
+            progress.ins.set_cap(if !configuration.has_quorum(is_in_sync) {
+                // Commits may be waiting for it.
+                MAX_CATCH_UP_WINDOW
+            } else if progress.state == ProgressState::Replicate {
+                context.catch_up_limits.request_window(node_id, rank, self.group_id)
+            } else {
+                1
+            });
+        }
+    }
+
+    /// Returns whether Raft may see the response. raft-rs answers each with an append beyond the
+    /// window, which is right only if the earlier appends are no longer on their way.
+    pub(super) fn admit_heartbeat_response(
+        &mut self,
+        context: &mut Context,
+        message: &mut Message,
+    ) -> bool {
+        let leadership = self.leadership.as_mut().filter(|l| l.term == message.term);
+        let stamp = std::mem::take(&mut message.context)[..].try_into().map(u64::from_le_bytes);
+        let (Some(leadership), Ok(stamp)) = (leadership, stamp) else { return true };
+        let node_id = message.from as NodeId;
+        leadership.record_echo(node_id, stamp, !message.reject);
+        let round_trip = leadership.get_stamp_age(stamp, context.now);
+        context.catch_up_limits.record_round_trip(node_id, round_trip);
+        if let Some(progress) = self.raft.raft.mut_prs().get_mut(message.from) {
+            progress.recent_active = true;
+        }
+        leadership.followers.get(&node_id).is_none_or(|f| stamp > f.stamp_before_entries)
+    }
+}
