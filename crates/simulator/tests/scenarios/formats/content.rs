@@ -79,6 +79,7 @@ impl DataSet<'_> {
         self.write_promotion().await?;
         self.write_wide_topic().await?;
         self.write_users().await?;
+        self.write_accepted_fork().await?;
         let member = self.write_groups().await?;
         self.write_branches().await?;
         Ok(member)
@@ -167,20 +168,29 @@ impl DataSet<'_> {
             },
         });
         let agent_settings = json!({"role": "agent", "grants": {"read": ["*"]}});
-        let agent_client = self.scenario.create_user(&agent, agent_settings).await?;
-        agent_client.create_fork(&self.get_name("accepted"), &self.get_name("orders")).await?;
+        self.scenario.create_user(&agent, agent_settings).await?;
         self.scenario.create_user(&dropped, json!({"role": "admin"})).await?;
         for request in [
             json!({"create_user": {"settings": {"name": service, "role": "service"}}}),
             json!({"alter_user": {"settings": settings}}),
             json!({"reset_password": {"name": service, "password": PASSWORD}}),
-            json!({"accept_fork": {"name": self.get_name("accepted"), "owner": agent}}),
             json!({"drop_user": {"name": dropped}}),
             json!({"share_fork": {"name": self.get_name("pinning"), "added_users": [agent], "removed_users": []}}),
         ] {
             self.scenario.execute_json(request).await?;
         }
         Ok(())
+    }
+
+    async fn write_accepted_fork(&self) -> Result<()> {
+        let [name, service, agent] =
+            ["accepted", "service", "agent"].map(|name| self.get_name(name));
+        let owner = self.scenario.log_in(&agent);
+        owner.create_fork(&name, &self.get_name("orders")).await?;
+        let sharing = json!({"name": name, "added_users": [service], "removed_users": []});
+        owner.execute_json(json!({"share_fork": sharing})).await?;
+        let request = json!({"accept_fork": {"name": name, "owner": agent}});
+        self.scenario.log_in(&service).execute_json(request).await.map(drop)
     }
 
     fn log_in_to_branch(&self) -> Scenario {
@@ -277,7 +287,8 @@ impl DataSet<'_> {
         assert_eq!(self.scenario.append_batch(&get_partition(&topic), &batch).await?, 50);
         let record_ids = self.scenario.read_records(&self.get_name("nested-continuous")).await?;
         assert!(record_ids.ends_with(&[409, 50, 51, 52, 53, 54]), "{record_ids:?}");
-        self.append_records("accepted", 50..55).await?;
+        let service = self.scenario.log_in(&self.get_name("service"));
+        service.append_records(&self.get_name("accepted"), 50..55).await?;
         self.append_records("pinning", 605..610).await?;
         self.create_fork("later", self.get_fork_options("pinning"), 610..615).await?;
         self.scenario.check_records(&self.get_name("later"), (0..15).chain(600..615)).await
