@@ -3,11 +3,13 @@
 Examples that need more machines, root or minutes only have their `forklog` commands parsed.
 """
 
+import contextlib
 import json
 import os
 import re
 import shlex
 import shutil
+import signal
 import subprocess
 import sys
 from collections.abc import Iterator
@@ -40,9 +42,22 @@ class Terminal:
             "PYTHONPATH": str(ROOT / "python"),
             "FORKLOG_BOOTSTRAP_SERVER": node.kafka_address,
         }
-        # Unlike the timeout of `subprocess`, this one also ends background jobs.
-        command = ["timeout", "--signal=KILL", str(TIMEOUT_S), *command, text]
-        return subprocess.check_output(command, cwd=self.directory, env=variables, text=True)
+        output_path = self.directory / "output.txt"
+        with output_path.open("wb") as output:
+            process = subprocess.Popen(
+                [*command, text],
+                cwd=self.directory,
+                env=variables,
+                stdout=output,
+                start_new_session=True,
+            )
+        try:
+            assert process.wait(TIMEOUT_S) == 0, text
+        finally:
+            # Ends the example's background jobs.
+            with contextlib.suppress(ProcessLookupError):
+                os.killpg(process.pid, signal.SIGKILL)
+        return output_path.read_text("utf-8")
 
     def run_shell(self, text: str) -> str:
         for program in ("curl", "jq"):
