@@ -33,8 +33,8 @@ constants. Most of the repeated logic below was found by reading, because its co
 | Two macros and three hand-written matches unwrapped an administration response. | One `execute_admin!`, in `api`. |
 | `NodeState`, the traffic class, the JSON form of bytes, the signal listener, the check of a healthy shard and the constructor of a policy error each stood twice. | One of each. |
 | No tool set the client's `request_shape` or `use_fetch_sessions`. | Removed, with three unread fields and three functions that only tests or an example called. |
-| Files had several jobs: the controller's requests and "security", topics, startup, peer RPC, segment "upkeep", connection limits, node settings, and five files of the tools. | Split. |
-| Seven functions of 64 to 92 lines had separable steps. | Split. |
+| Files had several jobs: the controller's requests and "security", topics, startup, peer RPC, segment "upkeep", connection limits, node settings, and four files of the tools. | Split. |
+| Six functions of 64 to 92 lines had separable steps. | Split. |
 | Everyday words and metaphors, such as duties, upkeep, home, rival, obstacle, mature and "for good". | Replaced with technical terms. |
 | `insecure`, `max_protocol_version` and `fork.promote.enable` did not say why they are off. | They do. |
 

@@ -124,7 +124,7 @@ impl WalContents {
                 group.state = state;
                 if !group.log.contains(previous) {
                     // Earlier records were released, or a snapshot replaced the log.
-                    group.log = ReplicaLog::starting_after(previous);
+                    group.log = ReplicaLog::new_after(previous);
                     group.blob_references.clear();
                 }
                 while group.blob_references.pop_if(|r| r.entry_index > previous.index).is_some() {}

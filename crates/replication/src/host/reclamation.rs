@@ -8,7 +8,7 @@ use crate::{Replica, StateMachine};
 const MAX_CHEAP_COPY_BYTES: u64 = 32 << 10;
 
 const MAX_CHECKPOINT_BYTES: u64 = 64 << 20;
-/// A few busy groups get no larger shares, which leaves room for what arrives during a paced flush.
+/// A few busy groups get no larger shares, which leaves memory for what arrives during a paced flush.
 const MIN_SHARE_COUNT: usize = 4;
 
 const MIN_CATCH_UP_BYTES: u64 = 4 << 20;
@@ -58,7 +58,7 @@ impl<M: StateMachine> Replicas<M> {
         };
         self.unflushed_bytes = self.replicas.values().map(Replica::get_unflushed_bytes).sum();
         shared.statistics.memory_bytes.store(memory_bytes, Ordering::Relaxed);
-        self.context.is_memory_ample = self.unflushed_bytes < shared.options.memory_bytes / 5 * 2;
+        self.context.has_spare_memory = self.unflushed_bytes < shared.options.memory_bytes / 5 * 2;
         shared.statistics.unflushed_bytes.store(self.unflushed_bytes, Ordering::Relaxed);
     }
 

@@ -91,14 +91,14 @@ impl<M: StateMachine> Replica<M> {
         // A sole voter wins at once, and raft-rs requires a new leader's log to be durable.
         let (log, node_id) = (&self.raft.raft.raft_log, self.options.node_id);
         let configuration = self.membership.get_latest();
-        self.is_fit_to_lead(context)
+        self.can_lead(context)
             && !self.is_bound_by_promise(context)
             && configuration.is_voter(node_id)
             && (log.persisted == log.last_index()
                 || !configuration.has_quorum(|voter| voter == node_id))
     }
 
-    pub(super) fn is_fit_to_lead(&self, context: &Context) -> bool {
+    pub(super) fn can_lead(&self, context: &Context) -> bool {
         !context.is_unfit_to_lead
             && self.recovery.is_none()
             && !self.is_installing_snapshot()
@@ -138,7 +138,7 @@ impl<M: StateMachine> Replica<M> {
     }
 
     fn hand_over_if_required(&mut self, context: &mut Context) {
-        let is_fit = self.is_fit_to_lead(context);
+        let is_fit = self.can_lead(context);
         let Some(leadership) = &self.leadership else { return };
         if self.raft.raft.lead_transferee.is_some() {
             return;

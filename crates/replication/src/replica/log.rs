@@ -110,7 +110,7 @@ pub(crate) struct ReplicaLog {
 }
 
 impl ReplicaLog {
-    pub fn starting_after(start: LogPosition) -> Self {
+    pub fn new_after(start: LogPosition) -> Self {
         Self { start, ..Self::default() }
     }
 

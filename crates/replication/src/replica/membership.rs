@@ -130,7 +130,7 @@ impl<M: StateMachine> Replica<M> {
         if !leadership.is_established
             || leadership.is_lease_revoked
             || self.membership.is_change_pending()
-            || !self.is_fit_to_lead(context)
+            || !self.can_lead(context)
         {
             return;
         }

@@ -17,7 +17,7 @@ impl<M: StateMachine> Replica<M> {
         from: NodeId,
         message: GroupMessage,
     ) {
-        // The sender can be a member by an entry that this log lacks, so any node is heard.
+        // The sender can be a member by an entry that this log lacks, so any node is accepted.
         self.is_poll_required = true;
         match message {
             GroupMessage::Raft(mut message) => {
@@ -51,7 +51,7 @@ impl<M: StateMachine> Replica<M> {
                             && recovery.is_covered_by(last, self.get_commit_index())
                     })
             }
-            MessageType::MsgTimeoutNow => self.is_fit_to_lead(context),
+            MessageType::MsgTimeoutNow => self.can_lead(context),
             MessageType::MsgAppend => !self.is_installing_snapshot(),
             MessageType::MsgSnapshot => is_current && self.handle_compacted_log(context, message),
             MessageType::MsgHeartbeat if is_current => {
@@ -121,7 +121,7 @@ impl<M: StateMachine> Replica<M> {
                     }
                 }
                 // Raft does not use `reject` in this message.
-                MessageType::MsgHeartbeatResponse => message.reject = !self.is_fit_to_lead(context),
+                MessageType::MsgHeartbeatResponse => message.reject = !self.can_lead(context),
                 MessageType::MsgSnapshot => {
                     let metadata = message.take_snapshot().take_metadata();
                     (message.index, message.log_term) = (metadata.index, metadata.term);

@@ -64,7 +64,7 @@ pub(crate) struct Context {
     /// Applied bytes after which a leader proposes a checkpoint.
     pub checkpoint_bytes: u64,
     /// Unflushed entries take less than 40% of the budget.
-    pub is_memory_ample: bool,
+    pub has_spare_memory: bool,
     pub has_status_changed: bool,
     /// A leader counts on entries that this disk does not have.
     pub has_evidence_of_loss: bool,
@@ -84,7 +84,7 @@ impl Context {
             last_appended_sequence: 0,
             is_unfit_to_lead: false,
             checkpoint_bytes: u64::MAX,
-            is_memory_ample: true,
+            has_spare_memory: true,
             has_status_changed: true,
             has_evidence_of_loss: false,
         }
@@ -182,7 +182,7 @@ fn create_raft(node_id: NodeId, state: &DurableState, mut log: ReplicaLog) -> Ra
 /// Returns the entries of `log` that follow the checkpoint at `position`.
 fn trim_log(mut log: ReplicaLog, position: LogPosition) -> ReplicaLog {
     if !log.contains(position) {
-        return ReplicaLog::starting_after(position);
+        return ReplicaLog::new_after(position);
     }
     log.remove_through(position);
     log
@@ -257,7 +257,7 @@ impl<M: StateMachine> Replica<M> {
         !matches!(self.installation, Installation::None)
     }
 
-    /// The term, if this replica believes that it leads and has applied an entry of that term.
+    /// The term, if this replica has the leader role and has applied an entry of that term.
     pub fn get_leader_term(&self) -> Option<u64> {
         self.leadership.as_ref().filter(|l| l.is_established).map(|leadership| leadership.term)
     }

@@ -196,7 +196,7 @@ impl<M: StateMachine> Replica<M> {
         let spread_percent = 75 + u64::from(self.group_id.wrapping_mul(37) % 50);
         let (mut max_bytes, transient_bytes) =
             (context.checkpoint_bytes * spread_percent / 100, self.machine.get_transient_bytes());
-        if transient_bytes > 0 && context.is_memory_ample {
+        if transient_bytes > 0 && context.has_spare_memory {
             max_bytes = 2 * max_bytes + transient_bytes;
         }
         if self.checkpoints.applied_bytes_since >= max_bytes || self.machine.is_checkpoint_due() {

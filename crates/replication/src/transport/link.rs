@@ -82,7 +82,7 @@ impl Outbox {
         Self { dialer, channel, pool, events, addresses, peers, links }
     }
 
-    /// A node without an address has no link, so it is neither verified nor heard.
+    /// A node without an address has no link, so it is neither verified nor accepted.
     pub fn set_addresses(&mut self, addresses: BTreeMap<NodeId, String>) {
         self.links.retain(|peer, _| addresses.get(peer) == self.addresses.get(peer));
         self.addresses = addresses;

@@ -20,7 +20,7 @@ use crate::shards::ShardRequest;
 const MAX_LISTED_FORK_COUNT: usize = 10_000;
 /// Each response lists all held chunks of a shard, so this bounds the memory of a measurement.
 const CONCURRENT_HOLDING_QUERIES: usize = 4;
-/// With fewer forks, every request measures anew.
+/// With fewer forks, every request measures again.
 const MIN_REUSED_FORK_COUNT: usize = 1000;
 /// A measurement is reused for this many times as long as it took.
 const REUSE_FACTOR: u32 = 20;

@@ -48,7 +48,7 @@ impl CopyShare {
 
 #[derive(Clone, Copy)]
 pub(crate) enum Pacing {
-    /// A voter's copy restores redundancy, and must outrun the appends of all of its node's shards.
+    /// A voter's copy restores redundancy, and must exceed the append rate of all of its node's shards.
     None,
     /// A learner's. The rate doubles with each round, so that a shard whose appends exceed
     /// `move_rate_mb` still finishes its move.

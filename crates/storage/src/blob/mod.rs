@@ -34,7 +34,7 @@ pub struct BlobOptions {
     /// A shorter batch is never a blob.
     pub min_length: usize,
     /// Batches are blobs while those of `min_length` or more arrive faster than this. Below it the
-    /// disk can afford their second write, which saves a sync and makes replay sequential.
+    /// disk has the bandwidth for their second write, which saves a sync and makes replay sequential.
     pub min_bytes_per_second: u64,
     /// A file takes no more blobs once it is this long.
     pub file_size: u64,
