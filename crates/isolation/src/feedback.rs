@@ -16,6 +16,8 @@ const GAIN: f64 = 0.06;
 const ERROR_RANGE: (f64, f64) = (-3.0, 1.0);
 /// A low limit has a larger allowance, so that nodes that share a device converge to equal limits.
 const FAIRNESS_EXPONENT: f64 = -0.15;
+/// How fast the allowance falls to `surplus_margin_share` above the initial limit.
+const SURPLUS_EXPONENT: i32 = -2;
 /// On slow hardware the margin tends to a share of the baseline.
 const MARGIN_DOUBLING_BASELINE: Duration = Duration::from_millis(5);
 /// The share of the limit that applies during a probe.
@@ -30,6 +32,17 @@ pub struct FeedbackOptions {
     pub max_limit: f64,
     /// The mean latency may exceed its baseline by this much, and by more if the baseline is long.
     pub margin: Duration,
+    /// The share of `margin` that applies far above `initial_limit`. Below 1, work beyond the
+    /// expected load runs only where it costs production little.
+    pub surplus_margin_share: f64,
+}
+
+impl FeedbackOptions {
+    fn compute_margin_share(&self, limit: f64) -> f64 {
+        let relative_limit = limit / self.initial_limit;
+        let surplus_share = relative_limit.powi(SURPLUS_EXPONENT).max(self.surplus_margin_share);
+        relative_limit.powf(FAIRNESS_EXPONENT).min(surplus_share)
+    }
 }
 
 /// An integral controller. It runs only when there is work to admit, so it needs no timer.
@@ -71,7 +84,7 @@ impl FeedbackLimit {
     }
 
     fn adjust_limit(&mut self, now: Instant, monitor: &LatencyMonitor) {
-        let FeedbackOptions { min_limit, initial_limit, max_limit, margin } = self.options;
+        let FeedbackOptions { min_limit, initial_limit, max_limit, margin, .. } = self.options;
         let totals = monitor.get_totals();
         let (count, sum_us) = (totals.0 - self.totals.0, totals.1 - self.totals.1);
         if now - self.adjustment_time >= MAX_SAMPLE_AGE {
@@ -81,7 +94,7 @@ impl FeedbackLimit {
         } else if let Some(baseline) = monitor.compute_baseline() {
             let allowance = margin.as_secs_f64()
                 * (1.0 + baseline.div_duration_f64(MARGIN_DOUBLING_BASELINE))
-                * (self.limit / initial_limit).powf(FAIRNESS_EXPONENT);
+                * self.options.compute_margin_share(self.limit);
             let excess = sum_us as f64 / count as f64 / 1e6 - baseline.as_secs_f64();
             let error = (1.0 - excess / allowance).clamp(ERROR_RANGE.0, ERROR_RANGE.1);
             // A limit far above the load would make probes and decreases ineffective.

@@ -32,12 +32,12 @@ impl Pacer {
 
     /// Starts an operation out of turn, if few others have. The next one in turn makes up for it.
     pub fn try_start_early(&mut self, now: Instant, interval: Duration) -> bool {
-        let has_room = self.early_end_time < now + MAX_EARLY_BURST;
-        if has_room {
+        let has_capacity = self.early_end_time < now + MAX_EARLY_BURST;
+        if has_capacity {
             self.early_end_time = self.early_end_time.max(now) + interval * EARLY_SHARE_DIVISOR;
             self.next_start_time += interval;
         }
-        has_room
+        has_capacity
     }
 
     /// Records an operation that starts at `now`, and whose share of the limit lasts `interval`. The

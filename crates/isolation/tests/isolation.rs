@@ -17,14 +17,19 @@ const OPTIONS: FeedbackOptions = FeedbackOptions {
     initial_limit: 1.0,
     max_limit: 8.0,
     margin: Duration::from_micros(500),
+    surplus_margin_share: 1.0,
 };
 
 /// Runs backlogged nodes on one device for a minute, and returns their limits. `compute_latency_ms`
 /// takes the second and the sum of the nodes' limits. Node `i` starts at second `5 * i`.
-fn compute_limits(node_count: usize, compute_latency_ms: fn(u64, f64) -> f64) -> Vec<f64> {
+fn compute_limits(
+    options: FeedbackOptions,
+    node_count: usize,
+    compute_latency_ms: fn(u64, f64) -> f64,
+) -> Vec<f64> {
     run_test(1, async |_| {
         let (monitor, start_time) = (LatencyMonitor::new(ProbeSchedule::new(0)), Instant::now());
-        let mut limits: Vec<_> = (0..node_count).map(|_| FeedbackLimit::new(OPTIONS)).collect();
+        let mut limits: Vec<_> = (0..node_count).map(|_| FeedbackLimit::new(options)).collect();
         while start_time.elapsed() < Duration::from_secs(60) {
             let (now, second) = (Instant::now(), start_time.elapsed().as_secs());
             let compute_load = |limit: &mut FeedbackLimit| {
@@ -42,25 +47,38 @@ fn compute_limits(node_count: usize, compute_latency_ms: fn(u64, f64) -> f64) ->
 
 #[test]
 fn limit_settles_where_the_latency_has_risen_by_the_margin() {
-    let limit = compute_limits(1, |_, load| 2.0 + 0.5 * load)[0];
+    let limit = compute_limits(OPTIONS, 1, |_, load| 2.0 + 0.5 * load)[0];
     assert!((1.2..1.5).contains(&limit), "{limit}");
 }
 
 #[test]
+fn surplus_margin_applies_only_above_the_initial_limit() {
+    let options = FeedbackOptions { surplus_margin_share: 0.25, ..OPTIONS };
+    let compute_both = |latency| [OPTIONS, options].map(|o| compute_limits(o, 1, latency)[0]);
+    let [full_limit, surplus_limit] = compute_both(|_, load| 2.0 + 0.07 * load);
+    assert!(
+        full_limit > 7.0 && (2.4..2.9).contains(&surplus_limit),
+        "{full_limit} {surplus_limit}"
+    );
+    let [full_limit, surplus_limit] = compute_both(|_, load| 2.0 + 2.0 * load);
+    assert!((full_limit - surplus_limit).abs() < 0.01, "{full_limit} {surplus_limit}");
+}
+
+#[test]
 fn limit_ignores_latency_that_the_work_does_not_cause() {
-    let limit = compute_limits(1, |second, _| if second < 30 { 1.0 } else { 20.0 })[0];
+    let limit = compute_limits(OPTIONS, 1, |second, _| if second < 30 { 1.0 } else { 20.0 })[0];
     assert_eq!(limit, OPTIONS.max_limit);
 }
 
 #[test]
 fn baseline_does_not_follow_a_lasting_load() {
-    let limit = compute_limits(1, |_, load| 1.0 + 20.0 * load)[0];
+    let limit = compute_limits(OPTIONS, 1, |_, load| 1.0 + 20.0 * load)[0];
     assert!((0.02..0.06).contains(&limit), "{limit}");
 }
 
 #[test]
 fn nodes_on_one_device_converge_to_equal_limits() {
-    let limits = compute_limits(4, |_, load| 1.0 + load);
+    let limits = compute_limits(OPTIONS, 4, |_, load| 1.0 + load);
     assert!(limits.iter().all(|limit| (0.16..0.25).contains(limit)), "{limits:?}");
 }
 

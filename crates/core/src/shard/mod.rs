@@ -138,6 +138,7 @@ impl Shard {
                 return ShardOutput::Appended(items.into_iter().map(append_item).collect());
             }
             ShardCommand::AppendAt { append_time_ms, item, condition } => {
+                self.has_topic_activity |= item.tail_origin.is_none();
                 let batch = create_batch(term, entry.slice_ref(rest));
                 let result =
                     self.append_if(&item, condition, batch, append_time_ms, &mut on_change);

@@ -14,7 +14,7 @@ use crate::memory::MemoryBudget;
 /// Fork appends share the WAL's group commit with production, so this bounds how much longer they
 /// can make one sync.
 const MAX_APPEND_BYTES_IN_FLIGHT: usize = 256 << 10;
-/// Appends that have passed the queue, and are validated or wait for room in flight. It covers a
+/// Appends that have passed the queue, and are validated or wait for an in-flight permit. It covers a
 /// round of the controller at the rate that `MAX_APPEND_BYTES_IN_FLIGHT` allows.
 const MAX_STAGED_APPEND_BYTES: usize = 8 * MAX_APPEND_BYTES_IN_FLIGHT;
 /// What a batch costs beside its bytes: an entry, a tail, a producer's state.

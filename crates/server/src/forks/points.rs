@@ -14,7 +14,7 @@ use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 
-use super::{Principal, Target};
+use super::{ForkWork, Principal, Target};
 use crate::cluster::Request;
 use crate::error::{RequestError, Result};
 use crate::node::{Node, TrafficClass};
@@ -56,6 +56,7 @@ pub(crate) async fn query_points(
     points: &[(u32, PointRequest)],
     history_ms: Option<i64>,
 ) -> Result<Vec<(u32, Prefix)>> {
+    node.admission.pacer.charge_work(principal.key, ForkWork::Partitions { count: points.len() });
     let query =
         |target| async move { query_leaders(node, principal, &target, points, history_ms).await };
     retry_on_target(node, target, query).await

@@ -14,15 +14,26 @@ use tokio::time::{Instant, sleep_until};
 
 /// The unit of cost is one byte that is sent to a client. Rates are in cost a second.
 const MIN_RATE: f64 = 16e6;
-const INITIAL_RATE: f64 = 200e6;
+const INITIAL_RATE: f64 = 240e6;
 const MAX_RATE: f64 = 12.5e9;
+const SURPLUS_MARGIN_SHARE: f64 = 0.25;
 /// Covers a fork's creation and its first response.
 const CREDIT: u64 = 512 << 10;
 const REQUEST_COST: usize = 16 << 10;
 /// Quorum rounds in every shard, and a commit of the controller.
 const CATALOG_CHANGE_COST: usize = 128 << 10;
-/// Three replicas each receive a byte, and write it twice.
-const APPENDED_BYTE_COST: usize = 8;
+/// Three replicas each receive a byte, and write it twice, once in production's group commit.
+const APPENDED_BYTE_COST: usize = 20;
+/// A replay sends about this many bytes in a microsecond of CPU time.
+const MICROSECOND_COST: usize = 256;
+/// Describing a partition or finding its fork point.
+const PARTITION_COST: usize = MICROSECOND_COST;
+/// At a low limit, one large append must not make all other fork requests time out.
+const MAX_PAUSE: Duration = Duration::from_secs(1);
+/// A measured duration includes any time for which the thread was preempted.
+const MAX_CHARGED_COST: u64 = 8 << 20;
+/// Principals whose keys collide can pay each other's charges.
+const CHARGE_SLOT_COUNT: usize = 4096;
 
 #[derive(Clone, Copy)]
 pub enum ForkWork {
@@ -30,6 +41,8 @@ pub enum ForkWork {
     CatalogChange,
     Append { byte_count: usize },
     Response { byte_count: usize },
+    Partitions { count: usize },
+    Computation { duration: Duration },
 }
 
 impl ForkWork {
@@ -39,9 +52,15 @@ impl ForkWork {
             Self::CatalogChange => CATALOG_CHANGE_COST,
             Self::Append { byte_count } => REQUEST_COST + byte_count * APPENDED_BYTE_COST,
             Self::Response { byte_count } => byte_count,
+            Self::Partitions { count } => count * PARTITION_COST,
+            Self::Computation { duration } => duration.as_micros() as usize * MICROSECOND_COST,
         };
         cost as u64
     }
+}
+
+fn compute_interval(cost: u64, rate: f64) -> Duration {
+    Duration::from_secs_f64(cost as f64 / rate).min(MAX_PAUSE)
 }
 
 pub(crate) struct WorkPacer {
@@ -49,6 +68,8 @@ pub(crate) struct WorkPacer {
     append_latencies: LatencyMonitor,
     turns: FairQueue,
     pacing: Mutex<(FeedbackLimit, Pacer)>,
+    /// The unpaid cost of each principal, indexed by its key.
+    charges: Box<[AtomicU64]>,
     rate: AtomicU64,
     delay_us: AtomicU64,
 }
@@ -60,11 +81,13 @@ impl WorkPacer {
             initial_limit: INITIAL_RATE,
             max_limit: MAX_RATE,
             margin: sync_monitor.max_fork_delay,
+            surplus_margin_share: SURPLUS_MARGIN_SHARE,
         };
         Self {
             sync_monitor,
             append_latencies: LatencyMonitor::new(schedule),
             turns: FairQueue::new(CREDIT),
+            charges: (0..CHARGE_SLOT_COUNT).map(|_| AtomicU64::new(0)).collect(),
             rate: AtomicU64::new(INITIAL_RATE as u64),
             delay_us: AtomicU64::new(0),
             pacing: Mutex::new((FeedbackLimit::new(options), Pacer::default())),
@@ -92,6 +115,18 @@ impl WorkPacer {
         self.delay_us.load(Ordering::Relaxed)
     }
 
+    fn get_charges(&self, principal_key: u64) -> &AtomicU64 {
+        &self.charges[principal_key as usize % CHARGE_SLOT_COUNT]
+    }
+
+    /// For work whose size is unknown at admission. The principal's next work that has no credit
+    /// pays for it, so an occasional large request is not delayed. Takes no lock.
+    pub fn charge_work(&self, principal_key: u64, work: ForkWork) {
+        if self.sync_monitor.production.is_active(Instant::now()) {
+            self.get_charges(principal_key).fetch_add(work.get_cost(), Ordering::Relaxed);
+        }
+    }
+
     /// Waits until the principal may do `work`. Cancel-safe. Call it on the fork pool.
     pub async fn admit_work(&self, principal_key: u64, work: ForkWork) {
         if !self.sync_monitor.production.is_active(Instant::now()) {
@@ -100,14 +135,13 @@ impl WorkPacer {
         let cost = work.get_cost();
         let try_start_early = || {
             let (rate, pacer) = &mut *self.pacing.lock();
-            pacer.try_start_early(
-                Instant::now(),
-                Duration::from_secs_f64(cost as f64 / rate.get_limit()),
-            )
+            pacer.try_start_early(Instant::now(), compute_interval(cost, rate.get_limit()))
         };
         if self.turns.try_bypass(principal_key, cost, try_start_early) {
             return;
         }
+        let charged_cost = self.get_charges(principal_key).swap(0, Ordering::Relaxed);
+        let cost = cost + charged_cost.min(MAX_CHARGED_COST);
         let _turn = self.turns.wait_for_turn(principal_key, cost).await;
         while let Some(start_time) = self.try_start(cost) {
             self.delay_us
@@ -122,10 +156,35 @@ impl WorkPacer {
         if now < pacer.get_next_start_time() {
             return Some(pacer.get_next_start_time());
         }
-        let seconds = cost as f64 / rate.compute_limit(now, &self.append_latencies);
+        let interval = compute_interval(cost, rate.compute_limit(now, &self.append_latencies));
         self.rate.store(rate.get_limit() as u64, Ordering::Relaxed);
         rate.record_usage(cost as f64);
-        pacer.record_start(now, Duration::from_secs_f64(seconds), &self.append_latencies.schedule);
+        pacer.record_start(now, interval, &self.append_latencies.schedule);
         None
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn charge_delays_work_only_after_the_credit_is_used() {
+        forklog_simenv::run_test(1, async |_| {
+            let pacer = WorkPacer::new(Arc::default(), ProbeSchedule::new(500));
+            pacer.record_production_activity();
+            pacer.charge_work(1, ForkWork::Computation { duration: Duration::from_secs(60) });
+            let start_time = Instant::now();
+            for _ in 0..CREDIT / REQUEST_COST as u64 {
+                pacer.admit_work(1, ForkWork::Request).await;
+            }
+            assert_eq!(start_time.elapsed(), Duration::ZERO);
+            for _ in 0..3 {
+                pacer.admit_work(1, ForkWork::Request).await;
+            }
+            let expected_delay = compute_interval(MAX_CHARGED_COST, INITIAL_RATE);
+            let delay = start_time.elapsed();
+            assert!((expected_delay..expected_delay * 5 / 4).contains(&delay), "{delay:?}");
+        });
     }
 }

@@ -17,7 +17,7 @@ use forklog_kafka::wire::{OutputBuffer, encode_response};
 use super::authorized_operations::{get_cluster_operations, get_topic_operations};
 use super::{Client, finish_fork_work};
 use crate::cluster::ClusterView;
-use crate::forks::{Access, Target};
+use crate::forks::{Access, ForkWork, Target};
 use crate::node::TrafficClass;
 
 /// A larger response is built away from the production threads.
@@ -145,7 +145,12 @@ impl Client {
                 .map(|()| output)
                 .map_err(io::Error::other)
         };
-        if partition_count <= MAX_INLINE_PARTITIONS || self.get_class() == TrafficClass::Fork {
+        if self.get_class() == TrafficClass::Fork {
+            let work = ForkWork::Partitions { count: partition_count as usize };
+            self.node.admission.pacer.charge_work(self.principal.key, work);
+            return encode.await;
+        }
+        if partition_count <= MAX_INLINE_PARTITIONS {
             return encode.await;
         }
         self.node

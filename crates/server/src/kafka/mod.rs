@@ -72,7 +72,7 @@ impl Broker {
             has_production_traffic: false,
             has_fork_traffic: false,
         };
-        // The first request decides the pool, so that a storm of agents never reaches production.
+        // The first request decides the pool, so that agents' connections never reach production.
         self.node
             .environment
             .spawn(Pool::Background, Connection::new(self.clone(), client).start(stream, slot));

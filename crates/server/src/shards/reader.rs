@@ -10,9 +10,11 @@ use forklog_kafka::protocol::ResponseError;
 use forklog_kafka::records::{BatchError, RecordPosition, StoredBatch};
 use forklog_storage::{ChunkId, MAX_BLOCK_LENGTH, ReadClass, SegmentError, SegmentId};
 use smallvec::SmallVec;
+use tokio::time::Instant;
 
 use super::ShardMachine;
 use crate::error::{RequestError, Result};
+use crate::forks::ForkWork;
 use crate::node::{Node, TrafficClass};
 
 /// Bounds the chunks and ancestors that one fetch of one partition touches.
@@ -155,7 +157,10 @@ impl LogReader<'_> {
         if let Some(last) =
             batches.last_mut().filter(|batch| batch.get_end_offset() > piece.end_offset)
         {
+            let start_time = Instant::now();
             *last = last.truncate(piece.end_offset).map_err(convert_batch_error)?;
+            let work = ForkWork::Computation { duration: start_time.elapsed() };
+            self.node.admission.pacer.charge_work(self.principal_key, work);
         }
         Ok(batches)
     }

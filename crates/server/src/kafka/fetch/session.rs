@@ -23,7 +23,7 @@ use crate::shards::{ChangeFlags, LogChange, Subscriber};
 
 const MAX_TAIL_BATCHES: usize = 256;
 const INITIAL_EPOCH: i32 = 0;
-/// The client wants no session.
+/// The client requests no session.
 const FINAL_EPOCH: i32 = -1;
 /// Slots that are no longer fetched are dropped when they outnumber the others by this many.
 const MAX_SURPLUS_SLOTS: usize = 256;

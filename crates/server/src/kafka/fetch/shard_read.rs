@@ -33,7 +33,7 @@ pub(super) enum SlotState {
     /// A new watcher of a continuous fork comes with flags.
     AtEnd(Arc<Lease>, Option<ChangeFlags>),
     Readable(ReadPlan),
-    /// It has records, but the response has no room for them.
+    /// It has records, but the response is full.
     Deferred,
 }
 
@@ -49,14 +49,14 @@ pub(super) struct Visit {
 }
 
 impl Visit {
-    /// Takes room for `byte_count` bytes in the response, if there is any.
+    /// Reserves `byte_count` bytes of the response, if they fit.
     pub fn reserve_bytes(&mut self, byte_count: usize) -> bool {
-        let has_room =
+        let has_capacity =
             std::mem::take(&mut self.is_response_empty) || byte_count <= self.remaining_bytes;
-        if has_room {
+        if has_capacity {
             self.remaining_bytes = self.remaining_bytes.saturating_sub(byte_count);
         }
-        has_room
+        has_capacity
     }
 
     fn read_slot(

@@ -181,7 +181,7 @@ impl Connection {
             let admission_deadline = fork_deadline.min(Instant::now() + FORK_ADMISSION_TIMEOUT);
             Box::pin(self.admit_fork_contents(pass, admission_deadline)).await;
         }
-        // Cached batches do not count here, or they could crowd out a large sealed one for ever.
+        // Cached batches do not count here, or they could starve a large sealed one.
         let (mut plans, mut byte_count) = (std::collections::VecDeque::new(), 0);
         for (position, (_, content)) in pass.contents.iter_mut().enumerate() {
             *content = match std::mem::replace(content, Content::Empty) {
