@@ -4,6 +4,7 @@ import random
 import time
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass
+from pathlib import Path
 from typing import Any
 
 import confluent_kafka
@@ -147,3 +148,25 @@ def test_searches_the_renumbered_segments_of_a_continuous_fork(
         return page["next_offset"] == 4000 and page["scanned_bytes"] < 1_000_000
 
     wait_until(is_read_from_segments, "a search that skips blocks")
+
+
+def test_first_search_of_compressed_records_skips_blocks(
+    cluster: Cluster, api: HttpClient, topic: str
+) -> None:
+    def list_summary_files() -> set[Path]:
+        directories = [Path(node.data_dir) for node in cluster.nodes.values()]
+        paths = [path for root in directories for path in root.glob("segments/*/*.summary")]
+        return {path for path in paths if path.stat().st_size > 0}
+
+    earlier_files, generator = list_summary_files(), random.Random(7)
+    config = {"bootstrap.servers": cluster.bootstrap_servers, "enable.idempotence": True}
+    # One batch of 100 KB, which fills a segment.
+    producer = confluent_kafka.Producer({**config, "compression.type": "zstd", "linger.ms": 10_000})
+    for index in range(200):
+        producer.produce(topic, generator.randbytes(500).hex(), f"key-{index}", partition=0)
+    assert producer.flush(TIMEOUT_S) == 0
+    wait_until(lambda: list_summary_files() - earlier_files, "a summary file")
+
+    page = api.fetch_json("GET", get_records_path(topic), key="absent")
+    assert (page["next_offset"], page["scanned_bytes"]) == (200, 0)
+    assert list_positions(api.search_records(topic, key="key-7")) == [(0, 7)]

@@ -141,11 +141,13 @@ async fn open_node(
     };
     let metrics = Metrics::new(sync_monitor.clone());
     let (suspect_segments, suspect_receiver) = mpsc::unbounded_channel();
+    let (new_segments, new_segment_receiver) = mpsc::channel(shards::SUMMARY_QUEUE_LENGTH);
     let damaged_segments = metrics.damaged_segments.clone();
     let files = ShardFiles {
         peers: peers.clone(),
         segments: segments.clone(),
         suspect_segments,
+        new_segments,
         damaged_segments,
         moves: Arc::new(shards::MoveTransfers::new(&config, map.clone())),
     };
@@ -189,6 +191,7 @@ async fn open_node(
     memory::spawn_tasks(&node);
     node.environment.spawn(Pool::Background, crate::metrics::sample_traffic(node.clone()));
     shards::spawn_tasks(&node, suspect_receiver);
+    node.environment.spawn(Pool::Fork, shards::summarize_segments(node.clone(), new_segment_receiver));
     node.environment.spawn(Pool::Fork, resolver_requests.serve(node.clone()));
     Ok(node)
 }

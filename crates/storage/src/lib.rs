@@ -19,7 +19,7 @@ pub use files::{read_checked_file, retry_while_full, write_checked_file};
 pub use segment::{
     AppendMark, BlockQuery, ChunkBatch, ChunkId, ClassStatistics, MAX_BLOCK_LENGTH,
     MAX_TRANSFER_LENGTH, ReadClass, SegmentError, SegmentId, SegmentManifest, SegmentStatistics,
-    SegmentStore, SegmentStoreOptions, TransferClass,
+    SegmentStore, SegmentStoreOptions, TransferClass, build_summary_file,
 };
 pub use sync_monitor::SyncMonitor;
 pub use version_check::check_format_versions;

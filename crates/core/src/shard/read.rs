@@ -222,6 +222,13 @@ impl Shard {
         Ok((Location::Cached(batches), end_offset))
     }
 
+    /// Returns the chunk that holds `offset`, whether or not its batches are cached.
+    pub fn locate_chunk(&self, source: &LogSource, offset: i64) -> Option<Location> {
+        let Span { log_id, offsets, shift } = self.find_source_span(source, offset).ok()?;
+        let chunk = *self.get_log(log_id)?.get_state().chunks.find_chunk(offsets.start)?;
+        Some(Location::from_chunk(chunk, shift))
+    }
+
     /// Returns the first chunk or cached batch of `prefix`, from `offset`, that may have a record
     /// at or after `timestamp`, and the offsets to search in it. It uses resident summaries only.
     /// After many spans without one, it returns no batch and the empty range at which to go on.

@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
-use forklog_core::shard::{Chunk, Location, LogSource, ReadError, Shard};
+use forklog_core::shard::{Chunk, Location, LogSource, ReadError};
 use forklog_storage::BlockQuery;
 use futures::{StreamExt, stream};
 use tokio::time::Instant;
@@ -16,9 +16,14 @@ const MAX_SPAN_COUNT: usize = 128;
 /// A chunk is summarized in parts of about this size, which bounds the work of one step.
 const PART_BYTES: u32 = 1 << 20;
 const CONCURRENT_PARTS: usize = 8;
+const CONCURRENT_CHUNKS: usize = 16;
+/// Examining a smaller chunk in the write cache takes less time than reading its index.
+const MIN_INDEXED_CACHED_BYTES: u32 = 256 << 10;
 
 /// Consecutive offsets and, if they are sealed, their chunk and the shift of its offsets.
 type Span = (Range<i64>, Option<(Chunk, i64)>);
+/// The candidates in a span, and the span's end offset.
+type SpanSelection = (Vec<Range<i64>>, i64);
 
 pub(crate) struct Selection {
     /// The ascending ranges below `examined_end` that may have a record for the query.
@@ -28,16 +33,20 @@ pub(crate) struct Selection {
     pub read_bytes: usize,
 }
 
-/// Lists spans from the start of `offsets`, up to the first that is in memory.
+/// Lists spans from the start of `offsets`, up to the first that is examined in memory.
 fn list_spans(
-    shard: &Shard,
+    ShardMachine { shard, durable_index, .. }: &ShardMachine,
     source: &LogSource,
     mut offsets: Range<i64>,
 ) -> Result<Vec<Span>, ReadError> {
     let mut spans = Vec::new();
     while !offsets.is_empty() && spans.len() < MAX_SPAN_COUNT {
         let (location, log_end) = shard.locate_batches(source, offsets.start, 0)?;
-        let (end_offset, chunk) = match location {
+        let indexed_location = shard.locate_chunk(source, offsets.start).filter(|location| {
+            matches!(location, Location::Sealed { chunk, .. }
+                if chunk.seal_index <= *durable_index && chunk.byte_count >= MIN_INDEXED_CACHED_BYTES)
+        });
+        let (end_offset, chunk) = match indexed_location.unwrap_or(location) {
             Location::Sealed { chunk, shift } => (chunk.end_offset, Some((chunk, shift))),
             // All later records of that log are in memory too.
             Location::Cached(_) => (log_end, None),
@@ -65,13 +74,47 @@ fn split_span((offsets, sealed): Span) -> Vec<Span> {
     parts.filter(|(offsets, _)| !offsets.is_empty()).collect()
 }
 
+/// Shifts the stored offsets of `blocks`, and restricts them to `offsets`.
+fn clip_blocks(blocks: Vec<Range<i64>>, shift: i64, offsets: &Range<i64>) -> Vec<Range<i64>> {
+    let clip_block = |block: Range<i64>| {
+        (block.start + shift).max(offsets.start)..(block.end + shift).min(offsets.end)
+    };
+    blocks.into_iter().map(clip_block).filter(|range| !range.is_empty()).collect()
+}
+
+impl Selection {
+    fn add_span(&mut self, (ranges, end_offset): SpanSelection) {
+        self.examined_end = end_offset;
+        for range in ranges {
+            match self.candidates.last_mut() {
+                Some(last) if last.end == range.start => last.end = range.end,
+                _ => self.candidates.push(range),
+            }
+        }
+    }
+}
+
 impl LogReader<'_> {
+    /// Returns `None` if the span's chunk lacks stored summaries.
+    async fn select_in_summarized_span(
+        &self,
+        (offsets, sealed): Span,
+        query: &BlockQuery,
+        read_bytes: &AtomicUsize,
+    ) -> Result<Option<SpanSelection>> {
+        let Some((chunk, shift)) = sealed else { return Ok(None) };
+        let (class, chunk_id) = (self.get_read_class(), self.get_chunk_id(&chunk));
+        let blocks = self.node.segments.select_summarized_blocks(class, chunk_id, query, read_bytes).await;
+        let blocks = blocks.map_err(|error| self.node.report_segment_error(chunk_id.segment_id, error))?;
+        Ok(blocks.map(|blocks| (clip_blocks(blocks, shift, &offsets), offsets.end)))
+    }
+
     async fn select_in_span(
         &self,
         (offsets, sealed): Span,
         query: &BlockQuery,
         read_bytes: &AtomicUsize,
-    ) -> Result<(Vec<Range<i64>>, i64)> {
+    ) -> Result<SpanSelection> {
         let Some((part, shift)) = sealed else { return Ok((vec![offsets.clone()], offsets.end)) };
         let (chunk_id, stored) =
             (self.get_chunk_id(&part), part.base_offset - shift..part.end_offset - shift);
@@ -82,13 +125,10 @@ impl LogReader<'_> {
             .await;
         let blocks =
             blocks.map_err(|error| self.node.report_segment_error(chunk_id.segment_id, error))?;
-        let clip = |block: Range<i64>| {
-            (block.start + shift).max(offsets.start)..(block.end + shift).min(offsets.end)
-        };
-        Ok((blocks.into_iter().map(clip).filter(|range| !range.is_empty()).collect(), offsets.end))
+        Ok((clip_blocks(blocks, shift, &offsets), offsets.end))
     }
 
-    /// Examines a non-empty first part of `offsets`. It ends soon after it has had to read a block.
+    /// Examines a non-empty first part of `offsets`. It ends soon after it has had to read a part.
     pub async fn select_candidates(
         &self,
         offsets: Range<i64>,
@@ -96,32 +136,39 @@ impl LogReader<'_> {
         deadline: Instant,
     ) -> Result<Selection> {
         let read_bytes = AtomicUsize::new(0);
-        let (source, mut examined_end) = (self.source.clone(), offsets.start);
-        let list = move |machine: &mut ShardMachine| list_spans(&machine.shard, &source, offsets);
+        let (source, examined_end) = (self.source.clone(), offsets.start);
+        let list = move |machine: &mut ShardMachine| list_spans(machine, &source, offsets);
         let spans =
             self.node.access_shard(self.class.get_priority(), self.shard_id, list).await??;
-        let mut selections = stream::iter(
-            spans
-                .into_iter()
-                .flat_map(split_span)
-                .take_while(|_| read_bytes.load(Ordering::Relaxed) == 0),
-        )
-        .map(|span| self.select_in_span(span, query, &read_bytes))
-        .buffered(CONCURRENT_PARTS);
-        let mut candidates = Vec::<Range<i64>>::new();
-        while let Some(selection) = selections.next().await {
-            let ranges;
-            (ranges, examined_end) = selection?;
-            for range in ranges {
-                match candidates.last_mut() {
-                    Some(last) if last.end == range.start => last.end = range.end,
-                    _ => candidates.push(range),
-                }
+        let mut selection = Selection { candidates: Vec::new(), examined_end, read_bytes: 0 };
+        let get_read_bytes = || read_bytes.load(Ordering::Relaxed);
+
+        let mut summarized_count = 0;
+        let mut results = stream::iter(spans.clone())
+            .map(|span| self.select_in_summarized_span(span, query, &read_bytes))
+            .buffered(CONCURRENT_CHUNKS);
+        let is_step_over = || Instant::now() >= deadline || get_read_bytes() >= PART_BYTES as usize;
+        while let Some(result) = results.next().await.transpose()?.flatten() {
+            selection.add_span(result);
+            summarized_count += 1;
+            if is_step_over() {
+                return Ok(Selection { read_bytes: get_read_bytes(), ..selection });
             }
+        }
+        // Its unfinished reads hold permits of the I/O scheduler.
+        drop(results);
+
+        let earlier_bytes = get_read_bytes();
+        let parts = spans.into_iter().skip(summarized_count).flat_map(split_span);
+        let mut results = stream::iter(parts.take_while(|_| get_read_bytes() == earlier_bytes))
+            .map(|span| self.select_in_span(span, query, &read_bytes))
+            .buffered(CONCURRENT_PARTS);
+        while let Some(result) = results.next().await {
+            selection.add_span(result?);
             if Instant::now() >= deadline {
                 break;
             }
         }
-        Ok(Selection { candidates, examined_end, read_bytes: read_bytes.load(Ordering::Relaxed) })
+        Ok(Selection { read_bytes: get_read_bytes(), ..selection })
     }
 }

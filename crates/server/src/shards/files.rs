@@ -10,7 +10,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use forklog_core::NodeId;
-use forklog_core::shard::SealedChunks;
+use forklog_core::shard::{CachedBatch, SealedChunks};
 use forklog_kafka::protocol::ResponseError;
 use forklog_replication::{Channel, GroupFiles, GroupId};
 use forklog_storage::{Blob, ChunkBatch, SegmentId, SegmentManifest, SegmentStore, TransferClass};
@@ -22,15 +22,25 @@ use serde::de::DeserializeOwned;
 use tokio::sync::mpsc;
 
 use super::moves::{Direction, MoveTransfers, Pacing, choose_transfer_class};
+use super::summaries::NewSegment;
 use super::{ShardMachine, ShardRequest};
 use crate::cluster::{Peers, Request};
 
 const GROWTH_POLL_INTERVAL: Duration = Duration::from_millis(500);
 
+pub(super) fn convert_chunks(chunks: &SealedChunks) -> Vec<Vec<ChunkBatch>> {
+    let convert_batch = |cached: &CachedBatch| ChunkBatch {
+        batch: cached.batch.clone(),
+        append_time_ms: cached.append_time_ms,
+    };
+    chunks.iter().map(|batches| batches.iter().map(convert_batch).collect()).collect()
+}
+
 #[derive(Clone)]
 pub(crate) struct ShardFiles {
     /// Segments that may be missing or corrupt.
     pub suspect_segments: mpsc::UnboundedSender<SegmentId>,
+    pub new_segments: mpsc::Sender<NewSegment>,
     pub damaged_segments: Gauge,
     pub peers: Arc<Peers>,
     pub segments: Arc<SegmentStore>,
@@ -163,16 +173,10 @@ impl GroupFiles<ShardMachine> for ShardFiles {
         if chunks.is_empty() {
             return Ok(());
         }
-        let convert_chunk = |batches: &Vec<forklog_core::shard::CachedBatch>| {
-            batches
-                .iter()
-                .map(|c| ChunkBatch { batch: c.batch.clone(), append_time_ms: c.append_time_ms })
-                .collect()
-        };
-        let chunks: Vec<_> = chunks.iter().map(convert_chunk).collect();
-        self.segments
-            .write_segment_at_pace(SegmentId { shard_id, seal_index }, &chunks, blobs, !is_urgent)
-            .await
+        let id = SegmentId { shard_id, seal_index };
+        self.segments.write_segment_at_pace(id, &convert_chunks(chunks), blobs, !is_urgent).await?;
+        let _ = self.new_segments.try_send((id, Arc::downgrade(chunks)));
+        Ok(())
     }
 
     async fn fetch_snapshot(&self, source: NodeId, shard_id: GroupId) -> io::Result<Bytes> {

@@ -13,6 +13,7 @@ mod reclamation;
 mod repair;
 mod requests;
 mod retention;
+mod summaries;
 mod watchers;
 
 use std::sync::Arc;
@@ -31,6 +32,7 @@ pub(crate) use self::moves::MoveTransfers;
 pub(crate) use self::reader::{LogReader, ReadPlan, convert_batch_error};
 pub(crate) use self::requests::{ShardRequest, handle_request};
 pub(crate) use self::retention::advance_starts;
+pub(crate) use self::summaries::{SUMMARY_QUEUE_LENGTH, summarize_segments};
 pub(crate) use self::watchers::{LogChange, Subscriber, Watcher};
 use crate::error::Result;
 use crate::node::Node;

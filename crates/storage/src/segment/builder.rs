@@ -59,10 +59,7 @@ pub(super) async fn write_chunks(
     let mut block_bytes = Vec::with_capacity(MAX_BLOCK_LENGTH);
     for chunk in chunks {
         let mut index = ChunkIndex::default();
-        let mut remainder = &chunk[..];
-        while !remainder.is_empty() {
-            let batches;
-            (batches, remainder) = remainder.split_at(count_block_batches(remainder));
+        for batches in split_into_blocks(chunk) {
             block_bytes.clear();
             let mut max_timestamp = i64::MIN;
             for ChunkBatch { batch, .. } in batches {
@@ -94,6 +91,10 @@ pub(super) async fn write_chunks(
         output.append_bytes(&bytes).await?;
     }
     Ok(root)
+}
+
+pub(super) fn split_into_blocks(mut batches: &[ChunkBatch]) -> impl Iterator<Item = &[ChunkBatch]> {
+    std::iter::from_fn(move || batches.split_off(..count_block_batches(batches)))
 }
 
 fn count_block_batches(batches: &[ChunkBatch]) -> usize {

@@ -19,6 +19,7 @@ use crate::scheduler::{IoClass, IoScheduler, Requester};
 const SEGMENT_SUFFIX: &str = ".segment";
 /// Of a removed segment whose blobs are not yet free.
 pub(super) const TOMBSTONE_EXTENSION: &str = "removed";
+const SUMMARY_EXTENSION: &str = "summary";
 const BLOB_DIRECTORY_NAME: &str = "blobs";
 const VERSION_SLOT_COUNT: usize = 4096;
 
@@ -60,11 +61,16 @@ impl SegmentDirectory {
         for shard_name in disk.list_directory(&path).await? {
             let Ok(shard_id) = shard_name.parse() else { continue };
             let shard_path = path.join(shard_name);
-            for name in disk.list_directory(&shard_path).await? {
+            let names = disk.list_directory(&shard_path).await?;
+            for name in &names {
                 let Some((stem, extension)) = name.rsplit_once('.') else { continue };
                 let id = stem.parse().ok().map(|seal_index| SegmentId { shard_id, seal_index });
+                let has_segment =
+                    || names.binary_search(&format!("{stem}{SEGMENT_SUFFIX}")).is_ok();
                 match extension {
-                    TEMPORARY_EXTENSION => disk.remove_file(&shard_path.join(&name)).await?,
+                    TEMPORARY_EXTENSION => disk.remove_file(&shard_path.join(name)).await?,
+                    SUMMARY_EXTENSION if has_segment() => {}
+                    SUMMARY_EXTENSION => disk.remove_file(&shard_path.join(name)).await?,
                     TOMBSTONE_EXTENSION => tombstone_ids.extend(id),
                     _ if blobs.has_recovered_files() => segment_ids.extend(id),
                     _ => {}
@@ -89,6 +95,10 @@ impl SegmentDirectory {
 
     pub fn get_segment_path(&self, id: SegmentId) -> PathBuf {
         self.get_shard_path(id.shard_id).join(format!("{:020}{SEGMENT_SUFFIX}", id.seal_index))
+    }
+
+    pub fn get_summary_path(&self, id: SegmentId) -> PathBuf {
+        self.get_segment_path(id).with_extension(SUMMARY_EXTENSION)
     }
 
     pub async fn list_segments(&self, shard_id: u32) -> io::Result<Vec<u64>> {

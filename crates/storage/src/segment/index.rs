@@ -34,6 +34,10 @@ impl Extent {
         self.position + u64::from(self.length)
     }
 
+    pub fn has_same_content(&self, other: &Self) -> bool {
+        (self.length, self.checksum) == (other.length, other.checksum)
+    }
+
     pub fn check_content(&self, id: SegmentId, bytes: &[u8]) -> Result<(), SegmentError> {
         if bytes.len() == self.length as usize && compute_checksum(bytes) == self.checksum {
             return Ok(());

@@ -12,6 +12,8 @@ mod output;
 mod reader;
 mod reclaim;
 mod summary;
+mod summary_cache;
+mod summary_file;
 mod transfer;
 mod types;
 
@@ -33,6 +35,7 @@ use self::index::{Root, split_into_runs};
 use self::output::{OutputRegistry, SegmentOutput};
 use self::reader::CachedReader;
 pub use self::summary::BlockQuery;
+pub use self::summary_file::build_summary_file;
 use self::transfer::Import;
 pub use self::transfer::{MAX_TRANSFER_LENGTH, SegmentManifest, TransferClass};
 pub use self::types::{
@@ -51,7 +54,7 @@ pub struct SegmentStore {
     outputs: Mutex<OutputRegistry>,
     catch_up_reader: CachedReader,
     fork_reader: CachedReader,
-    summaries: summary::SummaryCache,
+    summaries: summary_cache::SummaryCache,
 }
 
 impl SegmentStore {
@@ -61,7 +64,7 @@ impl SegmentStore {
         let create_reader = |pool, bytes| CachedReader::new(directory.clone(), pool, bytes);
         Ok(Self {
             outputs: Mutex::default(),
-            summaries: summary::SummaryCache::new(options.fork_cache_bytes),
+            summaries: summary_cache::SummaryCache::new(options.fork_cache_bytes),
             catch_up_reader: create_reader(Pool::Background, options.catch_up_cache_bytes),
             fork_reader: create_reader(Pool::Fork, options.fork_cache_bytes),
             directory,
@@ -176,13 +179,26 @@ impl SegmentStore {
         query: &BlockQuery,
         read_bytes: &AtomicUsize,
     ) -> Result<Vec<Range<i64>>, SegmentError> {
-        let summaries =
-            self.summaries.get_or_build(&self.fork_reader, class, chunk, part, read_bytes).await?;
-        Ok(summaries
-            .iter()
-            .filter(|(_, summary)| summary.may_match(query))
-            .map(|(offsets, _)| offsets.clone())
-            .collect())
+        let blocks = self.summaries.get_or_build(&self.fork_reader, class, chunk, part, read_bytes);
+        Ok(blocks.await?.select_offsets(query))
+    }
+
+    /// Like [`Self::select_blocks`] for a whole chunk, but returns `None` instead of reading 16 KiB
+    /// of its blocks or more.
+    pub async fn select_summarized_blocks(
+        &self,
+        class: ReadClass,
+        chunk: ChunkId,
+        query: &BlockQuery,
+        read_bytes: &AtomicUsize,
+    ) -> Result<Option<Vec<Range<i64>>>, SegmentError> {
+        let blocks = self.summaries.get_or_load(&self.fork_reader, class, chunk, read_bytes).await?;
+        Ok(blocks.has_all_summaries().then(|| blocks.select_offsets(query)))
+    }
+
+    /// Stores the result of [`build_summary_file`] until the segment is removed.
+    pub async fn write_summary_file(&self, id: SegmentId, content: Bytes) -> Result<(), SegmentError> {
+        summary_file::write_file(&self.directory, id, content).await
     }
 
     /// Reads in the catch-up class.

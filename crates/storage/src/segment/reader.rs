@@ -46,7 +46,7 @@ impl std::ops::Deref for ChunkIndexHandle {
 }
 
 pub(super) struct CachedReader {
-    directory: Arc<SegmentDirectory>,
+    pub directory: Arc<SegmentDirectory>,
     pool: Pool,
     open_files: Arc<OpenFiles>,
     pub cache: Arc<BlockCache>,

@@ -7,7 +7,7 @@ use std::time::Duration;
 use super::directory::{SegmentDirectory, TOMBSTONE_EXTENSION};
 use super::file::SegmentFile;
 use super::index::Extent;
-use super::{SegmentError, SegmentId};
+use super::{SegmentError, SegmentId, summary_file};
 use crate::blob::{BlobLocation, DeadBlobs};
 use crate::deallocation::{punch_holes, remove_file_gradually};
 use crate::files::{allow_not_found, sync_file, sync_parent_directory};
@@ -46,7 +46,7 @@ pub(super) async fn remove_segment(
         directory.blobs.free_blobs(DeadBlobs { locations, tombstone_path: Some(tombstone_path) });
     }
     directory.set_blob_references(id, Vec::new());
-    Ok(())
+    Ok(summary_file::remove_file(directory, id).await?)
 }
 
 pub(super) async fn free_dead_chunks(

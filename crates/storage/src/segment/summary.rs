@@ -1,18 +1,15 @@
 //! What a search needs to know to skip a block: a Bloom filter of its keys, and its time range.
-//! A flush stores it in the index if that is cheap. Otherwise the first search builds it, as fork
-//! work. See `journal/key-filters.md`.
+//! A flush stores it in the index if that is cheap. Otherwise it is built as fork work: for the
+//! summary file, or by the first search. See `journal/key-filters.md`.
 
-use std::ops::{Range, RangeInclusive};
-use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::ops::RangeInclusive;
 
+use bytes::Bytes;
 use forklog_kafka::records::{BatchError, Compression, StoredBatch, split_batches};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::cache::{WeightedCache, create_cache};
-use super::reader::CachedReader;
-use super::{ChunkBatch, ChunkId, ReadClass, SegmentError};
+use super::ChunkBatch;
 
 /// These two give one false positive in about 1,700 blocks.
 const BITS_PER_KEY: usize = 16;
@@ -23,13 +20,7 @@ const BUILT_FILTER_DIVISOR: usize = 16;
 /// whose mean record has this many bytes, so that each key gets at least 8 bits.
 const STORED_FILTER_DIVISOR: usize = 128;
 /// A shorter block, such as most tails of forks, costs no more to read than its index.
-const MIN_SUMMARIZED_BLOCK_LENGTH: usize = 16 << 10;
-/// The cache has this fraction of the replay cache's capacity, in addition to it.
-const CACHE_DIVISOR: u64 = 8;
-const ENTRY_OVERHEAD_BYTES: usize = 128;
-/// Once a part's records have this many bytes after decompression, its remaining blocks get a
-/// summary that matches every query.
-const MAX_DECODED_PART_BYTES: usize = 32 << 20;
+pub(super) const MIN_SUMMARIZED_LENGTH: usize = 16 << 10;
 
 /// The records that a search looks for.
 pub struct BlockQuery {
@@ -51,6 +42,10 @@ pub(super) struct BlockSummary {
     key_filter: Box<[u8]>,
 }
 
+pub(super) fn count_batch_bytes(batches: &[ChunkBatch]) -> usize {
+    batches.iter().map(|entry| entry.batch.bytes.len()).sum()
+}
+
 /// Returns the byte index and the mask of each bit of a key.
 fn iter_probes(key_hash: u64, filter_length: usize) -> impl Iterator<Item = (usize, u8)> {
     (0..PROBE_COUNT).map(move |index| {
@@ -61,23 +56,31 @@ fn iter_probes(key_hash: u64, filter_length: usize) -> impl Iterator<Item = (usi
 }
 
 impl BlockSummary {
-    /// Returns `None` where a flush would decompress, or spend much for each byte.
-    pub fn create_if_cheap(batches: &[ChunkBatch], block_length: usize) -> Option<Self> {
-        let max_length = block_length / STORED_FILTER_DIVISOR;
+    /// False where a flush would decompress, or spend much for each byte.
+    pub fn is_cheap(batches: &[ChunkBatch]) -> bool {
+        let block_length = count_batch_bytes(batches);
         let count_records = |ChunkBatch { batch, .. }: &ChunkBatch| {
             let header = batch.parse_header().ok()?;
             (header.compression == Compression::None).then_some(header.record_count as usize)
         };
-        if block_length < MIN_SUMMARIZED_BLOCK_LENGTH
-            || batches.iter().map(count_records).sum::<Option<usize>>()? > max_length
-        {
-            return None;
-        }
-        let batches = batches.iter().map(|entry| Ok(entry.batch.clone()));
-        Self::new(batches, max_length, &mut { usize::MAX }).ok()
+        block_length >= MIN_SUMMARIZED_LENGTH
+            && (batches.iter().map(count_records).sum::<Option<usize>>())
+                .is_some_and(|record_count| record_count <= block_length / STORED_FILTER_DIVISOR)
     }
 
-    /// Subtracts the size of the records from `remaining_bytes`.
+    pub fn create_if_cheap(batches: &[ChunkBatch], block_length: usize) -> Option<Self> {
+        let batches = Self::is_cheap(batches).then_some(batches)?;
+        let batches = batches.iter().map(|entry| Ok(entry.batch.clone()));
+        Self::new(batches, block_length / STORED_FILTER_DIVISOR, &mut { usize::MAX }).ok()
+    }
+
+    /// Subtracts the size of the records from `remaining_bytes`. Once that is 0, the summary matches
+    /// every query.
+    pub fn from_block(block: Bytes, remaining_bytes: &mut usize) -> Result<Self, BatchError> {
+        let max_length = block.len().div_ceil(BUILT_FILTER_DIVISOR);
+        Self::new(split_batches(block), max_length, remaining_bytes)
+    }
+
     fn new(
         batches: impl Iterator<Item = Result<StoredBatch, BatchError>>,
         max_length: usize,
@@ -124,48 +127,3 @@ impl BlockSummary {
     }
 }
 
-/// The offsets and the summary of each block that overlaps a part of a chunk.
-type PartSummary = Arc<[(Range<i64>, BlockSummary)]>;
-
-/// Only the fork pool uses it.
-pub(super) struct SummaryCache(WeightedCache<(ChunkId, Range<i64>), PartSummary>);
-
-impl SummaryCache {
-    pub fn new(replay_cache_bytes: u64) -> Self {
-        let get_weight = |blocks: &PartSummary| {
-            let weights = blocks.iter().map(|block| size_of_val(block) + block.1.get_heap_size());
-            ENTRY_OVERHEAD_BYTES + weights.sum::<usize>()
-        };
-        Self(create_cache(replay_cache_bytes / CACHE_DIVISOR, 2 << 10, get_weight))
-    }
-
-    pub async fn get_or_build(
-        &self,
-        reader: &CachedReader,
-        class: ReadClass,
-        chunk: ChunkId,
-        part: Range<i64>,
-        read_bytes: &AtomicUsize,
-    ) -> Result<PartSummary, SegmentError> {
-        let build_summaries = async {
-            let index = reader.read_chunk_index(class, chunk).await?;
-            let (mut summaries, mut remaining_bytes) = (Vec::new(), MAX_DECODED_PART_BYTES);
-            for block in index.find_blocks(part.start, part.end) {
-                let summary = match &block.summary {
-                    Some(summary) => BlockSummary::clone(summary),
-                    None => {
-                        tokio::task::yield_now().await;
-                        let bytes =
-                            reader.read_block(class, chunk.segment_id, block.extent).await?;
-                        read_bytes.fetch_add(bytes.len(), Ordering::Relaxed);
-                        let max_length = bytes.len().div_ceil(BUILT_FILTER_DIVISOR);
-                        BlockSummary::new(split_batches(bytes), max_length, &mut remaining_bytes)?
-                    }
-                };
-                summaries.push((block.base_offset..block.end_offset, summary));
-            }
-            Ok(summaries.into())
-        };
-        self.0.get_or_insert_async(&(chunk, part.clone()), build_summaries).await
-    }
-}

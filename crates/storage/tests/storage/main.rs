@@ -4,6 +4,7 @@ mod blob;
 mod checkpoint;
 mod segment;
 mod segment_faults;
+mod summary_file;
 mod support;
 mod system_disk;
 mod wal;
