@@ -62,7 +62,7 @@ pub(crate) struct Node {
     /// Set once this node has had a replica of the controller.
     pub controller: OnceLock<Controller>,
     pub membership: crate::membership::Membership,
-    pub resolver: Resolver,
+    pub resolver: Arc<Resolver>,
     pub admission: ForkAdmission,
     pub scan_permits: crate::records::ScanPermits,
     pub memory: Memory,

@@ -164,7 +164,7 @@ async fn open_node(
         )
     };
 
-    let (resolver, resolver_requests) = Resolver::new();
+    let (resolver, resolver_requests) = Resolver::new(map.clone());
     let node = Arc::new(Node {
         map,
         gossip: Gossip::new(&environment, status_listener),

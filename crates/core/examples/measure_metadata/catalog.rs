@@ -150,7 +150,8 @@ pub async fn measure(
             .collect();
         let fork = NewFork {
             expected_partition_count: None,
-            is_created_by_admin: true,
+            owner_id: None,
+is_created_by_admin: true,
             max_live_forks: None,
             branch_id: None,
             name: format!("what-if-{index:016x}"),

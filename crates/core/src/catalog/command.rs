@@ -15,6 +15,8 @@ pub struct NewFork {
     /// If present, the fork is refused unless its parent topic still has this many partitions.
     pub expected_partition_count: Option<u32>,
     pub owner: String,
+    /// Absent if `owner` has not authenticated.
+    pub owner_id: Option<u64>,
     pub is_created_by_admin: bool,
     /// The quota of `owner`.
     pub max_live_forks: Option<u64>,

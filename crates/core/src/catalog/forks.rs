@@ -7,8 +7,8 @@ use forklog_api::AuditEvent;
 use serde::{Deserialize, Serialize};
 
 use super::checkpoint::Key;
-use super::{Catalog, CatalogError, CatalogResult, NewFork, TailUsage};
-use crate::fork::{ForkDescriptor, PrefixTable};
+use super::{Catalog, CatalogError, CatalogResult, NewFork, TailUsage, UserReference};
+use crate::fork::{FollowedSource, ForkDescriptor, PrefixTable};
 use crate::{Placement, TopicId};
 
 /// The most that one tick adds to the clock, so that a pause of the cluster uses up no lease.
@@ -198,7 +198,20 @@ impl Catalog {
         self.check_fork_quota(&fork.owner, fork.max_live_forks)
     }
 
+    fn list_followed_sources(&self, fork: &NewFork) -> Box<[FollowedSource]> {
+        if !fork.prefixes.is_continuous() {
+            return Box::default();
+        }
+        let parent = self.forks.get(&fork.parent_id).map(|entry| &entry.descriptor);
+        let own_source = (fork.owner_id.map(|id| UserReference { name: fork.owner.clone(), id }))
+            .filter(|reader| !parent.is_some_and(|parent| reader.is_owner(&parent.owner, parent.id)))
+            .map(|reader| FollowedSource { source_id: fork.parent_id, reader });
+        let inherited = parent.into_iter().flat_map(|parent| &parent.followed_sources);
+        inherited.cloned().chain(own_source).collect()
+    }
+
     fn add_child(&mut self, parent: Parent, fork: NewFork) -> TopicId {
+        let followed_sources = self.list_followed_sources(&fork);
         let (placement, lease_ms) =
             (parent.placement, if fork.branch_id.is_some() { -1 } else { fork.lease_ms });
         let mut descriptor = ForkDescriptor {
@@ -210,6 +223,7 @@ impl Catalog {
             shared_with: Vec::new(),
             is_created_by_admin: fork.is_created_by_admin,
             accepting_user_ids: Box::default(),
+            followed_sources,
             branch_id: fork.branch_id,
             depth: parent.depth + 1,
             created_at_ms: fork.created_at_ms,

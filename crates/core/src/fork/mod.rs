@@ -10,7 +10,15 @@ use serde::{Deserialize, Serialize};
 pub(crate) use self::column::{Baseline, Column};
 pub use self::merges::{MAX_CONTINUOUS_DEPTH, Merge};
 pub use self::prefix::{Extent, Prefix, PrefixTable};
+use crate::catalog::UserReference;
 use crate::{Placement, TopicId};
+
+/// A topic, or another owner's fork, of which `reader` has created a continuous fork.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FollowedSource {
+    pub source_id: TopicId,
+    pub reader: UserReference,
+}
 
 /// A fork, apart from its lease. Only `shared_with` and `accepting_user_ids` ever change.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -21,10 +29,12 @@ pub struct ForkDescriptor {
     pub parent_name: String,
     pub root_name: String,
     pub owner: String,
-    pub shared_with: Vec<crate::catalog::UserReference>,
+    pub shared_with: Vec<UserReference>,
     pub is_created_by_admin: bool,
     /// The users who have confirmed that they mean this fork by its name.
     pub accepting_user_ids: Box<[u64]>,
+    /// The permissions through which a continuous fork receives records, its own last.
+    pub followed_sources: Box<[FollowedSource]>,
     pub branch_id: Option<TopicId>,
     pub depth: u32,
     pub created_at_ms: i64,

@@ -91,6 +91,7 @@ pub(crate) fn create_new_fork(
         parent_id: 0,
         expected_partition_count: None,
         owner: owner.into(),
+        owner_id: principal.get_owner_id(),
         is_created_by_admin: principal.role == Role::Admin,
         max_live_forks: node.get_quotas(owner).live_forks,
         branch_id: principal.get_branch().map(|branch| branch.id),

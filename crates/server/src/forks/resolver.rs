@@ -8,8 +8,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use arc_swap::ArcSwap;
 use forklog_core::TopicId;
-use forklog_core::catalog::ForkScope;
+use forklog_core::catalog::{ClusterMap, ForkScope, Topic};
 use forklog_kafka::protocol::ResponseError;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, timeout};
@@ -32,24 +33,53 @@ struct Query {
     reply: oneshot::Sender<Result<Target>>,
 }
 
-pub(crate) struct Resolver(mpsc::UnboundedSender<Query>);
+pub(crate) struct Resolver {
+    pub map: Arc<ArcSwap<ClusterMap>>,
+    queries: mpsc::UnboundedSender<Query>,
+}
 
 pub(crate) struct ResolverRequests(mpsc::UnboundedReceiver<Query>);
 
 impl Resolver {
-    pub fn new() -> (Self, ResolverRequests) {
-        let (sender, receiver) = mpsc::unbounded_channel();
-        (Self(sender), ResolverRequests(receiver))
+    pub fn new(map: Arc<ArcSwap<ClusterMap>>) -> (Arc<Self>, ResolverRequests) {
+        let (queries, receiver) = mpsc::unbounded_channel();
+        (Arc::new(Self { map, queries }), ResolverRequests(receiver))
     }
-}
 
-impl Node {
-    pub fn find_topic(&self, key: &TopicKey) -> Option<Arc<forklog_core::catalog::Topic>> {
+    fn find_topic(&self, key: &TopicKey) -> Option<Arc<Topic>> {
         let map = self.map.load();
         match key {
             TopicKey::Name(name) => map.get_topic(name).cloned(),
             TopicKey::Id(id) => map.get_topic_by_id(*id).cloned(),
         }
+    }
+
+    /// Authorizes nothing.
+    pub fn look_up(
+        &self,
+        key: TopicKey,
+        use_scope: Option<ForkScope>,
+    ) -> impl Future<Output = Result<Target>> + use<> {
+        let pending = self.find_topic(&key).ok_or_else(|| {
+            let (reply, result) = oneshot::channel();
+            let _ = self.queries.send(Query { key, use_scope, reply });
+            result
+        });
+        async move {
+            match pending {
+                Ok(topic) => Ok(Target::Topic(topic)),
+                Err(result) => result
+                    .await
+                    .unwrap_or_else(|_| Err(RequestError::not_leader("the node is stopping"))),
+            }
+        }
+    }
+
+}
+
+impl Node {
+    pub fn find_topic(&self, key: &TopicKey) -> Option<Arc<Topic>> {
+        self.resolver.find_topic(key)
     }
 
     /// The one place where a principal's name or ID becomes a target, and where `access` is
@@ -67,8 +97,9 @@ impl Node {
         };
         let (principal, lookup) = (
             principal.clone(),
-            self.look_up(key, access.is_use().then(|| principal.get_fork_scope())),
+            self.resolver.look_up(key, access.is_use().then(|| principal.get_fork_scope())),
         );
+        let resolver = (access == Access::Use).then(|| self.resolver.clone());
         let owners_over_quota =
             (access == Access::Write).then(|| self.security.owners_over_quota.clone());
         async move {
@@ -78,33 +109,16 @@ impl Node {
                 return Err(TopicKey::Id(target.get_id()).create_missing_error());
             }
             principal.authorize(access, &target)?;
+            if let Some(resolver) = resolver {
+                principal.authorize_followed_sources(&resolver, &target).await?;
+            }
             owners_over_quota.map_or(Ok(()), |owners| owners.check_append(&target)).map(|()| target)
         }
     }
 
     /// Confirms again that a topic or fork exists. Only for an ID that was already authorized.
     pub fn revalidate(&self, id: TopicId) -> impl Future<Output = Result<Target>> + use<> {
-        self.look_up(TopicKey::Id(id), None)
-    }
-
-    fn look_up(
-        &self,
-        key: TopicKey,
-        use_scope: Option<ForkScope>,
-    ) -> impl Future<Output = Result<Target>> + use<> {
-        let pending = self.find_topic(&key).ok_or_else(|| {
-            let (reply, result) = oneshot::channel();
-            let _ = self.resolver.0.send(Query { key, use_scope, reply });
-            result
-        });
-        async move {
-            match pending {
-                Ok(topic) => Ok(Target::Topic(topic)),
-                Err(result) => result
-                    .await
-                    .unwrap_or_else(|_| Err(RequestError::not_leader("the node is stopping"))),
-            }
-        }
+        self.resolver.look_up(TopicKey::Id(id), None)
     }
 
     pub fn list_visible_topics(&self, principal: &Principal) -> Vec<Target> {

@@ -5,6 +5,7 @@ mod authentication;
 mod authorization;
 mod connection_guard;
 mod connections;
+mod followed_sources;
 mod metrics;
 mod principal;
 mod quotas;

@@ -67,7 +67,7 @@ impl Node {
 }
 
 impl Principal {
-    fn new(name: &str, role: Role, identity: Identity) -> Self {
+    pub(super) fn new(name: &str, role: Role, identity: Identity) -> Self {
         let mut principal = Self { name: name.into(), role, key: 0, identity, account: None };
         principal.key =
             forklog_env::HashSet::<()>::default().hasher().hash_one(principal.get_owner_name());

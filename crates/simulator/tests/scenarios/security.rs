@@ -363,6 +363,12 @@ fn promotion_needs_the_read_grant_for_the_parent() {
     });
 }
 
+async fn search_records(reader: &Scenario, name: &str) -> Result<Value> {
+    let limits = json!({"record_count": 1, "byte_count": 1});
+    let request = json!({"name": name, "filter": {"headers": []}, "limits": limits});
+    reader.execute_json(json!({"search_records": request})).await
+}
+
 fn create_append_request(name: &str, expected_offset: i64) -> Value {
     json!({"append_records": {"name": name, "records": [{}], "expected_offset": expected_offset}})
 }
@@ -405,17 +411,12 @@ fn service_does_not_read_a_shared_fork_in_place_of_a_granted_topic() {
         let agent = create_agent(scenario, "planner", json!({})).await?;
         let settings = json!({"role": "service", "grants": {"read": ["invoices*"]}});
         let service = scenario.create_user("billing", settings).await?;
-        let read_records = async |name| {
-            let limits = json!({"record_count": 1, "byte_count": 1});
-            let request = json!({"name": name, "filter": {"headers": []}, "limits": limits});
-            service.execute_json(json!({"search_records": request})).await
-        };
         for name in [FORK, "invoices-v2"] {
             agent.create_fork(name, TOPIC).await?;
             agent.execute_json(json!({"share_fork": {"name": name, "added_users": ["billing"], "removed_users": []}})).await?;
         }
-        read_records(FORK).await?;
-        check_message(read_records("invoices-v2").await, "forklog fork accept");
+        search_records(&service, FORK).await?;
+        check_message(search_records(&service, "invoices-v2").await, "forklog fork accept");
         Ok(())
     });
 }
@@ -429,5 +430,47 @@ fn only_an_administrator_gives_a_fork_the_name_of_a_deleted_topic() {
         scenario.restart_cluster().await?;
         check_message(agent.create_fork("invoices", TOPIC).await, "a deleted topic");
         scenario.create_fork("invoices", TOPIC).await
+    });
+}
+
+#[test]
+fn continuous_fork_is_readable_only_while_its_owner_may_read_what_it_follows() {
+    run_scenario(async |scenario| {
+        let owner = create_agent(scenario, "planner", json!({})).await?;
+        let other = scenario.create_user("reviewer", json!({"role": "agent"})).await?;
+        let create_follower = |name, parent| json!({"create_fork": {"name": name, "parent": parent, "mode": "continuous"}});
+        let share_fork = |added: &[&str], removed: &[&str]| json!({"share_fork": {"name": FORK, "added_users": added, "removed_users": removed}});
+        let set_grants = |read: &[&str]| json!({"alter_user": {"settings": {"name": "planner", "role": "agent", "grants": {"read": read}}}});
+        owner.create_fork("severed", TOPIC).await?;
+        owner.execute_json(create_follower(FORK, TOPIC)).await?;
+        owner.execute_json(create_follower("child", FORK)).await?;
+        owner.execute_json(json!({"create_branch": {"name": "storm", "topics": [TOPIC], "mode": "continuous", "password": PASSWORD}})).await?;
+        owner.execute_json(share_fork(&["reviewer"], &[])).await?;
+        other.execute_json(create_follower("review", FORK)).await?;
+        let branch = scenario.log_in("branch/storm");
+        let followers = [(&owner, FORK), (&owner, "child"), (&branch, TOPIC), (&other, "review")];
+
+        scenario.execute_json(set_grants(&[])).await?;
+        sleep(REVOCATION_TIME).await;
+        for (reader, name) in followers {
+            check_message(search_records(reader, name).await, "planner may no longer read");
+            let partition = get_partition(name);
+            let leader = reader.client.get_leader_connection(&partition).await?;
+            let error = leader.fetch(&partition, 0, FetchOptions::default()).await.err();
+            assert_eq!(error.unwrap().get_code(), Some(ResponseError::TopicAuthorizationFailed));
+        }
+        search_records(&owner, "severed").await?;
+        search_records(scenario, FORK).await?;
+
+        scenario.execute_json(set_grants(&[TOPIC])).await?;
+        sleep(REVOCATION_TIME).await;
+        for (reader, name) in followers {
+            search_records(reader, name).await?;
+        }
+        owner.execute_json(share_fork(&[], &["reviewer"])).await?;
+        check_message(search_records(&other, "review").await, "reviewer may no longer read");
+        owner.client.delete_topic(FORK).await?;
+        check_message(search_records(&other, "review").await, "reviewer may no longer read");
+        search_records(&owner, "child").await.map(drop)
     });
 }
