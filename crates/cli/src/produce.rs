@@ -15,6 +15,7 @@ use crate::progress::Progress;
 
 /// Bounds the memory that input without line breaks takes. The server has its own limit.
 const MAX_LINE_BYTES: u64 = 32 << 20;
+const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
 
 #[derive(clap::Args)]
 #[command(after_help = "\
@@ -117,9 +118,13 @@ async fn send_lines(
         }
         ensure!(length <= MAX_LINE_BYTES, "line {line_number} exceeds {MAX_LINE_BYTES} bytes");
         let line = buffer.strip_suffix(b"\r\n").or(buffer.strip_suffix(b"\n")).unwrap_or(&buffer);
+        let line = line.strip_prefix(BYTE_ORDER_MARK).filter(|_| line_number == 1).unwrap_or(line);
         let (key, value) = match &arguments.key_separator {
             Some(separator) => {
                 let index = memchr::memmem::find(line, separator.as_bytes());
+                if index.is_none() && line.trim_ascii().is_empty() {
+                    continue;
+                }
                 let index = index.with_context(|| {
                     format!("line {line_number} has no separator {separator:?}")
                 })?;

@@ -78,6 +78,7 @@ pub struct ServerArguments {
 pub fn run_server(arguments: ServerArguments) -> anyhow::Result<()> {
     let config = resolve_config(&arguments)?;
     if arguments.check {
+        forklog_server::load_tls(&config)?;
         let text = config.to_toml().map_err(|error| anyhow!(error))?;
         return Output::new(false).print_line(text.trim_end());
     }

@@ -107,7 +107,7 @@ impl PasswordArguments {
             return Ok(Some(Secret(generate_password())));
         }
         let line = std::io::stdin().lines().next().context("standard input has no password")??;
-        Ok(Some(Secret(line)))
+        Ok(Some(Secret(line.trim_start_matches('\u{feff}').trim().into())))
     }
 }
 

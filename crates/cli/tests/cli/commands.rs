@@ -103,7 +103,7 @@ fn produces_and_consumes_lines() {
     let runner = &cluster.runner;
     runner.run_text("topic create orders --partitions 2");
     let arguments = "orders --partition 1 --key-separator = --json";
-    let summary = runner.produce_lines(arguments, b"k=a=b\r\n=\nk=\xff");
+    let summary = runner.produce_lines(arguments, b"\xef\xbb\xbfk=a=b\r\n\r\n  \n=\nk=\xff");
     assert_eq!(summary, "{\"record_count\":3,\"last_offsets\":{\"1\":2}}\n");
 
     let text = runner.consume_lines("orders --count 2 --key-separator / --print-offsets");

@@ -1,8 +1,10 @@
 //! The commands for users and branches, and failover, with TLS on every port.
 
+use std::process::Command;
+
 use serde_json::json;
 
-use crate::support::{CommandRunner, TestCluster, expect_success, set_input};
+use crate::support::{CommandRunner, TestCluster, expect_error, expect_success, set_input};
 
 fn create_runner(cluster: &TestCluster, token_file: &std::path::Path) -> CommandRunner {
     let description = cluster.nodes.get_description();
@@ -19,6 +21,9 @@ fn secure_cluster_serves_users_through_the_loss_of_each_node() {
     let admin =
         create_runner(&cluster, cluster.nodes.get_description().admin_token_file.as_ref().unwrap());
     cluster.runner.expect_error("topic list", "--ca-file");
+    let mut check = Command::new(env!("CARGO_BIN_EXE_forklog"));
+    check.args(["server", "--check", "--set", "tls_key_file=/dev/null", "--config"]);
+    expect_error(check.arg(cluster.nodes.get_directory().join("node-1.toml")), "private key");
     admin.run_text("topic create events");
     admin.expect_error("user create planner --role agent --write events", "only read grants");
     admin.expect_error("user create admin --role admin", "admin_password_hash");
@@ -26,7 +31,7 @@ fn secure_cluster_serves_users_through_the_loss_of_each_node() {
     admin.expect_error("user create router --role service --quota tail=1", "no quota is named");
     let mut create =
         admin.create_command("user create router --role service --read events --password-stdin");
-    expect_success(set_input(&mut create, "a-password-from-the-vault\r\n"));
+    expect_success(set_input(&mut create, "\u{feff}a-password-from-the-vault \r\n"));
     let token_path = cluster.nodes.get_directory().join("router.token");
     std::fs::write(&token_path, "router:a-password-from-the-vault\n").unwrap();
     let service = create_runner(&cluster, &token_path);
