@@ -23,6 +23,56 @@ const JSON_SEEDS: [&str; 3] = [
     r#"{"create_branch":{"name":"new","parent":"branch","offsets":{"topic":{"0":1}},"timestamp":"2030-01-31T08:00:00Z","password":"0123456789abcdef"}}"#,
     r#"{"search_records":{"name":"fork","partitions":"0,1","cursor":"1.0.1","filter":{"key":"k","headers":[["h",{"base64":"AA=="}]],"since":"-1h","until":"9"},"limits":{"record_count":1,"byte_count":9,"max_value_bytes":1}}}"#,
 ];
+const HTTP_SEEDS: [&str; 14] = [
+    "GET /v1/topics/topic/search?key=k%00&header=a=b&since=-2h&until=2030-01-31T08:00:00Z&partitions=0-1&limit=1",
+    "GET /v1/topics/fork/search?key=k&partitioner=crc32&max_bytes=9",
+    "GET /v1/topics/topic/search?cursor={cursor}\n\x01\x00\x00\x01\x00\x04",
+    "GET /v1/topics/fork/partitions/0/records?offset=-10&end_offset=3&wait_ms=9&max_value_bytes=1&low_priority=True",
+    "GET /v1/topics/fork/partitions/0/records/stream?offset=1&follow=false&since=0",
+    "GET /v1/forks/fork/diff?first_partition=0&partition_limit=1&record_limit=1&own_only=true",
+    "GET /v1/forks?topic=topic&limit=1&cursor=branch:fork",
+    concat!(
+        "POST /v1/topics/fork/records?expected_offset=4\n",
+        r#"{"records":[{"key":"k","value":{"base64":"/wA="},"timestamp_ms":9,"headers":[{"key":"a","value":null}]}]}"#
+    ),
+    concat!(
+        "POST /v1/topics/topic/partitions/1/records\n",
+        r#"{"records":[{"timestamp_ms":1},{}],"expected_offset":0}"#
+    ),
+    concat!(
+        "POST /v1/forks\n",
+        r#"{"name":"new","parent":"fork","offsets":{"0":1},"timestamp":"-2h","partitions":"0-1","history_ms":9,"lease_ms":9000}"#
+    ),
+    concat!("POST /v1/forks/fork/renew\n", r#"{"lease_ms":900000}"#),
+    concat!("POST /v1/forks/fork/accept\n", r#"{"owner":"fuzzer"}"#),
+    concat!(
+        "POST /v1/forks/fork/promote\n",
+        r#"{"check":"keys","dry_run":true,"expected_record_count":2}"#
+    ),
+    concat!("POST /v1/branches\n", r#"{"name":"new","topics":["topic"],"copy_groups":["*"]}"#),
+];
+/// Each tool's name and arguments.
+const MCP_SEEDS: [(&str, &str); 7] = [
+    ("list_forks", r#"{"topic":"topic","cursor":"a"}"#),
+    ("describe_topic", r#"{"name":"fork"}"#),
+    ("create_fork", r#"{"name":"new","parent":"topic","at":"-2h","offsets":{"0":1}}"#),
+    (
+        "search_records",
+        r#"{"name":"topic","key":"k","headers":{"a":"b"},"since":"-1h","until":9,"cursor":"AQAAAQAE"}"#,
+    ),
+    ("read_records", r#"{"name":"fork","partition":0,"offset":-10,"limit":2,"max_value_bytes":1}"#),
+    (
+        "append_records",
+        r#"{"name":"fork","records":[{"key":"k","value":{"a":[1.5]}}],"idempotency_key":"i"}"#,
+    ),
+    ("diff_fork", r#"{"name":"fork","all_partitions":true}"#),
+];
+
+fn format_tool_call((name, arguments): (&str, &str)) -> String {
+    let parameters = format!(r#"{{"name":"{name}","arguments":{arguments}}}"#);
+    let call = format!(r#"{{"jsonrpc":"2.0","id":1,"method":"tools/call","params":{parameters}}}"#);
+    format!("POST /mcp\n{call}")
+}
 
 fn encode_header(
     client_id: &'static str,
@@ -80,11 +130,13 @@ fn main() -> Result<()> {
         admin.push([&encode_header("service", ADMIN_API_KEY, 0, 1)?[..], body].concat());
     }
     let sasl = Vec::from(SASL_SEEDS.map(Vec::from));
+    let http = HTTP_SEEDS.map(String::from).into_iter().chain(MCP_SEEDS.map(format_tool_call));
     for (target, seeds) in [
         ("node", [&kafka[..], &admin].concat()),
         ("request", kafka),
         ("admin_json", json),
         ("sasl", sasl),
+        ("http", http.map(Vec::from).collect()),
     ] {
         std::fs::create_dir_all(directory.join(target))?;
         for (index, seed) in seeds.iter().enumerate() {

@@ -8,6 +8,8 @@ mod connection;
 mod console;
 mod error;
 mod extract;
+#[cfg(fuzzing)]
+pub mod fuzzing;
 mod mcp;
 mod probes;
 mod process_metrics;
@@ -47,14 +49,25 @@ pub async fn serve_http(
     tls: Option<forklog_security::NodeTls>,
     node: SharedNode,
 ) -> Infallible {
+    let is_loopback = listener.local_addr().is_ok_and(|address| address.ip().is_loopback());
+    let router = create_router(environment.clone(), &config, node, is_loopback);
+    connection::accept_connections(environment, listener, tls, config.max_connections, router).await
+}
+
+fn create_router(
+    environment: Environment,
+    config: &NodeConfig,
+    node: SharedNode,
+    is_loopback: bool,
+) -> Router {
     let server = Arc::new(Server {
-        environment: environment.clone(),
+        environment,
         node,
         budgets: Budgets::new(config.memory_limit_mb),
-        is_loopback: listener.local_addr().is_ok_and(|address| address.ip().is_loopback()),
+        is_loopback,
     });
     let (api_routes, document) = api::create_routes();
-    let router = Router::new()
+    Router::new()
         .route("/mcp", post(mcp::handle_request).route_layer(from_fn(admission::run_as_fork_work)))
         .merge(api_routes)
         .route_layer(from_fn_with_state(server.clone(), caller::authenticate))
@@ -63,8 +76,7 @@ pub async fn serve_http(
         .merge(probes::create_routes(server, config.is_authentication_required()))
         .fallback(error::refuse_path)
         .method_not_allowed_fallback(error::refuse_method)
-        .layer(map_response(add_security_headers));
-    connection::accept_connections(environment, listener, tls, config.max_connections, router).await
+        .layer(map_response(add_security_headers))
 }
 
 /// Records are users' text, which a browser must never take for a page.

@@ -191,7 +191,8 @@ async fn open_node(
     memory::spawn_tasks(&node);
     node.environment.spawn(Pool::Background, crate::metrics::sample_traffic(node.clone()));
     shards::spawn_tasks(&node, suspect_receiver);
-    node.environment.spawn(Pool::Fork, shards::summarize_segments(node.clone(), new_segment_receiver));
+    node.environment
+        .spawn(Pool::Fork, shards::summarize_segments(node.clone(), new_segment_receiver));
     node.environment.spawn(Pool::Fork, resolver_requests.serve(node.clone()));
     Ok(node)
 }

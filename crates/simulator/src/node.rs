@@ -112,7 +112,7 @@ impl Node {
         Ok(())
     }
 
-    fn get_server(&self) -> Result<(Environment, NodeHandle)> {
+    pub fn get_server(&self) -> Result<(Environment, NodeHandle)> {
         let server = self.state.lock().server.clone().filter(|_| self.host.is_running());
         server.with_context(|| format!("node {} has not started", self.get_id()))
     }

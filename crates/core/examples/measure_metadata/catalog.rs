@@ -151,7 +151,7 @@ pub async fn measure(
         let fork = NewFork {
             expected_partition_count: None,
             owner_id: None,
-is_created_by_admin: true,
+            is_created_by_admin: true,
             max_live_forks: None,
             branch_id: None,
             name: format!("what-if-{index:016x}"),

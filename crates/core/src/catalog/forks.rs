@@ -204,7 +204,9 @@ impl Catalog {
         }
         let parent = self.forks.get(&fork.parent_id).map(|entry| &entry.descriptor);
         let own_source = (fork.owner_id.map(|id| UserReference { name: fork.owner.clone(), id }))
-            .filter(|reader| !parent.is_some_and(|parent| reader.is_owner(&parent.owner, parent.id)))
+            .filter(|reader| {
+                !parent.is_some_and(|parent| reader.is_owner(&parent.owner, parent.id))
+            })
             .map(|reader| FollowedSource { source_id: fork.parent_id, reader });
         let inherited = parent.into_iter().flat_map(|parent| &parent.followed_sources);
         inherited.cloned().chain(own_source).collect()

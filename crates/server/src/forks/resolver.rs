@@ -74,7 +74,6 @@ impl Resolver {
             }
         }
     }
-
 }
 
 impl Node {

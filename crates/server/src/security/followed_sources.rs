@@ -26,7 +26,8 @@ impl Principal {
         target: &Target,
     ) -> Result<()> {
         let Target::Fork { descriptor, .. } = target else { return Ok(()) };
-        if descriptor.followed_sources.is_empty() || matches!(self.get_fork_scope(), ForkScope::All) {
+        if descriptor.followed_sources.is_empty() || matches!(self.get_fork_scope(), ForkScope::All)
+        {
             return Ok(());
         }
         // The reader of a dropped fork needs its own permission for what that fork followed.
@@ -43,7 +44,10 @@ impl Principal {
                         self.get_visible_name(target),
                         reader.name
                     );
-                    return Err(RequestError::new(ResponseError::TopicAuthorizationFailed, message));
+                    return Err(RequestError::new(
+                        ResponseError::TopicAuthorizationFailed,
+                        message,
+                    ));
                 }
             }
         }

@@ -104,8 +104,10 @@ impl LogReader<'_> {
     ) -> Result<Option<SpanSelection>> {
         let Some((chunk, shift)) = sealed else { return Ok(None) };
         let (class, chunk_id) = (self.get_read_class(), self.get_chunk_id(&chunk));
-        let blocks = self.node.segments.select_summarized_blocks(class, chunk_id, query, read_bytes).await;
-        let blocks = blocks.map_err(|error| self.node.report_segment_error(chunk_id.segment_id, error))?;
+        let blocks =
+            self.node.segments.select_summarized_blocks(class, chunk_id, query, read_bytes).await;
+        let blocks =
+            blocks.map_err(|error| self.node.report_segment_error(chunk_id.segment_id, error))?;
         Ok(blocks.map(|blocks| (clip_blocks(blocks, shift, &offsets), offsets.end)))
     }
 

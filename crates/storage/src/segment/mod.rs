@@ -192,12 +192,17 @@ impl SegmentStore {
         query: &BlockQuery,
         read_bytes: &AtomicUsize,
     ) -> Result<Option<Vec<Range<i64>>>, SegmentError> {
-        let blocks = self.summaries.get_or_load(&self.fork_reader, class, chunk, read_bytes).await?;
+        let blocks =
+            self.summaries.get_or_load(&self.fork_reader, class, chunk, read_bytes).await?;
         Ok(blocks.has_all_summaries().then(|| blocks.select_offsets(query)))
     }
 
     /// Stores the result of [`build_summary_file`] until the segment is removed.
-    pub async fn write_summary_file(&self, id: SegmentId, content: Bytes) -> Result<(), SegmentError> {
+    pub async fn write_summary_file(
+        &self,
+        id: SegmentId,
+        content: Bytes,
+    ) -> Result<(), SegmentError> {
         summary_file::write_file(&self.directory, id, content).await
     }
 

@@ -126,4 +126,3 @@ impl BlockSummary {
         self.key_filter.len()
     }
 }
-

@@ -40,7 +40,8 @@ impl Blocks {
     }
 
     pub fn select_offsets(&self, query: &BlockQuery) -> Vec<Range<i64>> {
-        let may_match = |block: &&Block| block.summary.iter().all(|summary| summary.may_match(query));
+        let may_match =
+            |block: &&Block| block.summary.iter().all(|summary| summary.may_match(query));
         self.0.iter().filter(may_match).map(|block| block.offsets.clone()).collect()
     }
 
@@ -124,7 +125,8 @@ impl SummaryCache {
     ) -> Result<Blocks, SegmentError> {
         let build_blocks = async {
             let stored = self.get_or_load(reader, class, chunk, read_bytes).await?;
-            let is_in_part = |block: &&Block| block.offsets.start < part.end && block.offsets.end > part.start;
+            let is_in_part =
+                |block: &&Block| block.offsets.start < part.end && block.offsets.end > part.start;
             let mut blocks = Vec::from_iter(stored.0.iter().filter(is_in_part).cloned());
             read_bytes.fetch_add(count_unsummarized_bytes(&blocks), Ordering::Relaxed);
             build_summaries(reader, class, chunk, &mut blocks).await?;

@@ -32,7 +32,8 @@ type Table = Vec<(u32, Extent)>;
 fn summarize_block(batches: &[ChunkBatch]) -> Option<(Extent, BlockSummary)> {
     let mut block = Vec::with_capacity(count_batch_bytes(batches));
     batches.iter().for_each(|entry| entry.batch.encode(&mut block));
-    let (extent, mut remaining_bytes) = (Extent::new(0, &block), MAX_EXPANSION_FACTOR * block.len());
+    let (extent, mut remaining_bytes) =
+        (Extent::new(0, &block), MAX_EXPANSION_FACTOR * block.len());
     Some((extent, BlockSummary::from_block(block.into(), &mut remaining_bytes).ok()?))
 }
 
@@ -45,7 +46,8 @@ pub async fn build_summary_file<F: Future<Output = ()>>(
     let (mut table, mut payload) = (Table::new(), Vec::new());
     for (ordinal, chunk) in (0..).zip(chunks) {
         let blocks = split_into_blocks(chunk);
-        let blocks = Vec::from_iter(blocks.map(|block| (!BlockSummary::is_cheap(block)).then_some(block)));
+        let blocks =
+            Vec::from_iter(blocks.map(|block| (!BlockSummary::is_cheap(block)).then_some(block)));
         let byte_count: usize = blocks.iter().flatten().copied().map(count_batch_bytes).sum();
         if byte_count < MIN_SUMMARIZED_LENGTH || table.len() == MAX_CHUNK_COUNT {
             continue;
@@ -76,7 +78,8 @@ pub(super) async fn write_file(
     content: Bytes,
 ) -> Result<(), SegmentError> {
     let _permit = directory.scheduler.acquire_permit(Requester::Repair).await?;
-    let file = directory.environment.disk.open(&directory.get_summary_path(id), CREATE_DIRECT).await?;
+    let file =
+        directory.environment.disk.open(&directory.get_summary_path(id), CREATE_DIRECT).await?;
     let result = write_in_pieces(&*file, 0, content).await;
     // A removal deletes the segment first, so either it sees this file or this sees the removal.
     if result.is_err() || directory.open_file(&directory.get_segment_path(id)).await.is_err() {

@@ -21,7 +21,12 @@ fn build_chunks(key_prefix: &str) -> Vec<Vec<ChunkBatch>> {
         let (base_offset, mut builder) = (index * RECORDS_PER_BLOCK, BatchBuilder::new());
         let values = generate_bytes(index as u64, 32 * RECORDS_PER_BLOCK as usize);
         for (offset, value) in (base_offset..).zip(values.chunks(32)) {
-            builder.append_record(0, Some(format!("{key_prefix}{offset}").as_bytes()), Some(value), &[]);
+            builder.append_record(
+                0,
+                Some(format!("{key_prefix}{offset}").as_bytes()),
+                Some(value),
+                &[],
+            );
         }
         let bytes = builder.finish(Compression::Lz4, ProducerStamp::NONE);
         ChunkBatch { batch: StoredBatch { base_offset, leader_epoch: 5, bytes }, append_time_ms: 0 }
@@ -46,7 +51,8 @@ async fn check_search(environment: &Environment, key_prefix: &str) -> usize {
     for ordinal in 0..2 {
         let offset = (i64::from(ordinal) * BLOCKS_PER_CHUNK + 1) * RECORDS_PER_BLOCK;
         let query = BlockQuery::new(Some(format!("{key_prefix}{offset}").as_bytes()), 0..=0);
-        let blocks = store.select_blocks(FORK, get_chunk_id(ordinal), 0..i64::MAX, &query, &read_bytes);
+        let blocks =
+            store.select_blocks(FORK, get_chunk_id(ordinal), 0..i64::MAX, &query, &read_bytes);
         let expected = offset..offset + RECORDS_PER_BLOCK;
         assert_eq!(blocks.await.unwrap(), [expected]);
     }
@@ -66,7 +72,9 @@ fn first_search_reads_no_block_unless_the_file_is_damaged_or_outdated() {
             variants.last_mut().unwrap()[position] ^= 1;
         }
         for variant in variants {
-            replace_file(&*environment.disk, Path::new(SUMMARY_PATH), variant.into()).await.unwrap();
+            replace_file(&*environment.disk, Path::new(SUMMARY_PATH), variant.into())
+                .await
+                .unwrap();
             assert!(check_search(environment, "a").await > 0);
         }
 
@@ -80,8 +88,11 @@ fn first_search_reads_no_block_unless_the_file_is_damaged_or_outdated() {
 #[test]
 fn file_does_not_outlive_its_segment() {
     run_test(0, async |simulation| {
-        let (environment, chunks) = (&simulation.add_host("node").start_process(), build_chunks("a"));
-        let has_file = async || read_file(&*environment.disk, Path::new(SUMMARY_PATH)).await.unwrap().is_some();
+        let (environment, chunks) =
+            (&simulation.add_host("node").start_process(), build_chunks("a"));
+        let has_file = async || {
+            read_file(&*environment.disk, Path::new(SUMMARY_PATH)).await.unwrap().is_some()
+        };
         let content = write_files(environment, &chunks).await;
         let store = open_store(environment).await;
         assert!(has_file().await);
