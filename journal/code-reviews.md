@@ -54,3 +54,14 @@ the write grant; it now needs the read grant too. Five more were fixed later:
 | An agent's fork under the name of a deleted or planned topic received the appends of administrators and services. | See `fork-names.md`. |
 | A production group's description named other principals' forks. | It omits the topics of such members. Hiding the members would have shown an empty group that cannot be deleted. |
 | Some errors to a branch's credential had stored names, such as `storm:routes`. | The resolver renames its errors, and the authorization matrix searches every response to a branch for the prefix. |
+
+## Caveats that were defects
+
+A rereading of each warning in the documentation, and one failure of a fault scenario, gave two more.
+
+| Symptom | Fix | Rejected, not measured |
+| --- | --- | --- |
+| A continuous fork kept delivering new production records after its owner had lost the grant, or after its parent was no longer shared. Each read renewed its lease. | The descriptor lists the permissions that the fork follows through, and each read checks them. | Dropping the forks at a revocation destroys their own records, also after a mistaken change. Checking only the root topic's grant refuses a legitimate fork of a shared fork. |
+| An abandoned attempt of CreateBranch committed 5.5 s after its retry's branch had been dropped, and brought back the branch and its password. | Clients send one ID with all attempts, and the catalog remembers the last 65,536. | A deadline on the node cannot bound the time before the node reads the request. Tombstones of names would forbid reusing a name. |
+
+Kafka's CreateTopics and DeleteTopics have no field for such an ID, so a stock client's late attempt still applies.

@@ -132,3 +132,13 @@ def test_branch(api: HttpClient, topic: str, fork: str) -> None:
     assert api.fetch_json("GET", f"/v1/branches/{fork}")["lease_ms"] == 60_000
     api.fetch_json("DELETE", f"/v1/branches/{fork}")
     assert api.send_request("GET", f"/v1/branches/{fork}").get_error() == (404, "not_found")
+
+
+def test_late_attempt_does_not_bring_back_a_dropped_fork(
+    api: HttpClient, topic: str, fork: str
+) -> None:
+    body, headers = {"name": fork, "parent": topic}, {"Forklog-Request-Id": fork}
+    assert api.send_request("POST", "/v1/forks", body, headers).status == 201
+    assert api.send_request("DELETE", f"/v1/forks/{fork}").status == 204
+    assert api.send_request("POST", "/v1/forks", body, headers).status == 404
+    assert api.send_request("POST", "/v1/forks", body).status == 201

@@ -7,6 +7,7 @@ import json
 import random
 import ssl
 import time
+import uuid
 from collections.abc import Iterator, Mapping
 from typing import Any
 from urllib.parse import quote, urlencode
@@ -63,10 +64,11 @@ class HttpApi:
         if parameters := _remove_absent(query):
             path = f"{path}?{urlencode(parameters, doseq=True)}"
         content = None if body is None else json.dumps(_remove_absent(body)).encode()
+        headers = {**self._headers, "Forklog-Request-Id": uuid.uuid4().hex}
         deadline = time.monotonic() + self._settings.timeout_s
         for attempt in itertools.count():
             try:
-                return self._try_request(method, path, content, deadline)
+                return self._try_request(method, path, content, headers, deadline)
             except UnavailableError:
                 backoff_s = min(_MAX_BACKOFF_S, _MIN_BACKOFF_S * 2 ** min(attempt, 10))
                 if time.monotonic() + backoff_s >= deadline:
@@ -94,7 +96,14 @@ class HttpApi:
         )
         return http.client.HTTPSConnection(address, timeout=_CONNECT_TIMEOUT_S, context=context)
 
-    def _try_request(self, method: str, path: str, content: bytes | None, deadline: float) -> Any:
+    def _try_request(
+        self,
+        method: str,
+        path: str,
+        content: bytes | None,
+        headers: dict[str, str],
+        deadline: float,
+    ) -> Any:
         connection = self._open_connection(deadline)
         address = f"{connection.host}:{connection.port}"
         try:
@@ -103,7 +112,7 @@ class HttpApi:
             # A node that has stopped answering must leave time to try another.
             remaining_s = max(0.001, deadline - time.monotonic())
             connection.sock.settimeout(min(remaining_s, self._settings.timeout_s / 2))
-            connection.request(method, path, content, self._headers)
+            connection.request(method, path, content, headers)
             response = connection.getresponse()
             payload = response.read()
         except ssl.SSLCertVerificationError as error:

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use axum::extract::{Request, State};
 use axum::http::uri::Authority;
-use axum::http::{HeaderMap, header};
+use axum::http::{HeaderMap, HeaderValue, header};
 use axum::middleware::Next;
 use axum::response::Response;
 use forklog_api::{AdminError, AdminErrorKind, AdminRequest, AdminResponse, is_loopback_host};
@@ -15,6 +15,7 @@ use crate::connection::ConnectionUse;
 use crate::error::ApiResult;
 
 const CLIENT_ID_HEADER: &str = "x-client-id";
+const REQUEST_ID_HEADER: &str = "forklog-request-id";
 const MAX_CLIENT_ID_LENGTH: usize = 255;
 
 #[derive(Clone)]
@@ -23,6 +24,7 @@ pub(crate) struct Caller {
     pub node: NodeHandle,
     pub principal: Principal,
     bearer_token: Option<Arc<str>>,
+    request_id: Option<HeaderValue>,
     pub class: TrafficClass,
     pub connection_use: ConnectionUse,
 }
@@ -84,6 +86,7 @@ pub(crate) async fn authenticate(
     let caller = Caller {
         principal: node.authenticate_http(bearer_token, client_name).await?,
         bearer_token: bearer_token.map(Arc::from),
+        request_id: headers.get(REQUEST_ID_HEADER).cloned(),
         class: TrafficClass::Fork,
         connection_use: ConnectionUse::from_request(&request),
         server,
@@ -119,7 +122,8 @@ impl Caller {
             };
             self.node.admit_fork_work(&self.principal, work).await;
         }
-        self.node.execute_admin(&self.principal, request).await
+        let request_id = self.request_id.as_ref().map(HeaderValue::as_bytes);
+        self.node.execute_admin(&self.principal.for_request(&request, request_id), request).await
     }
 
     /// Fails if the token has been revoked since the request began.

@@ -3,6 +3,7 @@
 //! On the Kafka port they travel under [`ADMIN_API_KEY`], version 0, with request header v1 and
 //! response header v0. The request body is the JSON of [`AdminRequest`], and the response body is
 //! the JSON of `Result<AdminResponse, AdminError>`.
+//! In version 1, a request ID of 8 bytes precedes the JSON. It is the same for all attempts.
 
 mod audit;
 mod branches;

@@ -235,9 +235,11 @@ impl Client {
 
     /// Sends a forklog administration request. A refusal is [`ClientError::Admin`].
     pub async fn execute_admin(&self, request: AdminRequest) -> Result<AdminResponse> {
-        let request = &request;
-        self.retry_on_any_node(|connection| async move { connection.execute_admin(request).await })
-            .await
+        let (request, request_id) = (&request, Some(self.get_environment().generate_random_u64()));
+        self.retry_on_any_node(|connection| async move {
+            connection.execute_admin_attempt(request, request_id).await
+        })
+        .await
     }
 
     /// Repeats the request while the promotion is incomplete, until `operation_timeout`.

@@ -148,8 +148,24 @@ impl Connection {
 
     /// Sends a forklog administration request. Other brokers close the connection.
     pub async fn execute_admin(&self, request: &AdminRequest) -> Result<AdminResponse> {
-        let kind = RequestKind { api_key: ADMIN_API_KEY, version: 0, header_version: 1 };
-        let encode = |output: &mut BytesMut| Ok(serde_json::to_writer(output.writer(), request)?);
+        self.execute_admin_attempt(request, None).await
+    }
+
+    /// Of the attempts with one `request_id`, at most one changes the catalog.
+    pub async fn execute_admin_attempt(
+        &self,
+        request: &AdminRequest,
+        request_id: Option<u64>,
+    ) -> Result<AdminResponse> {
+        let kind = RequestKind {
+            api_key: ADMIN_API_KEY,
+            version: request_id.is_some().into(),
+            header_version: 1,
+        };
+        let encode = |output: &mut BytesMut| {
+            output.extend(request_id.into_iter().flat_map(u64::to_be_bytes));
+            Ok(serde_json::to_writer(output.writer(), request)?)
+        };
         let mut frame = self.transport.send(kind, self.config.request_timeout, &encode).await?;
         frame.advance(size_of::<i32>()); // The transport has checked the correlation ID.
         let result: Result<AdminResponse, AdminError> = serde_json::from_slice(&frame)

@@ -28,6 +28,8 @@ pub(super) enum Key {
     TailUsage(TopicId),
     AuditPage(AuditPageKey),
     ReservedNames,
+    /// By catalog index.
+    AppliedRequest(u64),
 }
 
 fn encode_fork(descriptor: &ForkDescriptor) -> Bytes {
@@ -44,6 +46,9 @@ impl Catalog {
             let value = match &key {
                 Key::Counters => Some(encode(&self.counters)),
                 Key::ReservedNames => Some(encode(&self.reserved_names)),
+                Key::AppliedRequest(index) => {
+                    self.applied_requests.get(*index).as_ref().map(encode)
+                }
                 Key::Map => Some(encode(&self.map)),
                 Key::StartOffsets(topic_id) => self.start_offsets.get(topic_id).map(encode),
                 Key::EpochFloor(bucket) => self.epoch_floors.get(bucket).map(encode),
@@ -74,6 +79,9 @@ impl Catalog {
             match decode(&key)? {
                 Key::Counters => catalog.counters = decode(&value)?,
                 Key::ReservedNames => catalog.reserved_names = decode(&value)?,
+                Key::AppliedRequest(index) => {
+                    catalog.applied_requests.insert(index, decode(&value)?)
+                }
                 Key::Map => catalog.map = decode(&value)?,
                 Key::StartOffsets(topic_id) => {
                     drop(catalog.start_offsets.insert(topic_id, decode(&value)?))

@@ -139,6 +139,8 @@ pub enum CatalogCommand {
     /// Applies `command`, and appends `event` to the audit log if that succeeds.
     Audited {
         event: AuditEvent,
+        /// If an earlier command with this digest has succeeded, this one only gets its result.
+        request_digest: Option<u64>,
         command: Box<CatalogCommand>,
     },
 }

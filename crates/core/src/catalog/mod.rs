@@ -11,6 +11,7 @@ mod forks;
 mod membership;
 mod pins;
 mod quotas;
+mod requests;
 mod usage;
 mod users;
 
@@ -70,6 +71,7 @@ pub struct Catalog {
     /// The names of the topics that were deleted last, each with the index of its deletion. Their
     /// clients may still be running.
     reserved_names: BTreeMap<String, u64>,
+    applied_requests: requests::AppliedRequests,
     dirty_keys: BTreeSet<Key>,
     baselines: Baselines,
     /// (index, fork) after `invalidation_floor_index`, for nodes that validate their caches.
@@ -177,8 +179,8 @@ impl Catalog {
             }
             CatalogCommand::DropUser { name } => return self.drop_user(&name),
             CatalogCommand::NoChange => {}
-            CatalogCommand::Audited { event, command } => {
-                return self.apply(index, *command).inspect(|_| self.append_audit_event(event));
+            CatalogCommand::Audited { event, request_digest, command } => {
+                return self.apply_audited(index, *command, event, request_digest);
             }
         }
         Ok(0)

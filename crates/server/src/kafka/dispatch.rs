@@ -55,7 +55,11 @@ impl Connection {
                     .map_err(io::Error::other);
             }
             _ if header.request_api_key == ADMIN_API_KEY && version == 0 => {
-                return self.handle_admin(correlation_id, body).await;
+                return self.handle_admin(correlation_id, None, body).await;
+            }
+            _ if header.request_api_key == ADMIN_API_KEY && version == 1 => {
+                let request_id = body.split_to(body.len().min(size_of::<u64>()));
+                return self.handle_admin(correlation_id, Some(request_id), body).await;
             }
             // Without the response's schema, Kafka also closes the connection.
             _ => {
@@ -163,13 +167,20 @@ impl Connection {
         }
     }
 
-    async fn handle_admin(&mut self, correlation_id: i32, body: Bytes) -> io::Result<()> {
+    async fn handle_admin(
+        &mut self,
+        correlation_id: i32,
+        request_id: Option<Bytes>,
+        body: Bytes,
+    ) -> io::Result<()> {
         let (node, principal) = (self.client.node.clone(), self.client.principal.clone());
         let pool = self.client.get_class().get_worker_pool();
         let response = self.client.node.environment.spawn_with_handle(pool, async move {
             serde_json::to_vec(
                 &async {
-                    crate::admin::execute(&node, &principal, parse_admin_request(&body)?).await
+                    let request = parse_admin_request(&body)?;
+                    let principal = principal.for_request(&request, request_id.as_deref());
+                    crate::admin::execute(&node, &principal, request).await
                 }
                 .await,
             )

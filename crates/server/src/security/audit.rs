@@ -1,10 +1,11 @@
 //! Attributes a change of the catalog to its principal.
 
-use forklog_api::AuditEvent;
+use forklog_api::{AdminRequest, AuditEvent, BranchOptions};
 use forklog_core::catalog::CatalogCommand;
 
 use super::Principal;
 use crate::node::Node;
+use crate::records::compute_digest;
 
 /// Keeps one client from pushing many events out of the log with a few long ones.
 const MAX_FIELD_LENGTH: usize = 1000;
@@ -43,6 +44,41 @@ impl Node {
             resource: action.resource.into(),
             detail: truncate(&action.detail),
         };
-        CatalogCommand::Audited { event, command: Box::new(command) }
+        CatalogCommand::Audited {
+            event,
+            request_digest: principal.request_digest,
+            command: Box::new(command),
+        }
+    }
+}
+
+/// Whether `request` commits one command, and a repetition can be answered from its result. An
+/// attempt that generates a password cannot.
+fn is_deduplicated(request: &AdminRequest) -> bool {
+    use AdminRequest::*;
+    match request {
+        CreateBranch(BranchOptions { password, .. })
+        | CreateUser { password, .. }
+        | ResetPassword { password, .. } => password.is_some(),
+        CreateFork(_)
+        | DropFork { .. }
+        | RenewFork { .. }
+        | ShareFork { .. }
+        | AcceptFork { .. } => true,
+        DropBranch { .. } | RenewBranch { .. } | AlterUser { .. } | DropUser { .. } => true,
+        DrainNode { .. } | ResumeNode { .. } | RemoveNode { .. } => true,
+        _ => false,
+    }
+}
+
+impl Principal {
+    /// Returns the principal with which to execute `request`, so that the catalog applies at most
+    /// one of the attempts that carry `request_id`.
+    pub fn for_request(&self, request: &AdminRequest, request_id: Option<&[u8]>) -> Self {
+        let request_digest = request_id.filter(|_| is_deduplicated(request)).map(|request_id| {
+            let text = serde_json::to_string(request).expect("a request is serializable");
+            u64::from_le_bytes(compute_digest(&(&self.name, request_id, text)))
+        });
+        Self { request_digest, ..self.clone() }
     }
 }

@@ -30,6 +30,8 @@ pub struct Principal {
     /// Fork capacity is shared fairly among these. A branch has its owner's.
     pub(crate) key: u64,
     pub(super) identity: Identity,
+    /// The same for all attempts of the current request. See [`Self::for_request`].
+    pub(super) request_digest: Option<u64>,
     /// Absent for an administrator that did not authenticate.
     pub(super) account: Option<Arc<Account>>,
 }
@@ -68,7 +70,8 @@ impl Node {
 
 impl Principal {
     pub(super) fn new(name: &str, role: Role, identity: Identity) -> Self {
-        let mut principal = Self { name: name.into(), role, key: 0, identity, account: None };
+        let mut principal =
+            Self { name: name.into(), role, key: 0, identity, request_digest: None, account: None };
         principal.key =
             forklog_env::HashSet::<()>::default().hasher().hash_one(principal.get_owner_name());
         principal

@@ -474,3 +474,43 @@ fn continuous_fork_is_readable_only_while_its_owner_may_read_what_it_follows() {
         search_records(&owner, "child").await.map(drop)
     });
 }
+
+#[test]
+fn late_attempt_of_a_request_undoes_no_later_change() {
+    run_scenario(async |scenario| {
+        let agent = create_agent(scenario, "planner", json!({})).await?;
+        scenario.create_fork(FORK, TOPIC).await?;
+        let requests = [
+            json!({"create_branch": {"name": "storm", "topics": [TOPIC], "password": PASSWORD}}),
+            json!({"create_user": {"settings": {"name": "intern", "role": "admin"}, "password": PASSWORD}}),
+            json!({"share_fork": {"name": FORK, "added_users": ["planner"], "removed_users": []}}),
+        ];
+        let send_attempts = async |node| {
+            let connection = scenario.connect(node).await?;
+            for (request_id, request) in (0..).zip(&requests) {
+                let request = serde_json::from_value(request.clone())?;
+                // The answer to a late attempt can be that its result no longer exists.
+                if let Err(error) =
+                    connection.execute_admin_attempt(&request, Some(request_id)).await
+                {
+                    assert_eq!(get_error_kind(&error.into()), Some(AdminErrorKind::NotFound));
+                }
+            }
+            anyhow::Ok(())
+        };
+        send_attempts(&scenario.cluster.nodes[0]).await?;
+        assert!(can_see_fork(&agent).await?);
+        for revocation in [
+            json!({"drop_branch": {"name": "storm"}}),
+            json!({"drop_user": {"name": "intern"}}),
+            json!({"share_fork": {"name": FORK, "added_users": [], "removed_users": ["planner"]}}),
+        ] {
+            scenario.execute_json(revocation).await?;
+        }
+        scenario.restart_cluster().await?;
+        send_attempts(&scenario.cluster.nodes[1]).await?;
+        assert!(!can_see_fork(&agent).await?);
+        scenario.log_in("intern").expect_refused_login().await?;
+        scenario.log_in("branch/storm").expect_refused_login().await
+    });
+}

@@ -1,0 +1,61 @@
+//! The latest requests that have changed the catalog. An attempt that its client has abandoned can
+//! commit long after the retry, and would then undo a drop or a revocation in between.
+
+use std::collections::BTreeMap;
+
+use forklog_api::AuditEvent;
+
+use super::checkpoint::Key;
+use super::{Catalog, CatalogCommand, CatalogResult};
+use crate::TopicId;
+
+const MAX_APPLIED_REQUEST_COUNT: usize = 65_536;
+
+#[derive(Default)]
+pub(super) struct AppliedRequests {
+    /// By catalog index.
+    digests: BTreeMap<u64, u64>,
+    /// By digest.
+    results: BTreeMap<u64, TopicId>,
+}
+
+impl AppliedRequests {
+    /// Returns the digest and the result of the request at `index`.
+    pub fn get(&self, index: u64) -> Option<(u64, TopicId)> {
+        self.digests.get(&index).map(|digest| (*digest, self.results[digest]))
+    }
+
+    pub fn insert(&mut self, index: u64, (digest, result): (u64, TopicId)) {
+        self.digests.insert(index, digest);
+        self.results.insert(digest, result);
+    }
+}
+
+impl Catalog {
+    pub(super) fn apply_audited(
+        &mut self,
+        raft_index: u64,
+        command: CatalogCommand,
+        event: AuditEvent,
+        request_digest: Option<u64>,
+    ) -> CatalogResult {
+        let find_result = |digest| self.applied_requests.results.get(&digest);
+        if let Some(&result) = request_digest.and_then(find_result) {
+            return Ok(result);
+        }
+        let result = self.apply(raft_index, command)?;
+        self.append_audit_event(event);
+        if let Some(digest) = request_digest {
+            let requests = &mut self.applied_requests;
+            requests.insert(self.counters.index, (digest, result));
+            self.dirty_keys.insert(Key::AppliedRequest(self.counters.index));
+            if requests.digests.len() > MAX_APPLIED_REQUEST_COUNT
+                && let Some((index, digest)) = requests.digests.pop_first()
+            {
+                requests.results.remove(&digest);
+                self.dirty_keys.insert(Key::AppliedRequest(index));
+            }
+        }
+        Ok(result)
+    }
+}
