@@ -10,7 +10,7 @@ use axum::middleware::{Next, from_fn, from_fn_with_state, map_request};
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use forklog_api::{AdminError, AdminErrorKind};
-use forklog_server::{NodeHandle, TrafficClass};
+use forklog_server::{NodeHandle, Principal, TrafficClass};
 
 use crate::caller::{Caller, authenticate};
 use crate::connection::ConnectionUse;
@@ -57,11 +57,17 @@ async fn check_readiness(State(node): State<SharedNode>) -> (StatusCode, String)
     }
 }
 
-async fn encode_metrics(State(node): State<SharedNode>) -> impl IntoResponse {
+async fn encode_metrics(
+    State(node): State<SharedNode>,
+    caller: Option<Extension<Caller>>,
+) -> impl IntoResponse {
+    // There is no caller where authentication is not required.
+    let principal = caller.map_or_else(Principal::create_local_admin, |caller| caller.0.principal);
     // Counting thousands of file descriptors and encoding the text would delay other tasks.
     let encode_text = move || {
         // The node's text comes last because it ends with the end-of-file marker.
-        let node_text = node.get().map_or_else(|| "# EOF\n".into(), NodeHandle::encode_metrics);
+        let node_text =
+            node.get().map_or_else(|| "# EOF\n".into(), |node| node.encode_metrics(&principal));
         process_metrics::encode_process_metrics() + &node_text
     };
     match tokio::task::spawn_blocking(encode_text).await {

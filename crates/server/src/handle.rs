@@ -31,9 +31,9 @@ impl NodeHandle {
         }
     }
 
-    /// Returns OpenMetrics text.
-    pub fn encode_metrics(&self) -> String {
-        self.0.metrics.encode(&self.0)
+    /// Returns OpenMetrics text, which names only the groups that `principal` may use.
+    pub fn encode_metrics(&self, principal: &Principal) -> String {
+        self.0.metrics.encode(&self.0, principal)
     }
 
     /// Returns the sender of an HTTP request. `client_name` counts only without a `bearer_token`,

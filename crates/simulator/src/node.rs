@@ -138,7 +138,7 @@ impl Node {
 
     /// Returns one series of `forklog_memory_bytes`.
     pub fn get_memory_bytes(&self, component: &str) -> Result<u64> {
-        let text = self.get_server()?.1.encode_metrics();
+        let text = self.get_server()?.1.encode_metrics(&Principal::create_local_admin());
         let prefix = format!("forklog_memory_bytes{{component=\"{component}\"}} ");
         let value = text.lines().find_map(|line| line.strip_prefix(&prefix));
         Ok(value.with_context(|| format!("the metrics lack {prefix}"))?.parse()?)

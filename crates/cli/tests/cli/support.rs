@@ -10,7 +10,7 @@ use serde_json::Value;
 use tempfile::TempDir;
 
 const BINARY: &str = env!("CARGO_BIN_EXE_forklog");
-const TIMEOUT: Duration = Duration::from_secs(60);
+pub const TIMEOUT: Duration = Duration::from_secs(60);
 pub const SMALL_NODE_SETTINGS: [&str; 2] = ["memory_limit_mb=32", "initial_shard_count=6"];
 
 pub fn reserve_ports(port_count: u16) -> PortRange {

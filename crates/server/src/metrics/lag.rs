@@ -10,12 +10,16 @@ use crate::lag::TopicLag;
 /// The smaller lags share one series, whose labels are empty.
 const MAX_LAG_SERIES: usize = 200;
 
-/// `lags` has the largest first.
-pub(super) fn register_lag_metrics(registry: &mut Registry, lags: &[TopicLag]) {
+/// `lags` has the largest first. Groups that fail `is_group_visible` join the series without labels.
+pub(super) fn register_lag_metrics(
+    registry: &mut Registry,
+    lags: &[TopicLag],
+    is_group_visible: impl Fn(&str) -> bool,
+) {
     let family = Family::<[(&str, String); 2], Gauge>::default();
     for (index, lag) in lags.iter().enumerate() {
-        let create_label =
-            |text| if index < MAX_LAG_SERIES { escape_label_value(text) } else { String::new() };
+        let is_named = index < MAX_LAG_SERIES && is_group_visible(&lag.group_id);
+        let create_label = |text| if is_named { escape_label_value(text) } else { String::new() };
         let labels = [("group", create_label(&lag.group_id)), ("topic", create_label(&lag.topic))];
         family.get_or_create(&labels).inc_by(lag.record_count as i64);
     }
@@ -32,7 +36,7 @@ mod tests {
 
     fn encode_series(lags: &[TopicLag]) -> Vec<String> {
         let (mut registry, mut text) = (Registry::default(), String::new());
-        register_lag_metrics(&mut registry, lags);
+        register_lag_metrics(&mut registry, lags, |_| true);
         prometheus_client::encoding::text::encode(&mut text, &registry).unwrap();
         text.lines().filter(|line| !line.starts_with('#')).map(Into::into).collect()
     }

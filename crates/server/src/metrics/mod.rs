@@ -22,6 +22,7 @@ pub(crate) use self::traffic::{get_throttle_state, get_traffic, sample_traffic};
 use crate::error::RequestError;
 use crate::lag::TopicLag;
 use crate::node::{Node, TrafficClass};
+use crate::security::Principal;
 
 /// Further clients share the label `other`.
 const MAX_CLIENT_LABELS: usize = 100;
@@ -170,7 +171,7 @@ impl Metrics {
         self.refused_batches.get_or_create(&[("client_id", label)]).inc();
     }
 
-    pub fn encode(&self, node: &Node) -> String {
+    pub fn encode(&self, node: &Node, principal: &Principal) -> String {
         let mut registry = Registry::with_prefix("forklog");
         self.security.register_metrics(&mut registry);
         for (name, class) in ["production", "fork"].into_iter().zip(self.classes.clone()) {
@@ -215,7 +216,9 @@ impl Metrics {
         register_gauges(&mut registry, node);
         crate::memory::register_metrics(&mut registry, node);
         cluster::register_cluster_metrics(&mut registry, node);
-        lag::register_lag_metrics(&mut registry, &self.consumer_lags.load());
+        lag::register_lag_metrics(&mut registry, &self.consumer_lags.load(), |group_id| {
+            principal.can_use_group(group_id)
+        });
         let mut text = String::new();
         prometheus_client::encoding::text::encode(&mut text, &registry)
             .expect("writing to memory succeeds");

@@ -7,6 +7,7 @@ mod rows;
 mod sender;
 
 use std::collections::BTreeSet;
+use std::time::{Duration, Instant};
 
 use forklog_api::AdminRequest;
 use forklog_client::protocol::messages::{ApiKey, ApiVersionsRequest};
@@ -16,7 +17,7 @@ use self::fixture::{Caller, Fixture, Resource, TestUsers};
 use self::requests::Operands;
 use self::rows::{Access, Operation, ROWS, Rule};
 use self::sender::Outcome;
-use crate::support::TestCluster;
+use crate::support::{TIMEOUT, TestCluster};
 
 const ALLOWED: Option<Outcome> = None;
 const NOT_FOUND: Option<Outcome> = Some(Outcome::NotFound);
@@ -197,4 +198,22 @@ async fn every_advertised_operation_has_a_row() {
         });
     }
     assert!(advertised.is_empty(), "rows.rs has no row for {advertised:?}");
+}
+
+/// The row of `/metrics` usually runs before a node's first measurement of lag.
+#[tokio::test]
+async fn lag_metrics_name_only_the_groups_of_a_service() {
+    let cluster = TestCluster::start_secure(1, &["producer_idempotence_required=false"]);
+    let users = TestUsers::create(&cluster).await;
+    let (fixture, deadline) = (Fixture::create(&users).await, Instant::now() + TIMEOUT);
+    let fetch_metrics = async |caller| {
+        let operation = Operation::Http("get", "/metrics", None);
+        fixture.get_sender(caller).send_operation(operation, &Operands::default()).await.text
+    };
+    while !fetch_metrics(Caller::Admin).await.contains("other-") {
+        assert!(Instant::now() < deadline, "the metrics have no lag");
+        tokio::time::sleep(Duration::from_millis(500)).await;
+    }
+    let text = fetch_metrics(Caller::Service).await;
+    assert!(text.contains("granted-") && !text.contains("other-"), "{text}");
 }
