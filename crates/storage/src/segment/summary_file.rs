@@ -17,7 +17,6 @@ use crate::files::{CREATE_DIRECT, allow_not_found, write_in_pieces};
 use crate::format::{Format, HEADER_LENGTH, PAGE_SIZE, serialize_value};
 use crate::scheduler::Requester;
 
-const FORMAT: Format = Format { name: "summary file", magic: b"FLOGSUMM", version: 1 };
 /// An entry of the table takes at most 20 bytes, so the first read always includes the table.
 const MAX_CHUNK_COUNT: usize = 1024;
 const FIRST_READ_LENGTH: usize = 64 << 10;
@@ -64,7 +63,8 @@ pub async fn build_summary_file<F: Future<Output = ()>>(
     if table.is_empty() {
         return None;
     }
-    let content = [&FORMAT.encode_header()[..], &serialize_value(&table), &payload].concat();
+    let content =
+        [&Format::SUMMARY.encode_header()[..], &serialize_value(&table), &payload].concat();
     let length = content.len().next_multiple_of(PAGE_SIZE);
     let mut pages = allocate_aligned(length);
     pages.put_slice(&content);
@@ -108,7 +108,7 @@ pub(super) async fn read_chunk_summaries(
     let requester = Requester::Reader(class);
     let file = SegmentFile { directory, requester, id, file, blob_map: None, reader: None };
     let prefix = file.read_range(0, FIRST_READ_LENGTH).await?;
-    FORMAT.check_header(&prefix)?;
+    Format::SUMMARY.check_header(&prefix)?;
     let (table, payload) = decode_prefix::<Table>(&prefix[HEADER_LENGTH..])?;
     let Some(&(_, extent)) = table.iter().find(|entry| entry.0 == ordinal) else {
         return Ok(Vec::new());
