@@ -160,13 +160,18 @@ def test_first_search_of_compressed_records_skips_blocks(
 
     earlier_files, generator = list_summary_files(), random.Random(7)
     config = {"bootstrap.servers": cluster.bootstrap_servers, "enable.idempotence": True}
-    # One batch of 100 KB, which fills a segment.
+    # One batch of 400 KB, which fills a segment.
     producer = confluent_kafka.Producer({**config, "compression.type": "zstd", "linger.ms": 10_000})
-    for index in range(200):
+    for index in range(800):
         producer.produce(topic, generator.randbytes(500).hex(), f"key-{index}", partition=0)
     assert producer.flush(TIMEOUT_S) == 0
     wait_until(lambda: list_summary_files() - earlier_files, "a summary file")
 
-    page = api.fetch_json("GET", get_records_path(topic), key="absent")
-    assert (page["next_offset"], page["scanned_bytes"]) == (200, 0)
+    def search_segment() -> Any:
+        """Until the checkpoint is durable, a search decodes all 800 KB in the write cache."""
+        page = api.fetch_json("GET", get_records_path(topic), key="absent")
+        return page["scanned_bytes"] < 800_000 and page
+
+    page = wait_until(search_segment, "a search of the segment")
+    assert (page["next_offset"], page["scanned_bytes"]) == (800, 0)
     assert list_positions(api.search_records(topic, key="key-7")) == [(0, 7)]
