@@ -44,7 +44,22 @@ after 5 s, because a client that has discarded a batch needs the error to recove
 The cost is three retry backoffs for the first batch after a reuse or an expiry: about 0.7 s with the defaults of librdkafka and Java.
 
 A false confirmation needs a librdkafka thread that stops within its race for all of those retries, while the other threads run.
-A server cannot tell that from a lost state. It also cannot prevent the new epoch that librdkafka starts when it gives up on a record.
+A server cannot tell that from a lost state.
+
+## Epochs that the client starts
+
+librdkafka also starts an epoch after a delivery timeout or a permanent error. That was first left as a documented condition, on the wrong guess that it is rare.
+Then an overloaded host starved the fork threads for over 90 s. Appends were stored but not acknowledged, each timeout started an epoch, and records
+were stored up to five times. The resent batches differ from the stored ones: they lack the expired records, and have newer ones.
+
+| Option | Result |
+| --- | --- |
+| Acknowledge a batch whose records are stored | It loses a record that is really produced twice. Not measured. |
+| Refuse a batch that contains the last record of a recent batch, by a stored digest | It costs every append, and misses a resent batch that ends inside a stored one. Not measured. |
+| **Read the producer's last 5 batches, and refuse an epoch that starts with one of their records** | Chosen. Only an epoch's first batch pays. |
+
+The entry names the end of the batches that were compared, so apply notices an append of the old epoch that committed in between.
+A producer that repeats one record with a fixed timestamp is refused after an epoch change, until the record differs.
 
 ## Reports without an offset
 
@@ -60,3 +75,12 @@ The race in the table's first row can still cause such a report, because the new
 
 `test_overtaking_batch_duplicates_no_other_partition` reproduces the failover's order of requests with librdkafka and a proxy. Before the
 change it failed for a first batch and for a reused name.
+
+`tests/independent` ran once for each row, with `dev` builds on an overloaded machine. The rows with 2.5 s used a copy with that `message.timeout.ms`.
+
+| Server | Faults | Seed | Delivery timeout | Injections | Reports of duplicates | Without an offset |
+| --- | --- | --- | --- | --- | --- | --- |
+| Confirmed gaps | Partitions and kills | 27, 28, 29 | 90 s | 15, 21, 23 | 0 | 0 |
+| | `kill_one`, `isolate_all` | 14 | 90 s | 20 | **2,658** | 0 |
+| | The same | 14 | 2.5 s | 19 | **743** | 0 |
+| Also compared epochs | The same | 14 | 2.5 s | 14 | 0 | 0 |

@@ -1,4 +1,4 @@
-"""Gaps in a producer's sequence, and the reaction of stock clients to the answers."""
+"""Gaps in a producer's sequence, new epochs, and the reaction of stock clients to the answers."""
 
 import contextlib
 import threading
@@ -6,7 +6,7 @@ import time
 
 import pytest
 
-from support.clients import Client, ConfluentClient, ConfluentProducer, make_records
+from support.clients import Client, ConfluentClient, ConfluentProducer, make_records, make_values
 from support.cluster import Cluster
 from support.proxy import Forward, run_proxy, set_error_code
 from support.raw import Connection, ErrorCode, RawClient, build_batch, build_produce
@@ -15,8 +15,10 @@ from support.waiting import TIMEOUT_S
 GAP_REPORT_DELAY_S = 5
 
 
-def open_producer(bootstrap_servers: str) -> contextlib.closing[ConfluentProducer]:
-    config = {"enable.idempotence": True, "batch.num.messages": 1}
+def open_producer(
+    bootstrap_servers: str, settings: dict[str, int]
+) -> contextlib.closing[ConfluentProducer]:
+    config = {"enable.idempotence": True, **settings}
     return contextlib.closing(ConfluentProducer({"bootstrap.servers": bootstrap_servers, **config}))
 
 
@@ -59,7 +61,7 @@ def test_overtaking_batch_duplicates_no_other_partition(
     confluent.create_fork(fork, topic)
     with (
         run_proxy(cluster, handle_produce, on_request) as address,
-        open_producer(address) as producer,
+        open_producer(address, {"batch.num.messages": 1}) as producer,
     ):
         if history != "none":
             producer.send_value(fork, 0, b"earlier-value")
@@ -136,3 +138,61 @@ def test_stored_batch_is_not_acknowledged_before_its_predecessor(
     results = produce_batches(connection, topic, corrupt_batch(batches[0]), *batches[1:])
     assert results[1:] == [(ErrorCode.REQUEST_TIMED_OUT, -1)] * 4
     assert produce_batches(connection, topic, *batches) == expected
+
+
+def test_delivery_timeouts_duplicate_no_record(
+    cluster: Cluster, confluent: ConfluentClient, topic: str
+) -> None:
+    """After each timeout, librdkafka resends its other records in a new epoch."""
+    recovered = threading.Event()
+
+    def handle_produce(request: bytes, forward: Forward) -> bytes:
+        response = forward(request)
+        return (
+            response
+            if recovered.is_set()
+            else set_error_code(response, topic, ErrorCode.REQUEST_TIMED_OUT)
+        )
+
+    with (
+        run_proxy(cluster, handle_produce, lambda _: None) as address,
+        open_producer(address, {"message.timeout.ms": 3000}) as producer,
+    ):
+        for value in make_values("a", 4):
+            producer.send_value(topic, 0, value)
+            time.sleep(0.7)
+        producer.wait_for_outcomes(1)
+        recovered.set()
+        producer.wait_for_outcomes(4)
+        producer.send_value(topic, 0, b"later")
+    records = confluent.read_topic(topic)
+    assert len({record.value for record in records}) == len(records)
+    assert records[-1].value == b"later" and set(producer.acknowledged) <= set(records)
+
+
+@pytest.mark.parametrize("mode", ["severed", "continuous"])
+def test_new_epoch_cannot_repeat_stored_record(
+    confluent: ConfluentClient, raw: RawClient, topic: str, fork: str, mode: str
+) -> None:
+    raw.append_values(topic, [b"inherited"])
+    confluent.create_fork(fork, topic, mode=mode)
+    producer_id, connection = raw.allocate_producer_id(), raw.connect_leader(fork)
+    values = make_values("a", 8)
+
+    def produce_values(epoch: int, sequence: int, indexes: range) -> int:
+        selected = [values[index] for index in indexes]
+        batch = build_batch(
+            selected, producer_id, sequence, epoch=epoch, codec="gzip", timestamps=indexes
+        )
+        return connection.produce_batch(fork, batch).error_code
+
+    for start in (0, 3):
+        raw.append_values(topic, [b"parent"] * 5)
+        assert produce_values(0, start, range(start, start + 3)) == ErrorCode.NONE
+    for start in range(6):
+        assert produce_values(1, 0, range(start, start + 2)) == ErrorCode.INVALID_RECORD
+    for _ in range(2):
+        assert produce_values(1, 0, range(6, 8)) == ErrorCode.NONE
+    assert [
+        record.value for record in confluent.read_topic(fork) if record.value in values
+    ] == values

@@ -100,7 +100,9 @@ impl From<AppendError> for RequestError {
     fn from(error: AppendError) -> Self {
         let code = match error {
             AppendError::Dropped => ResponseError::UnknownTopicOrPartition,
-            AppendError::StaleCatalog => ResponseError::NotEnoughReplicas,
+            AppendError::StaleCatalog | AppendError::UncomparedEpoch => {
+                ResponseError::NotEnoughReplicas
+            }
             AppendError::StaleEpoch { .. } => ResponseError::InvalidProducerEpoch,
             AppendError::OutOfOrderSequence { .. } => ResponseError::OutOfOrderSequenceNumber,
             AppendError::DuplicateSequence => ResponseError::DuplicateSequenceNumber,

@@ -68,6 +68,7 @@ impl Append {
             tail_origin,
             batch_size: batch.len() as u32,
             first_sequence: Default::default(),
+            compared_offset: None,
         };
         let command = ShardCommand::Append {
             append_time_ms: self.time_ms,

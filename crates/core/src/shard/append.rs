@@ -1,5 +1,7 @@
 //! Appends a batch to a log, and creates the log on its first append.
 
+use std::ops::Range;
+
 use bytes::Bytes;
 use forklog_kafka::records::{BatchHeader, StoredBatch};
 
@@ -83,6 +85,24 @@ impl Shard {
         Ok(())
     }
 
+    /// Where readers see the latest batches of a producer whose new epoch `header` starts.
+    pub fn list_earlier_epoch_batches(
+        &self,
+        log_id: LogId,
+        header: &BatchHeader,
+    ) -> Vec<Range<i64>> {
+        if header.producer_epoch <= 0 || header.base_sequence != 0 {
+            return Vec::new();
+        }
+        let Some(state) = self.get_log(log_id).map(Log::get_state) else { return Vec::new() };
+        let batches = state.producers.iter_earlier_epoch_batches(header).map(|own_offsets| {
+            let run = self.iter_own_runs(log_id, own_offsets.start).next();
+            let start = run.expect("the log has the batch").fork_offset;
+            start..start + (own_offsets.end - own_offsets.start)
+        });
+        batches.collect()
+    }
+
     pub(super) fn append_batch(
         &mut self,
         item: &AppendItem,
@@ -98,6 +118,11 @@ impl Shard {
             return Err(AppendError::TooManyRuns);
         }
         let header = BatchHeader::parse(&batch.bytes).expect("the leader validated the batch");
+        if let Some(offsets) = self.list_earlier_epoch_batches(item.log_id, &header).last()
+            && item.compared_offset != Some(offsets.end)
+        {
+            return Err(AppendError::UncomparedEpoch);
+        }
         if is_new {
             // A refused batch creates no log, because quotas count a tail at its first append.
             ProducerTable::default().check_first_batch(&header, item.first_sequence)?;

@@ -45,6 +45,9 @@ pub struct AppendItem {
     pub tail_origin: Option<TailOrigin>,
     pub batch_size: u32,
     pub first_sequence: FirstSequence,
+    /// For the first batch of a producer's new epoch: the end of the producer's earlier batches, in
+    /// which the leader did not find its first record.
+    pub compared_offset: Option<i64>,
 }
 
 impl AppendItem {
@@ -56,7 +59,13 @@ impl AppendItem {
             followed: source.get_followed_logs().map(Box::new),
         });
         let (batch_size, first_sequence) = (batch.len() as u32, FirstSequence::Zero);
-        Self { log_id: source.log_id, tail_origin, batch_size, first_sequence }
+        Self {
+            log_id: source.log_id,
+            tail_origin,
+            batch_size,
+            first_sequence,
+            compared_offset: None,
+        }
     }
 }
 
@@ -155,6 +164,8 @@ pub enum AppendError {
     StaleCatalog,
     #[error("the producer epoch is older than {current_epoch}")]
     StaleEpoch { current_epoch: i16 },
+    #[error("a batch of the producer's earlier epoch was appended meanwhile; retry")]
+    UncomparedEpoch,
     #[error("expected the sequence {expected_sequence}")]
     OutOfOrderSequence { expected_sequence: i32 },
     #[error("the batch was appended earlier, and its offset is no longer known")]

@@ -1,5 +1,7 @@
 //! Deduplication of idempotent producers' batches in one log.
 
+use std::ops::Range;
+
 use forklog_kafka::records::BatchHeader;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -121,6 +123,19 @@ impl ProducerTable {
 
     pub fn as_slice(&self) -> &[Producer] {
         &self.producers
+    }
+
+    /// The own offsets of the producer's latest batches, if `header` has a newer epoch.
+    pub fn iter_earlier_epoch_batches(
+        &self,
+        header: &BatchHeader,
+    ) -> impl Iterator<Item = Range<i64>> {
+        let index =
+            self.producers.binary_search_by_key(&header.producer_id, |producer| producer.id);
+        let producer = index.ok().map(|index| &self.producers[index]);
+        let producer = producer.filter(|producer| producer.epoch < header.producer_epoch);
+        let batches = producer.into_iter().flat_map(|producer| &producer.recent_batches);
+        batches.map(|batch| batch.base_offset..batch.base_offset + i64::from(batch.record_count))
     }
 
     /// Checks the batch of a producer that is not in the table.

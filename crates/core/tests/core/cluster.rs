@@ -73,8 +73,9 @@ pub struct Cluster {
     /// By shard ID. Only the second of each pair restarts.
     pub shards: Vec<[Replica; 2]>,
     pub time_ms: i64,
-    /// Applies to each append.
+    /// These two apply to each append.
     pub first_sequence: FirstSequence,
+    pub compared_offset: Option<i64>,
 }
 
 impl Cluster {
@@ -88,6 +89,7 @@ impl Cluster {
             shards,
             time_ms: 0,
             first_sequence: FirstSequence::Zero,
+            compared_offset: None,
         };
         let shards = vec![vec![1, 2, 3]; SHARD_COUNT];
         let topology = Topology::new(Default::default(), vec![1], shards);
@@ -217,7 +219,7 @@ impl Cluster {
         let replica = self.get_replica(target, partition);
         let source = replica.resolve_source(target.get_source(partition))?;
         let mut item = AppendItem::new(&source, target.catalog_index, &batch);
-        item.first_sequence = self.first_sequence;
+        (item.first_sequence, item.compared_offset) = (self.first_sequence, self.compared_offset);
         let append_time_ms = self.time_ms;
         let command = match expected_offset {
             None => ShardCommand::Append { append_time_ms, items: [item].into_iter().collect() },

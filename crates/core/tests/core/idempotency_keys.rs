@@ -38,6 +38,7 @@ fn append(
             tail_origin: None,
             batch_size: batch.len() as u32,
             first_sequence: Default::default(),
+            compared_offset: None,
         },
         condition: AppendCondition { expected_offset, idempotency_key: Some(key) },
     };

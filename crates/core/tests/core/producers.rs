@@ -85,6 +85,8 @@ fn epoch_bump_restarts_the_sequence_and_fences_the_old_epoch() {
     produce(&mut cluster, id, (7, 0), 0, 2).unwrap();
     let expected = AppendError::OutOfOrderSequence { expected_sequence: 0 };
     assert_eq!(produce(&mut cluster, id, (7, 1), 2, 2), Err(expected));
+    assert_eq!(produce(&mut cluster, id, (7, 1), 0, 2), Err(AppendError::UncomparedEpoch));
+    cluster.compared_offset = Some(2);
     assert_eq!(produce(&mut cluster, id, (7, 1), 0, 2), Ok(2));
     cluster.restart();
     let expected = AppendError::StaleEpoch { current_epoch: 1 };

@@ -1,6 +1,7 @@
 //! Produce. A request becomes one Raft entry in each shard that it touches.
 
 mod direct;
+mod epochs;
 mod proposal;
 mod response;
 mod retries;
@@ -132,7 +133,9 @@ impl Connection {
         let request: ProduceRequest = decode_supported(ApiKey::Produce, &header, body)?;
         let topics = self.resolve_produce_targets(&request).await;
         let (client, fork_deadline) = (&self.client, self.client.get_fork_deadline());
-        let sources = ResolvedSources::look_up(client, &request, &topics, fork_deadline).await;
+        // The appends need the other half of the time, or each retry would only repeat the reads.
+        let read_deadline = fork_deadline - (fork_deadline - Instant::now()) / 2;
+        let sources = ResolvedSources::look_up(client, &request, &topics, read_deadline).await;
         let mut partitions = Vec::new();
         // Production sorts first, so it is queued before any wait for fork admission.
         let mut appends = BTreeMap::<(TrafficClass, ShardId), SmallVec<[ShardAppend; 1]>>::new();
@@ -147,11 +150,12 @@ impl Connection {
                 });
                 let mut append =
                     PartitionAppend { topic_index, partition, header, is_gap_confirmed, result };
-                let prepare = || {
+                let preparation = async {
                     check_request(request.acks, request.transactional_id.is_some())?;
                     let target = &topics[topic_index].1;
-                    let (key, item, batch) =
-                        client.prepare_batch(target, records, &append, &sources)?;
+                    let (key, item, batch) = client
+                        .prepare_batch(target, records, &append, &sources, read_deadline)
+                        .await?;
                     let entries = appends.entry(key).or_default();
                     let is_full = |entry: &ShardAppend| {
                         key.0 == TrafficClass::Fork
@@ -167,7 +171,7 @@ impl Connection {
                     shard_append.partition_indexes.push(partitions.len());
                     Ok(())
                 };
-                if let Err(error) = prepare() {
+                if let Err(error) = preparation.await {
                     append.result = Err(error);
                 }
                 partitions.push(append);
@@ -248,12 +252,13 @@ fn check_request(acks: i16, is_transactional: bool) -> Result<()> {
 }
 
 impl Client {
-    fn prepare_batch(
+    async fn prepare_batch(
         &self,
         target: &Result<Target>,
         records: Bytes,
         append: &PartitionAppend,
         sources: &ResolvedSources,
+        read_deadline: Instant,
     ) -> Result<((TrafficClass, ShardId), AppendItem, Bytes)> {
         if let Ok(target) = target {
             check_batch_size(target, &records)?;
@@ -280,6 +285,10 @@ impl Client {
                 true => FirstSequence::Any,
                 false => FirstSequence::AnyIfExpired,
             };
+        }
+        if header.producer_id >= 0 && header.producer_epoch > 0 && header.base_sequence == 0 {
+            let check = self.check_new_epoch(target, source, batch.clone(), read_deadline);
+            item.compared_offset = Box::pin(check).await?;
         }
         Ok(((self.principal.get_class(target), shard_id), item, batch))
     }

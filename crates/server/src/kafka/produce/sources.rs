@@ -22,13 +22,11 @@ const MAX_CONCURRENT_LOOKUPS: usize = 4;
 pub(super) struct ResolvedSources(HashMap<LogId, Result<LogSource>>);
 
 impl ResolvedSources {
-    /// Uses half of the time until `fork_deadline`. Only a tail remembers a lookup, so the appends
-    /// need the other half: otherwise a retry would repeat every read, and might never finish.
     pub async fn look_up(
         client: &Client,
         request: &ProduceRequest,
         topics: &[(TopicName, Result<Target>)],
-        fork_deadline: Instant,
+        deadline: Instant,
     ) -> Self {
         let (mut sources, mut results) = (Vec::new(), HashMap::default());
         for (topic, (_, target)) in request.topic_data.iter().zip(topics) {
@@ -52,7 +50,6 @@ impl ResolvedSources {
             return Self(results);
         }
         let (node, principal_key) = (client.node.clone(), client.principal.key);
-        let deadline = fork_deadline - (fork_deadline - Instant::now()) / 2;
         let (sender, mut receiver) = mpsc::unbounded_channel();
         // Lookups in progress at the deadline go on, so that a retry finds their blocks in the cache.
         client.node.environment.spawn(Pool::Fork, async move {
