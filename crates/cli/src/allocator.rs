@@ -1,6 +1,9 @@
 //! The global allocator, and its statistics. `journal/memory-limit.md` compares it with mimalloc.
 
+use std::ptr::null_mut;
+
 use forklog_env::MemoryUsage;
+use forklog_env::system::AllocatorControl;
 use tikv_jemalloc_ctl::{epoch, stats};
 use tikv_jemallocator::Jemalloc;
 
@@ -18,8 +21,20 @@ static OPTIONS: &u8 = &c"background_thread:true,max_background_threads:1,dirty_d
                          muzzy_decay_ms:0,narenas:64,thp:never"
     .to_bytes_with_nul()[0];
 
+pub const ALLOCATOR_CONTROL: AllocatorControl =
+    AllocatorControl { read_memory_usage, release_freed_pages };
+
+/// It skips an arena that the background thread is purging at that moment.
+fn release_freed_pages() {
+    // The index 4096 is `MALLCTL_ARENAS_ALL`.
+    let name = c"arena.4096.purge".as_ptr();
+    // SAFETY: `name` ends with a NUL, and the command neither reads nor writes a value.
+    let status = unsafe { tikv_jemalloc_sys::mallctl(name, null_mut(), null_mut(), null_mut(), 0) };
+    debug_assert_eq!(status, 0, "jemalloc refused to purge its arenas");
+}
+
 /// Returns `None` if `/proc` is unreadable.
-pub fn read_memory_usage() -> Option<MemoryUsage> {
+fn read_memory_usage() -> Option<MemoryUsage> {
     epoch::advance().ok()?;
     let used_page_bytes = stats::active::read().ok()? + stats::metadata::read().ok()?;
     let page_count = procfs::process::Process::myself().ok()?.statm().ok()?.resident;
@@ -33,6 +48,19 @@ pub fn read_memory_usage() -> Option<MemoryUsage> {
 #[cfg(test)]
 mod tests {
     use tikv_jemalloc_ctl::opt;
+
+    use super::*;
+
+    #[test]
+    fn releases_freed_pages_on_request() {
+        // Otherwise that thread could return the pages, or make the request skip their arena.
+        tikv_jemalloc_ctl::background_thread::write(false).unwrap();
+        let buffers = vec![vec![1u8; 128 << 10]; 512];
+        drop(std::hint::black_box(buffers));
+        release_freed_pages();
+        let freed_bytes = read_memory_usage().unwrap().freed_bytes;
+        assert!(freed_bytes < 16 << 20, "{freed_bytes} bytes of 64 MiB are still resident");
+    }
 
     #[test]
     fn applies_the_options() {

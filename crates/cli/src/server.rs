@@ -14,7 +14,7 @@ use forklog_http::SharedNode;
 use forklog_launcher::listen_for_termination;
 use tokio::net::TcpListener;
 
-use crate::allocator::read_memory_usage;
+use crate::allocator::ALLOCATOR_CONTROL;
 use crate::connection::BOOTSTRAP_SERVER_VARIABLE;
 use crate::output::Output;
 use crate::process::{LOG_VARIABLE, block_on};
@@ -87,7 +87,7 @@ pub fn run_server(arguments: ServerArguments) -> anyhow::Result<()> {
         background: BACKGROUND_THREAD_COUNT,
         fork: config.fork_threads,
     };
-    let environment = create_node_environment(thread_counts, read_memory_usage)
+    let environment = create_node_environment(thread_counts, ALLOCATOR_CONTROL)
         .context("cannot start threads")?;
     // The main thread only waits for signals, so a node with stuck pools still ends on SIGTERM.
     block_on(async {

@@ -71,6 +71,8 @@ pub trait Runtime: Send + Sync {
     fn read_memory_usage(&self) -> Option<MemoryUsage> {
         None
     }
+    /// Returns the pages of [`MemoryUsage::freed_bytes`] to the kernel now.
+    fn release_freed_pages(&self) {}
 }
 
 /// The injected dependencies of one node or client.

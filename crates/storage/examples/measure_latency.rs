@@ -81,8 +81,10 @@ fn main() -> io::Result<()> {
         std::env::args().nth(1).ok_or(io::Error::other("expected a DIRECTORY argument"))?;
     let directory = tempfile::tempdir_in(parent)?;
     let path = directory.path().to_owned();
-    let environment =
-        create_node_environment(ThreadCounts { production: 1, background: 2, fork: 4 }, || None)?;
+    let environment = create_node_environment(
+        ThreadCounts { production: 1, background: 2, fork: 4 },
+        forklog_env::system::AllocatorControl::NONE,
+    )?;
     let task_environment = environment.clone();
     let task = async move { run_measurements(task_environment, &path).await };
     futures::executor::block_on(environment.spawn_with_handle(Pool::Production, task))

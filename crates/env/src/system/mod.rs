@@ -12,12 +12,23 @@ pub use runtime::ThreadCounts;
 
 use crate::{Environment, MemoryUsage};
 
+/// The functions of the binary's global allocator.
+#[derive(Clone, Copy)]
+pub struct AllocatorControl {
+    pub read_memory_usage: fn() -> Option<MemoryUsage>,
+    pub release_freed_pages: fn(),
+}
+
+impl AllocatorControl {
+    pub const NONE: Self = Self { read_memory_usage: || None, release_freed_pages: || () };
+}
+
 /// Creates a node's environment. Its thread pools run until the process exits.
 pub fn create_node_environment(
     thread_counts: ThreadCounts,
-    read_memory_usage: fn() -> Option<MemoryUsage>,
+    allocator: AllocatorControl,
 ) -> io::Result<Environment> {
-    Ok(create_environment(runtime::SystemRuntime::start_pools(thread_counts, read_memory_usage)?))
+    Ok(create_environment(runtime::SystemRuntime::start_pools(thread_counts, allocator)?))
 }
 
 /// Creates an environment whose pools are all the calling task's Tokio runtime, for clients.

@@ -7,6 +7,7 @@ use std::time::{SystemTime, UNIX_EPOCH};
 use futures::future::BoxFuture;
 use tokio::runtime::{Builder, Handle};
 
+use super::AllocatorControl;
 use crate::{MemoryUsage, Pool, Runtime};
 
 #[derive(Clone, Copy, Debug)]
@@ -26,20 +27,20 @@ pub(super) struct SystemRuntime {
     replication: Handle,
     background: Handle,
     fork: Handle,
-    read_memory_usage: fn() -> Option<MemoryUsage>,
+    allocator: AllocatorControl,
 }
 
 impl SystemRuntime {
     pub(super) fn start_pools(
         thread_counts: ThreadCounts,
-        read_memory_usage: fn() -> Option<MemoryUsage>,
+        allocator: AllocatorControl,
     ) -> io::Result<Self> {
         Ok(Self {
             production: start_pool("production", thread_counts.production, || ())?,
             replication: start_pool("replication", 1, || ())?,
             background: start_pool("background", thread_counts.background, || ())?,
             fork: start_pool("fork", thread_counts.fork, set_idle_priority)?,
-            read_memory_usage,
+            allocator,
         })
     }
 
@@ -50,7 +51,7 @@ impl SystemRuntime {
             replication: handle.clone(),
             background: handle.clone(),
             fork: handle,
-            read_memory_usage: || None,
+            allocator: AllocatorControl::NONE,
         }
     }
 }
@@ -111,6 +112,10 @@ impl Runtime for SystemRuntime {
     }
 
     fn read_memory_usage(&self) -> Option<MemoryUsage> {
-        (self.read_memory_usage)()
+        (self.allocator.read_memory_usage)()
+    }
+
+    fn release_freed_pages(&self) {
+        (self.allocator.release_freed_pages)()
     }
 }

@@ -1,6 +1,7 @@
 //! Bounds the fork work that a node has in progress, and shares it fairly among principals.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 
 use forklog_core::NodeId;
 use forklog_isolation::{FairQueue, KeyedSemaphore};
@@ -21,6 +22,8 @@ const MAX_STAGED_APPEND_BYTES: usize = 8 * MAX_APPEND_BYTES_IN_FLIGHT;
 const APPEND_OVERHEAD_BYTES: usize = 256;
 /// One principal, with any number of stalled connections, holds at most this part of a buffer budget.
 const PRINCIPAL_SHARE_DIVISOR: usize = 4;
+/// Under memory pressure, responses get this part of their budget.
+const PRESSURE_DIVISOR: usize = 3;
 const BUDGET_CREDIT: u64 = 256 << 10;
 
 /// A request above the budget takes all of it.
@@ -87,6 +90,8 @@ pub(crate) struct ForkAdmission {
     appends: ByteBudget,
     pub requests: BufferBudget,
     responses: BufferBudget,
+    /// How many bytes of `responses` each byte takes.
+    response_weight: AtomicUsize,
 }
 
 impl ForkAdmission {
@@ -97,6 +102,7 @@ impl ForkAdmission {
             appends: ByteBudget::new(MAX_APPEND_BYTES_IN_FLIGHT),
             requests: BufferBudget::new(budget.fork_requests),
             responses: BufferBudget::new(budget.fork_responses),
+            response_weight: 1.into(),
         }
     }
 
@@ -120,7 +126,14 @@ impl ForkAdmission {
 
     /// Hold the permit until the response is written.
     pub async fn admit_response(&self, principal_key: u64, byte_count: usize) -> MemoryPermit {
-        self.responses.reserve_bytes(principal_key, byte_count).await
+        let weight = self.response_weight.load(Ordering::Relaxed);
+        self.responses.reserve_bytes(principal_key, byte_count * weight).await
+    }
+
+    /// Set it while the caches cannot shrink enough for a burst of responses. Takes no lock.
+    pub fn set_memory_pressure(&self, is_under_pressure: bool) {
+        self.response_weight
+            .store(if is_under_pressure { PRESSURE_DIVISOR } else { 1 }, Ordering::Relaxed);
     }
 
     pub fn is_response_memory_exhausted(&self) -> bool {

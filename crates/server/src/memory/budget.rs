@@ -1,6 +1,7 @@
 //! How `memory_limit_mb` is divided, and what gives way when metadata and connections grow.
 
 use forklog_api::NodeConfig;
+use forklog_env::MemoryUsage;
 
 pub(crate) const MIB: u64 = 1 << 20;
 /// Code, threads and a few thousand connections can exceed a lower limit by themselves, so such a
@@ -63,6 +64,12 @@ impl MemoryBudget {
 
     pub(super) fn is_near_target(&self, resident_bytes: u64) -> bool {
         resident_bytes > self.limit * (TARGET_PERCENT - 5) / 100
+    }
+
+    /// Whether freed pages take so much of the rest that they cannot wait for the allocator's timer.
+    pub(super) fn is_release_due(&self, usage: &MemoryUsage) -> bool {
+        usage.resident_bytes > self.limit * REFUSAL_PERCENT / 100
+            && usage.freed_bytes > self.limit / 50
     }
 
     /// Divides what `other_bytes` leave of the target. The replay cache shrinks first, to an eighth,

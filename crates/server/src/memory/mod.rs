@@ -83,15 +83,21 @@ async fn enforce_limit(node: Arc<Node>) {
         sleep(if is_near_target { NEAR_TARGET_INTERVAL } else { MEASUREMENT_INTERVAL }).await;
         let usage = node.environment.runtime.read_memory_usage().unwrap_or_default();
         is_near_target = memory.budget.is_near_target(usage.resident_bytes);
+        if memory.budget.is_release_due(&usage) {
+            node.environment.runtime.release_freed_pages();
+        }
         let [_, replay_bytes] = node.segments.get_cache_bytes();
-        let shrinkable_bytes = statistics.memory_bytes.load(Relaxed) + replay_bytes;
+        // The write cache passes its budget only for entries that it must keep.
+        let shrinkable_bytes =
+            statistics.memory_bytes.load(Relaxed).min(memory.budget.write_cache) + replay_bytes;
         let allotment = memory.budget.allot_caches(
             usage.resident_bytes.saturating_sub(usage.freed_bytes + shrinkable_bytes),
-            statistics.unflushed_bytes.load(Relaxed),
+            statistics.unflushed_bytes.load(Relaxed).min(memory.budget.write_cache),
             memory.is_exhausted(),
         );
         let withheld_bytes = memory.budget.write_cache.saturating_sub(allotment.write_cache);
         statistics.withheld_bytes.store(withheld_bytes, Relaxed);
+        node.admission.set_memory_pressure(withheld_bytes > memory.budget.write_cache / 2);
         node.segments.set_fork_cache_capacity(allotment.replay_cache);
         if memory.is_exhausted.swap(allotment.is_exhausted, Relaxed) != allotment.is_exhausted {
             tracing::warn!(
