@@ -64,4 +64,8 @@ A rereading of each warning in the documentation, and one failure of a fault sce
 | A continuous fork kept delivering new production records after its owner had lost the grant, or after its parent was no longer shared. Each read renewed its lease. | The descriptor lists the permissions that the fork follows through, and each read checks them. | Dropping the forks at a revocation destroys their own records, also after a mistaken change. Checking only the root topic's grant refuses a legitimate fork of a shared fork. |
 | An abandoned attempt of CreateBranch committed 5.5 s after its retry's branch had been dropped, and brought back the branch and its password. | Clients send one ID with all attempts, and the catalog remembers the last 65,536. | A deadline on the node cannot bound the time before the node reads the request. Tombstones of names would forbid reusing a name. |
 
-Kafka's CreateTopics and DeleteTopics have no field for such an ID, so a stock client's late attempt still applies.
+In CreateTopics and DeleteTopics the ID is a tagged field. A stock client sends none, so its late attempt still applies,
+as it would on Kafka. So does a late change of a topic's configs, from any client.
+
+The authorization matrix found one more on an overloaded machine: `/metrics` named every group and its topics to any
+service. Its row had always run before the node's first measurement of lag, which takes 10 s.

@@ -34,6 +34,8 @@ pub use self::traffic::*;
 pub use self::users::*;
 
 pub const ADMIN_API_KEY: i16 = 10000;
+/// The tagged field with a request ID, in DeleteTopics and in each topic of CreateTopics.
+pub const REQUEST_ID_TAG: i32 = 10000;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]

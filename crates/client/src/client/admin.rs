@@ -86,16 +86,17 @@ impl Client {
     }
 
     /// Creates a topic and returns the configs that the response lists. A `partition_count` of -1
-    /// selects the default. If a response is lost, the retry can fail with `TopicAlreadyExists`
-    /// inside [`ClientError::AfterUnknownOutcome`].
+    /// selects the default.
     pub async fn create_topic(
         &self,
         name: &str,
         partition_count: i32,
         configs: &[(String, String)],
     ) -> Result<BTreeMap<String, String>> {
-        let attempt =
-            |connection: Connection| connection.create_topic(name, partition_count, configs);
+        let request_id = self.get_environment().generate_random_u64();
+        let attempt = |connection: Connection| {
+            connection.with_request_id(request_id).create_topic(name, partition_count, configs)
+        };
         let result = self.retry_on_any_node(attempt).await;
         self.remove_topic_metadata(name);
         result
@@ -114,7 +115,10 @@ impl Client {
         };
         let mut leader = leader.and_then(|node_id| self.find_open_connection(node_id));
         let configs = options.to_configs();
-        let attempt = |connection: Connection| connection.create_topic(name, -1, &configs);
+        let request_id = self.get_environment().generate_random_u64();
+        let attempt = |connection: Connection| {
+            connection.with_request_id(request_id).create_topic(name, -1, &configs)
+        };
         let attempt_on_any_node = || match leader.take() {
             Some(connection) => Either::Left(attempt(connection)),
             None => Either::Right(self.call_any_node(&attempt)),
@@ -148,7 +152,12 @@ impl Client {
     /// Deletes a topic or drops a fork. It also succeeds if a retry after a lost response finds
     /// no such topic.
     pub async fn delete_topic(&self, name: &str) -> Result<()> {
-        let result = self.retry_on_any_node(|connection| connection.delete_topic(name)).await;
+        let request_id = self.get_environment().generate_random_u64();
+        let result = self
+            .retry_on_any_node(|connection| {
+                connection.with_request_id(request_id).delete_topic(name)
+            })
+            .await;
         self.remove_topic_metadata(name);
         match result {
             Err(ClientError::AfterUnknownOutcome(error)) if error.is_unknown_topic() => Ok(()),
@@ -235,9 +244,9 @@ impl Client {
 
     /// Sends a forklog administration request. A refusal is [`ClientError::Admin`].
     pub async fn execute_admin(&self, request: AdminRequest) -> Result<AdminResponse> {
-        let (request, request_id) = (&request, Some(self.get_environment().generate_random_u64()));
+        let (request, request_id) = (&request, self.get_environment().generate_random_u64());
         self.retry_on_any_node(|connection| async move {
-            connection.execute_admin_attempt(request, request_id).await
+            connection.with_request_id(request_id).execute_admin(request).await
         })
         .await
     }

@@ -276,7 +276,8 @@ impl Connection {
             .with_name(TopicName(name.clone()))
             .with_num_partitions(partition_count)
             .with_replication_factor(-1)
-            .with_configs(configs.collect());
+            .with_configs(configs.collect())
+            .with_unknown_tagged_fields(self.encode_request_id());
         let request = CreateTopicsRequest::default()
             .with_topics(vec![topic])
             .with_timeout_ms(self.config.get_broker_timeout_ms());
@@ -292,11 +293,18 @@ impl Connection {
         }
     }
 
+    fn encode_request_id(&self) -> BTreeMap<i32, Bytes> {
+        let encode_field =
+            |id: u64| (forklog_api::REQUEST_ID_TAG, id.to_be_bytes().to_vec().into());
+        self.request_id.into_iter().map(encode_field).collect()
+    }
+
     /// Deletes a topic or drops a fork.
     pub fn delete_topic(&self, name: &str) -> impl Future<Output = Result<()>> + Send + use<> {
         let name = copy_string(name);
         let request = DeleteTopicsRequest::default()
             .with_topic_names(vec![TopicName(name.clone())])
+            .with_unknown_tagged_fields(self.encode_request_id())
             .with_timeout_ms(self.config.get_broker_timeout_ms());
         let response = self.send(&request);
         async move {

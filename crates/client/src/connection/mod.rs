@@ -29,6 +29,7 @@ use crate::{ClientConfig, ClientError, Result, check_error_code};
 /// long-polling fetch delays the responses to later requests.
 #[derive(Clone)]
 pub struct Connection {
+    request_id: Option<u64>,
     transport: Arc<Transport>,
     config: Arc<ClientConfig>,
     broker_versions: Arc<HashMap<i16, VersionRange>>,
@@ -47,7 +48,8 @@ impl Connection {
                 ClientError::Unreachable { address: address.into(), reason: error.to_string() }
             })?;
             let transport = Arc::new(Transport::start(environment, stream, address, &config));
-            let connection = Self { transport, config, broker_versions: Arc::default() };
+            let connection =
+                Self { request_id: None, transport, config, broker_versions: Arc::default() };
             let connection = connection.negotiate_versions().await?;
             connection.authenticate().await.map(|()| connection)
         };
@@ -146,17 +148,15 @@ impl Connection {
         async move { decode_response(frame.await?, version) }
     }
 
-    /// Sends a forklog administration request. Other brokers close the connection.
-    pub async fn execute_admin(&self, request: &AdminRequest) -> Result<AdminResponse> {
-        self.execute_admin_attempt(request, None).await
+    /// Returns a handle for one attempt of an administration request, or of a topic's creation or
+    /// deletion. Of the attempts with one `request_id`, at most one changes the catalog.
+    pub fn with_request_id(self, request_id: u64) -> Self {
+        Self { request_id: Some(request_id), ..self }
     }
 
-    /// Of the attempts with one `request_id`, at most one changes the catalog.
-    pub async fn execute_admin_attempt(
-        &self,
-        request: &AdminRequest,
-        request_id: Option<u64>,
-    ) -> Result<AdminResponse> {
+    /// Sends a forklog administration request. Other brokers close the connection.
+    pub async fn execute_admin(&self, request: &AdminRequest) -> Result<AdminResponse> {
+        let request_id = self.request_id;
         let kind = RequestKind {
             api_key: ADMIN_API_KEY,
             version: request_id.is_some().into(),

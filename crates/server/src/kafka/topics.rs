@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use forklog_api::FORK_PARENT;
+use forklog_api::{FORK_PARENT, REQUEST_ID_TAG};
 use forklog_core::TopicId;
 use forklog_core::catalog::CatalogError;
 use forklog_env::Pool;
@@ -115,8 +115,11 @@ impl Client {
                     .with_error_message(Some("the request repeats this name".into()));
             }
             let pool = if find_parent(&topic).is_some() { Pool::Fork } else { Pool::Background };
-            let creation =
-                create(client.node.clone(), client.principal.clone(), topic, request.validate_only);
+            let request_id = topic.unknown_tagged_fields.get(&REQUEST_ID_TAG);
+            let principal = client
+                .principal
+                .for_attempt_of(request_id.map(|id| ("create", id, topic.name.as_str())));
+            let creation = create(client.node.clone(), principal, topic, request.validate_only);
             let result = client.node.environment.spawn_with_handle(pool, creation).await;
             (entry.error_code, entry.error_message) = split_admin_error(&result);
             if let Ok((topic_id, partition_count)) = result {
@@ -140,14 +143,16 @@ impl Client {
             .map(|topic| (topic.name, topic.topic_id))
             .chain(named)
             .collect();
-        let client = self;
+        let (client, request_id) = (self, request.unknown_tagged_fields.get(&REQUEST_ID_TAG));
         let delete_entry = |(name, uuid): (Option<TopicName>, Uuid)| async move {
             let key = match name.as_ref().map_or("", |name| name) {
                 name if name.is_empty() != uuid.is_nil() => client.create_key(name, uuid),
                 _ => Err(RequestError::invalid_request("specify either a name or a topic ID")),
             };
             let is_topic = key.as_ref().is_ok_and(|key| client.node.find_topic(key).is_some());
-            let (node, principal) = (client.node.clone(), client.principal.clone());
+            let identity = request_id.map(|id| ("delete", id, key.as_ref().ok()));
+            let (node, principal) =
+                (client.node.clone(), client.principal.for_attempt_of(identity));
             let deletion = async move { drop_topic_or_fork(&node, &principal, key?).await };
             let result = client
                 .node

@@ -2,6 +2,7 @@
 
 use forklog_api::{AdminRequest, AuditEvent, BranchOptions};
 use forklog_core::catalog::CatalogCommand;
+use serde::Serialize;
 
 use super::Principal;
 use crate::node::Node;
@@ -75,10 +76,15 @@ impl Principal {
     /// Returns the principal with which to execute `request`, so that the catalog applies at most
     /// one of the attempts that carry `request_id`.
     pub fn for_request(&self, request: &AdminRequest, request_id: Option<&[u8]>) -> Self {
-        let request_digest = request_id.filter(|_| is_deduplicated(request)).map(|request_id| {
-            let text = serde_json::to_string(request).expect("a request is serializable");
-            u64::from_le_bytes(compute_digest(&(&self.name, request_id, text)))
+        let identity = request_id.filter(|_| is_deduplicated(request)).map(|request_id| {
+            (request_id, serde_json::to_string(request).expect("a request is serializable"))
         });
-        Self { request_digest, ..self.clone() }
+        self.for_attempt_of(identity)
+    }
+
+    /// Likewise, for the attempts with an equal `identity`.
+    pub(crate) fn for_attempt_of(&self, identity: Option<impl Serialize>) -> Self {
+        let digest = identity.map(|identity| compute_digest(&(&self.name, identity)));
+        Self { request_digest: digest.map(u64::from_le_bytes), ..self.clone() }
     }
 }

@@ -491,7 +491,7 @@ fn late_attempt_of_a_request_undoes_no_later_change() {
                 let request = serde_json::from_value(request.clone())?;
                 // The answer to a late attempt can be that its result no longer exists.
                 if let Err(error) =
-                    connection.execute_admin_attempt(&request, Some(request_id)).await
+                    connection.clone().with_request_id(request_id).execute_admin(&request).await
                 {
                     assert_eq!(get_error_kind(&error.into()), Some(AdminErrorKind::NotFound));
                 }
@@ -512,5 +512,23 @@ fn late_attempt_of_a_request_undoes_no_later_change() {
         assert!(!can_see_fork(&agent).await?);
         scenario.log_in("intern").expect_refused_login().await?;
         scenario.log_in("branch/storm").expect_refused_login().await
+    });
+}
+
+#[test]
+fn late_attempt_neither_creates_a_deleted_topic_nor_deletes_its_successor() {
+    run_scenario(async |scenario| {
+        let connection = scenario.connect(&scenario.cluster.nodes[0]).await?.with_request_id(1);
+        for (name, configs) in [("invoices", vec![]), (FORK, ForkOptions::new(TOPIC).to_configs())]
+        {
+            connection.create_topic(name, 1, &configs).await?;
+            connection.delete_topic(name).await?;
+            connection.create_topic(name, 1, &configs).await?;
+            scenario.client.create_topic(name, 1, &configs).await?;
+            scenario.append_records(name, 0..10).await?;
+            connection.delete_topic(name).await?;
+            scenario.check_records(name, 0..10).await?;
+        }
+        Ok(())
     });
 }
