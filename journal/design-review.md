@@ -34,7 +34,7 @@ constants. Most of the repeated logic below was found by reading, because its co
 | `NodeState`, the traffic class, the JSON form of bytes, the signal listener, the check of a healthy shard and the constructor of a policy error each stood twice. | One of each. |
 | No tool set the client's `request_shape` or `use_fetch_sessions`. | Removed, with three unread fields and three functions that only tests or an example called. |
 | Files had several jobs: the controller's requests and "security", topics, startup, peer RPC, segment "upkeep", connection limits, node settings, and four files of the tools. | Split. |
-| Six functions of 64 to 92 lines had separable steps. | Split. |
+| Eight functions of 64 to 99 lines had separable steps. | Split. |
 | Everyday words and metaphors, such as duties, upkeep, home, rival, obstacle, mature and "for good". | Replaced with technical terms. |
 | `insecure`, `max_protocol_version` and `fork.promote.enable` did not say why they are off. | They do. |
 
@@ -51,6 +51,8 @@ batch left an empty tail that the `tails` quota never counted.
 | `verify` builds its own Produce, Fetch and offset requests beside those of `client`. | It records the raw fields of each single attempt, such as the offset in an error reply, which the client discards. |
 | `bench`, `verify` and `tests/independent` each have a workload and a checker. | `bench` checks a stream at full rate without a history. `verify` checks real-time order in a stored history, and the simulator runs that same code. The third is independent on purpose. |
 | The dispatchers of Kafka requests, administration requests and catalog commands have 80 to 120 lines, and so has `open_node`. | Each is one exhaustive match, or one list of constructors. |
+| Some other functions have 70 to 90 lines, among them `start_produce`, `handle_fetch` and the connection's loop. | They are on the latency path, and this review measured no speed. |
 | `replication` depends on `core` and `kafka`. | It takes only the membership types, the encoding and the frame buffers. Two more crates would cost more than they clarify. |
 | The modules of `server` call each other through `Node`. | Requests between nodes go in both directions. The state machines are in `core`, which knows none of them. |
 | Eight public methods, such as `Connection::produce`, have callers only in tests. | Those tests are in other crates. |
+| Two Python test modules each have a three-line function that runs the binary, and four identifiers in the replication host and the pacing and fetch code keep everyday words. | Not done. |

@@ -133,7 +133,7 @@ pub(super) struct IdempotencyKeys([KeyTable; 2]);
 
 impl IdempotencyKeys {
     /// Returns the original offset of a retry, or `None` if the attempt may append and the table
-    /// has room for its key.
+    /// has capacity for its key.
     pub fn check_key(
         &mut self,
         key: &IdempotencyKey,

@@ -5,6 +5,7 @@ use std::io;
 use forklog_core::catalog::ClusterMap;
 use forklog_kafka::protocol::ResponseError;
 use forklog_kafka::protocol::messages::describe_cluster_response::DescribeClusterBroker;
+use forklog_kafka::protocol::messages::metadata_request::MetadataRequestTopic;
 use forklog_kafka::protocol::messages::metadata_response::{
     MetadataResponseBroker, MetadataResponsePartition, MetadataResponseTopic,
 };
@@ -80,34 +81,8 @@ impl Client {
         version: i16,
         request: MetadataRequest,
     ) -> io::Result<OutputBuffer> {
-        let (mut targets, mut topics) = (Vec::new(), Vec::new());
-        match request.topics.filter(|topics| version > 0 || !topics.is_empty()) {
-            None => targets.extend(self.list_visible_targets().await?.into_iter().enumerate()),
-            Some(mut requested) => {
-                let mut seen = forklog_env::HashSet::default();
-                requested.retain(|topic| seen.insert((topic.name.clone(), topic.topic_id)));
-                let create_key = |topic: &forklog_kafka::protocol::messages::metadata_request::MetadataRequestTopic| match &topic.name {
-                    Some(name) if !name.is_empty() => self.create_key(name, uuid::Uuid::nil()),
-                    _ => self.create_key("", topic.topic_id),
-                };
-                let keys: Vec<_> = requested.iter().map(create_key).collect();
-                for (topic, target) in
-                    requested.into_iter().zip(self.resolve_all(keys, Access::Inspect).await)
-                {
-                    let mut entry = MetadataResponseTopic::default().with_topic_id(topic.topic_id);
-                    entry.name = topic.name.or_else(|| (version < 12).then(TopicName::default));
-                    match target {
-                        Ok(target) => targets.push((topics.len(), target)),
-                        Err(error) if error.is(ResponseError::NotLeaderOrFollower) => {
-                            entry.error_code = ResponseError::LeaderNotAvailable.code()
-                        }
-                        Err(error) => entry.error_code = error.code,
-                    }
-                    topics.push(entry);
-                }
-            }
-        }
-        topics.resize(topics.len().max(targets.len()), MetadataResponseTopic::default());
+        let (mut targets, mut topics) =
+            self.resolve_metadata_topics(version, request.topics).await?;
         let mut partition_count = 0;
         targets.retain(|(index, target)| {
             let topic = &mut topics[*index];
@@ -157,6 +132,43 @@ impl Client {
             .environment
             .spawn_with_handle(TrafficClass::Production.get_worker_pool(), encode)
             .await
+    }
+
+    /// Returns the entries of the response, and each resolved target with the index of its entry.
+    async fn resolve_metadata_topics(
+        &mut self,
+        version: i16,
+        requested: Option<Vec<MetadataRequestTopic>>,
+    ) -> io::Result<(Vec<(usize, Target)>, Vec<MetadataResponseTopic>)> {
+        let (mut targets, mut topics) = (Vec::new(), Vec::new());
+        match requested.filter(|topics| version > 0 || !topics.is_empty()) {
+            None => targets.extend(self.list_visible_targets().await?.into_iter().enumerate()),
+            Some(mut requested) => {
+                let mut seen = forklog_env::HashSet::default();
+                requested.retain(|topic| seen.insert((topic.name.clone(), topic.topic_id)));
+                let create_key = |topic: &MetadataRequestTopic| match &topic.name {
+                    Some(name) if !name.is_empty() => self.create_key(name, uuid::Uuid::nil()),
+                    _ => self.create_key("", topic.topic_id),
+                };
+                let keys: Vec<_> = requested.iter().map(create_key).collect();
+                for (topic, target) in
+                    requested.into_iter().zip(self.resolve_all(keys, Access::Inspect).await)
+                {
+                    let mut entry = MetadataResponseTopic::default().with_topic_id(topic.topic_id);
+                    entry.name = topic.name.or_else(|| (version < 12).then(TopicName::default));
+                    match target {
+                        Ok(target) => targets.push((topics.len(), target)),
+                        Err(error) if error.is(ResponseError::NotLeaderOrFollower) => {
+                            entry.error_code = ResponseError::LeaderNotAvailable.code()
+                        }
+                        Err(error) => entry.error_code = error.code,
+                    }
+                    topics.push(entry);
+                }
+            }
+        }
+        topics.resize(topics.len().max(targets.len()), MetadataResponseTopic::default());
+        Ok((targets, topics))
     }
 
     pub(super) fn describe_cluster(

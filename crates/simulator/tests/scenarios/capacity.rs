@@ -207,7 +207,7 @@ fn each_retry_of_a_wide_append_progresses_while_timestamp_lookups_outlast_the_re
     });
 }
 
-/// One batch is in flight at a time. The request timeout has room for one round trip of each, but not
+/// One batch is in flight at a time. The request timeout covers one round trip of each, but not
 /// for a validation at the controller as well.
 #[test]
 fn backlog_of_fork_appends_ends_without_a_refusal() {

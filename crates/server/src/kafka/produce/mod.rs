@@ -156,15 +156,7 @@ impl Connection {
                     let (key, item, batch) = client
                         .prepare_batch(target, records, &append, &sources, read_deadline)
                         .await?;
-                    let entries = appends.entry(key).or_default();
-                    let is_full = |entry: &ShardAppend| {
-                        key.0 == TrafficClass::Fork
-                            && entry.byte_count + batch.len() > MAX_FORK_ENTRY_SIZE
-                    };
-                    if entries.last().is_none_or(is_full) {
-                        entries.push(ShardAppend::default());
-                    }
-                    let shard_append = entries.last_mut().expect("an entry was just added");
+                    let shard_append = select_entry(appends.entry(key).or_default(), key.0, &batch);
                     shard_append.byte_count += batch.len();
                     shard_append.items.push(item);
                     shard_append.batches.push(batch);
@@ -292,4 +284,19 @@ impl Client {
         }
         Ok(((self.principal.get_class(target), shard_id), item, batch))
     }
+}
+
+/// Returns the last of a shard's `entries`, or a new one if `batch` would make that too large.
+fn select_entry<'a>(
+    entries: &'a mut SmallVec<[ShardAppend; 1]>,
+    class: TrafficClass,
+    batch: &Bytes,
+) -> &'a mut ShardAppend {
+    let is_full = |entry: &ShardAppend| {
+        class == TrafficClass::Fork && entry.byte_count + batch.len() > MAX_FORK_ENTRY_SIZE
+    };
+    if entries.last().is_none_or(is_full) {
+        entries.push(ShardAppend::default());
+    }
+    entries.last_mut().expect("an entry was just added")
 }
