@@ -41,7 +41,7 @@ After that, the log accepts the batch if it has no state for the producer and ca
 reused and the producer ID is older than the log. No client changes its epoch for that. Any other confirmed gap is reported
 after 5 s, because a client that has discarded a batch needs the error to recover. `UNKNOWN_PRODUCER_ID` is no longer sent.
 
-The cost is three retry backoffs for the first batch after a reuse or an expiry: about 0.7 s with the defaults of librdkafka and Java.
+The cost is three retry backoffs for the first batch after a reuse or an expiry. With the Java client, 100 records took 0.7 to 1.1 s on a reused name, and 0.1 to 0.3 s on a new one (six runs each).
 
 A false confirmation needs a librdkafka thread that stops within its race for all of those retries, while the other threads run.
 A server cannot tell that from a lost state.
@@ -84,3 +84,4 @@ change it failed for a first batch and for a reused name.
 | | `kill_one`, `isolate_all` | 14 | 90 s | 20 | **2,658** | 0 |
 | | The same | 14 | 2.5 s | 19 | **743** | 0 |
 | Also compared epochs | The same | 14 | 2.5 s | 14 | 0 | 0 |
+| | Partitions and kills, with `segment_size_kb=64` | 27 | 2.5 s | 23 | 0 | 0 |
