@@ -69,3 +69,6 @@ as it would on Kafka. So does a late change of a topic's configs, from any clien
 
 The authorization matrix found one more on an overloaded machine: `/metrics` named every group and its topics to any
 service. Its row had always run before the node's first measurement of lag, which takes 10 s.
+
+The independent check found that a node that was cut off described users from its old map, and called a new user's
+password wrong. Both answers now take a controller read. A successful login still takes none.

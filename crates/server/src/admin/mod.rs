@@ -195,7 +195,7 @@ pub(crate) async fn execute(
         AdminRequest::CreateUser { settings, password } => AdminResponse::CreateUser(
             users::create_user(node, principal, settings, password).await?,
         ),
-        AdminRequest::ListUsers => AdminResponse::ListUsers(users::list_users(node)),
+        AdminRequest::ListUsers => AdminResponse::ListUsers(users::list_users(node).await?),
         AdminRequest::DescribeUser { name } => {
             AdminResponse::DescribeUser(users::describe_user(node, principal, name).await?)
         }

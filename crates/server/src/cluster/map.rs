@@ -116,7 +116,7 @@ pub(super) async fn fetch_newer_maps(node: Arc<Node>) {
     }
 }
 
-pub(super) async fn wait_for_map(node: &Node, version: u64) -> crate::error::Result<()> {
+pub(crate) async fn wait_for_map(node: &Node, version: u64) -> crate::error::Result<()> {
     let poll_version = async {
         while node.map.load().version < version {
             sleep(Duration::from_millis(2)).await;

@@ -17,7 +17,7 @@ use forklog_env::Pool;
 
 pub(crate) use self::gossip::Gossip;
 pub(crate) use self::map::{
-    check_directory_owner, load_map, publish_map, store_map, wait_for_map_everywhere,
+    check_directory_owner, load_map, publish_map, store_map, wait_for_map, wait_for_map_everywhere,
 };
 pub(crate) use self::peers::Peers;
 pub(crate) use self::rpc::{Request, serve_peer};

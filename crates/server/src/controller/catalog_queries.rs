@@ -35,6 +35,10 @@ pub(crate) enum CatalogQuery {
     ListBranches { scope: ForkScope, after_name: String, limit: u32 },
     /// The [`GroupOffsets`] of one group or of all, for the branch's forks. They are not capped.
     GetCopiedOffsets { branch_id: TopicId, group_id: Option<String> },
+    /// The version of the cluster map.
+    GetMapVersion,
+    /// The user's version, or `None` if it does not exist.
+    GetUserVersion { name: String },
     /// `QuotaUsage`
     GetQuotaUsage { owner: String },
     /// `Vec<AuditEvent>`
@@ -77,6 +81,10 @@ pub(super) async fn handle_query(
         }
         CatalogQuery::GetCopiedOffsets { branch_id, group_id } => {
             respond(get_copied_offsets(catalog, branch_id, group_id))
+        }
+        CatalogQuery::GetMapVersion => respond(catalog.get_map().version),
+        CatalogQuery::GetUserVersion { name } => {
+            respond(catalog.get_map().users.get(&name).map(|user| user.version))
         }
         CatalogQuery::GetQuotaUsage { owner } => respond(catalog.get_quota_usage(&owner)),
         CatalogQuery::ListAuditEvents { after_sequence, limit } => respond(

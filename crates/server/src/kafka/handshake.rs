@@ -15,7 +15,9 @@ use forklog_kafka::protocol::messages::{
 };
 use forklog_kafka::protocol::protocol::{Encodable, HeaderVersion};
 use forklog_kafka::wire::encode_response;
-use forklog_security::sasl::{Mechanism, ScramChallenge, ScramRequest, parse_plain_message};
+use forklog_security::sasl::{
+    Mechanism, SaslError, ScramChallenge, ScramRequest, parse_plain_message,
+};
 use tokio::time::timeout;
 
 use super::connection::{Connection, MAX_REQUEST_SIZE, decode_supported};
@@ -252,7 +254,13 @@ impl Connection {
             }
             (Mechanism::Scram(_), Some(state)) => {
                 let (login, challenge) = *state;
-                (challenge.verify_proof(message)?, SaslStep::Done(node.finish_login(login)?))
+                let answer = match challenge.verify_proof(message) {
+                    Err(SaslError::WrongCredential) => {
+                        return Err(node.refuse_credential(login).await);
+                    }
+                    result => result?,
+                };
+                (answer, SaslStep::Done(node.finish_login(login)?))
             }
         })
     }

@@ -39,6 +39,7 @@ impl PasswordVerifier {
 
 /// A claim to be a user or a branch, which may not exist.
 pub(crate) struct Login {
+    user_name: String,
     pub hash: PasswordHash,
     identity: Option<Identity>,
 }
@@ -83,7 +84,9 @@ impl Node {
                 .map(|user| (user.password_hash.0.parse(), Identity::User(user))),
         };
         match found {
-            Some((Ok(hash), identity)) => Ok(Login { hash, identity: Some(identity) }),
+            Some((Ok(hash), identity)) => {
+                Ok(Login { user_name: user_name.into(), hash, identity: Some(identity) })
+            }
             // A client gives up after a wrong credential, so a node with an empty disk must not say so.
             _ if self.map.load().version == 0 => {
                 Err(RequestError::not_leader("this node has not received the users yet"))
@@ -92,9 +95,27 @@ impl Node {
                 let secret = self.config.admin_password_hash.clone().unwrap_or_default();
                 Ok(Login {
                     hash: PasswordHash::create_placeholder(secret.0.as_bytes(), user_name),
+                    user_name: user_name.into(),
                     identity: None,
                 })
             }
+        }
+    }
+
+    /// Returns the error for a password that does not match `login.hash`. Clients give up after
+    /// "wrong credential", so it is retriable unless the controller has the same user as this node.
+    pub(crate) async fn refuse_credential(self: &Arc<Self>, login: Login) -> RequestError {
+        let Login { user_name: name, identity, .. } = login;
+        if name == CONFIG_ADMIN_NAME || name.starts_with(BRANCH_USER_PREFIX) {
+            return SaslError::WrongCredential.into();
+        }
+        let local_version = match identity {
+            Some(Identity::User(user)) => Some(user.version),
+            _ => None,
+        };
+        match self.query_catalog::<Option<u64>>(CatalogQuery::GetUserVersion { name }).await {
+            Ok(version) if version == local_version => SaslError::WrongCredential.into(),
+            _ => RequestError::not_leader("this node's users may be outdated; retry"),
         }
     }
 
@@ -117,7 +138,7 @@ impl Node {
             _ => TrafficClass::Fork,
         };
         if !self.verify_password(class, &login.hash, password).await {
-            return Err(SaslError::WrongCredential.into());
+            return Err(self.refuse_credential(login).await);
         }
         self.finish_login(login)
     }

@@ -63,7 +63,7 @@ fn restarted_node_authenticates_and_authorizes_without_the_controller() {
         let topics =
             json!(connection.execute_admin(&request).await?)["list_topics"]["topics"].take();
         assert_eq!((topics[0]["name"].as_str(), topics.get(1)), (Some(TOPIC), None));
-        check_message(scenario.log_in("nobody").connect(node).await, "the password is wrong");
+        check_message(scenario.log_in("nobody").connect(node).await, "closed the connection");
         Ok(())
     });
 }
@@ -528,6 +528,31 @@ fn late_attempt_neither_creates_a_deleted_topic_nor_deletes_its_successor() {
             scenario.append_records(name, 0..10).await?;
             connection.delete_topic(name).await?;
             scenario.check_records(name, 0..10).await?;
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn isolated_node_gives_no_final_answer_about_a_user_that_it_may_have_missed() {
+    run_scenario(async |scenario| {
+        let (_, [node, other_node]) = scenario.get_roles().await?;
+        check_message(scenario.log_in("planner").connect(node).await, "the password is wrong");
+        scenario.cluster.isolate_node(node);
+        sleep(Duration::from_secs(5)).await;
+        let request = json!({"create_user": {"settings": {"name": "planner", "role": "agent"}, "password": PASSWORD}});
+        scenario
+            .connect(other_node)
+            .await?
+            .execute_admin(&serde_json::from_value(request)?)
+            .await?;
+
+        check_message(scenario.log_in("planner").connect(node).await, "closed the connection");
+        for request in
+            [AdminRequest::ListUsers, AdminRequest::DescribeUser { name: Some("planner".into()) }]
+        {
+            let error = scenario.connect(node).await?.execute_admin(&request).await.unwrap_err();
+            assert_eq!(get_error_kind(&error.into()), Some(AdminErrorKind::Unavailable));
         }
         Ok(())
     });
