@@ -218,11 +218,13 @@ def check_partition_counts(model: Model) -> Violations:
             yield "partition_count", f"expected {expected}: {describe_event(event)}"
 
 
-def check_credentials(model: Model) -> Violations:
+def check_errors(model: Model) -> Violations:
     """Every client has a valid credential and the grants for its requests."""
     for event in model.events["error"]:
         if re.search("authentication|authorization", event["error"], re.IGNORECASE):
             yield "access_with_grant", describe_event(event)
+        if event["operation"] in ("send", "poll") and "FATAL" in event["error"]:
+            yield "no_fatal_error", describe_event(event)
 
 
 CHECKS = [
@@ -236,7 +238,7 @@ CHECKS = [
     check_quorum,
     check_completion,
     check_partition_counts,
-    check_credentials,
+    check_errors,
     check_group_delivery,
     check_ownership,
     check_resumption,

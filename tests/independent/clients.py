@@ -243,9 +243,13 @@ class Producer:
     """An idempotent producer of either library. It never sends a record ID twice."""
 
     def __init__(
-        self, session: Session, library: str, codec: str, batch_limit: int = 10_000
+        self,
+        session: Session,
+        library: str,
+        codec: str,
+        overrides: dict[str, int] | None = None,
     ) -> None:
-        """`batch_limit` is the most records in one batch of confluent-kafka."""
+        """`overrides` are settings of confluent-kafka."""
         self.recorder = session.recorder
         self.library = library
         self.name = uuid.uuid4().hex[:8]
@@ -267,9 +271,9 @@ class Producer:
                 "enable.idempotence": True,
                 "compression.type": codec,
                 "linger.ms": 5,
-                "batch.num.messages": batch_limit,
                 "request.timeout.ms": REQUEST_TIMEOUT_S * 1000,
                 "message.timeout.ms": DELIVERY_TIMEOUT_S * 1000,
+                **(overrides or {}),
             }
             self.client = confluent_kafka.Producer({**session.confluent_config, **config})
 

@@ -17,6 +17,9 @@ from independent.target import retry_query
 
 INITIAL_PARTITION_COUNT = 48
 GROWTH_INTERVAL_S = 5
+RECORDS_PER_SECOND = 300
+SHORT_LIVED_CONFIG = {"batch.num.messages": 2}
+EXPIRING_CONFIG = {"message.timeout.ms": 2500}
 
 
 class GrowingTopic:
@@ -24,19 +27,33 @@ class GrowingTopic:
         self.name, self.stop_load = name, stop_load
         self.partition_count: Synchronized[int] = SPAWNER.Value("i", INITIAL_PARTITION_COUNT)
 
+    def send_records(
+        self, producer: Producer, generator: random.Random, partition_count: int, duration_s: float
+    ) -> None:
+        deadline = time.monotonic() + duration_s
+        while time.monotonic() < deadline and not self.stop_load.is_set():
+            partition = generator.randrange(partition_count)
+            for _ in range(record_count := generator.randint(1, 8)):
+                producer.send_record(self.name, partition, get_timestamp_ms(generator))
+            producer.poll_outcomes(0)
+            time.sleep(record_count / RECORDS_PER_SECOND)
+        producer.close()
+
     def run_producers(self, session: Session, generator: random.Random) -> None:
         """Any failover meets some producer's first batches on a partition, several in flight."""
         while not self.stop_load.is_set():
-            producer = Producer(session, LIBRARIES[0], generator.choice(CODECS), batch_limit=2)
-            partition_count = self.partition_count.value
-            deadline = time.monotonic() + generator.uniform(1, 3)
-            while time.monotonic() < deadline and not producer.has_failed:
-                partition = generator.randrange(partition_count)
-                for _ in range(generator.randint(1, 8)):
-                    producer.send_record(self.name, partition, get_timestamp_ms(generator))
-                producer.poll_outcomes(0)
-                time.sleep(0.02)
-            producer.close()
+            producer = Producer(session, LIBRARIES[0], generator.choice(CODECS), SHORT_LIVED_CONFIG)
+            self.send_records(
+                producer, generator, self.partition_count.value, generator.uniform(1, 3)
+            )
+
+    def run_expiring_producers(self, session: Session, generator: random.Random) -> None:
+        """Records expire during an outage, and librdkafka then continues with a new epoch."""
+        while not self.stop_load.is_set():
+            codec = generator.choice(CODECS)
+            producer = Producer(session, LIBRARIES[0], codec, EXPIRING_CONFIG)
+            # With few partitions, a batch has records of different ages, and only some expire.
+            self.send_records(producer, generator, partition_count=3, duration_s=30)
 
     def add_partition(self, session: Session) -> None:
         count, start = self.partition_count.value + 1, time.monotonic()

@@ -1,5 +1,6 @@
 """Replays the history of `lifecycle_workload` on a sequential model."""
 
+import re
 from collections import Counter, defaultdict
 from typing import Any
 
@@ -33,6 +34,13 @@ def check_access(events: list[Event]) -> Violations:
             yield "revocation" if changes[key] else "no_access_without_grant", describe_event(event)
         else:
             yield "access_with_grant", describe_event(event)
+
+
+def check_existence(events: list[Event]) -> Violations:
+    """Each command names a user, topic or fork whose creation was acknowledged."""
+    for event in events:
+        if event.get("operation") == "command" and re.search("no (user|topic)", event["error"]):
+            yield "existence", describe_event(event)
 
 
 def check_contents(events: list[Event]) -> Violations:
@@ -119,6 +127,7 @@ def check_completion(events: list[Event]) -> Violations:
 
 CHECKS = [
     check_access,
+    check_existence,
     check_contents,
     check_keyed_appends,
     check_group_namespaces,

@@ -69,6 +69,10 @@ class Scenarios:
 
         return retry_query(send_attempt)
 
+    def run_command(self, user: Target, *arguments: str, done_error: str | None = None) -> None:
+        on_error = partial(self.session.recorder.write_error, "command", arguments=arguments)
+        user.run_command(*arguments, done_error=done_error, on_error=on_error)
+
     def create_topic(self, retention_ms: int = -1) -> str:
         name = self.generate_name()
         if not create_log(self.session, name, None, {"retention.ms": str(retention_ms)}, 1):
@@ -156,13 +160,18 @@ class Scenarios:
         user = self.admin.create_user(name, "service", read=topic)
         with self.change_permission(user, topic, is_allowed=True, is_immediate=False):
             self.write_event("change", action="user.create", resource=name)
+        for server in self.admin.bootstrap_servers.split(","):
+            node = replace(self.admin, bootstrap_servers=server)
+            if error := node.attempt_command("user", "describe", name, "--timeout=300ms").stderr:
+                self.session.recorder.write_error("command", error, server=server, user=name)
         self.probe_nodes(user, "append", topic)
         self.probe_nodes(user, "read", hidden_topic)
         self.add_final_probes(user, topic)
         revocations = [["drop"], ["alter", "--read="], ["reset-password"], None]
         if revocation := self.generator.choice(revocations):
             with self.change_permission(user, topic, is_allowed=False, is_immediate=False):
-                self.admin.run_command("user", *revocation, name, done_error="no user has that")
+                done_error = "no user has that name" if revocation == ["drop"] else None
+                self.run_command(self.admin, "user", *revocation, name, done_error=done_error)
         for _ in range(20):
             self.context.stop_load.wait(0.1)
             self.probe_nodes(user, "read", topic)
@@ -176,13 +185,13 @@ class Scenarios:
             with self.change_permission(
                 other, fork, is_allowed=flag == "--with", is_immediate=True
             ):
-                owner.run_command("fork", "share", fork, flag, get_user_name(other))
+                self.run_command(owner, "fork", "share", fork, flag, get_user_name(other))
         self.add_final_probes(other, fork)
 
     def accept_fork(self) -> None:
         owner, other = self.context.owner, self.context.other
         fork = self.create_fork(self.create_topic())
-        owner.run_command("fork", "share", fork, "--with", get_user_name(other))
+        self.run_command(owner, "fork", "share", fork, "--with", get_user_name(other))
         self.probe_nodes(other, "append", fork)
         with self.change_permission(other, fork, "append", is_allowed=True, is_immediate=True):
             self.request_change(other, f"/v1/forks/{fork}/accept", {"owner": get_user_name(owner)})
@@ -200,7 +209,7 @@ class Scenarios:
             for count in ["2", "3", "5", "7"]:
                 arguments = ["topic", "add-partitions", topic, "--total", count]
                 growth = executor.submit(
-                    self.admin.run_command, *arguments, done_error="must be higher"
+                    self.run_command, self.admin, *arguments, done_error="must be higher"
                 )
                 while not growth.done():
                     keys.append(uuid.uuid4().hex)
@@ -277,7 +286,7 @@ class Scenarios:
                 self.context.stop_load.wait(0.1)
             self.read_values(self.context.owner, self.generator.choice(logs[1:]))
         if self.generator.random() < 0.5:
-            self.admin.run_command("topic", "drop", logs[0], done_error="no topic")
+            self.run_command(self.admin, "topic", "drop", logs[0], done_error="no topic")
             self.write_event("change", action="topic.drop", resource=logs[0])
         for log in logs[1:]:
             self.final_steps.append(partial(self.read_values, self.context.owner, log))

@@ -96,8 +96,8 @@ def lose_partition(events: list[Event]) -> None:
     copy_last_event(events, "partition_count", bool)["count"] -= 1
 
 
-def refuse_credential(events: list[Event]) -> None:
-    events.append({"kind": "error", "operation": "send", "error": "TOPIC_AUTHORIZATION_FAILED"})
+def add_send_error(events: list[Event], error: str) -> None:
+    events.append({"kind": "error", "operation": "send", "error": error})
 
 
 def answer_after_drop(events: list[Event]) -> None:
@@ -123,7 +123,8 @@ MUTATIONS: dict[str, Mutation] = {
     "no_fencing": fence_member,
     "group_resumption": ignore_commit,
     "partition_count": lose_partition,
-    "access_with_grant": refuse_credential,
+    "access_with_grant": lambda events: add_send_error(events, "TOPIC_AUTHORIZATION_FAILED"),
+    "no_fatal_error": lambda events: add_send_error(events, "KafkaError{code=_FATAL}"),
     "drop": answer_after_drop,
     "minority_refuses": lambda events: events.append({"kind": "no_quorum", "start": 0, "end": 1e9}),
 }

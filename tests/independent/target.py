@@ -11,7 +11,7 @@ import uuid
 from collections import defaultdict
 from collections.abc import Callable
 from dataclasses import dataclass, replace
-from functools import cache, partial
+from functools import cache
 from pathlib import Path
 from typing import Any
 
@@ -138,25 +138,35 @@ class Target:
         responses = {a: self.select_node(a).send_request("/readyz") for a in self.http_addresses}
         return {address: item for address, item in responses.items() if item[0] != 200}
 
-    def run_command(self, *arguments: str, stdin: str = "", done_error: str | None = None) -> str:
-        """Repeats a `forklog` command until it succeeds, and returns its output.
-
-        `done_error` is the message that a repetition gets after an earlier attempt took effect.
-        """
+    def attempt_command(self, *arguments: str, **options: Any) -> subprocess.CompletedProcess[str]:
         command = [str(self.binary), *arguments, "--bootstrap-server", self.bootstrap_servers]
         command += ["--ca-file", str(self.ca_file)] if self.ca_file else []
         variables = build_environment() | ({"FORKLOG_TOKEN": self.token} if self.token else {})
-        run_attempt = partial(subprocess.run, env=variables, capture_output=True, text=True)
+        return subprocess.run(command, env=variables, capture_output=True, text=True, **options)
+
+    def run_command(
+        self,
+        *arguments: str,
+        stdin: str = "",
+        done_error: str | None = None,
+        on_error: Callable[[str], None] = lambda _: None,
+    ) -> str:
+        """Repeats a `forklog` command until it succeeds, and returns its output.
+
+        `done_error` is the message that a repetition gets after an earlier attempt took effect.
+        `on_error` receives each other message.
+        """
         deadline = time.monotonic() + RETRY_TIMEOUT_S
         error = ""
         while (remaining_s := deadline - time.monotonic()) > 0:
             try:
-                result = run_attempt(command, input=stdin, timeout=remaining_s)
+                result = self.attempt_command(*arguments, input=stdin, timeout=remaining_s)
             except subprocess.TimeoutExpired:
                 break
             if result.returncode == 0 or (done_error and done_error in result.stderr):
                 return result.stdout
             error = result.stderr
+            on_error(error)
             time.sleep(0.3)
         raise TimeoutError(f"{arguments} did not succeed in {RETRY_TIMEOUT_S} s: {error}")
 

@@ -31,6 +31,7 @@ from independent.target import Target
 RETENTION_MS = 15_000
 PRODUCER_COUNT = 4
 SHORT_LIVED_PRODUCER_COUNT = 3
+EXPIRING_PRODUCER_COUNT = 2
 MEMBER_COUNT = 3
 GROUP_DRAIN_TIMEOUT_S = 60
 
@@ -164,6 +165,10 @@ def start_load(
             processes.start_worker(f"{name}-{index}", target, partial(worker, context, index))
     for index in range(SHORT_LIVED_PRODUCER_COUNT):
         processes.start_worker(f"short-lived-producer-{index}", service, growing.run_producers)
+    for index in range(EXPIRING_PRODUCER_COUNT):
+        processes.start_worker(
+            f"expiring-producer-{index}", service, growing.run_expiring_producers
+        )
     processes.start_worker("growth", service, growing.run_growth)
 
 
