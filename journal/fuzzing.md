@@ -40,3 +40,13 @@ The `node` target is the slowest and covers the most code, so it needs hours on 
 Writing the targets found more than running them. A segment's index and blob map accepted positions whose sums
 overflow, and an administration request could hold millions of empty strings, which one request then put into a
 Raft entry. Both are now refused.
+
+## HTTP, MCP and typed files
+
+The `http` target calls the router of the simulated node. A cursor is Base64, which mutations rarely keep valid, so the
+harness encodes it. In 5 minutes on one busy core, at optimization level 1, it ran 13,501 inputs without a finding.
+
+The node's configuration, token, password, PEM and JSON files and the input of `produce` were also tried with other line
+endings, blank lines and stray spaces. `server --check` accepted an empty key file, `produce --key-separator` stopped at
+a blank line, and `--password-stdin` refused a trailing space; these are fixed. A lone CR still ends no line for
+`produce`, because it can be part of a record.

@@ -62,12 +62,55 @@ Production's cold reads load the same index, so a stored filter is limited to 1/
 the disk at most), and a block with more records than that allows gets none. Filters in memory take an
 eighth of the replay cache's size, which is 2.5% of `memory_limit_mb`.
 
+## Summary files
+
+That left a first search of compressed history no faster than a replay. Decompression is its roofline: 200 MB take
+108 ms of a core with LZ4 and 182 ms with Zstandard, against a goal of 32 and 18 ms. So neither a second fork thread nor
+one copy fewer could close the gap. The work has to precede the search.
+
+| Option | Verdict |
+| --- | --- |
+| The leader builds the missing filters after each flush, from the write cache, as fork work | Built. One replica pays, and nothing is read from disk. |
+| All replicas do so | It would survive a change of leader, for three times the CPU. Not measured. |
+| A pass over the segments on disk | It would catch up after any delay, but reads all compressed data again beside the WAL. Not measured. |
+| Collect the keys while Produce validates a batch | No second decompression, but work and memory on production's thread. Not measured. |
+
+Each stored filter carries its block's length and checksum, so the file needs no sync, repair or invalidation. Searches
+also use the filters of sealed chunks that are still in the write cache.
+
+The old and the new release build alternated three times. Three nodes with `memory_limit_mb=256` and
+`segment_size_kb=4096` kept their data in RAM, on 20 cores with a load average of 60 to 75. confluent-kafka wrote 200,000
+records of 1,000 hexadecimal digits with unique keys, and `forklog consume` replayed them. At idle priority, one search took up to
+22 s there in either build, and the builder finished only 32 to 52 of 66 segments. So these runs gave the fork threads
+normal priority. CPU is that of all three nodes, which use about 70 ms a second when idle. Milliseconds:
+
+| Codec | Build | First search, CPU | First search, wall | Later search, CPU | Replay, CPU | Replay, wall |
+| --- | --- | --- | --- | --- | --- | --- |
+| None | Old | 61, 58, 76 | 258, 141, 155 | 12, 13, 11 | 556, 550, 692 | 2,258, 1,461, 1,546 |
+| | New | 47, 62, 46 | 141, 155, 88 | 10, 13, 11 | 468, 608, 636 | 1,504, 1,819, 1,563 |
+| LZ4 | Old | 753, 602, 655 | 2,605, 1,647, 1,733 | 11, 6, 8 | 544, 558, 507 | 1,952, 1,250, 1,384 |
+| | New | 61, 60, 74 | 168, 187, 173 | 13, 18, 27 | 464, 421, 434 | 1,646, 1,588, 1,304 |
+| Zstandard | Old | 375, 319, 351 | 645, 625, 437 | 202, 273, 220 | 144, 119, 135 | 767, 243, 441 |
+| | New | 63, 60, 56 | 209, 198, 150 | 11, 12, 11 | 200, 177, 165 | 1,036, 897, 821 |
+
+Most of the Zstandard partition was in the write cache. Writing all three partitions took 14.2, 15.0 and 16.4 s of CPU
+before, and 15.2, 16.6 and 15.6 s after. The files took 1.0 MB for 66 segments. Their effect on production's
+latency on a real disk was not measured.
+
+Loading 16 chunks at once was a wrong guess. At idle priority, the benchmark's first uncompressed search then took 943,
+487 and 85 ms, against 19, 29 and 83 ms before. Each read takes a blocking thread, and probably a new thread of idle
+priority waits long on a busy machine. Five first searches of 100 MB for each value, in a `dev` build:
+
+| Chunks at once | Wall | CPU |
+| --- | --- | --- |
+| 2 | 22, 58, 31, 23, 16 | 14, 12, 24, 24, 17 |
+| 4, kept | 36, 18, 20, 16, 16 | 20, 10, 21, 19, 18 |
+| 16 | 1,813, 27, 29, 17, 21 | 226, 24, 28, 21, 29 |
+
 ## What still misses the goal
 
-- A first search of uncompressed history is 13 times faster than a replay, not 20. It reads a root and an
-  index group for each chunk, so larger chunks should gain more; that was not measured.
-- A first search of compressed history is no faster than a replay. One compressed batch is enough to leave
-  its block without a stored filter. Building filters in the background as fork work, and storing them
-  beside the segment, would mend that; it was not built.
-- Records in the write cache have no filter. They were 15% of the Zstandard partition, which limits its
-  later searches to 6 times.
+- A first search takes 3 to 14 times less CPU than a replay, not 20. Its filters are only 0.4 to 0.8 MB, or under 1 ms
+  of copying and checksums. But each chunk takes three to five opens and reads, each a round trip to a blocking
+  thread. In a profile, three quarters of the fork threads' time was in the kernel, most often in context switches and wake-ups.
+  Reads through io_uring would remove those; that was not built.
+- Segments without a summary file are as slow as before: after a change of leader, or while the fork threads get no CPU.

@@ -16,7 +16,8 @@ const MAX_SPAN_COUNT: usize = 128;
 /// A chunk is summarized in parts of about this size, which bounds the work of one step.
 const PART_BYTES: u32 = 1 << 20;
 const CONCURRENT_PARTS: usize = 8;
-const CONCURRENT_CHUNKS: usize = 16;
+/// Each takes a blocking thread of idle priority. See `journal/key-filters.md`.
+const CONCURRENT_CHUNKS: usize = 4;
 /// Examining a smaller chunk in the write cache takes less time than reading its index.
 const MIN_INDEXED_CACHED_BYTES: u32 = 256 << 10;
 
