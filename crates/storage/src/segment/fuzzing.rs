@@ -5,6 +5,7 @@ use bytes::Bytes;
 use super::SegmentId;
 use super::blob_map::BlobMap;
 use super::index::{Root, decode_group, split_into_runs};
+use crate::format::Format;
 
 /// Decodes a root, an index group and a blob map whose checksums are valid, and follows their extents.
 pub fn decode_segment_index(root: &[u8], group: &[u8], ordinal: u32, offset: i64) {
