@@ -95,3 +95,50 @@ Each abusive behaviour, on `76248be`, raised p50 by 1.2 ms at most, and most rai
   normal priority between the pools would remove the former, and is not built.
 
 Halving the limit for seconds after each stall was rejected without a measurement: stalls of the host would trigger it too.
+
+## What the abusive tail really was
+
+The guess above, locks held by idle-priority threads, was wrong. Each behaviour ran on a quiet 32-vCPU machine with a log of every slow
+poll, host call, sync and append, a block-layer trace of 7 s and a scheduler trace of 1.5 s. No futex wait of the production or replication
+thread was among the nine largest sources of delay in any of nine runs, so the relay thread was not built. The traces showed:
+
+- **The device stops.** In the creation, connection and HTTP loads, single flushes took 6 to 11 ms between issue and completion, some with under
+  200 KB in flight, and all nodes' syncs waited together. Such periods last 1 to 5 s, and set a phase's p99 to between 12 and 25 ms. Six
+  of 56 control phases, which have no agents, also had such a p99 without stolen CPU time. Three replicas on one device cannot mask them.
+- **The controller works as designed.** Unlimited demand always gets the whole margin, 1 ms at the mean, which is 3 to 5 ms at p99.
+- **CPU time was nearly free.** A fork of 2,000 partitions, a Metadata response and a re-encoded batch of 16 MB each cost little more than a request.
+
+Two guesses for the device's stops failed. Free-page reporting to the hypervisor raised no interrupt in 18 runs, and turning off jemalloc's
+return of pages changed nothing. They are more frequent when more vCPUs are busy, so the host's scheduling of the device's thread is likely, and not shown.
+
+Those periods hide small gains, so the table has the median of the servers' append p99 over half-seconds (* whole seconds).
+Each figure is one run of 9 or 10 s.
+
+| Change | Load | Before, ms | After, ms | Decision |
+| --- | --- | --- | --- | --- |
+| Charges for partitions and re-encoding, a lower margin for surplus work, and best-effort reads | `create-storm` | 6.6 * | 5.3; 4.0 with the short slice | The first two are kept |
+| | `connection-storm` | 6.7 * | 3.4 | |
+| | `compressed-fork-points` | 9.0, disturbed | 5.3 | |
+| | `append-flood` | 8.3 | 9.3 | |
+| | `freight` | 4.7, 4.3 | 5.6, 4.7 | |
+| The kept two, with an append cost of 20 instead of 8 | `append-flood` | 8.3 | 5.2 | Kept |
+| | `freight` | 4.7, 4.3 | 4.4, 5.0 | |
+| Best-effort reads alone | `freight` | 4.7, 4.3 | 4.3, 5.1 | Not kept; p50 fell by 0.2 ms |
+| 64 KiB of fork appends in flight | `freight` | 5.6, 4.7 | 5.4, 5.0 | Not kept |
+| A scheduler slice of 100 µs for production | `freight` | 5.4, 5.0 | 4.8, 5.6 | Not kept |
+| Segment writes of 64 KiB | `freight` | 4.4, 5.0 | 4.0 | Not kept: one run, and the pauses near the timer's resolution |
+| Those, and agents' batches of 32 KiB | `freight` | 4.4, 5.0 | 4.2, 4.4 | Bounds the gain of splitting batches, at 0.6 cores more |
+| Those, and one best-effort read in flight | `freight` | 4.4, 5.0 | 4.1, 3.9 | Not kept |
+
+The gains of the charges and of the lower margin were not measured apart. The flood escaped the controller because segments of fork appends
+are still written during probes, which probably raised the baseline. With best-effort reads, in one run, 450 MB/s of replay added 0.1 ms at p50, and 25 MB/s of appends added
+another 0.6. The lower margin does not apply to the disk classes, where it would let forks outrank a consumer that catches up.
+
+The flood's earlier rates counted records when they entered the producers' buffers, which overstated them by up to 67 MB/s.
+
+## The disk's share of the remaining gap
+
+`crates/env/examples/measure_disk` has no server code. With evenly paced load, the agents' bytes and CPU use raise its p99 by 1.0 to 1.4 ms,
+so the goal of 1 ms is at the limit of this device. `freight` adds about 3.5 ms, since its tasks arrive in bursts and its commits are larger. With the data
+directories in RAM it added 0.9 ms (3.8 to 4.7, one run), which is the share of threads, queues and sockets. Pacing all agents evenly would
+queue their tasks: a fixed depth of 0.5 halved the rise at p50, and finished 38 of 83 tasks in time.

@@ -29,6 +29,8 @@ const STALLED_FETCH_BYTES: i32 = 16 << 20;
 /// The last version that names a topic, not its ID.
 const STALLED_FETCH_VERSION: i16 = 12;
 const FLOOD_RECORD_COUNT: u64 = 100_000;
+/// Only acknowledged records are counted, after each flush.
+const FLOOD_FLUSH_RECORD_COUNT: u64 = 1000;
 /// 1,024 such records make a batch of 16 MiB that compresses to a few KB.
 const ZERO_VALUE: &[u8] = &[0; 16 << 10];
 const ZERO_RECORD_COUNT: i64 = 1024;
@@ -161,17 +163,17 @@ impl Agent {
         let (name, partition) = (&request.fork.name, request.fork.log.partition);
         let (format, recorder) = (self.shared.format, &self.shared.recorder);
         let (producer, mut value) = (self.create_producer(client), Vec::new());
-        // The producer's buffer is small, so the rate of sends is that of acknowledgements.
+        let mut byte_count = 0;
         for sequence in 0..FLOOD_RECORD_COUNT {
             let identity = RecordIdentity::new(request.source, partition, sequence);
             send_record(&producer, name, format, &identity, None, &mut value).await?;
-            recorder.add_count(
-                clock.get_time(),
-                Counter::ForkAppendBytes,
-                format.get_size(&identity),
-            );
+            byte_count += format.get_size(&identity);
+            if (sequence + 1).is_multiple_of(FLOOD_FLUSH_RECORD_COUNT) {
+                producer.flush().await.context("cannot write to a fork")?;
+                recorder.add_count(clock.get_time(), Counter::ForkAppendBytes, byte_count);
+                byte_count = 0;
+            }
         }
-        producer.flush().await.context("cannot write to a fork")?;
         self.drop_fork(client, name).await
     }
 
