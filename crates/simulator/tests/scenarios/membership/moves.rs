@@ -158,26 +158,28 @@ fn move_copies_no_faster_than_its_rate() {
 #[test]
 fn move_finishes_while_the_shard_grows_quickly() {
     let mut settings = create_settings(4, 0, 1);
-    settings.disk_latency =
-        Latency { delay_probability: 1.0, max_delay_ms: 20, ..Latency::default() };
+    let latency = Latency { delay_probability: 1.0, ..Latency::default() };
+    settings.disk_latency = Latency { max_delay_ms: 5, ..latency };
+    settings.network_profile.latency = Latency { max_delay_ms: 3, ..latency };
     settings.node_config.wal_file_size_kb = Some(1024);
+    settings.node_config.segment_size_kb = Some(32);
     run_scenario_with(&settings, async |scenario| {
-        let append_forever = async {
+        let append_forever = async |_| {
             let producer = scenario.client.init_producer_id().await?;
-            for first_id in (0..).step_by(50) {
-                let batch = create_batch(producer, first_id as i32, first_id..first_id + 50);
+            for first_id in (0..).step_by(20) {
+                let batch = create_batch(producer, first_id as i32, first_id..first_id + 20);
                 scenario.append_batch(&get_partition(TOPIC), &batch).await?;
             }
-            Ok(())
+            anyhow::Ok(())
         };
         let move_replica = async {
-            sleep(Duration::from_secs(20)).await;
+            sleep(Duration::from_secs(15)).await;
             scenario.start_move(3, 0).await?;
             scenario.wait_until_vacant(scenario.cluster.get_node(1), 3).await.map(drop)
         };
         tokio::select! {
             biased;
-            result = append_forever => result,
+            result = futures::future::try_join_all((0..8).map(append_forever)) => result.map(drop),
             result = move_replica => result,
         }
     });
