@@ -2,24 +2,26 @@
 
 import contextlib
 import json
+import os
 import signal
 import subprocess
 import threading
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
 import pytest
 
-from support.clients import ConfluentClient, Record, make_records
+from support.clients import ConfluentClient, ConfluentProducer, Record
 from support.cluster import Cluster, Node, find_free_base_port, run_cluster
 from support.waiting import TIMEOUT_S, wait_until
+from test_recovery import PARTITION_COUNT, run_loads, wait_for_progress
 
 SHARD_COUNT = 12
-PARTITION_COUNT = 6
-# The load leaves idle time on two cores, without which forks get none.
-SEND_INTERVAL_S = 0.05
+# Fork threads run only in idle time, and six nodes under the full load leave none on two cores.
+HAS_SPARE_CORES = len(os.sched_getaffinity(0)) >= 8
+VERIFY_STEP_INTERVAL = "50ms" if HAS_SPARE_CORES else "200ms"
 # Small files, so that the moves copy segments.
 SETTINGS = ["memory_limit_mb=256", "segment_size_kb=64", "wal_file_size_kb=1024"]
 
@@ -28,6 +30,29 @@ SETTINGS = ["memory_limit_mb=256", "segment_size_kb=64", "wal_file_size_kb=1024"
 def cluster(tmp_path: Path) -> Iterator[Cluster]:
     with run_cluster(tmp_path, [*SETTINGS, f"initial_shard_count={SHARD_COUNT}"]) as cluster:
         yield cluster
+
+
+@pytest.fixture(autouse=True)
+def complete_implicit_acknowledgements(monkeypatch: pytest.MonkeyPatch) -> None:
+    """If a retry is refused during a handover and the next batch succeeds, librdkafka reports the
+    first as delivered, without an offset. Such a record must be at the offset of its number."""
+    record_outcome = ConfluentProducer.record_outcome
+
+    def record_with_offset(producer: ConfluentProducer, error: object, message: Any) -> None:
+        if error or message.offset() is not None:
+            record_outcome(producer, error, message)
+        else:
+            offset = int(message.value().rsplit(b"-", 1)[1]) // PARTITION_COUNT
+            producer.acknowledged.append(Record(message.partition(), offset, message.value()))
+
+    monkeypatch.setattr(ConfluentProducer, "record_outcome", record_with_offset)
+
+
+@pytest.fixture(autouse=True)
+def scale_load_to_cores(monkeypatch: pytest.MonkeyPatch) -> None:
+    if not HAS_SPARE_CORES:
+        monkeypatch.setattr("test_recovery.SEND_INTERVAL_S", 0.05)
+        monkeypatch.setattr("test_recovery.MAX_PENDING_RECORDS", 120)
 
 
 def create_command(cluster: Cluster, arguments: str) -> list[str]:
@@ -76,7 +101,8 @@ def wait_until_balanced(cluster: Cluster, node_count: int) -> None:
 @contextlib.contextmanager
 def run_verify(cluster: Cluster) -> Iterator[None]:
     history_path = cluster.directory / "history.jsonl"
-    arguments = f"verify --duration 1h --step-interval 200ms --json --history {history_path}"
+    arguments = f"verify --duration 1h --step-interval {VERIFY_STEP_INTERVAL} --json"
+    arguments += f" --history {history_path}"
     with subprocess.Popen(create_command(cluster, arguments), stdout=subprocess.PIPE) as process:
         try:
             yield
@@ -90,79 +116,54 @@ def run_verify(cluster: Cluster) -> Iterator[None]:
 
 
 @contextlib.contextmanager
-def repeat_in_thread(step: Callable[[], None]) -> Iterator[None]:
-    """An exception of `step` fails the test."""
+def run_group_consumer(client: ConfluentClient, topic: str) -> Iterator[list[Record]]:
+    """Consumes and commits in a thread. Any error of the consumer fails the test."""
+    records: list[Record] = []
     stop_event = threading.Event()
 
-    def repeat_until_stopped() -> None:
-        while not stop_event.wait(SEND_INTERVAL_S):
-            step()
+    def consume_until_stopped() -> None:
+        with client.open_consumer(topic, topic) as consumer:
+            while not stop_event.is_set():
+                if new_records := consumer.poll_records():
+                    consumer.commit_offsets()
+                    records.extend(new_records)
 
     with ThreadPoolExecutor() as executor:
-        future = executor.submit(repeat_until_stopped)
+        future = executor.submit(consume_until_stopped)
         try:
-            yield
+            yield records
         finally:
             stop_event.set()
             future.result()
 
 
-def grow_restart_and_shrink(cluster: Cluster) -> None:
-    for node_id in [4, 5, 6]:
-        add_node(cluster, node_id)
-    wait_until_balanced(cluster, 6)
-    assert len(get_status(cluster)["shards"]) == 2 * SHARD_COUNT
-
-    for node_id in cluster.nodes:
-        cluster.kill_nodes([node_id], signal.SIGTERM)
-        cluster.restart_nodes([node_id])
-
-    # Node 1 is the controller's preferred leader, and one of the clients' first contacts.
-    result = run_command(cluster, "cluster remove 1 5 6")
-    assert result.returncode == 0, result.stderr
-    for node_id in [1, 5, 6]:
-        process = cluster.nodes[node_id].process
-        assert process and process.wait(TIMEOUT_S) == 0
-    wait_until_balanced(cluster, 3)
-
-
 def test_growing_restarting_and_shrinking_cause_no_client_error(
     cluster: Cluster, confluent: ConfluentClient, name: str, fork: str
 ) -> None:
-    confluent.create_topic(name, PARTITION_COUNT)
-    confluent.create_fork(fork, name)
-    producers = {topic: confluent.open_producer() for topic in [name, fork]}
-    values: list[bytes] = []
-    consumed: list[Record] = []
+    with run_verify(cluster), contextlib.ExitStack() as stack:
+        with run_loads(confluent, name, fork) as loads:
+            consumed = stack.enter_context(run_group_consumer(confluent, name))
+            for node_id in [4, 5, 6]:
+                add_node(cluster, node_id)
+            wait_until_balanced(cluster, 6)
+            assert len(get_status(cluster)["shards"]) == 2 * SHARD_COUNT
 
-    def send_value() -> None:
-        values.append(f"{len(values):0200}".encode())
-        for topic, producer in producers.items():
-            producer.poll_outcomes()
-            for partition in range(PARTITION_COUNT):
-                producer.send_value(topic, partition, values[-1])
+            for node_id in cluster.nodes:
+                cluster.kill_nodes([node_id], signal.SIGTERM)
+                cluster.restart_nodes([node_id])
+                wait_for_progress(loads)
 
-    def consume_and_commit() -> None:
-        if records := consumer.poll_records():
-            consumer.commit_offsets()
-            consumed.extend(records)
-
-    with confluent.open_consumer(name, name) as consumer, repeat_in_thread(consume_and_commit):
-        with run_verify(cluster), repeat_in_thread(send_value):
-            grow_restart_and_shrink(cluster)
-        for producer in producers.values():
-            producer.close()
-        wait_until(lambda: len(consumed) >= len(values) * PARTITION_COUNT, "the last record")
-
-    partitions = range(PARTITION_COUNT)
-    expected = [record for index in partitions for record in make_records(values, index)]
-    assert sorted(consumed, key=lambda record: record.partition) == expected
-    for topic, producer in producers.items():
-        assert (producer.errors, len(producer.acknowledged)) == ([], len(expected))
-        # librdkafka reports no offset for a batch whose retry was refused during a handover, if
-        # the next batch succeeded.
-        assert {item for item in producer.acknowledged if item.offset is not None} <= set(expected)
-        assert confluent.read_topic(topic) == expected
+            # Node 1 is the controller's preferred leader, and one of the clients' first contacts.
+            result = run_command(cluster, "cluster remove 1 5 6")
+            assert result.returncode == 0, result.stderr
+            for node_id in [1, 5, 6]:
+                process = cluster.nodes[node_id].process
+                assert process and process.wait(TIMEOUT_S) == 0
+            wait_until_balanced(cluster, 3)
+        wait_until(lambda: len(consumed) >= len(loads[0].sent_values), "the group's last record")
+    loads[0].check_records(sorted(consumed, key=lambda record: record.partition))
+    for load in loads:
+        load.check_records(confluent.read_topic(load.topic))
 
 
 def test_mistaken_commands_are_refused_with_their_cause(cluster: Cluster) -> None:

@@ -23,6 +23,7 @@ from support.waiting import wait_until
 
 PARTITION_COUNT = 6
 MAX_PENDING_RECORDS = 2000
+SEND_INTERVAL_S = 0.001
 
 
 @pytest.fixture
@@ -42,7 +43,7 @@ class Load:
 
     def send_until_stopped(self) -> None:
         with contextlib.closing(self.producer):
-            while not self.stop_event.wait(0.001):
+            while not self.stop_event.wait(SEND_INTERVAL_S):
                 self.producer.poll_outcomes()
                 pending_count = len(self.sent_values) - len(self.producer.acknowledged)
                 for partition in range(PARTITION_COUNT):
