@@ -61,7 +61,8 @@ majority until the zone returned, and the longest gap was 18 s. That was a mista
 more there, because forks of all partitions pinned everything. The second run had no such forks, and more time.
 
 The return of a zone cost more than its loss. Its nodes copy snapshots over a network that is already full, and take back each
-leadership as soon as that one shard is in sync. Waiting until the whole node has caught up may help; it is not measured.
+leadership as soon as that one shard is in sync. The guess was that waiting until the whole node has caught up would help; see
+[below](#the-return-of-a-zone).
 
 ### A consumer that fell behind
 
@@ -69,6 +70,42 @@ In the run with an exponent of 0.7, the groups of one partition of about 5 MB/s 
 passed two of them. Neither their generator nor the busiest servers were saturated, and the busiest partition, of 15 MB/s, kept up.
 The rate matches a TCP window of 64 KB at that round trip, and the machines' MTU of 60,000 starts windows there. The connections were
 not inspected in time, and it was not reproduced. The failed checks of later runs were all on one generator with 3.2 of its 6 cores stolen.
+
+A later model had one node, one partition of 5 MB/s, and a user-space tunnel that delays packets:
+
+| Round trip, ms | Congestion control | Slowest delivery of the last 5 s of 20, s |
+| --- | --- | --- |
+| 20, with an MTU of 9,000 or 60,000 | BBR | 0.08 |
+| 100 | BBR | 0.34 |
+| 150 | CUBIC; BBR | 0.44; 4.1 and rising |
+| 200 | CUBIC; BBR | 4.4 and rising; 32 |
+
+So the guess of a 64 KB window is not supported: it grew past 2 MB. The limit is one response of 1 MiB for each fetch, which under BBR
+took up to three round trips. That explains the original run only if its fetches took about 300 ms, and its round trips were 13 to 37 ms.
+
+## The return of a zone
+
+[The model](../docs/scale.md#a-zones-return-on-full-links) has data in memory, `memory_limit_mb=384`, BBR and 50 ms of queue on each link. The old code
+is a release build and the others are development builds. Times are the longest append gap and the slowest delivery, in seconds.
+
+| Design, each with the earlier ones | On busy CPUs | On 6 or 8 reserved CPUs | In sync there after, s |
+| --- | --- | --- | --- |
+| `c0531a1` | 1.5, 4.8; 2.4, 11.0 | 1.0, 3.1; 1.9, 4.3 | 36; 29 |
+| No [stall of the window](durability-review.md#mismatches); even successors (`5be7a2a`) | Not recorded, 18.5 | | |
+| Exact windows, which shrink above 40 ms of queueing delay | Not recorded, 8.1 | | |
+| 12 ms, and a rate limit for copies | 2.4, 7.5 | | |
+| Preferred leaders first (`2ca5a71`) | 1.4, 6.3 | 2.0, 6.8; 1.4, 13.2; 2.1, 5.5 | 15; over 45; 16 |
+| Nothing else until they lead. Chosen. | | 3.3, 13.3; 1.2, 2.6; 1.4, 5.2 | Over 45; 19; 17 |
+
+- Fixing the stall alone made it far worse, with about 20 needless elections. The stall had by accident served the preferred leaders first.
+- So the earlier guess was probably backwards. The surviving nodes have no spare bandwidth until leadership returns, so it must return early.
+- Redundancy usually returns sooner. **No gain in latency is shown:** the runs differ more than the designs.
+- In the two runs that did not recover, deliveries already took over 1 s during the outage. In the one that was traced, a node had won its
+  neighbour's elections too, and its link was full. A fair share of it for each TCP connection is about the rate of new entries, so no window
+  would have helped; that is reasoned, not measured. None of the old code's four runs had such an election.
+- Not built: moving leaderships among the surviving nodes during an outage, which would end that state.
+- One killed node, rebuilt after 5 s, once each: the slowest delivery during the rebuild was 0.7 s with `c0531a1` and 1.3 s with `2ca5a71`.
+  Both had 14 transfers of leadership. The 3 s of the sixty machines was not reproduced, and its cause is open.
 
 ## What limits the design next
 

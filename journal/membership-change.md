@@ -120,9 +120,22 @@ Each bug was planted in a scratch build of `584b473`, and the 19 membership scen
 | A node deletes its replica when the target excludes it | 4 |
 | An overwritten configuration stays in effect | None, and none of 164 seeds. The next leader almost always appends the same configuration. A unit test now covers it. |
 
-## Open failures
+## Four seeds that never recovered
 
-Seeds 0 to 9,999 on `ea75654` had no safety violation, and four runs in which the cluster did not become healthy within 120 s of the
-last fault. In 1914, 7805 and 9664 one replica stays "catching up". The first two follow an `OldBlockSnapshot` on a cluster that was
-draining or removing a node. In 6219 the cluster stays degraded. The causes are not traced, and none is fixed. Before membership
-changes existed, 10,000 seeds passed.
+Seeds 0 to 9,999 on `ea75654` had no safety violation, and four runs in which a replica stayed behind: 1914, 6219, 7805 and 9664.
+The guess was a defect of recovery after `OldBlockSnapshot`. It was wrong: every recovery had finished. All four seeds have the slowest
+disk, the busiest workload and 16 KiB WAL files, as do 61 of the 10,000. The replicas were slower than their leaders.
+
+| Seeds | Evidence | Cause | Fix |
+| --- | --- | --- | --- |
+| 6219, 7805 | A snapshot took 48 to 83 s, and the next one followed. | The repair class, three segments at a time, copied no faster than the shard grew. Doubling `move_rate_mb` did not touch that limit. | A copy compares itself with the shard's growth, and becomes urgent (`a9b3def`). |
+| 1914, 9664 | The node's WAL never had a spare file. In 1914 its backlog grew past 1,000 records. | A backlog needs more files than are retained. The allocator removed released files and zero-filled new ones, which is slower than recycling, so a node that fell behind stayed behind. | No removal for 5 s after a creation (`9b65521`). |
+
+Two other changes were switched on in the stuck runs, at 70 s. Releasing files without waiting for the previous release, and
+copying at most 1 KiB forward instead of 32 KiB, each ended 9664 but not 1914. The first was dropped. The second stays as an eighth
+of the file size, since the copy was larger than the file that it freed.
+
+Not measured: making every voter's copy urgent, which would take the disk from production after each restart.
+
+Any change reorders a seed's events, so the four seeds prove little by passing. Each cause has a directed test that fails without its
+fix. With both fixes, those 61 seeds and seeds 0 to 950 passed. All 10,000 were not run again.
