@@ -138,4 +138,4 @@ of the file size, since the copy was larger than the file that it freed.
 Not measured: making every voter's copy urgent, which would take the disk from production after each restart.
 
 Any change reorders a seed's events, so the four seeds prove little by passing. Each cause has a directed test that fails without its
-fix. With both fixes, those 61 seeds and seeds 0 to 950 passed. All 10,000 were not run again.
+fix. With both fixes, those 61 seeds and seeds 0 to 1,719 passed. All 10,000 were not run again.
