@@ -69,6 +69,7 @@ async fn resolve_parent(node: &Node, principal: &Principal, fork: &Target) -> Re
     principal.authorize(Access::Write, &parent)?;
     // A conflict shows which keys the parent has received.
     principal.authorize(Access::Use, &parent)?;
+    principal.authorize_followed_sources(&node.resolver, &parent).await?;
     node.security.owners_over_quota.check_append(&parent)?;
     if !accepts_promotions(&parent) {
         return Err(create_refusal(format!(

@@ -476,6 +476,29 @@ fn continuous_fork_is_readable_only_while_its_owner_may_read_what_it_follows() {
 }
 
 #[test]
+fn promotion_does_not_check_the_keys_of_a_parent_that_follows_a_revoked_topic() {
+    run_scenario(async |scenario| {
+        let owner = create_agent(scenario, "planner", json!({})).await?;
+        let configs =
+            [("fork.parent", TOPIC), ("fork.mode", "continuous"), ("fork.promote.enable", "true")];
+        let configs = configs.map(|(name, value)| (name.into(), value.into()));
+        owner.client.create_topic(FORK, -1, &configs).await?;
+        owner.create_fork("draft", FORK).await?;
+        let create_append = |name| json!({"append_records": {"name": name, "records": [{"key": "truck-7"}], "expected_offset": 0}});
+        owner.execute_json(create_append("draft")).await?;
+        scenario
+            .execute_json(json!({"alter_user": {"settings": {"name": "planner", "role": "agent"}}}))
+            .await?;
+        sleep(REVOCATION_TIME).await;
+        scenario.execute_json(create_append(TOPIC)).await?;
+        let result = owner.execute_json(json!({"promote_fork": {"name": "draft"}})).await;
+        ensure!(result.is_err(), "expected a refusal, got {result:?}");
+        check_message(result, "planner may no longer read");
+        Ok(())
+    });
+}
+
+#[test]
 fn late_attempt_of_a_request_undoes_no_later_change() {
     run_scenario(async |scenario| {
         let agent = create_agent(scenario, "planner", json!({})).await?;
