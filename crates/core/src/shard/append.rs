@@ -43,7 +43,7 @@ impl Shard {
             if let Some(base_offset) =
                 self.idempotency_keys.check_key(key, append_time_ms, &mut self.changes)?
             {
-                return Ok(Appended { base_offset, start_offset, is_first: false });
+                return Ok(Appended { base_offset, start_offset, is_first: false, is_retry: true });
             }
         }
         expected_offset.map(|offset| self.check_end_offset(item, offset)).transpose()?;

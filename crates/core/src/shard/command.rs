@@ -154,6 +154,9 @@ pub struct Appended {
     pub start_offset: i64,
     /// The append created the log.
     pub is_first: bool,
+    /// An earlier attempt has stored the batch. Only the leader knows this.
+    #[serde(skip)]
+    pub is_retry: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]

@@ -157,11 +157,11 @@ impl Log {
         if let Some(base_offset) =
             state.producers.accept_batch(header, first_sequence, base_offset, append_time_ms)?
         {
-            return Ok(Appended { base_offset, start_offset, is_first: false });
+            return Ok(Appended { base_offset, start_offset, is_first: false, is_retry: true });
         }
         batch.base_offset = base_offset;
         state.open_chunk.push(batch, append_time_ms);
         self.end_offset += i64::from(header.record_count);
-        Ok(Appended { base_offset, start_offset, is_first: false })
+        Ok(Appended { base_offset, start_offset, is_first: false, is_retry: false })
     }
 }

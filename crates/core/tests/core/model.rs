@@ -140,7 +140,7 @@ impl Simulation {
                 let key = (target.get_shard_index(partition), target.id);
                 assert!(!self.collected_owners.contains(&key), "{log_id:?} came back");
                 assert_eq!(appended.base_offset, base_offset);
-                let repeated = Appended { is_first: false, ..appended };
+                let repeated = Appended { is_first: false, is_retry: true, ..appended };
                 assert_eq!(self.cluster.append(&target, partition, batch), Ok(Ok(repeated)));
                 *sequence += records.len() as i32;
                 self.add_own_records(log_id, &records, None);

@@ -201,6 +201,8 @@ impl Connection {
                 < MAX_PIPELINED_REQUESTS
                 && self.pipelined_bytes < MAX_PIPELINED_BYTES
                 && self.output.len() < MAX_BUFFERED_OUTPUT;
+            // Only reading a frame enforces the timeout on the memory that it holds.
+            let may_read = has_capacity || self.request_permit.is_some();
             if self.client.get_class() != class {
                 continue;
             }
@@ -208,7 +210,7 @@ impl Connection {
                 biased;
                 Some(outcome) = self.pipeline.next() => self.finish_request(outcome)?,
                 result = self.output.write_to(&mut writer), if !self.output.is_empty() => result?,
-                frame = self.client.read_frame(&mut self.frames, &mut self.request_permit, &mut reader), if has_capacity => {
+                frame = self.client.read_frame(&mut self.frames, &mut self.request_permit, &mut reader), if may_read => {
                     if let Err(error) = frame.and_then(|frame| self.accept_frame(frame)) {
                         self.request_permit = None;
                         // A client that has closed only its own direction still gets its responses.

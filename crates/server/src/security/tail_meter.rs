@@ -48,7 +48,9 @@ impl Node {
         results: &[AppendResult],
     ) {
         for (append, result) in appends.iter().zip(results) {
-            if let (Some(append), Ok(appended)) = (append, result) {
+            if let (Some(append), Ok(appended)) = (append, result)
+                && !appended.is_retry
+            {
                 let tail_count = appended.is_first.into();
                 let usage = TailUsage { tail_count, byte_count: append.byte_count.into() };
                 let _ = self.security.tail_meter.0.send((append.fork_id, usage));

@@ -4,14 +4,16 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
-use bytes::{BufMut, BytesMut};
+use bytes::{BufMut, Bytes, BytesMut};
 use forklog_client::protocol::messages::fetch_request::{FetchPartition, FetchTopic};
-use forklog_client::protocol::messages::{FetchRequest, RequestHeader};
-use forklog_client::protocol::protocol::{Encodable, HeaderVersion, Request};
+use forklog_client::protocol::messages::produce_request::{PartitionProduceData, TopicProduceData};
+use forklog_client::protocol::messages::{FetchRequest, ProduceRequest, RequestHeader};
+use forklog_client::protocol::protocol::{Encodable, Request};
 use forklog_client::{ClientConfig, Connection, FetchOptions, ForkOptions, OffsetQuery};
 use forklog_env::MemoryUsage;
 use forklog_simulator::Node;
 use futures::future::{join_all, try_join_all};
+use serde_json::json;
 use tokio::io::AsyncWriteExt;
 use tokio::time::{sleep, timeout};
 
@@ -20,18 +22,34 @@ use crate::scenario::*;
 /// About 1 MB.
 const RECORD_COUNT: i64 = 4500;
 const FETCH_VERSION: i16 = 12;
+const PRODUCE_VERSION: i16 = 9;
 
 fn encode_fetch(client_id: &str) -> Result<BytesMut> {
     let partition = FetchPartition::default().with_partition_max_bytes(1 << 20);
     let topic =
         FetchTopic::default().with_topic(create_topic_name(TOPIC)).with_partitions(vec![partition]);
+    encode_request(client_id, &FetchRequest::default().with_topics(vec![topic]), FETCH_VERSION)
+}
+
+/// Appends `batch` to the fork. Each of `error_count` further partitions gets an error message.
+fn encode_produce(client_id: &str, batch: Bytes, error_count: usize) -> Result<BytesMut> {
+    let mut partitions = vec![PartitionProduceData::default(); 1 + error_count];
+    partitions[0].records = Some(batch);
+    let topic = TopicProduceData::default()
+        .with_name(create_topic_name(FORK))
+        .with_partition_data(partitions);
+    let request = ProduceRequest::default().with_acks(-1).with_topic_data(vec![topic]);
+    encode_request(client_id, &request, PRODUCE_VERSION)
+}
+
+fn encode_request<R: Request>(client_id: &str, request: &R, version: i16) -> Result<BytesMut> {
     let header = RequestHeader::default()
-        .with_request_api_key(FetchRequest::KEY)
-        .with_request_api_version(FETCH_VERSION)
+        .with_request_api_key(R::KEY)
+        .with_request_api_version(version)
         .with_client_id(Some(client_id.to_owned().into()));
     let mut frame = BytesMut::zeroed(size_of::<i32>());
-    header.encode(&mut frame, FetchRequest::header_version(FETCH_VERSION))?;
-    FetchRequest::default().with_topics(vec![topic]).encode(&mut frame, FETCH_VERSION)?;
+    header.encode(&mut frame, R::header_version(version))?;
+    request.encode(&mut frame, version)?;
     let frame_size = (frame.len() - size_of::<i32>()) as i32;
     (&mut frame[..]).put_i32(frame_size);
     Ok(frame)
@@ -135,6 +153,90 @@ fn exhausted_memory_limits_the_connections_of_agents_until_some_close() {
         leader.host.set_memory_usage(None);
         sleep(Duration::from_secs(1)).await;
         assert_eq!(open_connections(20).await.len(), 20);
+        Ok(())
+    });
+}
+
+#[test]
+fn incomplete_requests_behind_unread_responses_do_not_starve_an_append() {
+    /// Four of them leave less than the batch's size of the budget.
+    const FRAME_SIZE: u32 = 1_800_000;
+    run_scenario(async |scenario| {
+        let (leader, _) = scenario.get_roles().await?;
+        let connection = connect_agent(scenario, leader).await?;
+        connection.create_topic(FORK, -1, &ForkOptions::new(TOPIC).to_configs()).await?;
+        let mut stalled_streams = Vec::new();
+        for index in 0..4 {
+            let batch = scenario.prepare_batch(0..1).await?;
+            let mut requests = encode_produce(&format!("writer-{index}"), batch, 30_000)?;
+            requests.put_u32(FRAME_SIZE);
+            let network = &scenario.client.get_environment().network;
+            let mut stream = network.connect(&leader.config.kafka_address).await?;
+            let batch = scenario.prepare_batch(0..1).await?;
+            // The first append makes it a connection of the fork class.
+            stream.write_all(&encode_produce(&format!("writer-{index}"), batch, 0)?).await?;
+            stream.write_all(&requests).await?;
+            stalled_streams.push(stream);
+        }
+        sleep(Duration::from_secs(1)).await;
+        let batch = scenario.prepare_batch(0..RECORD_COUNT).await?;
+        assert_eq!(connection.produce(&get_partition(FORK), batch).await?, 8);
+        Ok(())
+    });
+}
+
+async fn get_tail_bytes(scenario: &Scenario) -> Result<usize> {
+    // Leaders report once a second.
+    sleep(Duration::from_secs(3)).await;
+    let mut user = scenario.execute_json(json!({"describe_user": {}})).await?;
+    Ok(serde_json::from_value(user["usage"]["tail_bytes"].take())?)
+}
+
+async fn create_fork_owner(scenario: &Scenario) -> Result<Scenario> {
+    let settings = json!({"role": "agent", "grants": {"read": [TOPIC]}});
+    let owner = scenario.create_user("planner", settings).await?;
+    owner.create_fork(FORK, TOPIC).await?;
+    Ok(owner)
+}
+
+#[test]
+fn retried_append_counts_once_against_the_tail_quota() {
+    run_scenario(async |scenario| {
+        let owner = create_fork_owner(scenario).await?;
+        let batch = owner.prepare_batch(0..10).await?;
+        let request =
+            json!({"append_records": {"name": FORK, "records": [{}], "idempotency_key": "1"}});
+        let mut byte_counts = Vec::new();
+        for _ in 0..2 {
+            owner.append_batch(&get_partition(FORK), &batch).await?;
+            owner.execute_json(request.clone()).await?;
+            byte_counts.push(get_tail_bytes(&owner).await?);
+        }
+        assert!(byte_counts[0] > batch.len());
+        assert_eq!(byte_counts[1], byte_counts[0]);
+        Ok(())
+    });
+}
+
+#[test]
+fn append_counts_against_the_tail_quota_if_its_connection_ends_before_the_commit() {
+    run_scenario(async |scenario| {
+        let ((leader, _), owner) =
+            (scenario.get_roles().await?, create_fork_owner(scenario).await?);
+        let batch = scenario.prepare_batch(0..10).await?;
+        let network = &scenario.client.get_environment().network;
+        let mut stream = network.connect(&leader.config.kafka_address).await?;
+        // The first request makes it a connection of the fork class.
+        let mut requests = encode_produce("writer", Bytes::new(), 0)?;
+        let mut malformed_request = requests.clone();
+        // It announces a tagged field that is missing, so the node closes the connection.
+        *malformed_request.last_mut().expect("the request is not empty") = 1;
+        requests.extend(encode_produce("writer", batch.clone(), 0)?);
+        requests.extend(malformed_request);
+        stream.write_all(&requests).await?;
+        let byte_count = get_tail_bytes(&owner).await?;
+        owner.check_records(FORK, 0..10).await?;
+        assert_eq!(byte_count, batch.len());
         Ok(())
     });
 }

@@ -12,7 +12,7 @@ use forklog_core::shard::{ShardCommand, ShardOutput, encode_with_batches};
 use forklog_env::Pool;
 use forklog_kafka::protocol::ResponseError;
 use forklog_replication::{ReplicaError, Replicas};
-use futures::FutureExt;
+use futures::TryFutureExt;
 use futures::future::Either;
 use smallvec::SmallVec;
 use std::sync::Arc;
@@ -160,15 +160,16 @@ pub(super) async fn propose_append(
         return Ok(Either::Left(results));
     };
     let meter_node = node.clone();
-    let results = results.map(move |results| {
-        results.inspect(|results| meter_node.record_tail_appends(&tail_appends, results))
-    });
-    // A task of its own returns the permit, even while this connection waits for its next one.
-    let (task, results) = results.remote_handle();
+    // A task of its own returns the permit, even while this connection waits for its next one. It
+    // outlives a caller that times out or disconnects, because the entry commits regardless.
+    let (sender, receiver) = oneshot::channel();
     node.environment.spawn(Pool::Fork, async move {
-        task.await;
-
+        let results = results.await;
+        if let Ok(results) = &results {
+            meter_node.record_tail_appends(&tail_appends, results);
+        }
+        let _ = sender.send(results);
         drop(permit);
     });
-    Ok(Either::Right(results))
+    Ok(Either::Right(receiver.unwrap_or_else(|_| Err(ReplicaError::OutcomeUnknown.into()))))
 }
