@@ -72,3 +72,27 @@ service. Its row had always run before the node's first measurement of lag, whic
 
 The independent check found that a node that was cut off described users from its old map, and called a new user's
 password wrong. Both answers now take a controller read. A successful login still takes none.
+
+## The last fixes before 0.1
+
+A model that had not written them read the fixes of sequence gaps and epochs (ee13c69, ca20f16), request IDs (3899b66, 729c920),
+keyed appends and fork access (a9f07c5, 3c558e4), fork budgets (c574205, 1718c4f) and stored key filters (80648e4).
+
+| Symptom | Cause | Why tests missed it |
+| --- | --- | --- |
+| After a revocation, an agent could still learn whether production had received a key, by promoting a child into its continuous fork. | Promotion authorized the parent without the resolver, which checks the followed sources. | The revocation was tested with fetches and searches. |
+| Four clients that stopped reading could keep every large fork request of a node from getting memory. | With a full output buffer, a connection stopped reading a frame that already held memory. Only that read has the timeout. | The stalled senders had no unread Produce response. |
+| A fork append was not counted against `tail_mb` or `tails` if its connection ended before the commit. It also returned its in-flight permit early. | Dropping a `RemoteHandle` cancels its task. | Clients waited for their responses. |
+| A retried batch counted against `tail_mb` again. | The shard's result did not distinguish a retry. | It was documented. |
+
+Each has a test that failed before its fix. A batch in flight at a change of leader is now not counted at all.
+
+The reading found no cycle among the permits, which an append takes in one order: request memory, staged bytes, bytes in
+flight. A stored summary applies only to a block with the same length and 32-bit checksum. These remain, from reading and not measured:
+
+- Promotion compares keys within a partition, so it misses a conflict between writers with different partitioners. A test shows that
+  the Python package, HTTP and the command agree. Checking the other partitioner's partition too could not be atomic with the
+  append, and a continuous fork has no order across partitions that says which records a write has seen.
+- A service's connection that has carried only fork traffic is in the fork class. So its first production request, if above
+  32 KiB, waits for fork request memory. After 4 s without it, the connection is closed.
+- On a connection that also carries production traffic, the comparison of a new epoch on a fork has half of the 25 ms. If the reads always take longer, that batch is never accepted.

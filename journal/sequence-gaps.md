@@ -63,7 +63,8 @@ A producer that repeats one record with a fixed timestamp is refused after an ep
 
 ## Reports without an offset
 
-Kafka answers each request of a connection independently, so by its source it allows the same report. That was not measured.
+In Kafka's `DelayedProduce`, a stored batch can get `REQUEST_TIMED_OUT`, and each request's result depends only on its own
+offsets. So its successor can succeed, and Kafka should allow the same report. That is an inference from this class, and was not measured.
 
 The first attempt withheld the success of at most four successors, with no time limit, and made the reports more frequent. The probable
 reason: when leadership returned, an old refusal withheld four new batches, and the fifth acknowledged them. Now a success is withheld

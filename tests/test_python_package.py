@@ -6,6 +6,7 @@ import socket
 import subprocess
 import sys
 import zipfile
+from collections import Counter
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from datetime import datetime, timedelta, timezone
@@ -16,7 +17,8 @@ import forklog
 import pytest
 
 from support.clients import ConfluentClient
-from support.cluster import Cluster
+from support.cluster import Cluster, get_binary
+from support.http import HttpClient
 
 ROOT = Path(__file__).parents[1]
 HOUR_MS = 3_600_000
@@ -140,6 +142,30 @@ def test_binary_records_are_equal_in_replay_search_and_diff(
         diff = fork.get_diff()
         assert (diff.fork_record_count, diff.parent_record_count) == (2, 5)
         assert [record for item in diff.partitions for record in item.fork.records] == records
+
+
+def test_package_http_and_command_select_the_same_partition_for_a_key(
+    cluster: Cluster, confluent: ConfluentClient, api: HttpClient, name: str
+) -> None:
+    confluent.create_topic(name, 7)
+    keys = ["", "ü", *(f"truck-{index}" for index in range(10))]
+    subprocess.run(
+        [get_binary(), "produce", name, "--key-separator", "="],
+        env={"FORKLOG_BOOTSTRAP_SERVER": cluster.bootstrap_servers},
+        input="".join(f"{key}=command\n" for key in keys).encode(),
+        check=True,
+    )
+    for index, key in enumerate(keys):
+        body, headers = {"records": [{"key": key}]}, {"Idempotency-Key": str(index)}
+        api.fetch_json("POST", f"/v1/topics/{name}/records", body, headers)
+    with (
+        forklog.Client(cluster.bootstrap_servers, client_id="service") as client,
+        client.get_topic(name) as topic,
+    ):
+        for key in keys:
+            topic.append_record("package", key=key)
+        counts = Counter((record.key, record.partition) for record in topic.replay_records())
+    assert list(counts.values()) == [3] * len(keys), counts
 
 
 def test_threads_append_more_than_the_queue_holds(cluster: Cluster, topic: str) -> None:
