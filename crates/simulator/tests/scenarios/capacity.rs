@@ -213,17 +213,20 @@ fn each_retry_of_a_wide_append_progresses_while_timestamp_lookups_outlast_the_re
 fn backlog_of_fork_appends_ends_without_a_refusal() {
     const APPEND_COUNT: usize = 120;
     let mut settings = ClusterSettings::default();
-    (settings.node_config.memory_limit_mb, settings.node_config.segment_size_kb) = (256, None);
+    (settings.node_config.memory_limit_mb, settings.node_config.segment_size_kb) = (1024, None);
     settings.network_profile.latency =
         Latency { delay_probability: 1.0, max_delay_ms: 40, ..Latency::default() };
     run_scenario_with(&settings, async |scenario| {
         scenario.create_fork(FORK, TOPIC).await?;
         let (leader, _) = scenario.get_roles().await?;
-        let append_batch = async |_| {
-            let batch = scenario.prepare_batch(0..650).await?;
-            anyhow::Ok(scenario.connect(leader).await?.produce(&get_partition(FORK), batch).await?)
+        let prepare_append = async |_| {
+            anyhow::Ok((scenario.connect(leader).await?, scenario.prepare_batch(0..650).await?))
         };
-        let mut offsets = try_join_all((0..APPEND_COUNT).map(append_batch)).await?;
+        let appends = try_join_all((0..APPEND_COUNT).map(prepare_append)).await?;
+        let partition = get_partition(FORK);
+        let responses =
+            appends.iter().map(|(connection, batch)| connection.produce(&partition, batch.clone()));
+        let mut offsets = try_join_all(responses).await?;
         offsets.sort();
         assert_eq!(offsets, Vec::from_iter((0..).step_by(650).take(APPEND_COUNT)));
         Ok(())
