@@ -36,10 +36,38 @@ Followers change nothing in principle: every node leads some shards and follows 
 Their p99 was lower in all three turns, but so was their replay, and p50 rose equally. They pay a round trip for each fetch.
 
 The replica set aside replayed the most beside the smallest rise of p50, which was not expected of one machine against three.
-It still did not protect p99, probably because agents and production clients share the generators' links in every option. Few of
+It still did not protect p99, probably because agents and production clients share the generators' links in every option (but see below). Few of
 its tasks finished, because the prototype forwards appends one at a time; that is not inherent. These costs are:
 
 - A third of the machines lead nothing, and forks have only that third's disks and links. The full load needs 45 GB/s of replay.
 - When either other replica fails, production's quorum includes the overloaded one, at the worst moment.
 
 So the leader stays. On a network that is not the limit, the third option deserves another comparison.
+
+## Where the delay arises
+
+The guess above was that production waits on the generators' links. It is mostly wrong. To separate the places, `--agent-workers` gives
+agents their own machines, and an idle machine sent each other machine 50 ICMP echo requests a second, so that a round trip shows the queues of one link. The flags
+are those of [Performance](../docs/performance.md#separate-machines). Each cell is without → with agents, as a range over machines and runs.
+
+| Generators | Runs | Most cores lost by a server | Delivery p99, ms | Servers' mean append, ms | Servers' round trip p99, ms | Production generators' round trip p99, ms | A server's retransmissions a second |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 6 shared (`c0531a1`) | 3 | 0.5 | 20 to 25 → 36 to 42 | 4.8 to 6.2 → 6.7 to 8.0 | 4 to 10 → 7 to 13 | 3 to 6 → 3 to 6 | 0 to 2 → 1 to 8 |
+| 5 for production, 4 for agents | 6 | 1.8 | 59 to 86 → 55 to 204 | 5.1 to 12.8 → 7.5 to 17.5 | 3 to 14 → 5 to 23 | 3 to 10 → 3 to 10 | 0 to 7 → 2 to 144 |
+| 9 shared | 1 | 1.8 | 79 → 120 | 4.7 to 12.9 → 6.3 to 15.7 | 5 to 14 → 6 to 17 | 3 to 6 → 3 to 6 | 0 to 1 → 2 to 8 |
+| 3 shared, receiving 150 to 210 MB/s each | 1 | 1.6 | 56 → 340 | 5.7 to 11.1 → 7.9 to 16.7 | 5 to 13 → 6 to 25 | 3 to 10 → 4 to 14 | 2 → 9 to 86 |
+
+- Separate generators did not remove the rise. Sharing was worse only with three machines, which are near the 230 MB/s that one can
+  receive. The soak with a p99 of 1.4 s had three.
+- The servers' round trip and retransmissions rose with agents; the generators' round trip hardly did. A server used 2.8 to 3.8 of its 8 cores,
+  the tunnel included.
+- The work controller does see a server's link, since replication crosses it. In the first row it held the mean near its allowance of
+  1.6 ms for a 5 ms baseline. But delivery p50 rose by 2.6 to 4.8 ms, since a record crosses that link again as a request and as a fetch.
+- It does not see a packet that is lost between a node and a client.
+
+| Signal that could be added | Assessment |
+| --- | --- |
+| Retransmissions on production sockets (`tcpi_total_retrans`) | The machine's count was 13 a second or more on some server in all four runs with a p99 above 160 ms, and at most 7 without agents. But one run had 17 and no rise. Rejected: loss on one remote client's path would throttle all forks. Not built. |
+| A margin that does not grow with the baseline | It would cost replay, which is already below the demand here. Not measured. |
+
+No set of three quiet servers was available for the runs with separate generators, so their control is three times that of the first row.

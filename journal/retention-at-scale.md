@@ -4,8 +4,8 @@
 disk or memory, and without stalling production when thousands of forks come or go at once.
 
 **Result.** Creation does not depend on history, depth costs nothing, 300,000 forks work, and disk and memory are freed
-after a drop. Neither soak had a steady state. [Forks at scale](../docs/forks-at-scale.md) has the current figures. Those below are of the first
-round, which led to [the memory limit](memory-limit.md) and [the backlog's trigger](fork-append-backlog.md); [the second soak](#the-second-soak) is at the end.
+after a drop. The first two soaks had no steady state, because [a backlog of fork appends sustained itself](#why-a-node-never-caught-up). [Forks at scale](../docs/forks-at-scale.md) has the current figures. Those below are of the first
+round, which led to [the memory limit](memory-limit.md) and [the backlog's trigger](fork-append-backlog.md); later rounds are at the end.
 
 ## The workload
 
@@ -250,5 +250,56 @@ Delivery p99 was in the hundreds of milliseconds from the first minute, and 46 t
 machines but one. The servers' mean append time was 4 to 11 ms. Another test of over 100 machines used the same tunneled network during this run only. Whether that or the
 commit made the difference was not separated.
 
-Still open: the requests that fork connections have read but not answered have a limit for each connection, and none for the node.
+The requests that fork connections had read but not answered had a limit for each connection, and none for the node.
 A node with a backlog had up to 160 MB more `other_heap` than its peers.
+
+## Why a node never caught up
+
+To reproduce it in four minutes, the soak's load ran on six 8-core servers, and for 90 s one node's fork threads shared one core with
+12 busy loops of their priority. With `c0531a1`, that node was still behind two minutes later, although its work limit was 750 MB a second,
+its disk queue was empty and its fork threads used 0.3 cores. It acknowledged 5.9 MB/s of fork appends and refused 200 batches a second.
+
+So no hardware was the limit. The source shows what was: an append that had waited 200 ms was validated again at the controller, *while it
+held* its part of the 256 KiB in flight. In a backlog every append has waited that long, so each held its part for a controller round as well as
+a commit. `756087d` had introduced that, to fix the previous collapse. Clients then timed out after 10 s and sent their batches again.
+
+| Change | Reason |
+| --- | --- |
+| Requests of over 32 KiB share 3% of the memory limit, and wait in their sockets (`c574205`) | It bounds the memory, and also the queue for appends, so that fewer wait 200 ms. |
+| A fetch waits for memory for 4 of its 8 s (`c574205`) | Admitted just before the deadline, its reads were lost. |
+| The replay cache keeps its indexes when it shrinks (`30f7685`) | A small chunk took three reads. |
+| Appends are validated in a stage of 2 MiB, before the bytes in flight (`1718c4f`) | The cause. In the simulator, a backlog of 120 appends ends without a refusal only with it. |
+
+| The slowed node, one run each | `c0531a1` | With the first three changes, and agents on their own machines | `6a1bbf7`, 6 cores, `memory_limit_mb=300` |
+| --- | --- | --- | --- |
+| Fork connections, before and 105 s after, from about 1,200 | 570, 1,150 | 550 after | 560, 1,080 |
+| Refused batches a second, 30 s and 105 s after | 358, 168 | 2, 0 | 449, 18 |
+| Highest sampled `other_heap`, MB | 211 | 119 | 107 |
+| Peak resident memory, of the limit, MB | 537 of 537 | 518 of 537 | 296 of 315 |
+| Tasks done, % | 79 | 95 | 80 |
+
+The second build gave a fetch a new 8 s after its admission, which passes the 10 s timeout of our client. The changes were not measured one
+by one on machines. The third node stayed within its memory but had not caught up at the end: its work limit was 50 to 160 MB a second, about the demand.
+
+A stalled sender must not keep request memory, so it loses its connection while others wait. The scenario for that found that a
+turn on credit did not pass a backlog whose virtual time was still 0 (`8e066d3`).
+
+## `fork usage`
+
+| Option | Assessment |
+| --- | --- |
+| Send the pins to each shard's leader | 12 million ranges over the network. Not measured. |
+| Take the shards one at a time, and visit only each fork's rows in that shard | Chosen. With 30,000 forks and 85 GB used it took 3.6 s under the soak's load, `other_heap` rose by about 10 MB, and no request failed. Before, it took 45 s and 200 MB. |
+
+## The third soak
+
+It was stopped in minute 21. Disk was level from minute 15, and no node had a backlog. From minute 17 the machine of the
+controller's leader lost 3 to 4 of its 8 cores to its host, and did not get them back. Its production appends took 25 ms, so it
+paced forks to the minimum. `other_heap` stayed at 130 to 150 MB with 1,200 fork connections, but both caches were at their minimum, the node refused fork
+appends, and its peak was 550 MB of 537. That peak came with bursts of responses, and with up to 67 MB of freed pages.
+
+`6a1bbf7` gives responses a third of their budget in that state, and returns freed pages at once above 90% of the limit. Counting freed pages as
+used was rejected: eviction frees pages too, so the caches would shrink without end (not measured). It also covers a peak of 436 MB of 419 during
+a preload, when the write cache kept 70 MB beyond its budget for a follower and the replay cache did not shrink for it; that was not measured again.
+
+The run was repeated with the same build and another machine. [Forks at scale](../docs/forks-at-scale.md#the-30-minute-soak) has it.
