@@ -2,6 +2,7 @@
 
 import contextlib
 import itertools
+import socket
 import time
 import uuid
 from collections.abc import Callable
@@ -26,6 +27,13 @@ PARTITION_COUNT = 4
 REQUEST_TIMEOUT_S = 4
 DELIVERY_TIMEOUT_S = 90
 SCAN_IDLE_TIMEOUT_S = 15
+# kafka-python's TLS handshake has no timeout. Only a keepalive ends it after the node loses power.
+SOCKET_OPTIONS = [
+    (socket.IPPROTO_TCP, socket.TCP_NODELAY, 1),
+    (socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1),
+    (socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, 10),
+    (socket.IPPROTO_TCP, socket.TCP_KEEPINTVL, 5),
+]
 CLIENT_ERRORS = (KafkaException, kafka.errors.KafkaError)
 
 
@@ -46,6 +54,7 @@ class Session:
             **python_config,
             "client_id": client_id,
             "reconnect_backoff_max_ms": 500,
+            "socket_options": SOCKET_OPTIONS,
         }
         self.consumers: dict[str, confluent_kafka.Consumer] = {}
 

@@ -3,7 +3,9 @@
 import faulthandler
 import logging
 import multiprocessing
+import os
 import random
+import signal
 import time
 import traceback
 from collections.abc import Callable
@@ -44,6 +46,9 @@ class ProcessGroup:
         deadline = time.monotonic() + SHUTDOWN_TIMEOUT_S
         for process in self.processes:
             process.join(max(0, deadline - time.monotonic()))
+            if process.pid and process.exitcode is None:
+                # `faulthandler` prints the stacks.
+                os.kill(process.pid, signal.SIGABRT)
             if process.exitcode != 0:
                 message = f"{process.name} has the exit code {process.exitcode}"
                 Recorder(self.directory, process.name).write_event("failure", message=message)
