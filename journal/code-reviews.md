@@ -87,12 +87,12 @@ keyed appends and fork access (a9f07c5, 3c558e4), fork budgets (c574205, 1718c4f
 
 Each has a test that failed before its fix. A batch in flight at a change of leader is now not counted at all.
 
+The review also found that promotion missed a conflict between writers with different partitioners.
+[The promotion journal](promotion.md#different-partitioners) has the fix and what remains undetected.
+
 The reading found no cycle among the permits, which an append takes in one order: request memory, staged bytes, bytes in
 flight. A stored summary applies only to a block with the same length and 32-bit checksum. These remain, from reading and not measured:
 
-- Promotion compares keys within a partition, so it misses a conflict between writers with different partitioners. A test shows that
-  the Python package, HTTP and the command agree. Checking the other partitioner's partition too could not be atomic with the
-  append, and a continuous fork has no order across partitions that says which records a write has seen.
 - A service's connection that has carried only fork traffic is in the fork class. So its first production request, if above
   32 KiB, waits for fork request memory. After 4 s without it, the connection is closed.
 - On a connection that also carries production traffic, the comparison of a new epoch on a fork has half of the 25 ms. If the reads always take longer, that batch is never accepted.

@@ -87,3 +87,21 @@ history checker. The second is the first failing seed of the state machines' mod
 An empty cell was not run. With no bug planted, 7 of seeds 0 to 2,099 timed out, none with a violation. In the four that
 were traced, nodes had been removed, and the clients kept dialing them for 5 s each, also in the final checks. The clients now forget
 such a node once the faults have ended. All 2,100 seeds then passed, with 83,345 answered promotion requests.
+
+## Different partitioners
+
+`keys` scanned only the parent's partition with the fork's index. With CRC32 on one side and Murmur2 on the other, both
+client defaults, it reported no conflict for a key that both had written. Tests had used one partitioner or explicit partitions.
+
+| Option | Result |
+| --- | --- |
+| Document it | Done first (bf05f94). The result under defaults stayed wrong. |
+| Refuse if the fork's keys fit only one partitioner and the parent's only the other | Not measured. One key in an explicit partition fits a partitioner once in N partitions. So this either refuses forks that share no key with the parent, or needs many keys and misses small forks. |
+| Search the partition that the other partitioner selects | Chosen. A conflict is always a record of the parent with one of the fork's keys, at or after the fork point. |
+
+The leaders return the pending keys with their check, and the coordinator regroups them, so each partition gets one more scan at
+most. Its cost is not measured, and forks with the parent's partitioner pay it too. The same search covers a parent that has gained partitions.
+
+It is not atomic with the appends, which are in other shards, so it misses a record that arrives later in the request. It also misses
+explicit and custom partitions, empty keys, and trimmed records of a partition from which the fork inherited nothing.
+[The manual](../docs/continuous-forks.md#different-partitioners) has the exact conditions.

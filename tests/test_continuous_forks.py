@@ -138,3 +138,19 @@ def test_example_drops_the_bad_proposal_and_promotes_the_good_one(
     assert len(confluent.read_topic("bookings")) == 8
     assert "bookings" not in run_command(cluster, "fork", "list").stdout
     confluent.delete_topic("bookings")
+
+
+def test_conflict_between_default_partitioners_is_refused(
+    cluster: Cluster, confluent: ConfluentClient, name: str, fork: str
+) -> None:
+    confluent.create_topic(name, 8, {"fork.promote.enable": "true"})
+    confluent.create_fork(fork, name)
+    for topic, config in [(fork, {}), (name, {"partitioner": "murmur2_random"})]:
+        base_config = {"bootstrap.servers": cluster.bootstrap_servers, "enable.idempotence": True}
+        producer = confluent_kafka.Producer(base_config | config)
+        producer.produce(topic, b"value", b"truck-1")
+        assert producer.flush(TIMEOUT_S) == 0
+    report = promote_fork(cluster, fork)
+    assert report["pending_record_count"] + report["promoted_record_count"] == 1
+    assert (report["status"], report["conflict_count"]) == ("refused", 1)
+    assert len(confluent.read_topic(name)) == 1

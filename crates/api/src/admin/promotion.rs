@@ -69,7 +69,7 @@ pub struct PromotionReport {
     pub pending_record_count: i64,
     /// The keys in conflict. The partitions list the first 1,000.
     pub conflict_count: u64,
-    /// Each partition in which the fork has own records.
+    /// Each partition in which the fork has own records, or whose search for keys has not passed.
     pub partitions: Vec<PartitionPromotion>,
 }
 

@@ -7,6 +7,7 @@ use bytes::Bytes;
 use forklog_api::{Blob, Conflict, MAX_LISTED_CONFLICTS, MAX_LISTED_KEY_BYTES};
 use forklog_kafka::records::StoredBatch;
 
+use super::partitioners::PartitionCounts;
 use crate::error::Result;
 use crate::shards::convert_batch_error;
 
@@ -25,6 +26,9 @@ pub(super) struct ConflictFinder {
     pub writes: BTreeMap<Box<[u8]>, KeyWrite>,
     /// The parent's offsets of the fork's earlier promotions, ascending.
     pub promoted_offsets: Vec<Range<i64>>,
+    /// Set if the fork wrote the keys to other partitions than this one. A batch is then ignored
+    /// if one of its keys shows that its partition is explicit or custom.
+    pub other_partition: Option<(u32, PartitionCounts)>,
     pub conflicts: Vec<Conflict>,
     pub conflict_count: u64,
 }
@@ -42,12 +46,20 @@ impl ConflictFinder {
         {
             return Ok(());
         }
-        for record in batch.decode().map_err(convert_batch_error)?.iter() {
+        let decoded = batch.decode().map_err(convert_batch_error)?;
+        let mut unverified_partition = self.other_partition;
+        for record in decoded.iter() {
             let record = record.map_err(convert_batch_error)?;
             if let Some(key) = record.key
                 && let Some(&KeyWrite { fork_offset, parent_offset }) = self.writes.get(key)
                 && record.offset >= parent_offset
             {
+                if let Some((partition, counts)) = unverified_partition.take() {
+                    let mut keys = decoded.iter().map_while(|r| r.ok()).filter_map(|r| r.key);
+                    if !keys.all(|key| counts.is_default_partition(key, partition)) {
+                        return Ok(());
+                    }
+                }
                 self.writes.remove(key);
                 self.conflict_count += 1;
                 if self.conflicts.len() < MAX_LISTED_CONFLICTS {

@@ -14,7 +14,8 @@ use forklog_kafka::protocol::ResponseError;
 use futures::future::join_all;
 use tokio::time::{Instant, sleep, timeout_at};
 
-use super::leader::{PartitionAnswer, PartitionResult, PartitionTask, PromotionQuery};
+use super::leader::{KeySearch, PartitionAnswer, PartitionResult, PartitionTask, PromotionQuery};
+use super::partitioners::{KeyList, PartitionCounts, plan_key_searches};
 use super::report::{create_report, find_refusal};
 use crate::admin::resolve_fork;
 use crate::cluster::Request;
@@ -40,8 +41,10 @@ struct Coordinator<'a> {
     parent: Target,
     check: ConflictCheck,
     deadline: Instant,
-    /// The partitions in which the fork has own records.
+    /// The partitions in which the fork has own records, or whose search has not passed.
     results: BTreeMap<u32, PartitionResult>,
+    /// The unanswered searches, by partition.
+    searches: BTreeMap<u32, KeyList>,
 }
 
 fn accepts_promotions(target: &Target) -> bool {
@@ -95,9 +98,18 @@ pub(crate) async fn promote_fork(
             .with_detail(format!("parent={}", parent.get_name()));
         let audit_command = node.audit_command(&principal, action, CatalogCommand::NoChange);
         let (principal, check, results) = (&principal, request.check, BTreeMap::new());
-        Coordinator { node, principal, fork, parent, check, deadline, results }
-            .run(request, audit_command)
-            .await
+        Coordinator {
+            node,
+            principal,
+            fork,
+            parent,
+            check,
+            deadline,
+            results,
+            searches: BTreeMap::new(),
+        }
+        .run(request, audit_command)
+        .await
     };
     node.environment.spawn_with_handle(Pool::Fork, promote).await
 }
@@ -114,6 +126,9 @@ impl Coordinator<'_> {
         let is_stopped = |result: &PartitionResult| {
             !matches!(result.report.state, PartitionState::Ready | PartitionState::Promoted)
         };
+        if refusal.is_none() && !self.results.values().any(is_stopped) {
+            self.search_other_partitions().await?;
+        }
         let mut interruption = None;
         if !request.is_dry_run && refusal.is_none() && !self.results.values().any(is_stopped) {
             let ready = self.results.values().filter(|r| r.report.state == PartitionState::Ready);
@@ -126,6 +141,23 @@ impl Coordinator<'_> {
         }
         let parent_name = self.principal.get_visible_name(&self.parent).to_owned();
         Ok(create_report(request, parent_name, self.results, refusal, interruption))
+    }
+
+    fn get_partition_counts(&self) -> PartitionCounts {
+        PartitionCounts {
+            fork: self.fork.get_placement().partition_count,
+            parent: self.parent.get_placement().partition_count,
+        }
+    }
+
+    /// Searches for the fork's keys in the partitions that other default partitioners select.
+    async fn search_other_partitions(&mut self) -> Result<()> {
+        let own_keys = BTreeMap::from_iter(
+            self.results.iter().map(|(partition, result)| (*partition, result.keys.decode_keys())),
+        );
+        self.searches = plan_key_searches(own_keys, self.get_partition_counts()).await;
+        let selection = self.searches.keys().map(|partition| (*partition, None)).collect();
+        self.query_with_retries(selection).await
     }
 
     /// The first partition goes alone, so that of two promotions of the same keys one gets none.
@@ -167,7 +199,7 @@ impl Coordinator<'_> {
 
     /// Removes the answered partitions from `selection`, and returns an error of one that remains.
     async fn query_leaders(&mut self, selection: &mut Selection) -> Option<RequestError> {
-        let (placement, view) = (self.fork.get_placement(), self.node.gossip.get_view().clone());
+        let (placement, view) = (self.parent.get_placement(), self.node.gossip.get_view().clone());
         let mut selections = BTreeMap::<Option<NodeId>, BTreeMap<ShardId, Selection>>::new();
         for (partition, own_end) in selection.drain(..) {
             let shard_id = placement.get_shard_id(partition);
@@ -199,6 +231,11 @@ impl Coordinator<'_> {
             parent: self.parent.get_source(partition),
             is_continuous: self.fork.get_source(partition).prefix.is_continuous,
             own_end,
+            search: self.searches.get(&partition).map(|keys| KeySearch {
+                keys: keys.clone(),
+                partition_counts: self.get_partition_counts(),
+                fork: self.fork.get_source(partition),
+            }),
         };
         let create_tasks = |(shard_id, selection): (&ShardId, &Selection)| {
             (*shard_id, selection.iter().map(create_task).collect())
@@ -218,6 +255,15 @@ impl Coordinator<'_> {
     }
 
     fn accept_answer(&mut self, partition: u32, answer: PartitionAnswer) -> Result<()> {
+        if self.searches.contains_key(&partition) {
+            if let Some(search) = answer?.filter(|s| s.report.state != PartitionState::Ready) {
+                let report = &mut self.results.entry(partition).or_insert(search.clone()).report;
+                (report.state, report.reason) = (search.report.state, search.report.reason);
+                report.conflict_count = search.report.conflict_count;
+            }
+            self.searches.remove(&partition);
+            return Ok(());
+        }
         // Only a partition that has passed the first round is sent to be promoted.
         let earlier = self.results.get_mut(&partition).map(|result| &mut result.report.state);
         match (answer, earlier) {

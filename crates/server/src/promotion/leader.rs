@@ -1,11 +1,15 @@
 //! Checks or promotes the partitions of a fork that this node leads.
 
+use std::hash::{DefaultHasher, Hash, Hasher};
 use std::ops::Range;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use bytes::Bytes;
-use forklog_api::{ConflictCheck, OffsetRange, PartitionPromotion, PartitionState};
+use forklog_api::{
+    ConflictCheck, MAX_PROMOTED_BYTES, OffsetRange, PartitionPromotion, PartitionState,
+};
 use forklog_core::fork::Prefix;
 use forklog_core::shard::{AppendError, AppendItem, LogSource, Promotion, PromotionCommand, Shard};
 use forklog_core::{LogId, ShardId, TopicId};
@@ -17,7 +21,9 @@ use tokio::sync::Semaphore;
 use tokio::time::{Instant, timeout_at};
 
 use super::commit::Committer;
+use super::conflicts::{ConflictFinder, KeyWrite};
 use super::own_records::OwnRecords;
+use super::partitioners::{KeyList, PartitionCounts};
 use super::report::truncate_conflicts;
 use super::scan::ParentScan;
 use crate::error::{RequestError, Result};
@@ -28,12 +34,19 @@ use crate::shards::{LogReader, ShardMachine};
 const CONCURRENT_PARTITION_COUNT: usize = 8;
 const MAX_REMEMBERED_SCAN_COUNT: usize = 32_768;
 
+/// Identifies the keys of a scan.
+#[derive(PartialEq, Eq, Hash)]
+enum ScanId {
+    OwnOffsets(LogId, Range<i64>),
+    SearchHash(LogId, u64),
+}
+
 pub(crate) struct PromotionResources {
     partition_permits: Semaphore,
     pub(super) staging_turn: tokio::sync::Mutex<()>,
-    /// By a fork's log and own offsets: the parent's offset below which they have no conflict. A
-    /// scan resumes there. Only the fork threads take this lock.
-    scanned_offsets: Mutex<HashMap<(LogId, Range<i64>), i64>>,
+    /// The parent's offset below which a scan found no conflict. It resumes there.
+    /// Only the fork threads take this lock.
+    scanned_offsets: Mutex<HashMap<ScanId, i64>>,
 }
 
 impl Default for PromotionResources {
@@ -47,12 +60,37 @@ impl Default for PromotionResources {
     }
 }
 
+impl PromotionResources {
+    fn get_scanned_offset(&self, scan_id: &ScanId) -> Option<i64> {
+        self.scanned_offsets.lock().expect("no holder panics").get(scan_id).copied()
+    }
+
+    fn set_scanned_offset(&self, scan_id: ScanId, offset: i64) {
+        let mut scanned_offsets = self.scanned_offsets.lock().expect("no holder panics");
+        if scanned_offsets.len() >= MAX_REMEMBERED_SCAN_COUNT {
+            scanned_offsets.clear();
+        }
+        scanned_offsets.insert(scan_id, offset);
+    }
+}
+
+/// A search of one partition of the parent for keys that the fork wrote to other partitions.
+#[derive(Serialize, Deserialize)]
+pub(super) struct KeySearch {
+    pub keys: KeyList,
+    pub partition_counts: PartitionCounts,
+    /// The search starts at the end of its prefix.
+    pub fork: LogSource,
+}
+
 #[derive(Serialize, Deserialize)]
 pub(super) struct PartitionTask {
     pub parent: LogSource,
     pub is_continuous: bool,
     /// Promote the records below this own offset. Without it, only check all.
     pub own_end: Option<i64>,
+    /// Replaces the check of the partition's own records.
+    pub search: Option<KeySearch>,
 }
 
 /// The response has one [`PartitionAnswer`] for each task, in order.
@@ -72,6 +110,8 @@ pub(crate) struct PartitionResult {
     pub report: PartitionPromotion,
     /// The own offset after the records that the report is about.
     pub own_end: i64,
+    /// The sorted keys of those records, if the task only checked them, with `ConflictCheck::Keys`.
+    pub keys: KeyList,
 }
 
 /// `None` if the fork has no own record there. Only REQUEST_TIMED_OUT leaves the outcome unknown.
@@ -90,6 +130,8 @@ struct PartitionWork<'a> {
     shard_id: ShardId,
     task: &'a PartitionTask,
     deadline: Instant,
+    /// The pending bytes that all tasks of the query have read.
+    pending_bytes: &'a AtomicU64,
 }
 
 fn get_own_source(fork_id: TopicId, parent: &LogSource) -> LogSource {
@@ -124,13 +166,19 @@ pub(crate) async fn answer_promotion_query(
         };
         node.shards.read_confirmed(TrafficClass::Fork.get_priority(), shard_id, read_tails)
     };
+    let pending_bytes = &AtomicU64::new(0);
     let mut answers = Vec::new();
     let reads =
         join_all(query.shards.iter().map(|(shard_id, tasks)| answer_shard((*shard_id, tasks))));
     for ((shard_id, tasks), tails) in query.shards.iter().zip(reads.await) {
         let tails = tails.unwrap_or_else(|error| vec![Err(error.into()); tasks.len()]);
         answers.extend(tasks.iter().zip(tails).map(|(task, tail)| async move {
-            let work = PartitionWork { node, query, shard_id: *shard_id, task, deadline };
+            let work =
+                PartitionWork { node, query, shard_id: *shard_id, task, deadline, pending_bytes };
+            if let Some(search) = &task.search {
+                let promotions = tail?.map(|tail| tail.promotions).unwrap_or_default();
+                return Box::pin(work.run_search(search, &promotions)).await.map(Some);
+            }
             let Some(tail) = tail? else { return Ok(None) };
             Box::pin(work.run(tail)).await.map(Some)
         }));
@@ -152,6 +200,40 @@ impl<'a> PartitionWork<'a> {
         }
     }
 
+    async fn create_resolved_reader(&self, source: &LogSource) -> Result<LogReader<'a>> {
+        let mut reader = self.create_reader(source.clone());
+        if !source.prefix.is_resolved() {
+            reader.source = Arc::new(reader.resolve_source().await?);
+        }
+        Ok(reader)
+    }
+
+    fn create_scan(
+        &self,
+        parent: LogReader<'a>,
+        finder: ConflictFinder,
+        offset: i64,
+    ) -> ParentScan<'a> {
+        ParentScan {
+            reader: parent,
+            catalog_index: self.query.parent_catalog_index,
+            is_pinned: self.task.is_continuous,
+            finder,
+            offset,
+            deadline: self.deadline,
+        }
+    }
+
+    async fn get_parent_offsets(&self, parent: &LogReader<'_>) -> Result<Range<i64>> {
+        let (source, catalog_index) = (parent.source.clone(), self.query.parent_catalog_index);
+        let get_offsets =
+            move |machine: &mut ShardMachine| machine.shard.get_offsets(&source, catalog_index);
+        Ok(self
+            .node
+            .access_shard(parent.class.get_priority(), self.shard_id, get_offsets)
+            .await??)
+    }
+
     async fn run(&self, tail: TailState) -> Result<PartitionResult> {
         let Range { start, end } = tail.pending_offsets;
         let own_offsets = start..self.task.own_end.unwrap_or(end).max(start);
@@ -166,19 +248,81 @@ impl<'a> PartitionWork<'a> {
             ..PartitionPromotion::default()
         };
         let permits = &self.node.promotions.partition_permits;
+        let mut keys = KeyList::default();
         if own_offsets.is_empty() {
             report.state = PartitionState::Promoted;
         } else if let Ok(_permit) = timeout_at(self.deadline, permits.acquire()).await {
-            report.state = match self.examine(&tail, own_offsets.clone(), &mut report).await {
+            report.state =
+                match self.examine(&tail, own_offsets.clone(), &mut report, &mut keys).await {
+                    Err(error) if error.is(ResponseError::PolicyViolation) => {
+                        self.check_not_promoted_since(start).await?;
+                        report.reason = Some(error.message);
+                        PartitionState::Refused
+                    }
+                    state => state?,
+                };
+        }
+        Ok(PartitionResult { report, own_end: own_offsets.end, keys })
+    }
+
+    async fn run_search(
+        &self,
+        search: &KeySearch,
+        promotions: &[Promotion],
+    ) -> Result<PartitionResult> {
+        let partition = self.task.parent.log_id.partition;
+        let mut report = PartitionPromotion { partition, ..PartitionPromotion::default() };
+        let permits = &self.node.promotions.partition_permits;
+        if let Ok(_permit) = timeout_at(self.deadline, permits.acquire()).await {
+            report.state = match self.search_keys(search, promotions, &mut report).await {
                 Err(error) if error.is(ResponseError::PolicyViolation) => {
-                    self.check_not_promoted_since(start).await?;
                     report.reason = Some(error.message);
                     PartitionState::Refused
                 }
                 state => state?,
             };
         }
-        Ok(PartitionResult { report, own_end: own_offsets.end })
+        Ok(PartitionResult { report, own_end: 0, keys: KeyList::default() })
+    }
+
+    /// A refusal is the error POLICY_VIOLATION.
+    async fn search_keys(
+        &self,
+        search: &KeySearch,
+        promotions: &[Promotion],
+        report: &mut PartitionPromotion,
+    ) -> Result<PartitionState> {
+        let fork_point = self.create_resolved_reader(&search.fork).await?.source.prefix.end;
+        let parent = self.create_resolved_reader(&self.task.parent).await?;
+        let mut hasher = DefaultHasher::new();
+        (&search.keys, search.partition_counts).hash(&mut hasher);
+        let scan_id = ScanId::SearchHash(search.fork.log_id, hasher.finish());
+        let mut offset = self.node.promotions.get_scanned_offset(&scan_id).unwrap_or(fork_point);
+        if fork_point == 0 && !self.task.is_continuous {
+            // A partition that was not inherited can have been trimmed before the fork existed.
+            offset = offset.max(self.get_parent_offsets(&parent).await?.start);
+        }
+        // Partitions have no common order, so a write has seen only the records below `fork_point`.
+        let write = KeyWrite { fork_offset: -1, parent_offset: fork_point };
+        let finder = ConflictFinder {
+            writes: search.keys.decode_keys().into_iter().map(|key| (key.into(), write)).collect(),
+            promoted_offsets: promotions.iter().map(|p| p.parent_offsets.clone()).collect(),
+            other_partition: Some((report.partition, search.partition_counts)),
+            ..ConflictFinder::default()
+        };
+        let mut scan = self.create_scan(parent, finder, offset);
+        let is_complete = scan.check_committed().await?;
+        if let Some(conflict) = scan.finder.conflicts.first() {
+            report.conflict_count = scan.finder.conflict_count;
+            return Err(RequestError::refused(format!(
+                "the parent has since received {} of the keys that the fork wrote to other partitions, first \"{}\" at offset {}: their writers use different partitioners or partition counts",
+                report.conflict_count,
+                conflict.key.escape_ascii(),
+                conflict.parent_offset
+            )));
+        }
+        self.node.promotions.set_scanned_offset(scan_id, scan.offset);
+        Ok(if is_complete { PartitionState::Ready } else { PartitionState::Unchecked })
     }
 
     /// Another request's promotion of the same records looks like a conflict.
@@ -201,14 +345,20 @@ impl<'a> PartitionWork<'a> {
         tail: &TailState,
         own_offsets: Range<i64>,
         report: &mut PartitionPromotion,
+        keys: &mut KeyList,
     ) -> Result<PartitionState> {
         let fork = self.create_reader(get_own_source(self.query.fork_id, &self.task.parent));
         let mut records = OwnRecords::read(&fork, own_offsets.clone()).await?;
         report.pending_bytes = records.get_byte_count();
-        let mut parent = self.create_reader(self.task.parent.clone());
-        if !parent.source.prefix.is_resolved() {
-            parent.source = Arc::new(parent.resolve_source().await?);
+        let earlier_bytes = self.pending_bytes.fetch_add(report.pending_bytes, Ordering::Relaxed);
+        // Above `MAX_PROMOTED_BYTES`, the coordinator refuses the promotion and needs no keys.
+        if self.query.check == ConflictCheck::Keys
+            && self.task.own_end.is_none()
+            && earlier_bytes <= MAX_PROMOTED_BYTES
+        {
+            *keys = KeyList::new(&Vec::from_iter(records.finder.writes.keys().map(|key| &**key)));
         }
+        let parent = self.create_resolved_reader(&self.task.parent).await?;
         records.finder.promoted_offsets =
             tail.promotions.iter().map(|p| p.parent_offsets.clone()).collect();
         let command = PromotionCommand {
@@ -225,17 +375,9 @@ impl<'a> PartitionWork<'a> {
             return self.promote(command, records, None, report).await;
         };
 
-        let scanned_offsets = &self.node.promotions.scanned_offsets;
-        let lock_offsets = || scanned_offsets.lock().expect("no holder panics");
-        let scan_key = (command.fork_log_id, command.own_offsets.clone());
-        let mut scan = ParentScan {
-            reader: parent,
-            catalog_index: self.query.parent_catalog_index,
-            is_pinned: self.task.is_continuous,
-            finder: std::mem::take(&mut records.finder),
-            offset: lock_offsets().get(&scan_key).copied().unwrap_or(first_offset),
-            deadline: self.deadline,
-        };
+        let scan_id = ScanId::OwnOffsets(command.fork_log_id, command.own_offsets.clone());
+        let offset = self.node.promotions.get_scanned_offset(&scan_id).unwrap_or(first_offset);
+        let mut scan = self.create_scan(parent, std::mem::take(&mut records.finder), offset);
         let state = match scan.check_committed().await {
             Ok(true) if scan.finder.conflict_count == 0 => {
                 self.promote(command, records, Some(&mut scan), report).await
@@ -250,11 +392,7 @@ impl<'a> PartitionWork<'a> {
                 report.conflict_count
             )));
         }
-        let mut scanned_offsets = lock_offsets();
-        if scanned_offsets.len() >= MAX_REMEMBERED_SCAN_COUNT {
-            scanned_offsets.clear();
-        }
-        scanned_offsets.insert(scan_key, scan.offset);
+        self.node.promotions.set_scanned_offset(scan_id, scan.offset);
         state
     }
 
@@ -273,13 +411,7 @@ impl<'a> PartitionWork<'a> {
             records.finder.promoted_offsets.iter().filter(|range| range.start >= seen_offset);
         let expected_offset =
             seen_offset + promoted.map(|range| range.end - range.start).sum::<i64>();
-        let (source, catalog_index) = (parent.source.clone(), self.query.parent_catalog_index);
-        let get_offsets =
-            move |machine: &mut ShardMachine| machine.shard.get_offsets(&source, catalog_index);
-        let offsets = self
-            .node
-            .access_shard(parent.class.get_priority(), self.shard_id, get_offsets)
-            .await??;
+        let offsets = self.get_parent_offsets(parent).await?;
         if offsets.end != expected_offset {
             return Err(create_change_refusal(expected_offset, offsets.end));
         }

@@ -9,6 +9,7 @@ mod conflicts;
 mod coordinator;
 mod leader;
 mod own_records;
+mod partitioners;
 mod report;
 mod scan;
 

@@ -11,7 +11,7 @@ use forklog_api::{
 };
 use forklog_client::{
     BatchBuilder, Client, ClientConfig, Compression, FetchOptions, ForkOptions, ProducerIdentity,
-    TopicPartition,
+    TopicPartition, select_partition,
 };
 use futures::StreamExt;
 use futures::future::join;
@@ -444,4 +444,90 @@ fn large_conflicting_promotions_beside_appends_are_atomic_and_only_one_commits()
             scenario.check_records(TOPIC, (0..offset).chain(record_ids).chain(offset..1000)).await
         });
     }
+}
+
+const WIDE_PARTITION_COUNT: usize = 8;
+
+/// The partitions of the key `truck-1` in `wide`: by Murmur2, and by CRC32.
+fn select_default_partitions() -> [i32; 2] {
+    let crc32 = crc_fast::crc32_iso_hdlc(b"truck-1") as usize % WIDE_PARTITION_COUNT;
+    let partitions = [select_partition(b"truck-1", WIDE_PARTITION_COUNT), crc32 as i32];
+    assert_ne!(partitions[0], partitions[1]);
+    partitions
+}
+
+#[test]
+fn conflict_between_writers_with_different_default_partitioners_is_refused() {
+    let [murmur2, crc32] = select_default_partitions();
+    for (fork_index, parent_index) in [(murmur2, crc32), (crc32, murmur2)] {
+        run_scenario(async |scenario| {
+            let append = async |name: &str, index, record_id| {
+                let partition = TopicPartition::new(name, index);
+                scenario.append_keyed_to(&partition, &[("truck-1", record_id)]).await
+            };
+            scenario.create_wide_forks(WIDE_PARTITION_COUNT as i32, &[]).await?;
+            append("wide", parent_index, 0).await?;
+            scenario.create_fork("severed", "wide").await?;
+            scenario.create_continuous_fork("continuous", "wide").await?;
+            for name in ["severed", "continuous"] {
+                append(name, fork_index, 1).await?;
+                // The parent's record below the fork point is no conflict.
+                let dry_run = PromotionRequest {
+                    is_dry_run: true,
+                    ..create_request(name, ConflictCheck::Keys)
+                };
+                let report = scenario.client.promote_fork(&dry_run).await?;
+                assert_eq!((report.status, report.partitions.len()), (PromotionStatus::Ready, 1));
+            }
+            append("wide", parent_index, 2).await?;
+            for name in ["severed", "continuous"] {
+                let report = scenario
+                    .expect_status(name, ConflictCheck::Keys, PromotionStatus::Refused)
+                    .await?;
+                assert_eq!((report.conflict_count, report.promoted_record_count), (1, 0));
+                assert!(report.message.starts_with(&format!("in partition {parent_index},")));
+                assert!(report.message.contains("\"truck-1\" at offset 1"), "{report:?}");
+            }
+            append("continuous", parent_index, 3).await?;
+            scenario
+                .expect_status("continuous", ConflictCheck::Keys, PromotionStatus::Promoted)
+                .await?;
+            Ok(())
+        });
+    }
+}
+
+#[test]
+fn key_in_another_partition_is_no_conflict_if_either_writer_uses_explicit_partitions() {
+    let [murmur2, crc32] = select_default_partitions();
+    for explicit_name in [FORK, "wide"] {
+        run_scenario(async |scenario| {
+            scenario.create_wide_forks(WIDE_PARTITION_COUNT as i32, &[]).await?;
+            scenario.create_fork(FORK, "wide").await?;
+            let records = [("truck-1", 0), ("truck-2", 1), ("truck-3", 2)];
+            for (name, index) in [(FORK, murmur2), ("wide", crc32)] {
+                let records = if name == explicit_name { &records[..] } else { &records[..1] };
+                scenario.append_keyed_to(&TopicPartition::new(name, index), records).await?;
+            }
+            scenario.expect_status(FORK, ConflictCheck::Keys, PromotionStatus::Promoted).await?;
+            Ok(())
+        });
+    }
+}
+
+#[test]
+fn conflict_in_a_partition_that_the_parent_gained_after_the_fork_is_refused() {
+    run_scenario(async |scenario| {
+        scenario.create_wide_forks(1, &[]).await?;
+        scenario.create_fork(FORK, "wide").await?;
+        scenario.append_keyed(FORK, &[("truck-1", 0)]).await?;
+        scenario.client.create_partitions("wide", WIDE_PARTITION_COUNT as i32).await?;
+        let [murmur2, crc32] = select_default_partitions();
+        let partition = TopicPartition::new("wide", murmur2.max(crc32));
+        scenario.append_keyed_to(&partition, &[("truck-1", 1)]).await?;
+        let report =
+            scenario.expect_status(FORK, ConflictCheck::Keys, PromotionStatus::Refused).await?;
+        assert_eq!(report.conflict_count, 1);
+        Ok(())
+    });
 }
