@@ -95,4 +95,7 @@ flight. A stored summary applies only to a block with the same length and 32-bit
 
 - A service's connection that has carried only fork traffic is in the fork class. So its first production request, if above
   32 KiB, waits for fork request memory. After 4 s without it, the connection is closed.
-- On a connection that also carries production traffic, the comparison of a new epoch on a fork has half of the 25 ms. If the reads always take longer, that batch is never accepted.
+
+On a connection that also carries production traffic, the comparison of a new epoch on a fork has half of the 25 ms. With a
+slow disk, each of 10 attempts timed out in a scenario. The reads now continue after the timeout, so a retry finds their blocks in
+the cache. Pacing and comparing must still fit into that time.

@@ -1,13 +1,13 @@
 use std::time::Duration;
 
 use bytes::BytesMut;
-use forklog_client::FetchOptions;
 use forklog_client::protocol::messages::list_offsets_request::{
     ListOffsetsPartition, ListOffsetsTopic,
 };
 use forklog_client::protocol::messages::produce_request::{PartitionProduceData, TopicProduceData};
 use forklog_client::protocol::messages::{ListOffsetsRequest, ProduceRequest};
-use forklog_simenv::DEFAULT_CAPACITY_BYTES;
+use forklog_client::{FetchOptions, ProducerIdentity, ResponseError};
+use forklog_simenv::{DEFAULT_CAPACITY_BYTES, Latency};
 use futures::future::join_all;
 use tokio::time::sleep;
 
@@ -82,6 +82,43 @@ fn successor_of_a_refused_first_batch_on_a_fork_gets_a_retriable_error() {
 
         assert_eq!(scenario.append_batch(&partition, &first).await?, 0);
         assert_eq!(scenario.append_batch(&partition, &second).await?, 10);
+        Ok(())
+    });
+}
+
+#[test]
+fn new_epoch_on_a_fork_is_checked_with_a_slow_disk_on_a_production_connection() {
+    run_scenario(async |scenario| {
+        scenario.create_fork(FORK, TOPIC).await?;
+        let (partition, producer) =
+            (get_partition(FORK), scenario.client.init_producer_id().await?);
+        for id in (0..250).step_by(50) {
+            scenario
+                .append_batch(&partition, &create_batch(producer, id as i32, id..id + 50))
+                .await?;
+        }
+        // After these, the batches are only in segments.
+        scenario.append_records(TOPIC, 0..1000).await?;
+        scenario.restart_cluster().await?;
+        let (leader, _) = scenario.get_roles().await?;
+        let connection = scenario.connect(leader).await?;
+        connection.produce(&get_partition(TOPIC), scenario.prepare_batch(0..1).await?).await?;
+        let latency = Latency { delay_probability: 1.0, max_delay_ms: 100, ..Latency::default() };
+        leader.host.get_disk().set_latency(latency);
+
+        let append_in_new_epoch = async |record_ids| {
+            let batch =
+                create_batch(ProducerIdentity { producer_epoch: 1, ..producer }, 0, record_ids);
+            for _ in 0..10 {
+                match connection.produce(&partition, batch.clone()).await {
+                    Err(error) if error.is_retriable() => sleep(Duration::from_millis(500)).await,
+                    result => return Ok(result.map_err(|error| error.get_code())),
+                }
+            }
+            anyhow::bail!("each of 10 attempts got a retriable error")
+        };
+        assert_eq!(append_in_new_epoch(240..260).await?, Err(Some(ResponseError::InvalidRecord)));
+        assert_eq!(append_in_new_epoch(250..260).await?, Ok(250));
         Ok(())
     });
 }

@@ -18,7 +18,7 @@ const MAX_CONCURRENT_READS: usize = 16;
 
 impl Client {
     /// Work that misses its deadline goes on, so that the retry finds its blocks in the cache.
-    async fn join_reader<T: 'static>(
+    pub(in crate::kafka) async fn join_reader<T: 'static>(
         &self,
         (class, mut task): (TrafficClass, RemoteHandle<Result<T>>),
         fork_deadline: Instant,

@@ -13,7 +13,7 @@ use tokio::time::Instant;
 
 use crate::error::{RequestError, Result};
 use crate::forks::{ForkWork, Target};
-use crate::kafka::{Client, finish_fork_work};
+use crate::kafka::{Client, create_delay_error};
 use crate::node::TrafficClass;
 use crate::shards::{LogReader, ReadPlan, ShardMachine, convert_batch_error};
 
@@ -35,12 +35,10 @@ impl Client {
         let check = self.node.environment.spawn_with_handle(class.get_worker_pool(), async move {
             let source = Arc::new(source);
             let reader = LogReader { node: &node, class, principal_key, shard_id, source };
-            compare_batches(&reader, catalog_index, StoredBatch::from_encoded(batch)).await
+            compare_batches(&reader, catalog_index, StoredBatch::from_encoded(batch), fork_deadline)
+                .await
         });
-        match class {
-            TrafficClass::Production => check.await,
-            TrafficClass::Fork => finish_fork_work(fork_deadline, check).await,
-        }
+        self.join_reader((class, check), fork_deadline).await
     }
 }
 
@@ -48,6 +46,7 @@ async fn compare_batches(
     reader: &LogReader<'_>,
     catalog_index: u64,
     batch: StoredBatch,
+    fork_deadline: Instant,
 ) -> Result<Option<i64>> {
     let LogReader { node, class, principal_key, shard_id, .. } = *reader;
     let (header, source) =
@@ -62,8 +61,15 @@ async fn compare_batches(
     };
     let (plans, compared_offset) =
         node.access_shard(class.get_priority(), shard_id, plan_reads).await??;
+    let mut result = Ok(compared_offset);
     for plan in plans {
-        for stored_batch in reader.read_batches(plan).await? {
+        let stored_batches = reader.read_batches(plan).await?;
+        if class == TrafficClass::Fork && Instant::now() >= fork_deadline {
+            // The remaining reads only fill the cache for the retry.
+            result = Err(create_delay_error());
+            continue;
+        }
+        for stored_batch in stored_batches {
             if class == TrafficClass::Fork {
                 let work =
                     ForkWork::Response { byte_count: stored_batch.bytes.len() + header.size };
@@ -80,7 +86,7 @@ async fn compare_batches(
             }
         }
     }
-    Ok(compared_offset)
+    result
 }
 
 /// Returns the offset at which `stored_batch` has the first record of `batch`.
