@@ -260,8 +260,7 @@ impl<M: StateMachine> Replicas<M> {
             self.is_shutting_down || now > self.disk_progress_time + stall_timeout;
         self.context.heartbeat_phase = (self.context.heartbeat_phase + 1) % TICKS_PER_HEARTBEAT;
         self.context.catch_up_limits.tick(now);
-        let copy_rate_limit =
-            self.context.catch_up_limits.get_copy_rate_limit().unwrap_or(u64::MAX);
+        let copy_rate_limit = self.context.catch_up_limits.get_copy_rate_limit().unwrap_or(0);
         self.host.0.statistics.copy_rate_limit.store(copy_rate_limit, Ordering::Relaxed);
         for replica in self.replicas.values_mut() {
             replica.tick(&mut self.context);

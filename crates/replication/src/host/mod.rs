@@ -77,7 +77,7 @@ pub struct HostStatistics {
     pub memory_bytes: AtomicU64,
     pub unflushed_bytes: AtomicU64,
     pub wal_bytes: AtomicU64,
-    /// The bytes a second of files that this node may send. `u64::MAX` without congestion.
+    /// The bytes a second of files that this node may send while its network is congested, or 0.
     pub copy_rate_limit: AtomicU64,
     /// An input: the part of `memory_bytes` in [`HostOptions`] that flushed entries must leave free.
     pub withheld_bytes: AtomicU64,

@@ -2,7 +2,6 @@
 //! peer's connection with all other groups, so the limits follow the queueing delay of heartbeats.
 
 use std::collections::BTreeMap;
-use std::ops::Range;
 use std::time::Duration;
 
 use tokio::time::Instant;
@@ -21,9 +20,8 @@ const CONGESTED_TICK_PERIOD: u64 = 4;
 const CONGESTION_TICKS: u64 = 8;
 /// From when a preferred leader is in sync until it has taken over.
 const HANDOVER_TICKS: u64 = ((PREFERRED_LEADER_DELAY + 1) * TICKS_PER_ELECTION_TIMEOUT) as u64;
-/// A preferred leader that never catches up holds back the other replicas only for so long.
-const MAX_PAUSE_TICKS: u64 = 200;
-const MIN_PREFERRED_LEADER_WINDOW: usize = 2;
+/// Replaces [`CONGESTED_TICK_PERIOD`] while a preferred leader is returning.
+const HANDOVER_TICK_PERIOD: u64 = 20;
 const MIN_COPY_BYTES_PER_SECOND: u64 = 2 << 20;
 const RATE_INTERVAL: Duration = Duration::from_secs(2);
 /// Added to the shortest round trip at each tick, so that it follows a change of the route.
@@ -32,7 +30,7 @@ const ROUND_TRIP_DRIFT: Duration = Duration::from_micros(50);
 /// The lowest rank is served first.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Rank {
-    /// Once it is in sync, it takes the group's clients off this node.
+    /// Once it is in sync, it takes the group's clients off this node. So it is never held back.
     PreferredLeader,
     Voter,
     Learner,
@@ -76,8 +74,8 @@ pub(crate) struct CatchUpLimits {
     peers: BTreeMap<NodeId, PeerLimit>,
     tick_count: u64,
     congestion_end_tick: u64,
-    /// The ticks during which preferred leaders are returning.
-    handover_ticks: Range<u64>,
+    /// Until then a preferred leader is returning, and this node serves more than its share.
+    handover_end_tick: u64,
     /// The bytes that all replicas have applied since `rate_time`.
     pub(super) applied_bytes: u64,
     rate_time: Option<Instant>,
@@ -106,38 +104,27 @@ impl CatchUpLimits {
         }
     }
 
-    /// A congested node that leads more than its share has no bandwidth for other replicas.
-    fn is_paused_for_handover(&self) -> bool {
-        let Range { start, end } = self.handover_ticks;
-        self.congestion_end_tick > start && self.tick_count < end.min(start + MAX_PAUSE_TICKS)
-    }
-
     /// The bytes a second of segments that this node may send, if it is congested. The two sources
     /// of a returning node still send it half as much again as its shards append.
     pub fn get_copy_rate_limit(&self) -> Option<u64> {
-        if self.is_paused_for_handover() {
-            return Some(0);
-        }
-        let rate = self.applied_bytes_per_second * 3 / 4;
+        let is_handover_due = self.tick_count < self.handover_end_tick;
+        let rate = if is_handover_due { 0 } else { self.applied_bytes_per_second * 3 / 4 };
         (self.tick_count < self.congestion_end_tick).then(|| rate.max(MIN_COPY_BYTES_PER_SECOND))
     }
 
-    /// Returns a follower's window until the next tick.
+    /// Returns a follower's window until the next tick. Only the first follower has a minimum.
     pub(super) fn request_window(&mut self, peer: NodeId, rank: Rank, group_id: GroupId) -> usize {
-        let (tick_count, is_paused) = (self.tick_count, self.is_paused_for_handover());
+        if rank == Rank::PreferredLeader {
+            self.handover_end_tick = self.tick_count + HANDOVER_TICKS;
+            return MAX_CATCH_UP_WINDOW;
+        }
+        let is_handover_due = self.tick_count < self.handover_end_tick;
+        let period = if is_handover_due { HANDOVER_TICK_PERIOD } else { CONGESTED_TICK_PERIOD };
         let (limit, key) = (self.peers.entry(peer).or_default(), (rank, group_id));
         limit.demand.follower_count += 1;
         limit.demand.first = Some(limit.demand.first.map_or(key, |first| first.min(key)));
-        let window = if rank == Rank::PreferredLeader {
-            if tick_count >= self.handover_ticks.end {
-                self.handover_ticks.start = tick_count;
-            }
-            self.handover_ticks.end = tick_count + HANDOVER_TICKS;
-            limit.message_count.max(MIN_PREFERRED_LEADER_WINDOW)
-        } else if is_paused {
-            0
-        } else if limit.previous_demand.first.is_none_or(|first| first == key) {
-            limit.message_count.max(tick_count.is_multiple_of(CONGESTED_TICK_PERIOD).into())
+        let window = if limit.previous_demand.first.is_none_or(|first| first == key) {
+            limit.message_count.max(self.tick_count.is_multiple_of(period).into())
         } else {
             limit.message_count / limit.previous_demand.follower_count
         };
@@ -178,8 +165,7 @@ mod tests {
             assert_eq!(limits.get_copy_rate_limit(), expected_limit);
         }
         assert_eq!(limits.request_window(2, Rank::PreferredLeader, 2), MAX_CATCH_UP_WINDOW);
-        assert_eq!(run_ticks(&mut limits, start_time, 200), [0, 0]);
-        assert_eq!(limits.get_copy_rate_limit(), Some(0));
-        assert_eq!(run_ticks(&mut limits, start_time, 200), [0, 1], "the handover has ended");
+        run_ticks(&mut limits, start_time, 200);
+        assert_eq!(limits.get_copy_rate_limit(), Some(MIN_COPY_BYTES_PER_SECOND));
     }
 }

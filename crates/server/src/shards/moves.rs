@@ -2,7 +2,6 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use arc_swap::ArcSwap;
@@ -20,7 +19,6 @@ const MIN_CONCURRENT_COPIES: usize = 3;
 const MAX_CONCURRENT_COPIES: usize = 48;
 /// A copy is urgent while it is not this many times as fast as its shard grows.
 const MIN_SPEED_RATIO: usize = 3;
-const PAUSE_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 /// A replica has begun to copy `started_count` segments while its leader wrote `new_count`. The
 /// first of those was partly filled before.
@@ -103,15 +101,11 @@ impl MoveTransfers {
         limiter.pace_amount(byte_count.into(), self.bytes_per_second, Duration::from_secs(1)).await;
     }
 
-    /// Waits until this node may send `byte_count` bytes under the host's `copy_rate_limit`.
-    pub async fn yield_to_congestion(&self, byte_count: u32, copy_rate_limit: &AtomicU64) {
-        let (limiter, period) = (&self.congestion_limiter, Duration::from_secs(1));
-        loop {
-            match copy_rate_limit.load(Ordering::Relaxed) {
-                0 => tokio::time::sleep(PAUSE_POLL_INTERVAL).await,
-                u64::MAX => return,
-                rate => return limiter.pace_amount(byte_count.into(), rate, period).await,
-            }
+    /// Waits until this node may send `byte_count` bytes. A `rate_limit` of 0 means no congestion.
+    pub async fn yield_to_congestion(&self, byte_count: u32, rate_limit: u64) {
+        if rate_limit > 0 {
+            let limiter = &self.congestion_limiter;
+            limiter.pace_amount(byte_count.into(), rate_limit, Duration::from_secs(1)).await;
         }
     }
 

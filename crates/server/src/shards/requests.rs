@@ -1,6 +1,7 @@
 //! Requests from other nodes to a shard's replica.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
 use forklog_core::catalog::ShardHoldings;
@@ -119,7 +120,8 @@ pub(crate) async fn handle_request(node: &Arc<Node>, request: ShardRequest) -> B
                 .admit_transfer(Direction::Outbound, paced_length.min(MAX_TRANSFER_LENGTH))
                 .await;
             if class == TransferClass::Repair {
-                let rate_limit = &node.shards.get_statistics().copy_rate_limit;
+                let rate_limit =
+                    node.shards.get_statistics().copy_rate_limit.load(Ordering::Relaxed);
                 node.files
                     .moves
                     .yield_to_congestion(length.min(MAX_TRANSFER_LENGTH), rate_limit)
