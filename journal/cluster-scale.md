@@ -95,7 +95,7 @@ is a release build and the others are development builds. Times are the longest 
 | Exact windows, which shrink above 40 ms of queueing delay | Not recorded, 8.1 | | |
 | 12 ms, and a rate limit for copies | 2.4, 7.5 | | |
 | Preferred leaders first (`2ca5a71`) | 1.4, 6.3 | 2.0, 6.8; 1.4, 13.2; 2.1, 5.5 | 15; over 45; 16 |
-| Nothing else until they lead. Chosen. | | 3.3, 13.3; 1.2, 2.6; 1.4, 5.2 | Over 45; 19; 17 |
+| Nothing else until they lead (`804d201`), [reverted](#two-release-builds) | | 3.3, 13.3; 1.2, 2.6; 1.4, 5.2 | Over 45; 19; 17 |
 
 - Fixing the stall alone made it far worse, with about 20 needless elections. The stall had by accident served the preferred leaders first.
 - So the earlier guess was probably backwards. The surviving nodes have no spare bandwidth until leadership returns, so it must return early.
@@ -106,6 +106,27 @@ is a release build and the others are development builds. Times are the longest 
 - Not built: moving leaderships among the surviving nodes during an outage, which would end that state.
 - One killed node, rebuilt after 5 s, once each: the slowest delivery during the rebuild was 0.7 s with `c0531a1` and 1.3 s with `2ca5a71`.
   Both had 14 transfers of leadership. The 3 s of the sixty machines was not reproduced, and its cause is open.
+
+### Two release builds
+
+That comparison mixed build profiles, so `804d201` was measured by itself: `feddc2b` with and without it, alternately, both as release
+builds without LTO on 14 CPUs. The model was rebuilt with `tbf rate 240mbit burst 128kb latency 50ms` on each node's egress and an MTU of 9,000.
+The zone is killed 5 s into the 60 s phase. No run had a production error or a failed check.
+
+| Run | `804d201` | Longest append gap, s | Slowest delivery, s | In sync, s after the restart | CPU utilization |
+| --- | --- | --- | --- | --- | --- |
+| 1 | With | 1.4 | 3.6 | 21.2 | 58% |
+| 2 | Without | 0.9 | 3.6 | 14.3 | 64% |
+| 3 | With | 2.0 | 3.8 | 25.5 | 99% |
+| 4 | Without | 2.2 | 5.7 | 18.0 | 77% |
+| 5 | With | 1.5 | 3.4 | 33.5 | 63% |
+| 6 | Without | 1.1 | 4.3 | 17.4 | 57% |
+
+- The median time until all replicas were in sync was 25.5 s with the commit and 17.4 s without it. The median slowest delivery was
+  3.6 s and 4.3 s. So the pause may shorten the slowest delivery, but it delays redundancy. `429351c` reverts it and keeps its stricter scenario.
+- The samples are small, and the CPUs were not isolated: other work ran on the host, most of it during runs 3 and 4.
+- The elections were even, with 11 to 13 leaderships on each surviving node. So these runs did not reproduce the lasting overload, and do not
+  show that the revert removes it. It occurred once with `2ca5a71` too.
 
 ## What limits the design next
 
