@@ -94,7 +94,8 @@ The reading found no cycle among the permits, which an append takes in one order
 flight. A stored summary applies only to a block with the same length and 32-bit checksum. These remain, from reading and not measured:
 
 - A service's connection that has carried only fork traffic is in the fork class. So its first production request, if above
-  32 KiB, waits for fork request memory. After 4 s without it, the connection is closed.
+  32 KiB, waits for fork request memory. That took up to 4 s, and is now limited to 25 ms. The price is that a service's backlog of
+  fork appends is bounded only for each connection, like its production requests.
 
 On a connection that also carries production traffic, the comparison of a new epoch on a fork has half of the 25 ms. With a
 slow disk, each of 10 attempts timed out in a scenario. The reads now continue after the timeout, so a retry finds their blocks in

@@ -10,7 +10,7 @@ use forklog_kafka::wire::FrameReader;
 use tokio::io::AsyncRead;
 use tokio::time::{Instant, timeout};
 
-use super::{Client, FORK_ADMISSION_TIMEOUT, FORK_WORK_TIMEOUT};
+use super::{Client, FORK_ADMISSION_TIMEOUT, FORK_WORK_TIMEOUT, SHARED_CONNECTION_TIMEOUT};
 use crate::forks::MemoryPermit;
 use crate::node::TrafficClass;
 
@@ -33,21 +33,27 @@ impl Client {
             && frame_size > MAX_UNBUDGETED_SIZE
         {
             if permit.is_none() {
-                *permit = Some(Box::pin(self.reserve_request_memory(frame_size)).await?);
+                *permit = Box::pin(self.reserve_request_memory(frame_size)).await?;
             }
-            return Box::pin(self.read_admitted_frame(frames, stream)).await;
+            if permit.is_some() {
+                return Box::pin(self.read_admitted_frame(frames, stream)).await;
+            }
         }
         frames.read_frame(stream).await
     }
 
-    /// A request that was not read cannot be answered, so a timeout ends the connection.
-    async fn reserve_request_memory(&self, byte_count: usize) -> io::Result<MemoryPermit> {
+    /// A request that was not read cannot be answered, so a timeout ends an agent's connection.
+    /// Any other principal's request may be for a topic, and is then read without a permit.
+    async fn reserve_request_memory(&self, byte_count: usize) -> io::Result<Option<MemoryPermit>> {
         let (node, principal_key) = (self.node.clone(), self.principal.key);
         // A handshake does not run on the fork pool.
         let admission = self.node.environment.spawn_with_handle(Pool::Fork, async move {
             node.admission.requests.reserve_bytes(principal_key, byte_count).await
         });
-        timeout(FORK_ADMISSION_TIMEOUT, admission).await.map_err(|_| {
+        if !self.principal.is_agent() {
+            return Ok(timeout(SHARED_CONNECTION_TIMEOUT, admission).await.ok());
+        }
+        timeout(FORK_ADMISSION_TIMEOUT, admission).await.map(Some).map_err(|_| {
             self.refuse_connection(format!(
                 "a fork request of {byte_count} bytes got no memory within {FORK_ADMISSION_TIMEOUT:?}"
             ))

@@ -105,6 +105,10 @@ fn incomplete_requests_of_agents_share_one_budget_and_do_not_starve_an_append() 
         let connection = connect_agent(scenario, leader).await?;
         connection.create_topic(FORK, -1, &ForkOptions::new(TOPIC).to_configs()).await?;
         let batch = scenario.prepare_batch(0..500).await?;
+        let service = scenario.connect(leader).await?;
+        service.fetch(&get_partition(FORK), 0, FetchOptions::default()).await?;
+        let production_partition = get_partition(TOPIC);
+        let production_batch = scenario.prepare_batch(0..RECORD_COUNT).await?;
         let send_incomplete_request = async |agent_index| {
             let network = &scenario.client.get_environment().network;
             let mut stream = network.connect(&leader.config.kafka_address).await?;
@@ -116,6 +120,9 @@ fn incomplete_requests_of_agents_share_one_budget_and_do_not_starve_an_append() 
         };
         let senders = try_join_all((0..10).map(send_incomplete_request)).await?;
         assert_eq!(senders.iter().filter(|(_, was_read)| *was_read).count(), MAX_FRAME_COUNT);
+        // Its connection is in the fork class. The ten senders hold the budget for another second.
+        let append = service.produce(&production_partition, production_batch);
+        assert_eq!(timeout(Duration::from_millis(500), append).await??, 0);
         assert_eq!(connection.produce(&get_partition(FORK), batch).await?, 0);
         Ok(())
     });
