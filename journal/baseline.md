@@ -44,3 +44,18 @@ delivery's, so the tail is in the append path.
 
 The changes between these two commits cost a core, and show no gain in p99 here.
 [Performance](../docs/performance.md) has the baseline's figures for the other profiles.
+
+## What release 0.1 has not won back
+
+Against the baseline, `feddc2b` uses 1.3 cores more in `freight`, and one reader of cached history gets about 700 instead of 1,250 MB/s.
+The profile of the former is flat. These runs looked for the cause of the latter, on a machine that had other load:
+
+| Run | MB/s |
+| --- | --- |
+| Baseline; `c091b29` | 1,127; 785 |
+| `c091b29` without response slices and without the limit on unsent bytes | 813 |
+| `c091b29` without jemalloc's return of pages | 770 |
+| The baseline's benchmark, and that of `c091b29`, on one other cluster of the baseline | 675; 871 |
+
+So the client, the slices and the allocator are not the cause, and the baseline itself varies as much between clusters. Every fetch waits for a
+controller round, which is shorter if the partition's leader also leads the controller. That may be the difference, and was not measured.
