@@ -150,3 +150,97 @@ and [a later version](sequence-gaps.md#reports-without-an-offset) withholds ever
   `/proc/net/tcp`, and in a reproduction the proxy's scan of it took up to 12 s, against a handshake timeout
   of 2 s. The proxy now uses `sock_diag`. The row of `0ce1667` is the run after that change.
 - Short trial runs of the harness, and the reproductions of that timeout, are not in the table.
+
+## Check of all features, on separate machines
+
+A fourth checker, a model that wrote none of the server, compared the documents' promises with the harness. It had no check of
+TLS, users, grants, shares, the audit log, leases, the consumer group protocol, group namespaces, search, streams, MCP,
+CreatePartitions, or continuous forks under retention. Its producers never timed out, and only its first workload could use an
+existing cluster. All of that was added. Each new check has a test that plants its violation, and the 20 mutations that
+existed then were also all reported in a recorded history.
+
+| Question | Choice | Alternative |
+| --- | --- | --- |
+| Users, leases and branches | Sequential scenarios under new names, replayed on a model | One concurrent history. Its checker would have to allow more answers. Not measured. |
+| When a user's change must apply | Never undone on a node that has shown it, and on all nodes after the last fault | At once, which the documents do not promise |
+
+"Appends" counts the acknowledged records of the first workload.
+
+### On one machine
+
+These had `segment_size_kb=64` and `memory_limit_mb=64`. In the first runs the load average was 40 to 80 on 20 cores, which starved the
+fork threads: one run made 14 forks in 150 s.
+
+| Server | Faults | Seed | TLS | Duration | Injections | Appends | Violations |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `c0531a1` | All | 1 | Yes | 200 s | 17 | 416,842 | None |
+| | Kills, partitions, pauses | 2 | No | 150 s | 15 | 280,240 | None |
+| `ee13c69`, with blobs | All | 3 | Yes | 240 s | 15 | 511,836 | None |
+| `f836e26` | All, with `--tmpfs` | 4 | No | 280 s | 33 | 659,689 | Finding 5 |
+| `c0531a1`, with the complete harness | Kills, partitions | 14 | No | 100 s | 17 | 326,818 | See below |
+| `f47fba6` | The same | 14 | Yes | 130 s | 25 | 432,920 | None |
+| `cad6bc5` | All, with `--tmpfs` | 5 | Yes | 240 s | 31 | 706,415 | None |
+| `cf29b9c` | The same | 6 | Yes | 90 s | 12 | 248,611 | None |
+
+The complete harness finds the defects of `c0531a1` that were fixed since: duplicates after delivery timeouts, keyed appends
+stored twice during CreatePartitions, appends to a fork that was not accepted, and finding 5. The first three were found
+by the models that fixed them, and the checks came afterwards. Expiring producers on 48 partitions showed no duplicate, so they now
+write three. No run hit the duplicate on a producer's first batch; only the [proxy test](sequence-gaps.md#tests) does.
+
+### On separate machines
+
+Release builds with TLS and authentication. Three nodes had 4 cores each, six nodes had 2 cores each in three racks, and the
+clients of each cluster had 8 cores. Power loss discards unsynced writes, and leaves connections open. "One rack" is one node of three or two of six.
+
+| Schedule | Faults |
+| --- | --- |
+| Fixed, 370 s | Power loss of one rack twice and of all nodes three times, four partitions and a pause. A drain, and with three nodes a join and a removal, met by two of those power losses. One machine is replaced by an empty one. |
+| Random, 330 s | Power loss of one rack 14 times, 6 of them with erased disks, and of all nodes 3 times; 9 partitions and 2 pauses. No fault waits for a recovery. Disks have 2,000 IOPS, 0.3% of packets are lost, and the long-lived producers' rate is doubled. |
+| Short, 180 s | Power loss of one rack three times, once with erased disks, and of all nodes three times; two partitions, a pause, and the fixed schedule's membership changes. |
+
+| Server | Schedule | Nodes | Settings | Appends | Violations |
+| --- | --- | --- | --- | --- | --- |
+| `f47fba6` | Fixed | 3 | 64 KiB segments | 1,076,430 | None |
+| | | 6 | Defaults | 1,159,018 | None |
+| `bf05f94` | Random | 3 | 64 KiB segments, blobs | 1,662,655 | 2 records without an offset |
+| | | 6 | Blobs | 914,078 | 6 without an offset. Three clients hung, so the last checks of loss and group delivery did not run. |
+| `bf05f94`, with the clients' hang fixed | Random | 3 | Defaults | 1,418,622 | None |
+| | | 6 | Blobs | 992,264 | None |
+| `cf29b9c` | Short | 3 | 64 KiB segments | 512,998 | None |
+| | | 6 | Defaults | 549,479 | None |
+
+The 8 records of the first random runs were each stored once. They are finding 4, which the guarantees document.
+
+### Finding 5: a node that was cut off denied that a user exists (fixed)
+
+A grant was still in force after the command that withdrew it had ended, and the audit log had no such change. A node that had been
+cut off for 3.8 s did not know the user, who was 20 ms old. The command got "no user has that name", which the harness wrongly took for
+the answer to a repetition. `user describe` on each node now shows it directly. The node also called the user's password wrong. Since `6664917` both answers are retriable.
+
+### Finding 6: slow recovery on a slow disk (open)
+
+Both were seen in the random schedule, with every batch in a blob:
+
+- With the default segment size, a node took 15 to 32 s to start. The next power loss often came first, so one partition took no append for 89 s.
+  The probable cause is one read for each small batch in a blob. That was not traced.
+- With 64 KiB segments, an erased node took 205 s to copy 500 MB, and installed up to three snapshots of a shard in the last 150 s.
+
+The repeated run had starts of 6 to 18 s, and 72 s without an append. With default settings on three nodes, the same schedule gave
+starts of at most 2 s, and at most 6 s without an append.
+
+### What failed in the harness
+
+- kafka-python 3.0.13 has no timeout for its TLS handshake, and against a silent listener it hung for as long as it was watched, 45 s.
+  The three clients stopped while nodes were starting, which then lost power. One was in kafka-python's admin client; no stacks were taken. The harness
+  now turns on TCP keepalive for that library.
+- A new producer can get an old partition count from a node that is cut off, and then refuses records for the new partition
+  with `_UNKNOWN_PARTITION`: up to 31 in a run. Metadata is only a hint, so this is no violation.
+
+### Second reading of changed tests
+
+| Commit | Result |
+| --- | --- |
+| `0ce1667` | Weaker: it repeated a creation after any refusal. `valid_creation` now accepts only the pin budget. |
+| `d52e4e7` | Weaker: the membership test accepted acknowledgements without an offset. `83582f2` requires the offsets again, and restores its progress checks and, from 8 cores, its load. |
+| `14a2ec9`, `c6613c8`, and the gap test in `e4b2f16` and `59dd549` | As strict. |
+| From `c0531a1` to `cf29b9c` | None is weaker. `d57311f` removes only the variants of removed switches. The expectations that `a9f07c5`, `ee13c69` and `6664917` change follow their new behaviour. |
