@@ -131,9 +131,23 @@ pub async fn write_checked_file(
     path: &Path,
     payload: &[u8],
 ) -> io::Result<()> {
+    replace_file(environment, path, Format::STATE_FILE_V1.encode_envelope(payload)).await
+}
+
+/// Gives a state file the newest version, so that earlier releases refuse its data directory.
+pub async fn raise_checked_file_version(environment: &Environment, path: &Path) -> io::Result<()> {
+    let bytes = read_file(&*environment.disk, path).await?.ok_or(io::ErrorKind::NotFound)?;
+    if bytes.starts_with(&Format::STATE_FILE.encode_header()) {
+        return Ok(());
+    }
+    let payload = Format::STATE_FILE.decode_envelope(&bytes)?;
+    replace_file(environment, path, Format::STATE_FILE.encode_envelope(&payload)).await
+}
+
+async fn replace_file(environment: &Environment, path: &Path, content: Bytes) -> io::Result<()> {
     let mode = OpenMode { create: true, direct: false };
     let temporary = TemporaryFile::create(environment, path, mode).await?;
-    let result = temporary.file.write_at(0, Format::STATE_FILE.encode_envelope(payload)).await;
+    let result = temporary.file.write_at(0, content).await;
     temporary.finish(environment, path, result).await
 }
 

@@ -15,7 +15,9 @@ mod wal;
 
 pub use blob::{Blob, BlobLocation, BlobOptions, BlobStore};
 pub use checkpoint::{Change, Checkpoint, CheckpointFile, CheckpointRecovery};
-pub use files::{read_checked_file, retry_while_full, write_checked_file};
+pub use files::{
+    raise_checked_file_version, read_checked_file, retry_while_full, write_checked_file,
+};
 pub use segment::{
     AppendMark, BlockQuery, ChunkBatch, ChunkId, ClassStatistics, MAX_BLOCK_LENGTH,
     MAX_TRANSFER_LENGTH, ReadClass, SegmentError, SegmentId, SegmentManifest, SegmentStatistics,

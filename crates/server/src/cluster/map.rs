@@ -12,7 +12,9 @@ use forklog_core::catalog::ClusterMap;
 use forklog_core::{NodeId, decode, encode};
 use forklog_env::Environment;
 use forklog_replication::Channel;
-use forklog_storage::{read_checked_file, retry_while_full, write_checked_file};
+use forklog_storage::{
+    raise_checked_file_version, read_checked_file, retry_while_full, write_checked_file,
+};
 use serde::de::DeserializeOwned;
 use tokio::time::{sleep, timeout};
 
@@ -58,6 +60,10 @@ pub(crate) async fn check_directory_owner(
             let payload = encode(&expected);
             retry_while_full(|| write_checked_file(environment, &path, &payload)).await?;
         }
+    }
+    // An entry of a new version can reach the WAL before the map that announces the version.
+    if config.get_max_protocol_version() >= super::RELEASE_0_2_VERSION {
+        retry_while_full(|| raise_checked_file_version(environment, &path)).await?;
     }
     Ok(())
 }

@@ -21,7 +21,9 @@ pub(crate) use self::map::{
 };
 pub(crate) use self::peers::Peers;
 pub(crate) use self::rpc::{Request, serve_peer};
-pub(crate) use self::upgrade::{ADD_PARTITIONS_VERSION, raise_protocol_version};
+pub(crate) use self::upgrade::{
+    ADD_PARTITIONS_VERSION, RELEASE_0_2_VERSION, raise_protocol_version,
+};
 pub(crate) use self::view::{ClusterView, DiskReport, NodeReport};
 use crate::node::Node;
 

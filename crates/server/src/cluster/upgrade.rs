@@ -12,6 +12,8 @@ use crate::node::{Node, TrafficClass};
 
 /// The version that introduced [`CatalogCommand::AddPartitions`].
 pub(crate) const ADD_PARTITIONS_VERSION: u32 = 3;
+/// The version that introduced every entry type and peer request that release 0.1 lacks.
+pub(crate) const RELEASE_0_2_VERSION: u32 = 4;
 
 impl Node {
     pub fn require_protocol_version(&self, required_version: u32, operation: &str) -> Result<()> {

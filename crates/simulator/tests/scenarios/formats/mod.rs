@@ -176,7 +176,7 @@ fn data_of_each_release_is_read_completely() {
 
 /// Returns `content` with the next format version, and the error that must refuse it.
 fn raise_format_version(content: &[u8]) -> Result<(Bytes, String)> {
-    let version = u32::from_le_bytes(content[8..12].try_into()?);
+    let version: u32 = if content.starts_with(b"FLOGSTAT") { 2 } else { 1 };
     let header = [&content[..8], &(version + 1).to_le_bytes()].concat();
     let checksum = crc_fast::crc32_iscsi(&header).to_le_bytes();
     let message = format!(
