@@ -26,7 +26,7 @@ pub struct User {
 }
 
 /// One user, and not a later one of the same name.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct UserReference {
     pub name: String,
     pub id: u64,
@@ -46,7 +46,7 @@ impl UserReference {
 }
 
 /// The forks that a principal can see, read, write, fork and drop.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum ForkScope {
     All,
     /// Those that the user owns, or that are shared with it.

@@ -32,6 +32,13 @@ impl Prefix {
         }
     }
 
+    /// The continuous child of the root topic through which the fork `fork_id`, whose prefix this
+    /// is, receives the topic's records. It can be that fork.
+    pub fn get_follower_id(&self, fork_id: TopicId) -> Option<TopicId> {
+        (self.is_continuous && self.tails.is_empty())
+            .then(|| self.merges.first().map_or(fork_id, |merge| merge.owner_id))
+    }
+
     /// A lower bound on the offsets that the prefix reads at the level of the log `owner_id`.
     pub(super) fn get_lowest_offset(&self, owner_id: TopicId) -> i64 {
         let merges = self.merges.iter().filter(|merge| merge.owner_id > owner_id);
