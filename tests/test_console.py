@@ -4,6 +4,7 @@ import json
 import os
 import re
 import shutil
+import signal
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -14,7 +15,7 @@ from playwright.sync_api import Browser, Page, expect, sync_playwright
 from support.clients import ConfluentClient, make_values
 from support.cluster import Cluster, run_cluster
 from support.http import HttpClient
-from support.waiting import TIMEOUT_S
+from support.waiting import TIMEOUT_S, wait_until
 
 BROWSER_NAMES = ["chromium", "chromium-browser", "google-chrome"]
 MARKUP = [
@@ -138,6 +139,23 @@ def test_creates_promotes_and_drops_a_fork(
     assert api.send_request("GET", f"/v1/forks/{fork}").status == 404
 
 
+def test_most_pinned_ranks_all_forks(
+    page: Page, confluent: ConfluentClient, api: HttpClient
+) -> None:
+    for topic in ("a-small", "z-large"):
+        confluent.create_topic(topic)
+    api.create_fork("unpinned", "a-small")
+    api.create_fork("parent", "z-large")
+    api.append_values("z-large", ["x" * 100_000] * 5)
+    api.create_fork("largest", "z-large")
+    confluent.delete_topic("z-large")
+    wait_until(lambda: api.fetch_json("GET", "/v1/forks/largest")["pinned_bytes"], "a pin")
+
+    page.goto("/#/forks")
+    page.get_by_label("Order").select_option("Most pinned")
+    expect(page.locator(".rows .row").first).to_contain_text("largestof z-large")
+
+
 def test_keeps_few_elements_for_many_forks(
     page: Page, cluster: Cluster, api: HttpClient, topic: str
 ) -> None:
@@ -184,6 +202,34 @@ def test_shows_latency_and_a_failed_node(
     expect(page.locator(".health")).to_have_text("degraded")
     expect(page.get_by_role("row").filter(has_text="Node 3")).to_contain_text("down")
     cluster.restart_nodes([3])
+
+
+def test_health_is_unknown_while_its_own_node_hangs_or_is_dead(
+    page: Page, cluster: Cluster
+) -> None:
+    page.goto("/")
+    health, main = page.locator(".health"), page.locator("main")
+    expect(main).to_contain_text("3 of 3 nodes up")
+    os.kill(cluster.nodes[1].pid, signal.SIGSTOP)
+    try:
+        expect(health).to_have_text("unknown")
+        expect(main).not_to_contain_text(re.compile("nodes up|In sync"))
+    finally:
+        os.kill(cluster.nodes[1].pid, signal.SIGCONT)
+    expect(health).to_have_text("healthy")
+    cluster.kill_nodes([1])
+    expect(health).to_have_text("unknown")
+    cluster.restart_nodes([1])
+    expect(health).to_have_text("healthy")
+
+
+def test_forks_are_unknown_without_a_controller(page: Page, cluster: Cluster) -> None:
+    cluster.kill_nodes([2, 3])
+    page.goto("/")
+    expect(page.locator(".tile").filter(has_text="Live forks").locator("b")).to_have_text("Unknown")
+    page.goto("/#/forks?name=any")
+    expect(page.locator(".rows .empty")).to_have_text("The forks could not be listed.")
+    cluster.restart_nodes([2, 3])
 
 
 def test_signs_in_with_a_token(page: Page, tmp_path: Path) -> None:

@@ -207,3 +207,15 @@ def test_offsets_of_topic_without_grant_get_an_error(
         consumer.commit(offsets=[position], asynchronous=False)
     consumer.close()
     assert result.error == confluent_kafka.KafkaError.TOPIC_AUTHORIZATION_FAILED
+
+
+def test_monitoring_user_sees_the_lag(secure: Cluster, service: Any, name: str) -> None:
+    producer = confluent_kafka.Producer({**service["kafka_config"], "enable.idempotence": True})
+    for _ in range(1000):
+        producer.produce(name, b"event", partition=0)
+    assert producer.flush(TIMEOUT_S) == 0
+    secure.run_command("group", "reset-offsets", name, f"--topic={name}", "--offsets=0:300")
+    user = secure.run_command("user", "create", "monitoring", "--role=service", "--group=*")
+
+    group = secure.run_command("group", "describe", name, token=user["token"])
+    assert [(entry["topic"], entry["lag"]) for entry in group["offsets"]] == [(name, 700)]

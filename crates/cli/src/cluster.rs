@@ -70,12 +70,14 @@ fn format_summary(status: &ClusterStatus) -> String {
         ("Shards", format!("{led_count} of {} with a leader", status.shards.len())),
         ("Moving", format!("{} groups", status.moves.len())),
         ("Topics", status.topic_count.to_string()),
-        ("Forks", status.fork_count.to_string()),
+        ("Forks", status.fork_count.map_or("unknown".into(), |count| count.to_string())),
     ])
 }
 
 fn format_nodes(status: &ClusterStatus) -> String {
     let rows = status.nodes.iter().map(|node| {
+        let format_disk_size =
+            |bytes| format_optional((!node.release.is_empty()).then(|| format_size(bytes)));
         [
             node.node_id.to_string(),
             node.kafka_address.clone(),
@@ -87,8 +89,8 @@ fn format_nodes(status: &ClusterStatus) -> String {
             node.release.clone(),
             node.leader_count.to_string(),
             node.replica_count.to_string(),
-            format_size(node.disk_used_bytes),
-            format_size(node.fork_held_bytes),
+            format_disk_size(node.disk_used_bytes),
+            format_disk_size(node.fork_held_bytes),
         ]
     });
     let header = [

@@ -32,6 +32,14 @@ export async function callApi(path, { method = "GET", query = {}, body, signal }
   throw new ApiError(content.error);
 }
 
+/** Returns `signal` with a timeout, since a node that hangs keeps its connections open. */
+export function addTimeout(signal, timeoutMs) {
+  const controller = new AbortController();
+  const error = new Error(`The node did not respond within ${timeoutMs / 1000} s`);
+  setTimeout(() => controller.abort(error), timeoutMs);
+  return AbortSignal.any([signal, controller.signal]);
+}
+
 /** Repeats `refresh` until `signal` aborts, except while the tab is hidden. */
 export async function pollWhileVisible(signal, intervalMs, refresh) {
   for (let isFirst = true; !signal.aborted; isFirst = false) {

@@ -1,7 +1,7 @@
 // Arranges forks under their parents, as the rows of a list.
 
 export const SORT_ORDERS = {
-  Name: () => 0,
+  Name: null,
   Newest: (a, b) => b.id - a.id,
   "Most pinned": (a, b) => (b.usage?.pinned_bytes ?? 0) - (a.usage?.pinned_bytes ?? 0),
   "Expiring first": (a, b) =>
@@ -20,15 +20,20 @@ function selectForks(forksById, isMatch) {
 
 /**
  * Returns the visible rows, depth first. A row's `key` is a topic's name or a fork's ID. A fork
- * whose parent is not among `forks`, which are in name order, is shown under its topic.
+ * whose parent is not among `forks`, which are in name order, is shown under its topic. Any
+ * order but "Name" ranks all matching forks in one list.
  */
 export function listRows(forks, { filterText, sortOrder, collapsedKeys }) {
   const forksById = new Map(forks.map((fork) => [fork.id, fork]));
   const text = filterText.trim().toLowerCase();
   const isMatch = (fork) =>
     `${fork.name}\n${fork.owner}\n${fork.root_topic}`.toLowerCase().includes(text);
+  if (sortOrder !== "Name") {
+    const ranked = forks.filter(isMatch).sort(SORT_ORDERS[sortOrder]);
+    return ranked.map((fork) => ({ key: fork.id, fork, level: 0, count: 0 }));
+  }
   const selected = text ? selectForks(forksById, isMatch) : null;
-  const shown = forks.filter((fork) => selected?.has(fork) ?? true).sort(SORT_ORDERS[sortOrder]);
+  const shown = forks.filter((fork) => selected?.has(fork) ?? true);
   const children = Map.groupBy(shown, (fork) =>
     forksById.has(fork.parent_id) ? fork.parent_id : fork.root_topic,
   );

@@ -1,6 +1,6 @@
 // The fork tree. Only the visible rows exist as elements.
 
-import { callApi } from "./api.js";
+import { addTimeout, callApi } from "./api.js";
 import {
   createErrorNotice,
   createField,
@@ -19,7 +19,8 @@ const ROW_HEIGHT = 36;
 const SPARE_ROW_COUNT = 10;
 const MAX_INDENT_LEVEL = 12;
 const PAGE_SIZE = 2000;
-const USAGE_LIMIT = 10_000;
+const USAGE_LIMIT = 100_000;
+const REQUEST_TIMEOUT_MS = 30_000;
 const COLUMNS = ["Name", "Owner", "Partitions", "Lease", "Pinned", "Own data"];
 
 function createLease({ lease_ms, expires_at_ms }) {
@@ -29,12 +30,15 @@ function createLease({ lease_ms, expires_at_ms }) {
 }
 
 function createForkCells({ fork, level }) {
-  const formatUsage = (field) => (fork.usage?.[field] ? formatBytes(fork.usage[field]) : "–");
+  const formatUsage = (field) => {
+    if (!fork.usage) return html("span.muted", { title: "Not measured" }, "?");
+    return fork.usage[field] ? formatBytes(fork.usage[field]) : "–";
+  };
   const { inherited_partition_count: inheritedCount, partition_count: partitionCount } = fork;
   const name = [
     html("span.text", { title: fork.name }, fork.name),
     fork.mode === "continuous" && html("span.badge.production", {}, "continuous"),
-    level === 1 && fork.depth > 1 && html("span.badge", {}, `of ${fork.parent_name}`),
+    level <= 1 && fork.depth > level && html("span.badge", {}, `of ${fork.parent_name}`),
   ];
   const partitions =
     inheritedCount === partitionCount
@@ -54,6 +58,8 @@ function createForkCells({ fork, level }) {
 class ForkView {
   forks = [];
   rows = [];
+  /** Shown while `forks` is empty. */
+  emptyText = "Loading…";
   options = { filterText: "", sortOrder: "Name", collapsedKeys: new Set() };
   summary = html("span.muted", { role: "status" });
   notice = html("div");
@@ -113,23 +119,30 @@ class ForkView {
     this.loadController = new AbortController();
     const signal = AbortSignal.any([this.signal, this.loadController.signal]);
     const forks = this.forks.length ? [] : this.forks;
+    const fetchList = (name, query) =>
+      callApi([name], { query, signal: addTimeout(signal, REQUEST_TIMEOUT_MS) });
     try {
       setChildren(this.notice);
       let cursor = null;
       do {
-        const page = await callApi(["forks"], { query: { cursor, limit: PAGE_SIZE }, signal });
+        const page = await fetchList("forks", { cursor, limit: PAGE_SIZE });
+        this.emptyText = "No forks yet. A new fork takes milliseconds and copies nothing.";
         forks.push(...page.forks);
         cursor = page.next_cursor;
         setChildren(this.summary, formatQuantity(forks.length, "fork"), cursor && " so far");
         if (!cursor) this.forks = forks;
         if (this.forks === forks) this.updateRows();
       } while (cursor);
-      const usage = await callApi(["fork-usage"], { query: { limit: USAGE_LIMIT }, signal });
+      const usage = await fetchList("fork-usage", { limit: USAGE_LIMIT });
       const usageByName = new Map(usage.forks.map((entry) => [entry.name, entry]));
       forks.forEach((fork) => (fork.usage = usageByName.get(fork.name)));
       this.updateRows();
     } catch (error) {
+      if (signal.aborted) return;
       setChildren(this.notice, createErrorNotice(error));
+      setChildren(this.summary, this.forks.length ? "Incomplete or outdated" : "Unknown");
+      this.emptyText = "The forks could not be listed.";
+      this.drawRows();
     }
   }
 
@@ -146,9 +159,7 @@ class ForkView {
     const rows = this.rows
       .slice(firstIndex, endIndex)
       .map((row, index) => this.createRow(row, firstIndex + index));
-    const emptyText = this.forks.length
-      ? "No fork matches the filter."
-      : "No forks yet. A new fork takes milliseconds and copies nothing.";
+    const emptyText = this.forks.length ? "No fork matches the filter." : this.emptyText;
     setChildren(this.rowList, this.rows.length ? rows : html("p.empty", {}, emptyText));
   }
 

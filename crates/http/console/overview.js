@@ -1,11 +1,13 @@
 // The cluster's health, and production's latency beside the traffic of forks.
 
-import { callApi, pollWhileVisible } from "./api.js";
+import { addTimeout, callApi, pollWhileVisible } from "./api.js";
 import { ChartGroup } from "./chart.js";
 import { createErrorNotice, createMeter, createTable, html, setChildren } from "./dom.js";
 import { formatBytes, formatCount, formatLatency, formatQuantity, formatRate } from "./format.js";
 
 const POLL_INTERVAL_MS = 2000;
+/** Above the time for which a node searches for the controller. */
+const POLL_TIMEOUT_MS = 6000;
 const HISTORY_MS = 300_000;
 /** A slow node can still add to the newest samples, so they are fetched again. */
 const OVERLAP_MS = 10_000;
@@ -56,6 +58,12 @@ function createHeading(status) {
   ];
 }
 
+function createUnknownHeading(clusterId) {
+  const health = html("span.badge.health", {}, html("i.dot"), "unknown");
+  const advice = html("span.muted", {}, "Every other node also serves this console");
+  return html("div.title", {}, html("h1", {}, clusterId), health, advice);
+}
+
 function createTiles(status, samples) {
   const [last, recent] = [samples.at(-1), samples.slice(-30)];
   const formatLast = (field) => (last ? formatRate(getRate(field)(last)) : "–");
@@ -73,7 +81,7 @@ function createTiles(status, samples) {
     [
       "fork",
       "Live forks",
-      formatCount(status.fork_count),
+      status.fork_count === null ? "Unknown" : formatCount(status.fork_count),
       `${formatCount(createdCount)} created in the last minute`,
     ],
     [
@@ -102,6 +110,13 @@ function createTiles(status, samples) {
 
 function createNodeTable(status) {
   const maxBytes = Math.max(1, ...status.nodes.map((node) => node.disk_used_bytes));
+  const createDiskCells = (node) => [
+    [
+      formatBytes(node.disk_used_bytes),
+      createMeter(node.disk_used_bytes / maxBytes, "Relative to the fullest node"),
+    ],
+    formatBytes(node.fork_held_bytes),
+  ];
   const createCells = (node) => [
     [
       html(`i.dot.${node.is_alive ? "good" : "bad"}`),
@@ -111,11 +126,7 @@ function createNodeTable(status) {
     ],
     html("code", {}, node.kafka_address, node.rack && ` · ${node.rack}`),
     `${node.leader_count} of ${node.replica_count}`,
-    [
-      formatBytes(node.disk_used_bytes),
-      createMeter(node.disk_used_bytes / maxBytes, "Relative to the fullest node"),
-    ],
-    formatBytes(node.fork_held_bytes),
+    ...(node.release ? createDiskCells(node) : ["Unknown", "Unknown"]),
   ];
   const headings = ["Node", "Address", "Leads>", "Disk>", "Held by forks>"];
   return [html("h2", {}, "Nodes"), createTable(headings, status.nodes.map(createCells))];
@@ -142,7 +153,7 @@ function createShardGrid({ shards }) {
   ];
 }
 
-export function showOverview(main, _parameters, signal) {
+export function showOverview(main, _parameters, viewSignal) {
   const charts = new ChartGroup();
   const [notice, heading, tiles] = [html("div"), html("div.stack"), html("div.tiles")];
   const [nodes, shards] = [html("section.card.scroll"), html("section.card.stack")];
@@ -151,18 +162,13 @@ export function showOverview(main, _parameters, signal) {
     {},
     [LATENCY_CHART, FORK_CHART].map((chart) => charts.createChart(chart)),
   );
-  setChildren(
-    main,
-    notice,
-    heading,
-    tiles,
-    chartRow,
-    html("div.columns.uneven", {}, nodes, shards),
-  );
-  addEventListener("resize", () => charts.draw(), { signal });
+  const topology = html("div.columns.uneven");
+  setChildren(main, notice, heading, tiles, chartRow, topology);
+  addEventListener("resize", () => charts.draw(), { signal: viewSignal });
 
-  let samples = [];
-  pollWhileVisible(signal, POLL_INTERVAL_MS, async () => {
+  let [samples, clusterId] = [[], "Cluster"];
+  pollWhileVisible(viewSignal, POLL_INTERVAL_MS, async () => {
+    const signal = addTimeout(viewSignal, POLL_TIMEOUT_MS);
     try {
       const afterMs = (samples.at(-1)?.time_ms ?? OVERLAP_MS) - OVERLAP_MS;
       const [status, traffic] = await Promise.all([
@@ -182,9 +188,14 @@ export function showOverview(main, _parameters, signal) {
       setChildren(tiles, createTiles(status, samples));
       setChildren(nodes, createNodeTable(status));
       setChildren(shards, createShardGrid(status));
+      setChildren(topology, nodes, shards);
       charts.setSamples(samples);
+      clusterId = status.cluster_id;
     } catch (error) {
       setChildren(notice, createErrorNotice(error));
+      setChildren(heading, createUnknownHeading(clusterId));
+      setChildren(tiles);
+      setChildren(topology);
     }
   });
 }

@@ -50,7 +50,19 @@ pub(crate) async fn read_group_offsets(
     Ok(node.shards.read_confirmed(Priority::Low, shard_id, read).await?)
 }
 
-/// Leaves out the topics and forks that were dropped, or that `principal` may not see.
+/// A service's grant for a group covers the group's lag in every topic, as it does in the metrics.
+async fn resolve_consumed_log(node: &Node, principal: &Principal, id: TopicId) -> Result<Target> {
+    let key = TopicKey::Id(id);
+    let Some(topic) = node.find_topic(&key) else {
+        return node.resolve(principal, key, Access::Inspect).await;
+    };
+    if principal.is_agent() {
+        principal.authorize_topic(Access::Inspect, &topic.name)?;
+    }
+    Ok(Target::Topic(topic))
+}
+
+/// Leaves out the topics and forks that were dropped, and the forks that `principal` may not see.
 pub(crate) async fn get_group_lag(
     node: &Arc<Node>,
     principal: &Principal,
@@ -73,14 +85,8 @@ pub(crate) async fn get_group_lag(
     let offsets = Vec::from_iter(offsets);
     let mut lags = Vec::new();
     for offsets in offsets.chunk_by(|(left, _), (right, _)| left.topic_id == right.topic_id) {
-        let key = TopicKey::Id(offsets[0].0.topic_id);
-        let target = match node.resolve(principal, key, Access::Inspect).await {
-            Err(error)
-                if error.is(ResponseError::UnknownTopicId)
-                    || error.is(ResponseError::TopicAuthorizationFailed) =>
-            {
-                continue;
-            }
+        let target = match resolve_consumed_log(node, principal, offsets[0].0.topic_id).await {
+            Err(error) if error.is(ResponseError::UnknownTopicId) => continue,
             result => result?,
         };
         let partitions = offsets.iter().map(|(partition, _)| partition.index);

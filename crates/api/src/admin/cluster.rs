@@ -19,7 +19,8 @@ pub struct ClusterStatus {
     pub controller_replicas: Vec<u32>,
     pub moves: Vec<ReplicaMove>,
     pub topic_count: u64,
-    pub fork_count: u64,
+    /// Null while the controller is unavailable.
+    pub fork_count: Option<u64>,
     /// What is wrong, why, and what to do, worst first. Empty in a healthy cluster.
     pub problems: Vec<String>,
 }
@@ -45,7 +46,7 @@ pub struct NodeStatus {
     pub rack: Option<String>,
     pub state: NodeState,
     pub is_alive: bool,
-    /// The version of its binary. Empty if it has not reported.
+    /// The version of its binary. Empty if it has not reported; its disk figures are then unknown.
     pub release: String,
     pub leader_count: u32,
     pub replica_count: u32,

@@ -2,7 +2,7 @@
 
 mod offsets;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, anyhow};
 use forklog_api::{PartitionLag, execute_admin, format_partitions};
@@ -140,6 +140,23 @@ fn group_partitions(member: &GroupMember) -> BTreeMap<&str, Vec<u32>> {
     indexes_by_topic
 }
 
+/// The lag of an assigned partition is unknown until its first commit.
+fn format_total_lag(group: &GroupDescription, offsets: &[PartitionLag]) -> String {
+    if offsets.is_empty() {
+        return "unknown: no committed offsets".into();
+    }
+    let committed = BTreeSet::from_iter(offsets.iter().map(|lag| (&*lag.topic, lag.partition)));
+    let assigned = group.members.iter().flat_map(|member| &member.partitions);
+    let unknown_count = assigned
+        .filter(|id| !committed.contains(&(id.topic.as_str(), id.partition.cast_unsigned())))
+        .count();
+    let total: u64 = offsets.iter().map(|entry| entry.lag).sum();
+    match unknown_count {
+        0 => total.to_string(),
+        _ => format!("at least {total}: no offset for {unknown_count} of the assigned partitions"),
+    }
+}
+
 fn format_description(
     group_id: &str,
     group: &GroupDescription,
@@ -149,7 +166,7 @@ fn format_description(
         ("Group", group_id.to_owned()),
         ("State", group.state.clone()),
         ("Assignor", format_optional(Some(&group.assignor).filter(|name| !name.is_empty()))),
-        ("Lag", offsets.iter().map(|entry| entry.lag).sum::<u64>().to_string()),
+        ("Lag", format_total_lag(group, offsets)),
     ])];
     if !group.members.is_empty() {
         let rows = group.members.iter().map(|member| {

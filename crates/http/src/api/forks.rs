@@ -12,7 +12,7 @@ use utoipa::{IntoParams, ToSchema};
 
 use super::create_reserved_response;
 use super::reads::DEFAULT_PAGE_BYTES;
-use super::topics::{NamePath, check_list_limit};
+use super::topics::{NamePath, check_limit, check_list_limit};
 use crate::caller::Caller;
 use crate::error::ApiResult;
 use crate::extract::{JsonBody, Path, Query};
@@ -33,7 +33,7 @@ pub(super) struct ListParameters {
 #[serde(deny_unknown_fields)]
 #[into_params(parameter_in = Query)]
 pub(super) struct UsageParameters {
-    #[param(default = 1000, minimum = 1, maximum = 10000)]
+    #[param(default = 1000, minimum = 1, maximum = 100000)]
     limit: Option<u32>,
 }
 
@@ -209,7 +209,12 @@ pub(super) async fn diff_fork(
 pub(super) async fn list_fork_usage(
     Extension(caller): Extension<Caller>,
     Query(UsageParameters { limit }): Query<UsageParameters>,
-) -> ApiResult<Json<UsageList>> {
-    let limit = check_list_limit(limit)?;
-    Ok(Json(UsageList { forks: execute_admin!(caller, GetForkUsage { limit })? }))
+) -> ApiResult<Response> {
+    /// The list has no pages, since its order changes between measurements.
+    const MAX_LIMIT: u32 = 100_000;
+    const USAGE_BYTES: u32 = 100;
+    let limit = check_limit(limit, MAX_LIMIT)?;
+    let reservation = caller.reserve_bytes(limit * USAGE_BYTES).await?;
+    let list = UsageList { forks: execute_admin!(caller, GetForkUsage { limit })? };
+    Ok(create_reserved_response(reservation, &list))
 }

@@ -18,10 +18,14 @@ const DEFAULT_LIST_LIMIT: u32 = 1000;
 const MAX_LIST_LIMIT: u32 = 10_000;
 
 pub(super) fn check_list_limit(limit: Option<u32>) -> ApiResult<u32> {
+    check_limit(limit, MAX_LIST_LIMIT)
+}
+
+pub(super) fn check_limit(limit: Option<u32>, max_limit: u32) -> ApiResult<u32> {
     match limit.unwrap_or(DEFAULT_LIST_LIMIT) {
-        limit @ 1..=MAX_LIST_LIMIT => Ok(limit),
+        limit if (1..=max_limit).contains(&limit) => Ok(limit),
         limit => {
-            let message = format!("limit must be from 1 to {MAX_LIST_LIMIT}, but is {limit}");
+            let message = format!("limit must be from 1 to {max_limit}, but is {limit}");
             Err(create_invalid_argument(message).into())
         }
     }

@@ -73,7 +73,7 @@ pub(super) async fn get_cluster_status(node: &Arc<Node>, principal: &Principal) 
     };
     let problems =
         find_problems(&status, &view, &node.map.load_full(), principal, fork_count.as_ref().err());
-    status.fork_count = fork_count.unwrap_or(0);
+    status.fork_count = fork_count.ok();
     status.health = problems.first().map(|(health, _)| *health).unwrap_or_default();
     status.problems = problems.into_iter().map(|(_, message)| message).collect();
     status

@@ -17,7 +17,7 @@ use crate::error::Result;
 use crate::node::{Node, TrafficClass};
 use crate::shards::ShardRequest;
 
-const MAX_LISTED_FORK_COUNT: usize = 10_000;
+const MAX_LISTED_FORK_COUNT: usize = 100_000;
 /// Each response lists all held chunks of a shard, so this bounds the memory of a measurement.
 const CONCURRENT_HOLDING_QUERIES: usize = 4;
 /// With fewer forks, every request measures again.

@@ -211,6 +211,20 @@ fn newer_version_of_any_file_is_refused_before_anything_is_written() {
     });
 }
 
+#[test]
+fn release_0_1_can_open_a_directory_only_while_its_protocol_version_is_limited() {
+    for (max_protocol_version, expected_version) in [(Some(3), 1), (None, 2)] {
+        let mut settings = ClusterSettings::default();
+        settings.node_config.max_protocol_version = max_protocol_version;
+        run_scenario_with(&settings, async |scenario| {
+            let files = read_node_files(&scenario.cluster.nodes[0])?;
+            let versions = files.values().filter_map(|content| content.get(8));
+            assert_eq!(versions.max(), Some(&expected_version));
+            Ok(())
+        });
+    }
+}
+
 /// The check at startup reads only the newest segments of a shard.
 #[test]
 fn newer_segment_that_is_found_later_stops_the_node_and_is_not_repaired() {
