@@ -79,8 +79,11 @@ pub(crate) async fn store_map(node: &Node, map: &ClusterMap) -> io::Result<()> {
     write_checked_file(&node.environment, &get_map_path(&node.config), &encode(map)).await
 }
 
-/// Adopts `map` if it is newer than this node's.
+/// Adopts `map` if it is newer than this node's, and its cluster has formed.
 pub(crate) fn publish_map(node: &Node, map: Arc<ClusterMap>) {
+    if map.cluster_uid == 0 {
+        return;
+    }
     let is_successor = |current: &ClusterMap| {
         map.version > current.version
             && (current.version == 0 || map.cluster_uid == current.cluster_uid)

@@ -9,7 +9,7 @@ use forklog_core::membership::{NodeEntry, NodeState, Topology, assign_replicas};
 use tokio::time::{Instant, sleep};
 
 use super::Controller;
-use crate::cluster::publish_map;
+use crate::cluster::{RELEASE_0_2_VERSION, publish_map};
 use crate::error::Result;
 use crate::node::{Node, TrafficClass};
 use crate::shards::ShardRequest;
@@ -35,7 +35,7 @@ pub(super) async fn maintain_catalog(node: Arc<Node>) {
         let map = controller.read_local(|catalog| catalog.get_map().clone()).await;
         publish_map(&node, map.clone());
         if map.topology.shards.is_empty() {
-            bootstrap_cluster(&node).await;
+            let _ = bootstrap_cluster(&node).await;
         }
         crate::cluster::raise_protocol_version(&node).await;
         let deletions =
@@ -45,8 +45,8 @@ pub(super) async fn maintain_catalog(node: Arc<Node>) {
 }
 
 /// Waits for all initial nodes, since their racks decide the placement.
-async fn bootstrap_cluster(node: &Node) {
-    let view = node.gossip.get_view().clone();
+async fn bootstrap_cluster(node: &Node) -> Result<()> {
+    let (controller, view) = (get_controller(node), node.gossip.get_view().clone());
     let create_entry = |forklog_api::InitialNode { node_id, peer_address }| {
         let rack = view.live_nodes.get(&node_id)?.rack.clone();
         Some((node_id, NodeEntry { peer_address, rack, state: NodeState::Active }))
@@ -59,10 +59,14 @@ async fn bootstrap_cluster(node: &Node) {
         let topology = Topology::new(nodes, super::list_initial_voters(node), shards);
         // A topic ID on the wire starts with this, and must not be zero.
         let cluster_uid = node.environment.generate_random_u64() | 1;
-        let _ = get_controller(node)
-            .commit(node, &CatalogCommand::Bootstrap { cluster_uid, topology })
-            .await;
+        let versions = topology.nodes.keys().map(|id| view.live_nodes[id].max_protocol_version);
+        // The first map has the final version. Release 0.1 would publish the one without a topology.
+        if let Some(version) = versions.min().filter(|version| *version >= RELEASE_0_2_VERSION) {
+            controller.commit(node, &CatalogCommand::RaiseProtocolVersion { version }).await?;
+        }
+        controller.commit(node, &CatalogCommand::Bootstrap { cluster_uid, topology }).await?;
     }
+    Ok(())
 }
 
 async fn finish_deletion(node: &Arc<Node>, placement: forklog_core::Placement) -> Result<()> {

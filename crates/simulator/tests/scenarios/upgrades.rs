@@ -84,3 +84,19 @@ fn handshake_selects_the_highest_common_version_or_names_both_ranges() {
         Ok(())
     });
 }
+
+#[test]
+fn first_map_of_a_new_cluster_has_its_final_version() {
+    let result = forklog_simenv::run_test(0, async |simulation| {
+        let cluster = Cluster::start(simulation, &ClusterSettings::default())?;
+        loop {
+            sleep(Duration::from_millis(1)).await;
+            if let Ok(status) = cluster.nodes[0].get_cluster_status().await
+                && !status.shards.is_empty()
+            {
+                return anyhow::Ok(status.protocol_version);
+            }
+        }
+    });
+    assert_eq!(result.unwrap(), *forklog_api::PROTOCOL_VERSION_RANGE.end());
+}
