@@ -100,15 +100,17 @@ impl From<AppendError> for RequestError {
     fn from(error: AppendError) -> Self {
         let code = match error {
             AppendError::Dropped => ResponseError::UnknownTopicOrPartition,
-            AppendError::StaleCatalog | AppendError::UncomparedEpoch => {
-                ResponseError::NotEnoughReplicas
-            }
+            AppendError::StaleCatalog
+            | AppendError::UncomparedEpoch
+            | AppendError::MissingDigest => ResponseError::NotEnoughReplicas,
             AppendError::StaleEpoch { .. } => ResponseError::InvalidProducerEpoch,
-            AppendError::OutOfOrderSequence { .. } => ResponseError::OutOfOrderSequenceNumber,
-            AppendError::DuplicateSequence => ResponseError::DuplicateSequenceNumber,
-            AppendError::UnexpectedOffset { .. } | AppendError::IdempotencyKeyReused => {
-                ResponseError::InvalidRecord
+            // Clients report DUPLICATE_SEQUENCE_NUMBER as success, which a sequence alone cannot show.
+            AppendError::OutOfOrderSequence { .. } | AppendError::DuplicateSequence => {
+                ResponseError::OutOfOrderSequenceNumber
             }
+            AppendError::ResentInNewEpoch { .. }
+            | AppendError::UnexpectedOffset { .. }
+            | AppendError::IdempotencyKeyReused => ResponseError::InvalidRecord,
             AppendError::TooManyIdempotencyKeys => ResponseError::NotEnoughReplicas,
             // Retriable, since the batch can be the retry of one that was appended.
             AppendError::TooManyRuns => ResponseError::KafkaStorageError,

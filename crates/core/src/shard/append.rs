@@ -1,14 +1,13 @@
 //! Appends a batch to a log, and creates the log on its first append.
 
-use std::ops::Range;
-
 use bytes::Bytes;
 use forklog_kafka::records::{BatchHeader, StoredBatch};
 
 use super::idempotency::KeyState;
-use super::producer::ProducerTable;
+use super::producer::{ProducedBatch, ProducerTable};
 use super::{
-    AppendCondition, AppendError, AppendItem, AppendResult, Appended, Log, Shard, TailOrigin,
+    AppendCondition, AppendError, AppendItem, AppendResult, Appended, BatchEvidence, Log, Shard,
+    ShardOutput, TailOrigin,
 };
 use crate::LogId;
 
@@ -43,11 +42,16 @@ impl Shard {
             if let Some(base_offset) =
                 self.idempotency_keys.check_key(key, append_time_ms, &mut self.changes)?
             {
-                return Ok(Appended { base_offset, start_offset, is_first: false, is_retry: true });
+                return Ok(Appended {
+                    base_offset,
+                    start_offset,
+                    is_retry: true,
+                    ..Appended::default()
+                });
             }
         }
         expected_offset.map(|offset| self.check_end_offset(item, offset)).transpose()?;
-        let appended = self.append_batch(item, batch, append_time_ms, on_change)?;
+        let appended = self.append_batch(item, None, batch, append_time_ms, on_change)?;
         if let Some(key) = &idempotency_key {
             self.idempotency_keys.record_key(
                 key,
@@ -85,27 +89,37 @@ impl Shard {
         Ok(())
     }
 
-    /// Where readers see the latest batches of a producer whose new epoch `header` starts.
-    pub fn list_earlier_epoch_batches(
-        &self,
-        log_id: LogId,
-        header: &BatchHeader,
-    ) -> Vec<Range<i64>> {
-        if header.producer_epoch <= 0 || header.base_sequence != 0 {
-            return Vec::new();
-        }
-        let Some(state) = self.get_log(log_id).map(Log::get_state) else { return Vec::new() };
-        let batches = state.producers.iter_earlier_epoch_batches(header).map(|own_offsets| {
-            let run = self.iter_own_runs(log_id, own_offsets.start).next();
-            let start = run.expect("the log has the batch").fork_offset;
-            start..start + (own_offsets.end - own_offsets.start)
-        });
-        batches.collect()
+    /// Where readers see the end of the last batch of a producer whose new epoch `header` starts.
+    pub fn find_earlier_epoch_end(&self, log_id: LogId, header: &BatchHeader) -> Option<i64> {
+        let log = header.starts_later_epoch().then(|| self.get_log(log_id))??;
+        let own_offsets = log.get_state().producers.find_earlier_epoch_batch(header)?;
+        let run = self.iter_own_runs(log_id, own_offsets.start).next();
+        Some(run.expect("the log has the batch").fork_offset + own_offsets.end - own_offsets.start)
+    }
+
+    /// `batches` has the batch of each item.
+    pub(super) fn append_items(
+        &mut self,
+        items: &[AppendItem],
+        evidence: &[Option<BatchEvidence>],
+        (term, mut batches): (u64, Bytes),
+        append_time_ms: i64,
+        on_change: &mut impl FnMut((LogId, Option<&StoredBatch>)),
+    ) -> ShardOutput {
+        self.has_topic_activity |= items.iter().any(|item| item.tail_origin.is_none());
+        let append_item = |(index, item): (usize, &AppendItem)| {
+            self.has_deleted_batches |= self.closed_topics.contains(&item.log_id.owner_id);
+            let batch = create_batch(term, batches.split_to(item.batch_size as usize));
+            let evidence = evidence.get(index).and_then(Option::as_ref);
+            self.append_batch(item, evidence, batch, append_time_ms, on_change)
+        };
+        ShardOutput::Appended(items.iter().enumerate().map(append_item).collect())
     }
 
     pub(super) fn append_batch(
         &mut self,
         item: &AppendItem,
+        evidence: Option<&BatchEvidence>,
         batch: StoredBatch,
         append_time_ms: i64,
         on_change: &mut impl FnMut((LogId, Option<&StoredBatch>)),
@@ -118,14 +132,17 @@ impl Shard {
             return Err(AppendError::TooManyRuns);
         }
         let header = BatchHeader::parse(&batch.bytes).expect("the leader validated the batch");
-        if let Some(offsets) = self.list_earlier_epoch_batches(item.log_id, &header).last()
-            && item.compared_offset != Some(offsets.end)
+        let produced =
+            ProducedBatch { header: &header, first_sequence: item.first_sequence, evidence };
+        if evidence.is_none()
+            && let Some(end_offset) = self.find_earlier_epoch_end(item.log_id, &header)
+            && item.compared_offset != Some(end_offset)
         {
             return Err(AppendError::UncomparedEpoch);
         }
         if is_new {
             // A refused batch creates no log, because quotas count a tail at its first append.
-            ProducerTable::default().check_first_batch(&header, item.first_sequence)?;
+            ProducerTable::default().check_first_batch(produced)?;
             let LogId { owner_id, partition } = item.log_id;
             let inherited = item.tail_origin.as_ref().map_or(0..0, |tail| tail.inherited.clone());
             self.owners.entry(owner_id).or_default().insert_log(partition, Log::new(inherited));
@@ -133,8 +150,7 @@ impl Shard {
         }
         let log = self.get_log_for_update(item.log_id).expect("the log exists");
         let own_end = log.end_offset;
-        let mut appended =
-            log.append(batch.clone(), &header, item.first_sequence, append_time_ms)?;
+        let mut appended = log.append(batch.clone(), produced, append_time_ms)?;
         appended.is_first = is_new;
         if let Some(parent_end) = parent_end {
             // A retry has a lower offset, and keeps its position.
@@ -144,7 +160,9 @@ impl Shard {
             let run = self.iter_own_runs(item.log_id, appended.base_offset).next();
             appended.base_offset = run.expect("the tail has the batch").fork_offset;
         }
-        on_change((item.log_id, Some(&StoredBatch { base_offset: appended.base_offset, ..batch })));
+        // A retry can have other timestamps than the stored batch.
+        let batch = StoredBatch { base_offset: appended.base_offset, ..batch };
+        on_change((item.log_id, (!appended.is_retry).then_some(&batch)));
         Ok(appended)
     }
 }

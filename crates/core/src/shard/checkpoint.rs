@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use super::idempotency::{IdempotencyKeys, KeyDigest};
 use super::log::LogHeader;
 use super::merge_list::MergeLists;
-use super::producer::Producer;
+use super::producer::{Producer, SequenceOnlyProducer};
 use super::{Chunk, Log, SealedChunks, Shard, find_log_mut};
 use crate::{Change, LogId, ShardId, TopicId, decode};
 
@@ -24,7 +24,7 @@ pub(super) enum Key<'a> {
     Counters,
     Log(LogId),
     Chunk(LogId, i64),
-    Producer(LogId, i64),
+    SequenceOnlyProducer(LogId, i64),
     DroppedOwner(TopicId),
     ClosedTopic(TopicId),
     Group(&'a [u8]),
@@ -32,6 +32,7 @@ pub(super) enum Key<'a> {
     Idempotency(bool, KeyDigest),
     MergePage(LogId, usize),
     Promotions(LogId),
+    Producer(LogId, i64),
 }
 
 type LogEntries = BTreeMap<LogId, (LogHeader, Vec<Chunk>, Vec<Producer>)>;
@@ -57,9 +58,7 @@ impl Shard {
             self.changes.set(&Key::Log(log_id), &log.get_header());
             let (end_offset, state) = (log.end_offset, log.get_state_mut());
             state.is_dirty = false;
-            state.producers.drain_dirty(|producer| {
-                self.changes.set(&Key::Producer(log_id, producer.id), producer)
-            });
+            state.producers.write_changes(log_id, &mut self.changes);
             if let Some((chunk, batches)) =
                 state.open_chunk.seal(end_offset, seal_index, chunks.len() as u32)
             {
@@ -106,8 +105,11 @@ impl Shard {
                     chunk_ids.push((chunk.seal_index, chunk.ordinal));
                     shard.segment_bytes += u64::from(chunk.byte_count);
                 }
-                Key::Producer(log_id, _) => {
-                    let producer = decode(&value)?;
+                key @ (Key::Producer(log_id, _) | Key::SequenceOnlyProducer(log_id, _)) => {
+                    let producer = match key {
+                        Key::Producer(..) => decode(&value)?,
+                        _ => decode::<SequenceOnlyProducer>(&value)?.into(),
+                    };
                     logs.get_mut(&log_id).ok_or_else(|| missing_log(log_id))?.2.push(producer);
                 }
                 Key::Idempotency(is_fork_work, digest) => {

@@ -8,7 +8,8 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use super::{
-    FollowedLogs, IdempotencyKey, LogSource, MAX_PROMOTION_COUNT, MAX_RUN_COUNT, PromotionCommand,
+    BatchEvidence, FollowedLogs, IdempotencyKey, LogSource, MAX_PROMOTION_COUNT, MAX_RUN_COUNT,
+    PromotionCommand,
 };
 use crate::{LogId, TopicId};
 
@@ -45,8 +46,7 @@ pub struct AppendItem {
     pub tail_origin: Option<TailOrigin>,
     pub batch_size: u32,
     pub first_sequence: FirstSequence,
-    /// For the first batch of a producer's new epoch: the end of the producer's earlier batches, in
-    /// which the leader did not find its first record.
+    /// In an `Append`, for the first batch of a producer's new epoch: the end of its earlier batches.
     pub compared_offset: Option<i64>,
 }
 
@@ -114,6 +114,18 @@ pub enum ShardCommand {
         item: AppendItem,
         condition: AppendCondition,
     },
+    /// Like `Append`, but deduplicates by content. `evidence` has an element for each item, which is
+    /// present if its batch has a producer ID.
+    Produce {
+        append_time_ms: i64,
+        items: SmallVec<[AppendItem; 2]>,
+        evidence: SmallVec<[Option<BatchEvidence>; 2]>,
+    },
+    /// Keeps only the last batch of each producer that has been idle since `before_ms`.
+    CompactProducers {
+        topic_ids: Vec<TopicId>,
+        before_ms: i64,
+    },
 }
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -136,7 +148,9 @@ pub fn encode_with_batches(command: &ShardCommand, batches: &[Bytes]) -> Bytes {
 
 /// Returns the ranges of `entry` that are batches of topics, and not of forks.
 pub fn find_topic_batches(entry: &[u8]) -> Vec<Range<usize>> {
-    let Ok((ShardCommand::Append { items, .. }, batches)) = postcard::take_from_bytes(entry) else {
+    let Ok((ShardCommand::Append { items, .. } | ShardCommand::Produce { items, .. }, batches)) =
+        postcard::take_from_bytes(entry)
+    else {
         return Vec::new();
     };
     let mut end = entry.len() - batches.len();
@@ -148,7 +162,7 @@ pub fn find_topic_batches(entry: &[u8]) -> Vec<Range<usize>> {
     items.iter().filter_map(find_range).collect()
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Appended {
     pub base_offset: i64,
     pub start_offset: i64,
@@ -157,6 +171,9 @@ pub struct Appended {
     /// An earlier attempt has stored the batch. Only the leader knows this.
     #[serde(skip)]
     pub is_retry: bool,
+    /// That attempt has no digest, so only its sequence and record count are known to be the same.
+    #[serde(skip)]
+    pub is_unverified: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
@@ -171,7 +188,7 @@ pub enum AppendError {
     UncomparedEpoch,
     #[error("expected the sequence {expected_sequence}")]
     OutOfOrderSequence { expected_sequence: i32 },
-    #[error("the batch was appended earlier, and its offset is no longer known")]
+    #[error("the sequence is older than the producer's latest batches")]
     DuplicateSequence,
     #[error(
         "the continuous fork's records alternate with its parent's {MAX_RUN_COUNT} times in this partition, which is the limit"
@@ -195,6 +212,12 @@ pub enum AppendError {
     TooManyIdempotencyKeys,
     #[error("the topic has gained partitions, and the records' keys now select another; retry")]
     KeyFenced,
+    #[error("the cluster's protocol version rose after the batch was proposed; retry")]
+    MissingDigest,
+    #[error(
+        "the batch starts producer epoch {epoch} with records that an earlier epoch has stored"
+    )]
+    ResentInNewEpoch { epoch: i16 },
 }
 
 pub type AppendResult = Result<Appended, AppendError>;

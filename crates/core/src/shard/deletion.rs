@@ -3,7 +3,9 @@
 use std::ops::Range;
 
 use super::checkpoint::Key;
+use super::producer::ProducerTable;
 use super::{PinnedRanges, Shard, ShardOutput, find_log_mut};
+use crate::changes::ChangeList;
 use crate::{LogId, TopicId};
 
 /// How many more chunks and producers an entry may delete. All of a topic's would stall the thread.
@@ -14,6 +16,9 @@ impl Budget {
         Self(1024)
     }
 }
+
+/// [`ProducerTable::expire_producers`] or [`ProducerTable::compact_producers`].
+type ProducerReduction = fn(&mut ProducerTable, i64, usize, (LogId, &mut ChangeList)) -> usize;
 
 /// The ranges below `start_offset` between the pins. A chunk within one of them is garbage.
 pub(super) fn iter_unpinned_ranges(
@@ -71,12 +76,16 @@ impl Shard {
         }
     }
 
-    fn delete_producers(&mut self, log_id: LogId, before_ms: i64, budget: &mut Budget) {
+    fn reduce_log_producers(
+        &mut self,
+        log_id: LogId,
+        before_ms: i64,
+        reduce: ProducerReduction,
+        budget: &mut Budget,
+    ) {
         let Some(log) = find_log_mut(&mut self.owners, log_id) else { return };
-        log.get_state_mut().producers.expire(before_ms, budget.0, |producer_id| {
-            budget.0 -= 1;
-            self.changes.remove(&Key::Producer(log_id, producer_id));
-        });
+        let producers = &mut log.get_state_mut().producers;
+        budget.0 -= reduce(producers, before_ms, budget.0, (log_id, &mut self.changes));
     }
 
     fn list_log_ids(&self, owner_id: TopicId) -> Vec<LogId> {
@@ -121,7 +130,7 @@ impl Shard {
         budget: &mut Budget,
     ) -> bool {
         self.delete_chunks(log_id, i64::MAX, pins.unwrap_or_default(), budget);
-        self.delete_producers(log_id, i64::MAX, budget);
+        self.reduce_log_producers(log_id, i64::MAX, ProducerTable::expire_producers, budget);
         let is_deleted = pins.is_none() && budget.0 > 0;
         if is_deleted {
             self.changes.remove(&Key::Log(log_id));
@@ -159,16 +168,17 @@ impl Shard {
         self.finish_deletion(budget)
     }
 
-    pub(super) fn expire_producers(
+    pub(super) fn reduce_producers(
         &mut self,
         topic_ids: &[TopicId],
         before_ms: i64,
+        reduce: ProducerReduction,
     ) -> ShardOutput {
         let mut budget = Budget::new();
         for &topic_id in topic_ids {
             for log_id in self.list_log_ids(topic_id) {
                 self.get_log_for_update(log_id);
-                self.delete_producers(log_id, before_ms, &mut budget);
+                self.reduce_log_producers(log_id, before_ms, reduce, &mut budget);
             }
         }
         self.finish_deletion(budget)

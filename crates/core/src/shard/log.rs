@@ -3,14 +3,14 @@
 use std::borrow::Cow;
 use std::ops::Range;
 
-use forklog_kafka::records::{BatchHeader, StoredBatch};
+use forklog_kafka::records::StoredBatch;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use super::cache::OpenChunk;
 use super::chunks::{Chunk, ChunkList};
-use super::producer::{Producer, ProducerTable};
-use super::{AppendResult, Appended, FirstSequence};
+use super::producer::{ProducedBatch, Producer, ProducerTable};
+use super::{AppendResult, Appended};
 
 /// These bound the time that a read takes to unpack a log.
 const MAX_PACKED_CHUNK_COUNT: usize = 8;
@@ -27,7 +27,7 @@ pub(super) struct LogState {
 }
 
 /// Most tails have one chunk and one producer and are never written again. Packed, they take
-/// about 70 bytes.
+/// about 95 bytes.
 enum StoredState {
     Packed(Box<[u8]>),
     Unpacked(Box<LogState>),
@@ -140,7 +140,7 @@ impl Log {
         let chunks: SmallVec<[_; MAX_PACKED_CHUNK_COUNT]> = state.chunks.iter().collect();
         let fields = (chunks, producers, state.producers.max_expired_id);
         let mut buffer = [0; 2048];
-        let bytes = postcard::to_slice(&fields, &mut buffer).expect("a small log fits the buffer");
+        let Ok(bytes) = postcard::to_slice(&fields, &mut buffer) else { return };
         drop(fields);
         self.state = StoredState::Packed(Box::from(&*bytes));
     }
@@ -148,20 +148,21 @@ impl Log {
     pub(super) fn append(
         &mut self,
         mut batch: StoredBatch,
-        header: &BatchHeader,
-        first_sequence: FirstSequence,
+        produced: ProducedBatch,
         append_time_ms: i64,
     ) -> AppendResult {
         let (base_offset, start_offset) = (self.end_offset, self.start_offset);
+        let appended = Appended { base_offset, start_offset, ..Appended::default() };
         let state = self.get_state_mut();
-        if let Some(base_offset) =
-            state.producers.accept_batch(header, first_sequence, base_offset, append_time_ms)?
+        if let Some(original) =
+            state.producers.accept_batch(produced, base_offset, append_time_ms)?
         {
-            return Ok(Appended { base_offset, start_offset, is_first: false, is_retry: true });
+            let (base_offset, is_unverified) = (original.base_offset, original.digest.is_none());
+            return Ok(Appended { base_offset, is_retry: true, is_unverified, ..appended });
         }
         batch.base_offset = base_offset;
         state.open_chunk.push(batch, append_time_ms);
-        self.end_offset += i64::from(header.record_count);
-        Ok(Appended { base_offset, start_offset, is_first: false, is_retry: false })
+        self.end_offset += i64::from(produced.header.record_count);
+        Ok(appended)
     }
 }

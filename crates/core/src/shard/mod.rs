@@ -39,6 +39,8 @@ pub use self::idempotency::{
 pub use self::log::Log;
 use self::merge_list::MergeLists;
 pub use self::merge_list::{MAX_RUN_COUNT, OwnRun};
+use self::producer::ProducerTable;
+pub use self::producer::{BatchEvidence, SessionId, is_sequence_after};
 pub use self::promotion::{
     MAX_PROMOTION_COUNT, Promotion, PromotionCommand, list_appended_batches,
 };
@@ -116,8 +118,8 @@ pub struct Shard {
 }
 
 impl Shard {
-    /// Applies a committed entry, and calls `on_change` with each acknowledged batch, a retry's
-    /// included, and without one for each log whose start may move.
+    /// Applies a committed entry, and calls `on_change` with each appended batch, and without one
+    /// for each log that has acknowledged a retry or whose start may move.
     pub fn apply(
         &mut self,
         term: u64,
@@ -128,14 +130,18 @@ impl Shard {
             postcard::take_from_bytes(entry).expect("a committed entry is a command");
         match command {
             ShardCommand::Append { append_time_ms, items } => {
-                let mut batches = entry.slice_ref(rest);
-                self.has_topic_activity |= items.iter().any(|item| item.tail_origin.is_none());
-                let append_item = |item: AppendItem| {
-                    self.has_deleted_batches |= self.closed_topics.contains(&item.log_id.owner_id);
-                    let batch = create_batch(term, batches.split_to(item.batch_size as usize));
-                    self.append_batch(&item, batch, append_time_ms, &mut on_change)
-                };
-                return ShardOutput::Appended(items.into_iter().map(append_item).collect());
+                let batches = (term, entry.slice_ref(rest));
+                return self.append_items(&items, &[], batches, append_time_ms, &mut on_change);
+            }
+            ShardCommand::Produce { append_time_ms, items, evidence } => {
+                let batches = (term, entry.slice_ref(rest));
+                return self.append_items(
+                    &items,
+                    &evidence,
+                    batches,
+                    append_time_ms,
+                    &mut on_change,
+                );
             }
             ShardCommand::AppendAt { append_time_ms, item, condition } => {
                 self.has_topic_activity |= item.tail_origin.is_none();
@@ -177,7 +183,18 @@ impl Shard {
                 return self.drop_owners(catalog_index, owners);
             }
             ShardCommand::ExpireProducers { topic_ids, before_ms } => {
-                return self.expire_producers(&topic_ids, before_ms);
+                return self.reduce_producers(
+                    &topic_ids,
+                    before_ms,
+                    ProducerTable::expire_producers,
+                );
+            }
+            ShardCommand::CompactProducers { topic_ids, before_ms } => {
+                return self.reduce_producers(
+                    &topic_ids,
+                    before_ms,
+                    ProducerTable::compact_producers,
+                );
             }
         }
         ShardOutput::None

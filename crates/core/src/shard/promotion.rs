@@ -63,7 +63,7 @@ pub fn list_appended_batches(
     let (command, rest) = postcard::take_from_bytes(entry).expect("a proposed entry is a command");
     let mut bytes = entry.slice_ref(rest);
     Some(match command {
-        ShardCommand::Append { items, .. } => {
+        ShardCommand::Append { items, .. } | ShardCommand::Produce { items, .. } => {
             let take_batch = |item: &AppendItem| {
                 Some(bytes.split_to(item.batch_size as usize)).filter(|_| is_selected(item.log_id))
             };
@@ -83,6 +83,7 @@ pub fn list_appended_batches(
         | ShardCommand::CloseTopic { .. }
         | ShardCommand::TrimLogs { .. }
         | ShardCommand::DropOwners { .. }
+        | ShardCommand::CompactProducers { .. }
         | ShardCommand::ExpireProducers { .. } => Vec::new(),
     })
 }
@@ -159,6 +160,7 @@ impl Shard {
             // Without a producer ID, whatever accepts the first batch accepts the others.
             first = first.or(Some(self.append_batch(
                 parent,
+                None,
                 batch,
                 command.append_time_ms,
                 on_change,

@@ -10,7 +10,7 @@ use super::{Chunk, Log, PinnedRanges, Shard};
 use crate::TopicId;
 
 /// A packed tail with one producer and one chunk takes their sum.
-const LOG_BYTES: u64 = 40;
+const LOG_BYTES: u64 = 65;
 const CHUNK_BYTES: u64 = 65;
 
 /// Where retention by time puts a log's start.
@@ -119,7 +119,8 @@ impl Shard {
     pub fn is_drop_required(&self, owner_id: TopicId, pins: &[(u32, PinnedRanges)]) -> bool {
         let has_garbage = |(partition, log): &(u32, Log)| {
             find_pins(pins, *partition).is_none_or(|ranges| {
-                log.has_deletable_chunks(i64::MAX, ranges) || log.has_producers_idle_since(i64::MAX)
+                log.has_deletable_chunks(i64::MAX, ranges)
+                    || !log.get_state().producers.as_slice().is_empty()
             })
         };
         self.owners

@@ -10,11 +10,11 @@ use forklog_core::catalog::{
 use forklog_core::fork::{Prefix, PrefixTable};
 use forklog_core::membership::Topology;
 use forklog_core::shard::{
-    AppendCondition, AppendItem, AppendResult, FirstSequence, LogSource, ReadError, ShardCommand,
-    ShardOutput, encode_with_batches,
+    AppendCondition, AppendItem, AppendResult, BatchEvidence, FirstSequence, LogSource, ReadError,
+    SessionId, ShardCommand, ShardOutput, encode_with_batches,
 };
 use forklog_core::{LogId, Placement, TopicId, encode};
-use forklog_kafka::records::{BatchBuilder, Compression, ProducerStamp};
+use forklog_kafka::records::{BatchBuilder, Compression, ProducerStamp, validate_produced_batch};
 
 use crate::replica::{Entries, Record, Replica, apply_changes};
 
@@ -73,7 +73,9 @@ pub struct Cluster {
     /// By shard ID. Only the second of each pair restarts.
     pub shards: Vec<[Replica; 2]>,
     pub time_ms: i64,
-    /// These two apply to each append.
+    /// These apply to each append. Without a session, it is a `ShardCommand::Append`.
+    pub session_id: Option<SessionId>,
+    pub may_skip_sequences: bool,
     pub first_sequence: FirstSequence,
     pub compared_offset: Option<i64>,
 }
@@ -90,6 +92,8 @@ impl Cluster {
             time_ms: 0,
             first_sequence: FirstSequence::Zero,
             compared_offset: None,
+            session_id: Some(SessionId([1; 4])),
+            may_skip_sequences: false,
         };
         let shards = vec![vec![1, 2, 3]; SHARD_COUNT];
         let topology = Topology::new(Default::default(), vec![1], shards);
@@ -221,9 +225,17 @@ impl Cluster {
         let mut item = AppendItem::new(&source, target.catalog_index, &batch);
         (item.first_sequence, item.compared_offset) = (self.first_sequence, self.compared_offset);
         let append_time_ms = self.time_ms;
-        let command = match expected_offset {
-            None => ShardCommand::Append { append_time_ms, items: [item].into_iter().collect() },
-            Some(_) => {
+        let command = match (expected_offset, self.session_id) {
+            (None, None) => ShardCommand::Append { append_time_ms, items: vec![item].into() },
+            (None, Some(session_id)) => {
+                let (may_skip_sequences, stored_digest) = (self.may_skip_sequences, None);
+                let evidence = validate_produced_batch(batch.clone()).unwrap().2.map(|content| {
+                    BatchEvidence { content, session_id, may_skip_sequences, stored_digest }
+                });
+                let (items, evidence) = (vec![item].into(), vec![evidence].into());
+                ShardCommand::Produce { append_time_ms, items, evidence }
+            }
+            (Some(_), _) => {
                 let condition = AppendCondition { expected_offset, idempotency_key: None };
                 ShardCommand::AppendAt { append_time_ms, item, condition }
             }

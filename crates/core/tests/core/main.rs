@@ -11,6 +11,7 @@ mod model;
 mod placement;
 mod planner;
 mod prefixes;
+mod producer_digests;
 mod producers;
 mod races;
 mod reads;

@@ -1,4 +1,4 @@
-//! Deduplication, and the expiry of producers.
+//! Deduplication by sequence alone, as release 0.1 applies it, and the expiry of producers.
 
 use forklog_core::TopicId;
 use forklog_core::shard::{AppendError, FirstSequence, ShardCommand, ShardOutput};
@@ -16,6 +16,7 @@ fn produce(
     base_sequence: i32,
     record_count: usize,
 ) -> Result<i64, AppendError> {
+    cluster.session_id = None;
     let stamp = ProducerStamp { producer_id, producer_epoch, base_sequence };
     let batch = build_batch(&vec![0; record_count], stamp);
     cluster.append(&cluster.get_target(id), 0, batch).unwrap().map(|appended| appended.base_offset)

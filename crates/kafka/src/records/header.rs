@@ -91,6 +91,11 @@ impl BatchHeader {
         })
     }
 
+    /// Whether this is the first batch of a producer epoch that can have a predecessor.
+    pub fn starts_later_epoch(&self) -> bool {
+        self.producer_id >= 0 && self.producer_epoch > 0 && self.base_sequence == 0
+    }
+
     /// Like [`parse`](Self::parse), but `bytes` must be exactly one batch.
     pub(super) fn parse_exact(bytes: &[u8]) -> Result<Self, BatchError> {
         let header = Self::parse(bytes)?;

@@ -6,6 +6,7 @@
 
 mod builder;
 mod compression;
+mod digest;
 mod error;
 mod header;
 mod lz4;
@@ -15,11 +16,12 @@ mod validate;
 
 pub use builder::{BatchBuilder, ProducerStamp, restamp_batch};
 pub use compression::Compression;
+pub use digest::{BatchContent, BatchDigest, Fingerprint};
 pub use error::BatchError;
 pub use header::BatchHeader;
 pub use record::{Record, RecordHeader, RecordHeaders, Records};
 pub use stored::{DecodedBatch, RecordPosition, StoredBatch, split_batches};
-pub use validate::validate_batch;
+pub use validate::{validate_batch, validate_produced_batch};
 
 /// Bytes in a batch before its first record.
 pub const BATCH_HEADER_SIZE: usize = 61;

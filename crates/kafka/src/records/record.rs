@@ -43,12 +43,14 @@ pub struct Records<'a> {
     base_timestamp: i64,
     /// Replaces each record's timestamp if a broker stamped the batch.
     log_append_time: Option<i64>,
+    /// The encoded key, value and headers of the last record read.
+    pub(super) last_content: &'a [u8],
 }
 
 impl<'a> Records<'a> {
     pub(super) fn new(header: &BatchHeader, log_append_time: Option<i64>, input: &'a [u8]) -> Self {
         let BatchHeader { base_offset, base_timestamp, .. } = *header;
-        Self { input, index: 0, base_offset, base_timestamp, log_append_time }
+        Self { input, index: 0, base_offset, base_timestamp, log_append_time, last_content: &[] }
     }
 
     /// Returns the number of bytes after the last record read.
@@ -67,6 +69,7 @@ impl<'a> Records<'a> {
         let offset = varint::read_signed::<32>(&mut body)
             .and_then(|delta| self.base_offset.checked_add(delta))
             .ok_or("invalid offset delta")?;
+        self.last_content = body;
         let key = read_nullable_bytes(&mut body).ok_or("invalid key length")?;
         let value = read_nullable_bytes(&mut body).ok_or("invalid value length")?;
         let header_count = varint::read_signed::<32>(&mut body)

@@ -2,11 +2,12 @@
 
 use bytes::Bytes;
 
+use super::digest::ContentHasher;
 use super::header::{
     ATTRIBUTES, COMPRESSION_MASK, LAST_OFFSET_DELTA, MAX_TIMESTAMP, TRANSACTION_FLAGS, check_crc,
     seal_batch,
 };
-use super::{BATCH_HEADER_SIZE, BatchError, BatchHeader, Records};
+use super::{BATCH_HEADER_SIZE, BatchContent, BatchError, BatchHeader, Records};
 
 /// Checks one partition's `records` of a Produce request, so that no later truncation, lookup or
 /// read of the batch can fail.
@@ -17,19 +18,26 @@ use super::{BATCH_HEADER_SIZE, BatchError, BatchHeader, Records};
 /// Returns `records` itself, or a corrected copy if the header's maximum timestamp differs from
 /// the records' (sarama sends -1).
 pub fn validate_batch(records: Bytes) -> Result<(BatchHeader, Bytes), BatchError> {
+    validate_produced_batch(records).map(|(header, batch, _)| (header, batch))
+}
+
+/// Like [`validate_batch`], and also returns the digests of a batch that has a producer ID.
+pub fn validate_produced_batch(
+    records: Bytes,
+) -> Result<(BatchHeader, Bytes, Option<BatchContent>), BatchError> {
     let header = BatchHeader::parse_exact(&records)?;
     check_crc(&records)?;
     check_header_fields(&header, &records)?;
-    let max_timestamp = header
+    let (max_timestamp, content) = header
         .compression
         .with_decompressed(&records[BATCH_HEADER_SIZE..], |input| check_records(&header, input))?;
     if max_timestamp == header.max_timestamp {
-        return Ok((header, records));
+        return Ok((header, records, content));
     }
     let mut corrected = records.to_vec();
     MAX_TIMESTAMP.set(&mut corrected, max_timestamp);
     seal_batch(&mut corrected);
-    Ok((BatchHeader { max_timestamp, ..header }, corrected.into()))
+    Ok((BatchHeader { max_timestamp, ..header }, corrected.into(), content))
 }
 
 fn check_header_fields(header: &BatchHeader, batch: &[u8]) -> Result<(), BatchError> {
@@ -55,17 +63,23 @@ fn check_header_fields(header: &BatchHeader, batch: &[u8]) -> Result<(), BatchEr
     Err(BatchError::InvalidHeaderField { field, value })
 }
 
-/// Returns the maximum timestamp of the records in `input`.
-fn check_records(header: &BatchHeader, input: &[u8]) -> Result<i64, BatchError> {
+/// Returns the maximum timestamp and the digests of the records in `input`.
+fn check_records(
+    header: &BatchHeader,
+    input: &[u8],
+) -> Result<(i64, Option<BatchContent>), BatchError> {
+    let mut hasher = ContentHasher::default();
     let mut index = 0;
     let mut max_timestamp = i64::MIN;
-    for record in Records::new(&BatchHeader { base_offset: 0, ..*header }, None, input) {
+    let mut records = Records::new(&BatchHeader { base_offset: 0, ..*header }, None, input);
+    while let Some(record) = records.next() {
         let record = record?;
         if record.offset != i64::from(index) {
             let reason = "offset delta differs from its index";
             return Err(BatchError::MalformedRecord { index, reason });
         }
         max_timestamp = max_timestamp.max(record.timestamp);
+        hasher.add_record(header, record.timestamp, records.last_content);
         index += 1;
     }
     if index != header.record_count {
@@ -74,5 +88,5 @@ fn check_records(header: &BatchHeader, input: &[u8]) -> Result<i64, BatchError> 
             actual: index,
         });
     }
-    Ok(max_timestamp)
+    Ok((max_timestamp, hasher.finish()))
 }

@@ -12,6 +12,7 @@ use forklog_replication::Priority;
 use forklog_storage::{ChunkId, SegmentId};
 use tokio::time::sleep;
 
+use crate::cluster::RELEASE_0_2_VERSION;
 use crate::controller::commit_command;
 use crate::error::Result;
 use crate::node::{Node, TrafficClass};
@@ -115,9 +116,10 @@ pub(super) async fn enforce_retention(node: Arc<Node>) {
                 }
             }
             if !topic_ids.is_empty() {
-                let command = ShardCommand::ExpireProducers {
-                    topic_ids,
-                    before_ms: now_ms - PRODUCER_EXPIRY_MS,
+                let before_ms = now_ms - PRODUCER_EXPIRY_MS;
+                let command = match node.map.load().protocol_version >= RELEASE_0_2_VERSION {
+                    true => ShardCommand::CompactProducers { topic_ids, before_ms },
+                    false => ShardCommand::ExpireProducers { topic_ids, before_ms },
                 };
                 let _ = node.commit_to_shard(Priority::Low, shard_id, &command).await;
             }

@@ -1,10 +1,10 @@
 //! Produce. A request becomes one Raft entry in each shard that it touches.
 
 mod direct;
-mod epochs;
 mod proposal;
 mod response;
 mod retries;
+mod sequence_only;
 mod sources;
 
 use std::collections::BTreeMap;
@@ -13,11 +13,11 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use forklog_core::ShardId;
-use forklog_core::shard::{AppendItem, Appended, FirstSequence};
+use forklog_core::shard::{AppendItem, Appended, BatchEvidence, FirstSequence, SessionId};
 use forklog_env::HashMap;
 use forklog_kafka::protocol::ResponseError;
 use forklog_kafka::protocol::messages::{ApiKey, ProduceRequest, RequestHeader, TopicName};
-use forklog_kafka::records::{BatchHeader, validate_batch};
+use forklog_kafka::records::{BatchContent, BatchDigest, BatchHeader, validate_produced_batch};
 use futures::future::BoxFuture;
 use smallvec::SmallVec;
 use tokio::time::{Instant, timeout_at};
@@ -28,10 +28,11 @@ use self::proposal::propose_append;
 pub(crate) use self::proposal::{
     PendingOutput, check_replica_capacity, propose_entry, wait_for_results,
 };
-use self::retries::RetryTracker;
+use self::retries::{RetryHistory, RetryTracker, TrackedBatch};
 use self::sources::ResolvedSources;
 use super::Client;
 use super::connection::{Connection, Outcome, decode_supported};
+use crate::cluster::RELEASE_0_2_VERSION;
 use crate::error::{RequestError, Result};
 use crate::forks::{Access, Target};
 use crate::node::TrafficClass;
@@ -53,7 +54,10 @@ struct PartitionAppend {
     partition: i32,
     /// Present if the batch's header is well-formed.
     header: Option<BatchHeader>,
-    is_gap_confirmed: bool,
+    /// Present if the batch is valid and has a producer ID.
+    digest: Option<BatchDigest>,
+    /// See [`Self::compare_with_original`].
+    stored_digest: Option<BatchDigest>,
     result: Result<Appended>,
 }
 
@@ -70,6 +74,8 @@ pub(super) struct ProduceState {
     /// Forks that were validated after all buffered requests had arrived.
     targets: HashMap<String, Target>,
     retries: RetryTracker,
+    /// `None` after a response that leaves the outcome of a batch unknown.
+    session_id: Option<SessionId>,
 }
 
 impl ProduceState {
@@ -84,6 +90,8 @@ impl ProduceState {
 struct ShardAppend {
     items: SmallVec<[AppendItem; 2]>,
     batches: SmallVec<[Bytes; 2]>,
+    /// Empty below protocol version 4.
+    evidence: SmallVec<[Option<BatchEvidence>; 2]>,
     partition_indexes: SmallVec<[usize; 2]>,
     byte_count: usize,
     /// The condition of an append of one batch.
@@ -133,10 +141,15 @@ impl Connection {
         let request: ProduceRequest = decode_supported(ApiKey::Produce, &header, body)?;
         let topics = self.resolve_produce_targets(&request).await;
         let (client, fork_deadline) = (&self.client, self.client.get_fork_deadline());
+        let fork_timeout = fork_deadline - Instant::now();
         // The appends need the other half of the time, or each retry would only repeat the reads.
-        let read_deadline = fork_deadline - (fork_deadline - Instant::now()) / 2;
+        let read_deadline = fork_deadline - fork_timeout / 2;
         let sources = ResolvedSources::look_up(client, &request, &topics, read_deadline).await;
-        let mut partitions = Vec::new();
+        let (mut partitions, api_version) = (Vec::new(), header.request_api_version);
+        let has_digests = client.node.map.load().protocol_version >= RELEASE_0_2_VERSION;
+        let session_id = *self.produce_state.session_id.get_or_insert_with(|| {
+            SessionId((client.node.environment.generate_random_u64() as u32).to_le_bytes())
+        });
         // Production sorts first, so it is queued before any wait for fork admission.
         let mut appends = BTreeMap::<(TrafficClass, ShardId), SmallVec<[ShardAppend; 1]>>::new();
         for (topic_index, topic) in request.topic_data.into_iter().enumerate() {
@@ -145,18 +158,38 @@ impl Connection {
                 let (partition, records) = (data.index, data.records.unwrap_or_default());
                 let header = BatchHeader::parse(&records).ok();
                 let retries = &mut self.produce_state.retries;
-                let is_gap_confirmed = header.is_some_and(|header| {
-                    retries.record_arrival(&topic.name, partition, &header, start_time)
+                let history = header.map_or_else(RetryHistory::default, |header| {
+                    retries.record_arrival(TrackedBatch {
+                        name: &topic.name,
+                        partition,
+                        header,
+                        api_version,
+                        arrival_time: start_time,
+                    })
                 });
-                let mut append =
-                    PartitionAppend { topic_index, partition, header, is_gap_confirmed, result };
+                let (digest, stored_digest) = (None, None);
+                let mut append = PartitionAppend {
+                    topic_index,
+                    partition,
+                    header,
+                    digest,
+                    stored_digest,
+                    result,
+                };
                 let preparation = async {
                     check_request(request.acks, request.transactional_id.is_some())?;
                     let target = &topics[topic_index].1;
-                    let (key, item, batch) = client
-                        .prepare_batch(target, records, &append, &sources, read_deadline)
+                    let (key, item, batch, content) = client
+                        .prepare_batch((target, partition), records, history, &sources, has_digests)
                         .await?;
                     let shard_append = select_entry(appends.entry(key).or_default(), key.0, &batch);
+                    let evidence = content.map(|content| {
+                        append.digest = Some(content.digest);
+                        shard_append.byte_count += size_of_val(&content.fingerprints[..]);
+                        let RetryHistory { may_skip_sequences, stored_digest, .. } = history;
+                        BatchEvidence { content, session_id, may_skip_sequences, stored_digest }
+                    });
+                    shard_append.evidence.extend(has_digests.then_some(evidence));
                     shard_append.byte_count += batch.len();
                     shard_append.items.push(item);
                     shard_append.batches.push(batch);
@@ -193,7 +226,7 @@ impl Connection {
             // Resolving is what renews a lease, and the buffered requests can each wait as long.
             self.produce_state.forget_targets();
         }
-        let node = self.client.node.clone();
+        let (node, principal_key) = (self.client.node.clone(), self.client.principal.key);
         Ok(Box::pin(async move {
             for (class, shard_id, partition_indexes, proposal) in proposals {
                 let results = async { timeout_at(deadline, proposal?).await? }.await;
@@ -201,10 +234,27 @@ impl Connection {
                     Box::pin(node.delay_refusal(class, shard_id, error)).await;
                 }
                 for (position, index) in partition_indexes.into_iter().enumerate() {
-                    partitions[index].result = results
+                    let append = &mut partitions[index];
+                    append.result = results
                         .as_ref()
                         .map_err(Clone::clone)
                         .and_then(|results| Ok(results[position]?));
+                    if let Ok(appended @ Appended { is_unverified: true, .. }) = append.result
+                        && let Ok(target) = &topics[append.topic_index].1
+                    {
+                        let deadline = if class == TrafficClass::Fork {
+                            Instant::now() + fork_timeout
+                        } else {
+                            deadline
+                        };
+                        let comparison = append.compare_with_original(
+                            &node,
+                            (class, principal_key),
+                            (target, appended),
+                            deadline,
+                        );
+                        append.result = Box::pin(comparison).await;
+                    }
                 }
             }
             Outcome::Produce(ProduceOutcome {
@@ -246,19 +296,19 @@ fn check_request(acks: i16, is_transactional: bool) -> Result<()> {
 impl Client {
     async fn prepare_batch(
         &self,
-        target: &Result<Target>,
+        (target, partition): (&Result<Target>, i32),
         records: Bytes,
-        append: &PartitionAppend,
+        history: RetryHistory,
         sources: &ResolvedSources,
-        read_deadline: Instant,
-    ) -> Result<((TrafficClass, ShardId), AppendItem, Bytes)> {
+        has_digests: bool,
+    ) -> Result<((TrafficClass, ShardId), AppendItem, Bytes, Option<BatchContent>)> {
         if let Ok(target) = target {
             check_batch_size(target, &records)?;
         }
-        let (header, batch) = validate_batch(records)
+        let (header, batch, content) = validate_produced_batch(records)
             .map_err(|error| RequestError::new(error.get_error_code(), error))?;
         let target = target.as_ref().map_err(Clone::clone)?;
-        let partition = target.check_partition(append.partition)?;
+        let partition = target.check_partition(partition)?;
         if header.producer_id < 0
             && target
                 .get_idempotence_override()
@@ -272,17 +322,23 @@ impl Client {
         let shard_id = target.get_placement().get_shard_id(partition);
         let source = sources.get_source(target, partition)?;
         let mut item = AppendItem::new(&source, target.get_catalog_index(), &batch);
-        if append.is_gap_confirmed {
+        if history.is_gap_confirmed {
             item.first_sequence = match target.may_have_replaced_log_of(header.producer_id) {
                 true => FirstSequence::Any,
                 false => FirstSequence::AnyIfExpired,
             };
         }
-        if header.producer_id >= 0 && header.producer_epoch > 0 && header.base_sequence == 0 {
-            let check = self.check_new_epoch(target, source, batch.clone(), read_deadline);
-            item.compared_offset = Box::pin(check).await?;
+        let class = self.principal.get_class(target);
+        if !has_digests && header.starts_later_epoch() {
+            let lookup = sequence_only::find_earlier_epoch_end(
+                &self.node,
+                class,
+                (target, source.log_id),
+                header,
+            );
+            item.compared_offset = Box::pin(lookup).await?;
         }
-        Ok(((self.principal.get_class(target), shard_id), item, batch))
+        Ok(((class, shard_id), item, batch, content))
     }
 }
 

@@ -147,7 +147,12 @@ pub(super) async fn propose_append(
     }
     let append_time_ms = node.gossip.get_view().clock.get_append_time_ms();
     let command = match append.condition {
-        None => ShardCommand::Append { append_time_ms, items: append.items },
+        None if append.evidence.is_empty() => {
+            ShardCommand::Append { append_time_ms, items: append.items }
+        }
+        None => {
+            ShardCommand::Produce { append_time_ms, items: append.items, evidence: append.evidence }
+        }
         Some(condition) => {
             ShardCommand::AppendAt { append_time_ms, item: append.items.remove(0), condition }
         }

@@ -1,6 +1,7 @@
 //! Answers Produce requests, in their order.
 
 use super::ProduceOutcome;
+use super::retries::TrackedBatch;
 use crate::kafka::connection::Connection;
 use crate::kafka::split_error;
 use crate::node::TrafficClass;
@@ -15,20 +16,21 @@ use std::io;
 impl Connection {
     pub(in crate::kafka) fn finish_produce(&mut self, outcome: ProduceOutcome) -> io::Result<()> {
         let (header, topics) = (&outcome.header, &outcome.topics);
+        let api_version = header.request_api_version;
         let create_topic =
             |(name, _): &(TopicName, _)| TopicProduceResponse::default().with_name(name.clone());
         let mut response =
             ProduceResponse::default().with_responses(topics.iter().map(create_topic).collect());
-        let (mut first_error, mut has_leader_hint, mut last_class) =
-            (None, false, self.client.get_class());
+        let (mut closing_error, mut has_error, mut has_leader_hint) = (None, false, false);
+        let mut last_class = self.client.get_class();
         for mut append in outcome.partitions {
             let (name, target) = &topics[append.topic_index];
-            if let Some(header) = &append.header {
+            if let Some(header) = append.header {
+                let (partition, arrival_time) = (append.partition, outcome.start_time);
+                let batch = TrackedBatch { name, partition, header, api_version, arrival_time };
                 self.produce_state.retries.record_result(
-                    name,
-                    append.partition,
-                    header,
-                    outcome.start_time,
+                    batch,
+                    append.stored_digest,
                     &mut append.result,
                 );
             }
@@ -50,43 +52,48 @@ impl Connection {
                 }
                 Err(error) => {
                     metrics.append_errors.record_error(&error);
-                    if let (Ok(target), true) = (
-                        target,
-                        header.request_api_version >= 10
-                            && error.is(ResponseError::NotLeaderOrFollower),
-                    ) && let Some((leader, epoch)) = self.client.find_other_leader(
-                        target,
-                        target.get_placement().get_shard_id(append.partition as u32),
-                    ) {
+                    if error.is(ResponseError::RequestTimedOut) {
+                        self.produce_state.session_id = None;
+                    }
+                    let moved_target = target
+                        .as_ref()
+                        .ok()
+                        .filter(|_| error.is(ResponseError::NotLeaderOrFollower));
+                    let other_leader = moved_target.and_then(|target| {
+                        let shard_id = target.get_placement().get_shard_id(append.partition as u32);
+                        self.client.find_other_leader(target, shard_id)
+                    });
+                    if let Some((leader, epoch)) = other_leader.filter(|_| api_version >= 10) {
                         partition.current_leader = LeaderIdAndEpoch::default()
                             .with_leader_id(leader.into())
                             .with_leader_epoch(epoch);
                         has_leader_hint = true;
                     }
-                    first_error.get_or_insert(error);
+                    // Closing discards the requests that follow, and any of them can be for a topic.
+                    let is_worth_closing = (target.is_ok()
+                        && last_class == TrafficClass::Production)
+                        || self.client.principal.is_agent()
+                        || (other_leader.is_some() && !self.client.has_production_traffic);
+                    closing_error = closing_error.or(is_worth_closing.then_some(error));
+                    has_error = true;
                 }
             }
             response.responses[append.topic_index].partition_responses.push(partition);
         }
         let (node, latency) = (&self.client.node, outcome.start_time.elapsed());
         node.metrics.get_class(last_class).append_seconds.observe(latency.as_secs_f64());
-        if last_class == TrafficClass::Production && first_error.is_none() {
+        if last_class == TrafficClass::Production && !has_error {
             node.admission.pacer.record_production_append(outcome.start_time, latency);
         }
         if !outcome.is_response_expected {
             // Closing the connection is the only signal that such a client gets.
-            return first_error.map_or(Ok(()), |error| Err(io::Error::other(error.message)));
+            return closing_error.map_or(Ok(()), |error| Err(io::Error::other(error.message)));
         }
         if has_leader_hint {
             response.node_endpoints =
                 crate::kafka::describe_brokers!(self.client, NodeEndpoint, with_node_id);
         }
-        encode_response(
-            &mut self.output,
-            header.correlation_id,
-            header.request_api_version,
-            &response,
-        )
-        .map_err(io::Error::other)
+        encode_response(&mut self.output, header.correlation_id, api_version, &response)
+            .map_err(io::Error::other)
     }
 }

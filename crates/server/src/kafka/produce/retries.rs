@@ -1,31 +1,32 @@
 //! Tracks the retries of a connection's idempotent producers.
 //!
-//! A batch after a gap in its sequence usually only overtook the retry of its predecessor. An error
-//! that names the gap makes librdkafka resend the batches of all its partitions in a new epoch,
-//! which duplicates those that are stored. Accepting the batch makes librdkafka report the
-//! predecessor as delivered. So the batch gets a retriable error until the gap is *confirmed*:
-//! clients retry in order, so a batch that starts one round of retries after another has no
-//! predecessor left in the client.
+//! A batch that is out of sequence usually only overtook the retry of its predecessor. An error that
+//! names the gap makes librdkafka start a new epoch for all its partitions, and accepting the batch
+//! makes it report the predecessor as delivered. So the batch gets a retriable error until the gap is
+//! *confirmed*: clients retry in order, so a batch that starts one round of retries after another has
+//! no predecessor left in the client.
 
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::time::Duration;
 
-use forklog_core::shard::Appended;
+use forklog_core::shard::{Appended, is_sequence_after};
 use forklog_env::HashMap;
 use forklog_kafka::protocol::ResponseError;
-use forklog_kafka::records::BatchHeader;
+use forklog_kafka::records::{BatchDigest, BatchHeader};
 use tokio::time::Instant;
 
 use crate::error::{RequestError, Result};
 
-/// The refusals of one batch that confirm a gap. sarama retries 3 times by default, 100 ms apart.
+/// The refused rounds that confirm a gap. sarama retries 3 times by default.
 const CONFIRMATION_REFUSAL_COUNT: u8 = 3;
+/// Clients that send this Produce version start a new epoch when they give up on a batch. aiokafka,
+/// kafkajs and old releases of sarama do not, and would never get past the gap.
+const MIN_EPOCH_STARTING_VERSION: i16 = 9;
+/// For a client that starts epochs. The others can spend their retries without any backoff.
 const MIN_CONFIRMATION_DURATION: Duration = Duration::from_millis(250);
-/// A confirmed gap that the log does not accept is reported once it has lasted this long.
-const GAP_REPORT_DELAY: Duration = Duration::from_secs(5);
 /// A batch that arrives this long after a refusal was not sent before the client handled it.
 const MAX_PIPELINE_DELAY: Duration = Duration::from_secs(1);
-/// The table then takes about 500 KiB. A gap without an entry stays retriable.
+/// The table then takes about 600 KiB. A gap without an entry stays retriable.
 const MAX_ROUND_COUNT: usize = 3500;
 const ROUND_EXPIRY: Duration = Duration::from_secs(10);
 
@@ -39,24 +40,48 @@ struct StreamKey {
     producer_epoch: i16,
 }
 
-impl StreamKey {
-    fn new(name: &str, partition: i32, header: &BatchHeader) -> Self {
-        let name_hash = BuildHasherDefault::<DefaultHasher>::new().hash_one(name);
-        let BatchHeader { producer_id, producer_epoch, .. } = *header;
-        Self { name_hash, partition, producer_id, producer_epoch }
+#[derive(Clone, Copy)]
+pub(super) struct TrackedBatch<'a> {
+    pub name: &'a str,
+    pub partition: i32,
+    pub header: BatchHeader,
+    pub api_version: i16,
+    pub arrival_time: Instant,
+}
+
+impl TrackedBatch<'_> {
+    fn compute_key(&self) -> StreamKey {
+        let name_hash = BuildHasherDefault::<DefaultHasher>::new().hash_one(self.name);
+        let BatchHeader { producer_id, producer_epoch, .. } = self.header;
+        StreamKey { name_hash, partition: self.partition, producer_id, producer_epoch }
     }
+
+    fn can_start_epoch(&self) -> bool {
+        self.api_version >= MIN_EPOCH_STARTING_VERSION
+    }
+}
+
+/// What the earlier attempts with a batch's sequence have shown.
+#[derive(Clone, Copy, Default)]
+pub(super) struct RetryHistory {
+    pub is_gap_confirmed: bool,
+    pub may_skip_sequences: bool,
+    pub stored_digest: Option<BatchDigest>,
 }
 
 #[derive(Clone, Copy)]
 struct Gap {
     start_time: Instant,
     refusal_count: u8,
+    /// The first batch that got OUT_OF_ORDER_SEQUENCE_NUMBER.
+    reported_sequence: Option<i32>,
 }
 
 impl Gap {
-    fn is_confirmed(&self, arrival_time: Instant, min_duration: Duration) -> bool {
+    fn is_confirmed(&self, batch: TrackedBatch) -> bool {
         self.refusal_count >= CONFIRMATION_REFUSAL_COUNT
-            && arrival_time >= self.start_time + min_duration
+            && (!batch.can_start_epoch()
+                || batch.arrival_time >= self.start_time + MIN_CONFIRMATION_DURATION)
     }
 }
 
@@ -69,11 +94,8 @@ struct FailedRound {
     last_refusal_time: Instant,
     /// The gap before the first batch.
     gap: Option<Gap>,
-}
-
-/// Sequences wrap from 2^31 - 1 to 0.
-fn is_after(sequence: i32, other_sequence: i32) -> bool {
-    (1..1 << 30).contains(&(sequence.wrapping_sub(other_sequence) & i32::MAX))
+    /// That of the stored batch with `first_sequence`, if the shard has none.
+    stored_digest: Option<BatchDigest>,
 }
 
 fn is_gap(error: &RequestError) -> bool {
@@ -118,54 +140,58 @@ pub(super) struct RetryTracker {
 }
 
 impl RetryTracker {
-    /// Returns whether the batch follows a confirmed gap. Call it for each batch, in order.
-    pub fn record_arrival(
-        &mut self,
-        name: &str,
-        partition: i32,
-        header: &BatchHeader,
-        arrival_time: Instant,
-    ) -> bool {
+    /// Call it for each batch, in order.
+    pub fn record_arrival(&mut self, batch: TrackedBatch) -> RetryHistory {
         if self.rounds.is_empty() {
-            return false;
+            return RetryHistory::default();
         }
-        let Some(round) = self.rounds.get_mut(&StreamKey::new(name, partition, header)) else {
-            return false;
+        let Some(round) = self.rounds.get_mut(&batch.compute_key()) else {
+            return RetryHistory::default();
         };
-        if is_after(round.first_sequence, header.base_sequence) {
+        let sequence = batch.header.base_sequence;
+        if is_sequence_after(round.first_sequence, sequence) {
             round.gap = None;
         }
-        round.first_sequence == header.base_sequence
-            && round
-                .gap
-                .is_some_and(|gap| gap.is_confirmed(arrival_time, MIN_CONFIRMATION_DURATION))
+        if round.first_sequence != sequence {
+            return RetryHistory::default();
+        }
+        let gap = round.gap.filter(|gap| gap.is_confirmed(batch));
+        // A client that goes on in its epoch after the gap was reported starts no epochs either.
+        let keeps_epoch = |gap: Gap| {
+            !batch.can_start_epoch() || gap.reported_sequence.is_some_and(|other| other != sequence)
+        };
+        RetryHistory {
+            is_gap_confirmed: gap.is_some(),
+            may_skip_sequences: gap.is_some_and(keeps_epoch),
+            stored_digest: round.stored_digest,
+        }
     }
 
     /// Replaces a `result` that is unsafe to send with a retriable error. Call it for each batch,
     /// in order.
     pub fn record_result(
         &mut self,
-        name: &str,
-        partition: i32,
-        header: &BatchHeader,
-        arrival_time: Instant,
+        batch: TrackedBatch,
+        stored_digest: Option<BatchDigest>,
         result: &mut Result<Appended>,
     ) {
-        if header.producer_id < 0 || (result.is_ok() && self.rounds.is_empty()) {
+        if batch.header.producer_id < 0 || (result.is_ok() && self.rounds.is_empty()) {
             return;
         }
-        self.expire_rounds(arrival_time);
-        let (key, sequence) = (StreamKey::new(name, partition, header), header.base_sequence);
+        self.expire_rounds(batch.arrival_time);
+        let (key, sequence) = (batch.compute_key(), batch.header.base_sequence);
         let round = match self.rounds.remove(&key) {
-            Some(mut round) if is_after(sequence, round.last_sequence) => {
+            Some(mut round) if is_sequence_after(sequence, round.last_sequence) => {
                 round.last_sequence = sequence;
-                round.add_successor(arrival_time, result).then_some(round)
+                round.add_successor(batch.arrival_time, result).then_some(round)
             }
             previous => {
-                let previous = previous.filter(|round| round.first_sequence == sequence);
-                let gap = previous.and_then(|round| round.gap);
-                let error = result.as_mut().err();
-                error.and_then(|error| start_round(sequence, gap, arrival_time, error))
+                // A round that starts later has a wider gap: the client gave up on more batches.
+                let previous =
+                    previous.filter(|round| !is_sequence_after(round.first_sequence, sequence));
+                let round =
+                    result.as_mut().err().and_then(|error| start_round(batch, previous, error));
+                round.map(|round| FailedRound { stored_digest, ..round })
             }
         };
         if self.rounds.len() < MAX_ROUND_COUNT {
@@ -187,25 +213,32 @@ impl RetryTracker {
     }
 }
 
-/// Handles the `error` of a round's first batch. `gap` is from the earlier rounds that it started.
+/// Handles the `error` of a round's first batch.
 fn start_round(
-    sequence: i32,
-    gap: Option<Gap>,
-    arrival_time: Instant,
+    batch: TrackedBatch,
+    previous: Option<FailedRound>,
     error: &mut RequestError,
 ) -> Option<FailedRound> {
-    let now = Instant::now();
+    let (now, sequence) = (Instant::now(), batch.header.base_sequence);
+    let is_repeated = previous.as_ref().is_some_and(|round| round.first_sequence == sequence);
     let mut round = FailedRound {
         first_sequence: sequence,
         last_sequence: sequence,
         error_code: select_successor_code(error),
         last_refusal_time: now,
-        gap,
+        gap: previous.and_then(|round| round.gap),
+        stored_digest: None,
     };
-    if is_gap(error) && !gap.is_some_and(|gap| gap.is_confirmed(arrival_time, GAP_REPORT_DELAY)) {
-        let gap = round.gap.get_or_insert(Gap { start_time: now, refusal_count: 0 });
+    if !is_gap(error) {
+        return error.is_retriable().then_some(round);
+    }
+    let gap =
+        round.gap.get_or_insert(Gap { start_time: now, refusal_count: 0, reported_sequence: None });
+    if is_repeated && gap.is_confirmed(batch) {
+        gap.reported_sequence.get_or_insert(sequence);
+    } else {
         gap.refusal_count = gap.refusal_count.saturating_add(1);
         round.make_retriable(error);
     }
-    error.is_retriable().then_some(round)
+    Some(round)
 }

@@ -1,0 +1,263 @@
+//! Deduplication of one idempotent producer's batches in one log.
+//!
+//! Stock clients reuse, rewind and skip sequences. So a sequence only selects the stored batches to
+//! compare with, and digests decide. See `journal/content-deduplication.md`.
+
+mod sequence_only;
+mod table;
+
+use forklog_kafka::records::{BatchContent, BatchDigest, BatchHeader, Fingerprint};
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+
+pub(super) use self::sequence_only::SequenceOnlyProducer;
+pub(super) use self::table::{ProducedBatch, ProducerTable};
+use super::AppendError;
+
+/// Kafka clients have at most this many batches of a partition in flight on one connection.
+const WINDOW_SIZE: usize = 5;
+/// Bounds the window together with the older batches that the client may still retry.
+const MAX_BATCH_COUNT: usize = 32;
+/// How long those older batches are kept. It is above the clients' default delivery timeouts.
+const OLDER_BATCH_LIFETIME_MS: i64 = 600_000;
+
+/// Identifies a run of requests on one connection, whose client is sent each one's outcome. A client
+/// closes a connection on which it misses a response, so it has received the earlier responses of
+/// the session that it still uses.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SessionId(pub [u8; 4]);
+
+impl SessionId {
+    /// Replaces a session in which the client has repeated a batch, and so has missed a response.
+    const UNRELIABLE: Self = Self([0; 4]);
+
+    /// The session of a batch that was answered in `self`, and now again in `session_id`.
+    fn record_repetition(self, session_id: Self) -> Self {
+        if self == session_id || self == Self::UNRELIABLE { Self::UNRELIABLE } else { session_id }
+    }
+}
+
+/// What the leader knows about a producer's batch, beyond its header.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct BatchEvidence {
+    pub content: BatchContent,
+    pub session_id: SessionId,
+    /// The client has given up on the missing batches before this one, and starts no new epoch.
+    pub may_skip_sequences: bool,
+    /// That of the stored batch with this sequence, if it has none and the leader has read it.
+    pub stored_digest: Option<BatchDigest>,
+}
+
+/// Sequences wrap from 2^31 - 1 to 0.
+fn add_sequences(sequence: i32, count: i32) -> i32 {
+    sequence.wrapping_add(count) & i32::MAX
+}
+
+pub fn is_sequence_after(sequence: i32, other_sequence: i32) -> bool {
+    (1..1 << 30).contains(&add_sequences(sequence, other_sequence.wrapping_neg()))
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(super) struct RecentBatch {
+    epoch: i16,
+    base_sequence: i32,
+    record_count: i32,
+    pub base_offset: i64,
+    /// `None` for a batch that was appended without [`BatchEvidence`].
+    pub digest: Option<BatchDigest>,
+    /// The session in which the client was last answered for these records.
+    session_id: SessionId,
+}
+
+impl RecentBatch {
+    fn new(header: &BatchHeader, evidence: Option<&BatchEvidence>, base_offset: i64) -> Self {
+        Self {
+            epoch: header.producer_epoch,
+            base_sequence: header.base_sequence,
+            record_count: header.record_count,
+            base_offset,
+            digest: evidence.map(|evidence| evidence.content.digest),
+            session_id: evidence.map_or(SessionId::UNRELIABLE, |evidence| evidence.session_id),
+        }
+    }
+
+    fn get_end_sequence(&self) -> i32 {
+        add_sequences(self.base_sequence, self.record_count)
+    }
+
+    fn has_sequence_of(&self, other: &Self) -> bool {
+        (self.epoch, self.base_sequence) == (other.epoch, other.base_sequence)
+    }
+
+    /// Whether neither batch can be the other, or its leading part.
+    fn contradicts(&self, other: &Self) -> bool {
+        self.digest.zip(other.digest).is_some_and(|(digest, other_digest)| {
+            digest.first_record != other_digest.first_record
+                || (self.record_count == other.record_count
+                    && digest.records != other_digest.records)
+        })
+    }
+
+    fn is_retry_of(&self, other: &Self) -> bool {
+        self.has_sequence_of(other)
+            && self.record_count == other.record_count
+            && !self.contradicts(other)
+    }
+
+    fn ends_with(&self, fingerprint: Fingerprint) -> bool {
+        self.digest.is_some_and(|digest| digest.last_fingerprint == fingerprint)
+    }
+}
+
+/// If the records of `fingerprints` start inside `batches[0]` and go on as `batches` do, returns the
+/// number of batches whose last record they include.
+fn count_resent_batches(batches: &[RecentBatch], fingerprints: &[Fingerprint]) -> Option<usize> {
+    let count_from = |mut index: usize| {
+        for (count, batch) in batches.iter().enumerate().skip(1) {
+            index += batch.record_count as usize;
+            match fingerprints.get(index) {
+                None => return Some(count),
+                Some(&fingerprint) if !batch.ends_with(fingerprint) => return None,
+                Some(_) => {}
+            }
+        }
+        Some(batches.len())
+    };
+    let indexes = 0..fingerprints.len().min(batches[0].record_count as usize);
+    indexes.filter(|&index| batches[0].ends_with(fingerprints[index])).find_map(count_from)
+}
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(super) struct Producer {
+    pub id: i64,
+    last_append_time_ms: i64,
+    /// In the log's order. The last [`WINDOW_SIZE`] are the producer's latest, without omissions.
+    batches: SmallVec<[RecentBatch; 1]>,
+    /// When the batches before the window are removed.
+    older_batch_expiry_ms: i64,
+    /// The latest batch that was refused because its records may be stored.
+    refused_batch: Option<Box<RecentBatch>>,
+    /// It has been idle for long, and only its last batch is kept.
+    is_compacted: bool,
+    /// Present until a batch comes with [`BatchEvidence`]: how many sequences before the expected
+    /// one are in the log.
+    sequence_only_count: Option<i32>,
+    #[serde(skip)]
+    is_dirty: bool,
+    /// It has lost its `sequence_only_count` since the last checkpoint.
+    #[serde(skip)]
+    is_converted: bool,
+}
+
+impl Producer {
+    fn get_window_start(&self) -> usize {
+        self.batches.len().saturating_sub(WINDOW_SIZE)
+    }
+
+    fn get_last_batch(&self) -> RecentBatch {
+        *self.batches.last().expect("a producer has appended a batch")
+    }
+
+    /// Returns the original of a retry, or `None` for a batch that is known not to be stored.
+    fn check_batch(
+        &mut self,
+        batch: RecentBatch,
+        evidence: &BatchEvidence,
+    ) -> Result<Option<RecentBatch>, AppendError> {
+        self.is_converted |= self.sequence_only_count.take().is_some();
+        if let Some(digest) = evidence.stored_digest
+            && let Some(stored) = self.batches.iter_mut().find(|b| b.has_sequence_of(&batch))
+        {
+            stored.digest.get_or_insert(digest);
+        }
+        if let Some(original) = self.batches.iter_mut().find(|stored| batch.is_retry_of(stored)) {
+            original.session_id = original.session_id.record_repetition(batch.session_id);
+            return Ok(Some(*original));
+        }
+        let last_batch = self.get_last_batch();
+        if batch.epoch < last_batch.epoch {
+            return Err(AppendError::StaleEpoch { current_epoch: last_batch.epoch });
+        }
+        let is_new_epoch = batch.epoch > last_batch.epoch;
+        let expected_sequence = if is_new_epoch { 0 } else { last_batch.get_end_sequence() };
+        let is_accepted = if is_new_epoch {
+            self.check_resend(batch, &evidence.content.fingerprints)?;
+            batch.base_sequence == 0 || evidence.may_skip_sequences
+        } else {
+            self.check_sequence(batch, evidence.may_skip_sequences)
+        };
+        is_accepted.then_some(None).ok_or(AppendError::OutOfOrderSequence { expected_sequence })
+    }
+
+    /// Returns whether to append `batch`, which has the current epoch and is no known retry.
+    fn check_sequence(&mut self, batch: RecentBatch, may_skip_sequences: bool) -> bool {
+        let window = &self.batches[self.get_window_start()..];
+        if window.iter().any(|stored| stored.has_sequence_of(&batch)) {
+            // kafkajs gives a failed batch's sequence to other records. sarama splits and merges
+            // the records that it retries, and those must not be appended again.
+            let mut rivals = self.batches.iter().filter(|stored| stored.has_sequence_of(&batch));
+            if rivals.all(|stored| stored.contradicts(&batch)) {
+                return true;
+            }
+        } else if (window.iter()).any(|stored| {
+            (stored.epoch, stored.get_end_sequence()) == (batch.epoch, batch.base_sequence)
+        }) {
+            return true;
+        } else if is_sequence_after(batch.base_sequence, self.get_last_batch().get_end_sequence()) {
+            return may_skip_sequences;
+        }
+        // No digest tells whether the records are stored. A client that has now sent two different
+        // batches with this sequence reuses sequences, and would never get past a refusal.
+        self.refused_batch.replace(Box::new(batch)).is_some_and(|refused| {
+            refused.session_id == batch.session_id
+                && refused.has_sequence_of(&batch)
+                && refused.contradicts(&batch)
+        })
+    }
+
+    /// Refuses the first batch of a new epoch if it starts with stored records whose response the
+    /// client may have missed. A success would lose records that were really produced twice.
+    fn check_resend(
+        &mut self,
+        batch: RecentBatch,
+        fingerprints: &[Fingerprint],
+    ) -> Result<(), AppendError> {
+        let refused = self.refused_batch.as_deref().filter(|refused| batch.is_retry_of(refused));
+        let is_candidate = |&index: &usize| {
+            refused.is_some() || self.batches[index].session_id != batch.session_id
+        };
+        let mut indexes = (self.get_window_start()..self.batches.len()).filter(is_candidate);
+        let Some(resent_indexes) = indexes.find_map(|index| {
+            Some(index..index + count_resent_batches(&self.batches[index..], fingerprints)?)
+        }) else {
+            return Ok(());
+        };
+        // The refusal answers for these records. If they come again, the application has sent them.
+        let session_id = refused.map_or(batch.session_id, |refused| {
+            refused.session_id.record_repetition(batch.session_id)
+        });
+        self.batches[resent_indexes].iter_mut().for_each(|stored| stored.session_id = session_id);
+        self.refused_batch = Some(Box::new(batch));
+        Err(AppendError::ResentInNewEpoch { epoch: batch.epoch })
+    }
+
+    fn record_batch(&mut self, batch: RecentBatch, append_time_ms: i64) {
+        if append_time_ms > self.older_batch_expiry_ms {
+            self.batches.drain(..self.get_window_start());
+        }
+        if let Some(index) = self.batches.len().checked_sub(WINDOW_SIZE) {
+            let oldest = &self.batches[index];
+            if oldest.session_id == batch.session_id && !oldest.has_sequence_of(&batch) {
+                self.batches.remove(index);
+            } else {
+                // The Java client goes on with a new leader while the old one's responses are due.
+                self.older_batch_expiry_ms = append_time_ms.saturating_add(OLDER_BATCH_LIFETIME_MS);
+            }
+        }
+        if self.batches.len() == MAX_BATCH_COUNT {
+            self.batches.remove(0);
+        }
+        self.batches.push(batch);
+        (self.refused_batch, self.is_compacted) = (None, false);
+    }
+}

@@ -1,0 +1,220 @@
+//! The producers of one log, their checkpoint entries and their expiry.
+
+use std::ops::Range;
+
+use forklog_kafka::records::BatchHeader;
+use smallvec::{SmallVec, smallvec};
+
+use super::{BatchEvidence, Producer, RecentBatch};
+use crate::LogId;
+use crate::changes::ChangeList;
+use crate::shard::checkpoint::Key;
+use crate::shard::{AppendError, FirstSequence};
+
+/// A log keeps this many compacted producers, which take about 100 KB.
+const MAX_COMPACTED_COUNT: usize = 1024;
+
+#[derive(Clone, Copy)]
+pub(in crate::shard) struct ProducedBatch<'a> {
+    pub header: &'a BatchHeader,
+    pub first_sequence: FirstSequence,
+    pub evidence: Option<&'a BatchEvidence>,
+}
+
+#[derive(Clone)]
+pub(in crate::shard) struct ProducerTable {
+    /// Sorted by ID.
+    producers: Vec<Producer>,
+    dirty_ids: SmallVec<[i64; 2]>,
+    /// The state of a producer with a higher ID cannot have expired.
+    pub max_expired_id: i64,
+    /// A lower bound on the last append times of the producers that are not compacted. Each expiry
+    /// makes it exact.
+    pub min_append_time_ms: i64,
+}
+
+impl Default for ProducerTable {
+    fn default() -> Self {
+        Self::new(Vec::new(), -1)
+    }
+}
+
+fn find_min_append_time_ms(producers: &[Producer]) -> i64 {
+    let producers = producers.iter().filter(|producer| !producer.is_compacted);
+    producers.map(|producer| producer.last_append_time_ms).min().unwrap_or(i64::MAX)
+}
+
+impl Producer {
+    fn mark_dirty(&mut self, dirty_ids: &mut SmallVec<[i64; 2]>) {
+        if !std::mem::replace(&mut self.is_dirty, true) {
+            dirty_ids.push(self.id);
+        }
+    }
+}
+
+impl ProducerTable {
+    /// `producers` is sorted by ID.
+    pub fn new(producers: Vec<Producer>, max_expired_id: i64) -> Self {
+        let min_append_time_ms = find_min_append_time_ms(&producers);
+        Self { producers, dirty_ids: SmallVec::new(), max_expired_id, min_append_time_ms }
+    }
+
+    pub fn as_slice(&self) -> &[Producer] {
+        &self.producers
+    }
+
+    fn find_index(&self, id: i64) -> Result<usize, usize> {
+        self.producers.binary_search_by_key(&id, |producer| producer.id)
+    }
+
+    /// The own offsets of the producer's last batch, if `header` has a newer epoch.
+    pub fn find_earlier_epoch_batch(&self, header: &BatchHeader) -> Option<Range<i64>> {
+        let batch = self.producers[self.find_index(header.producer_id).ok()?].get_last_batch();
+        let end_offset = batch.base_offset + i64::from(batch.record_count);
+        (batch.epoch < header.producer_epoch).then_some(batch.base_offset..end_offset)
+    }
+
+    /// Checks the batch of a producer that is not in the table.
+    pub fn check_first_batch(&self, produced: ProducedBatch) -> Result<(), AppendError> {
+        let ProducedBatch { header, first_sequence, evidence } = produced;
+        let accepts_any_sequence = match first_sequence {
+            _ if evidence.is_some_and(|evidence| evidence.may_skip_sequences) => true,
+            FirstSequence::Zero => false,
+            FirstSequence::AnyIfExpired => header.producer_id <= self.max_expired_id,
+            FirstSequence::Any => true,
+        };
+        if header.producer_id < 0 || header.base_sequence == 0 || accepts_any_sequence {
+            return Ok(());
+        }
+        Err(AppendError::OutOfOrderSequence { expected_sequence: 0 })
+    }
+
+    /// Returns the original of a retry, or else records the batch at `base_offset`.
+    pub fn accept_batch(
+        &mut self,
+        produced: ProducedBatch,
+        base_offset: i64,
+        append_time_ms: i64,
+    ) -> Result<Option<RecentBatch>, AppendError> {
+        let ProducedBatch { header, evidence, .. } = produced;
+        let id = header.producer_id;
+        if id < 0 {
+            return Ok(None);
+        }
+        let batch = RecentBatch::new(header, evidence, base_offset);
+        let producer = match self.find_index(id) {
+            Ok(index) => {
+                let producer = &mut self.producers[index];
+                let original = match evidence {
+                    Some(evidence) => {
+                        // A retry and a refusal change the producer too.
+                        producer.mark_dirty(&mut self.dirty_ids);
+                        producer.check_batch(batch, evidence)?
+                    }
+                    None => producer.check_by_sequence(batch)?,
+                };
+                if original.is_some() {
+                    return Ok(original);
+                }
+                producer
+            }
+            Err(index) => {
+                self.check_first_batch(produced)?;
+                self.producers.insert_mut(index, Producer { id, ..Producer::default() })
+            }
+        };
+        match evidence {
+            Some(_) => producer.record_batch(batch, append_time_ms),
+            None => producer.record_by_sequence(batch),
+        }
+        producer.last_append_time_ms = append_time_ms;
+        producer.mark_dirty(&mut self.dirty_ids);
+        self.min_append_time_ms = self.min_append_time_ms.min(append_time_ms);
+        Ok(None)
+    }
+
+    /// Writes the producers that changed since the last call.
+    pub fn write_changes(&mut self, log_id: LogId, changes: &mut ChangeList) {
+        for id in std::mem::take(&mut self.dirty_ids) {
+            let Ok(index) = self.find_index(id) else { continue };
+            let producer = &mut self.producers[index];
+            producer.is_dirty = false;
+            if std::mem::take(&mut producer.is_converted) {
+                changes.remove(&Key::SequenceOnlyProducer(log_id, id));
+            }
+            match producer.to_sequence_only() {
+                Some(value) => changes.set(&Key::SequenceOnlyProducer(log_id, id), &value),
+                None => changes.set(&Key::Producer(log_id, id), producer),
+            }
+        }
+    }
+
+    /// Removes up to `max_count` producers, and returns their number.
+    fn remove_producers(
+        &mut self,
+        is_expired: impl FnMut(&mut Producer) -> bool,
+        max_count: usize,
+        (log_id, changes): (LogId, &mut ChangeList),
+    ) -> usize {
+        let previous_count = self.producers.len();
+        for producer in self.producers.extract_if(.., is_expired).take(max_count) {
+            self.max_expired_id = self.max_expired_id.max(producer.id);
+            if producer.sequence_only_count.is_some() || producer.is_converted {
+                changes.remove(&Key::SequenceOnlyProducer(log_id, producer.id));
+            }
+            if producer.sequence_only_count.is_none() {
+                changes.remove(&Key::Producer(log_id, producer.id));
+            }
+        }
+        self.producers.shrink_to(2 * self.producers.len());
+        self.min_append_time_ms = find_min_append_time_ms(&self.producers);
+        previous_count - self.producers.len()
+    }
+
+    /// Removes up to `max_count` producers whose last append was before `before_ms`, and returns
+    /// their number.
+    pub fn expire_producers(
+        &mut self,
+        before_ms: i64,
+        max_count: usize,
+        checkpoint: (LogId, &mut ChangeList),
+    ) -> usize {
+        let is_expired = |producer: &mut Producer| producer.last_append_time_ms < before_ms;
+        if max_count == 0 { 0 } else { self.remove_producers(is_expired, max_count, checkpoint) }
+    }
+
+    /// Compacts the producers whose last append was before `before_ms`, and removes the oldest
+    /// compacted ones above their limit. Returns how many it has compacted, at most `max_count`.
+    pub fn compact_producers(
+        &mut self,
+        before_ms: i64,
+        max_count: usize,
+        checkpoint: (LogId, &mut ChangeList),
+    ) -> usize {
+        if self.min_append_time_ms >= before_ms || max_count == 0 {
+            return 0;
+        }
+        let is_idle = |producer: &&mut Producer| {
+            !producer.is_compacted && producer.last_append_time_ms < before_ms
+        };
+        let mut compacted_count = 0;
+        for producer in self.producers.iter_mut().filter(is_idle).take(max_count) {
+            producer.is_converted |= producer.sequence_only_count.take().is_some();
+            producer.batches = smallvec![producer.get_last_batch()];
+            (producer.refused_batch, producer.is_compacted) = (None, true);
+            producer.mark_dirty(&mut self.dirty_ids);
+            compacted_count += 1;
+        }
+        let get_rank = |producer: &Producer| {
+            producer.is_compacted.then_some((producer.last_append_time_ms, producer.id))
+        };
+        let mut ranks: Vec<_> = self.producers.iter().filter_map(get_rank).collect();
+        let excess_count = ranks.len().checked_sub(MAX_COMPACTED_COUNT);
+        let min_rank = excess_count.map(|count| *ranks.select_nth_unstable(count).1);
+        // Each producer that was compacted displaces at most one.
+        let is_displaced =
+            |producer: &mut Producer| producer.is_compacted && get_rank(producer) < min_rank;
+        self.remove_producers(is_displaced, compacted_count, checkpoint);
+        compacted_count
+    }
+}

@@ -1,0 +1,279 @@
+//! Deduplication by content, when a producer reuses, rewinds or skips sequences.
+
+use forklog_core::TopicId;
+use forklog_core::shard::{AppendError, Appended, SessionId, ShardCommand, ShardOutput};
+use forklog_kafka::records::{BatchBuilder, Compression, ProducerStamp};
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+
+use crate::cluster::Cluster;
+
+/// Each character of a text is the value of one record.
+struct Producer {
+    cluster: Cluster,
+    topic_id: TopicId,
+    producer_id: i64,
+    timestamp: i64,
+    session_count: u32,
+}
+
+fn refuse_sequence(expected_sequence: i32) -> Result<i64, AppendError> {
+    Err(AppendError::OutOfOrderSequence { expected_sequence })
+}
+
+fn refuse_resend(epoch: i16) -> Result<i64, AppendError> {
+    Err(AppendError::ResentInNewEpoch { epoch })
+}
+
+impl Producer {
+    fn new() -> Self {
+        let (cluster, topic_id) = Cluster::with_chunks(0);
+        Self { cluster, topic_id, producer_id: 7, timestamp: 0, session_count: 1 }
+    }
+
+    /// The log has `batches`, in epoch 0.
+    fn with_batches(batches: &[&str]) -> Self {
+        let (mut producer, mut sequence) = (Self::new(), 0);
+        for text in batches {
+            assert_eq!(producer.send_text(0, sequence, text), Ok(sequence.into()));
+            sequence += text.len() as i32;
+        }
+        producer
+    }
+
+    fn start_session(&mut self) {
+        self.session_count += 1;
+        self.cluster.session_id = Some(SessionId(self.session_count.to_le_bytes()));
+    }
+
+    fn append_text(
+        &mut self,
+        producer_epoch: i16,
+        base_sequence: i32,
+        text: &str,
+    ) -> Result<Appended, AppendError> {
+        let mut builder = BatchBuilder::new();
+        text.bytes()
+            .for_each(|byte| builder.append_record(self.timestamp, None, Some(&[byte]), &[]));
+        let stamp = ProducerStamp { producer_id: self.producer_id, producer_epoch, base_sequence };
+        let target = self.cluster.get_target(self.topic_id);
+        self.cluster.append(&target, 0, builder.finish(Compression::None, stamp)).unwrap()
+    }
+
+    /// Returns the base offset. One replica decides from a restored checkpoint.
+    fn send_text(&mut self, epoch: i16, sequence: i32, text: &str) -> Result<i64, AppendError> {
+        self.cluster.restart();
+        self.append_text(epoch, sequence, text).map(|appended| appended.base_offset)
+    }
+
+    fn compact_producers(&mut self) {
+        let command =
+            ShardCommand::CompactProducers { topic_ids: vec![self.topic_id], before_ms: i64::MAX };
+        while matches!(self.cluster.commit_to_shard(0, &command), ShardOutput::DeletionIncomplete) {
+        }
+    }
+}
+
+#[test]
+fn reused_sequence_stores_both_batches_and_recognizes_their_restamped_retries() {
+    for other_text in ["x", "xyz", "abz", "wxyz"] {
+        let mut producer = Producer::with_batches(&["abc"]);
+        let end_sequence = other_text.len() as i32;
+        for timestamp in 1..3 {
+            producer.timestamp = timestamp;
+            assert_eq!(producer.send_text(0, 0, other_text), Ok(3));
+            assert_eq!(producer.send_text(0, 0, "abc"), Ok(0));
+        }
+        assert_eq!(producer.send_text(0, end_sequence, "n"), Ok(3 + i64::from(end_sequence)));
+    }
+}
+
+#[test]
+fn concurrent_senders_that_retry_one_sequence_store_each_batch_once() {
+    let mut producer = Producer::new();
+    for (offset, value) in (0..).zip('a'..='z').cycle().take(52) {
+        assert_eq!(producer.send_text(0, 0, &value.to_string()), Ok(offset));
+    }
+}
+
+#[test]
+fn split_or_merged_retry_is_not_stored_again() {
+    let mut producer = Producer::with_batches(&["ab", "cde"]);
+    producer.start_session();
+    for (sequence, text) in [(2, "c"), (2, "cdef"), (3, "d"), (3, "de"), (3, "def"), (0, "abcde")] {
+        assert_eq!(producer.send_text(0, sequence, text), refuse_sequence(5), "{text}");
+    }
+    assert_eq!(producer.send_text(0, 5, "f"), Ok(5));
+}
+
+#[test]
+fn retry_before_the_window_is_refused_however_often_it_comes() {
+    let mut producer = Producer::with_batches(&["a", "b", "c", "d", "e", "f", "g"]);
+    producer.cluster.may_skip_sequences = true;
+    for timestamp in 0..3 {
+        producer.timestamp = timestamp;
+        assert_eq!(producer.send_text(0, 1, "b"), refuse_sequence(7));
+    }
+}
+
+#[test]
+fn producer_that_rewinds_before_the_window_continues_with_its_second_batch() {
+    let mut producer = Producer::with_batches(&["a", "b", "c", "d", "e", "f", "g"]);
+    assert_eq!(producer.send_text(0, 1, "x"), refuse_sequence(7));
+    for sequence in 1..10 {
+        assert_eq!(producer.send_text(0, sequence, "y"), Ok(6 + i64::from(sequence)));
+    }
+}
+
+#[test]
+fn late_batch_of_another_session_is_no_evidence_of_a_rewind() {
+    let mut producer = Producer::with_batches(&["a", "b", "c", "d", "e", "f", "g"]);
+    assert_eq!(producer.send_text(0, 1, "x"), refuse_sequence(7));
+    producer.start_session();
+    assert_eq!(producer.send_text(0, 1, "b"), refuse_sequence(7));
+}
+
+#[test]
+fn last_batches_of_an_earlier_session_are_recognized_for_ten_minutes() {
+    let mut producer = Producer::with_batches(&["a", "b", "c", "d", "e"]);
+    producer.start_session();
+    (5..100).for_each(|sequence| assert!(producer.append_text(0, sequence, "x").is_ok()));
+    assert_eq!(producer.send_text(0, 0, "a"), Ok(0));
+    assert_eq!(producer.send_text(0, 5, "x"), refuse_sequence(100));
+    producer.cluster.time_ms = 600_001;
+    assert_eq!(producer.send_text(0, 100, "x"), Ok(100));
+    assert_eq!(producer.send_text(0, 1, "b"), refuse_sequence(101));
+}
+
+#[test]
+fn retry_of_an_earlier_epoch_gets_its_offset() {
+    let mut producer = Producer::with_batches(&["ab"]);
+    assert_eq!(producer.send_text(1, 0, "c"), Ok(2));
+    assert_eq!(producer.send_text(0, 0, "ab"), Ok(0));
+    assert_eq!(producer.send_text(0, 0, "xy"), Err(AppendError::StaleEpoch { current_epoch: 1 }));
+}
+
+#[test]
+fn new_epoch_cannot_resend_unanswered_records_even_after_their_deletion() {
+    for text in ["abc", "bcd", "cdefg", "def", "f", "fgh"] {
+        let mut producer = Producer::with_batches(&["abc", "def"]);
+        producer.cluster.flush();
+        producer.cluster.advance_start(producer.topic_id, 0, 6);
+        producer.cluster.collect_garbage();
+        // Each refusal is lost.
+        for epoch in 1..3 {
+            producer.start_session();
+            assert_eq!(producer.send_text(epoch, 0, text), refuse_resend(epoch), "{text}");
+            assert_eq!(producer.send_text(epoch, 0, text), refuse_resend(epoch), "{text}");
+        }
+    }
+}
+
+#[test]
+fn resent_batches_are_refused_one_by_one_and_only_once() {
+    let mut producer = Producer::with_batches(&["abc", "def"]);
+    producer.start_session();
+    assert_eq!(producer.send_text(1, 0, "abc"), refuse_resend(1));
+    assert_eq!(producer.send_text(1, 3, "def"), refuse_sequence(0));
+    assert_eq!(producer.send_text(2, 0, "defg"), refuse_resend(2));
+    assert_eq!(producer.send_text(3, 0, "defg"), Ok(6));
+}
+
+#[test]
+fn new_epoch_can_repeat_records_that_are_no_resend() {
+    for (is_new_session, timestamp, text) in [
+        (false, 0, "def"),
+        (false, 0, "fxyz"),
+        (true, 1, "def"),
+        (true, 0, "dxyz"),
+        (true, 0, "cxyz"),
+        (true, 0, "xyzf"),
+    ] {
+        let mut producer = Producer::with_batches(&["abc", "def"]);
+        if is_new_session {
+            producer.start_session();
+        }
+        producer.timestamp = timestamp;
+        assert_eq!(producer.send_text(1, 0, text), Ok(6), "{text}");
+    }
+}
+
+#[test]
+fn producer_that_gave_up_on_a_batch_skips_its_sequences() {
+    let mut producer = Producer::new();
+    producer.cluster.may_skip_sequences = true;
+    for (offset, (epoch, sequence)) in (0..).zip([(0, 3), (0, 9), (1, 20)]) {
+        assert_eq!(producer.send_text(epoch, sequence, "a"), Ok(offset));
+        assert_eq!(producer.send_text(epoch, sequence, "a"), Ok(offset));
+    }
+}
+
+#[test]
+fn compacted_producer_keeps_its_sequence_and_its_last_batch() {
+    let mut producer = Producer::with_batches(&["ab", "cd"]);
+    producer.compact_producers();
+    let log = &producer.cluster.shards[0][1].shard.get_logs(producer.topic_id)[0].1;
+    assert!(!log.has_producers_idle_since(i64::MAX));
+    assert_eq!(producer.send_text(0, 0, "ab"), refuse_sequence(4));
+    assert_eq!(producer.send_text(0, 2, "cd"), Ok(2));
+    assert_eq!(producer.send_text(0, 5, "f"), refuse_sequence(4));
+    assert_eq!(producer.send_text(0, 4, "e"), Ok(4));
+}
+
+#[test]
+fn log_keeps_the_latest_1024_compacted_producers() {
+    let mut producer = Producer::new();
+    for index in 0..3000 {
+        (producer.producer_id, producer.cluster.time_ms) = (3000 - index, index);
+        producer.append_text(0, 0, "a").unwrap();
+    }
+    producer.compact_producers();
+    producer.cluster.restart();
+    for producer_id in 1..=3000 {
+        producer.producer_id = producer_id;
+        assert_eq!(producer.append_text(0, 1, "b").is_ok(), producer_id <= 1024, "{producer_id}");
+    }
+}
+
+#[test]
+fn producer_without_digests_continues_with_them_and_cannot_return() {
+    let mut producer = Producer::new();
+    producer.cluster.session_id = None;
+    assert_eq!(producer.send_text(0, 0, "a"), Ok(0));
+    producer.start_session();
+    assert_eq!(producer.send_text(0, 1, "b"), Ok(1));
+    assert!(producer.append_text(0, 0, "x").unwrap().is_unverified);
+    assert!(!producer.append_text(0, 1, "b").unwrap().is_unverified);
+    producer.cluster.session_id = None;
+    assert_eq!(producer.send_text(0, 2, "c"), Err(AppendError::MissingDigest));
+}
+
+#[test]
+fn success_names_the_offset_of_the_records_whatever_the_sequences_are() {
+    for seed in 0..20 {
+        let (mut random, mut producer) = (StdRng::seed_from_u64(seed), Producer::new());
+        let (mut log, mut epoch, mut sequence, mut retry_count) = (String::new(), 0, 0, 0);
+        for _ in 0..500 {
+            match random.random_range(0..20) {
+                0 => (epoch, sequence) = (epoch + 1, 0),
+                1 => producer.start_session(),
+                2 => producer.cluster.restart(),
+                3 => producer.compact_producers(),
+                4 => producer.cluster.may_skip_sequences ^= true,
+                5..15 => sequence = (sequence + random.random_range(-3..3)).max(0),
+                _ => {}
+            }
+            let text: String =
+                (0..random.random_range(1..4)).map(|_| random.random_range('a'..'c')).collect();
+            let Ok(appended) = producer.append_text(epoch, sequence, &text) else { continue };
+            match appended.is_retry {
+                true => retry_count += 1,
+                false => log.push_str(&text),
+            }
+            assert!(log[appended.base_offset as usize..].starts_with(&text), "seed {seed}");
+            sequence += text.len() as i32;
+        }
+        assert!(retry_count > 0, "seed {seed}");
+        assert_eq!(producer.cluster.read_timestamps(producer.topic_id).len(), log.len());
+    }
+}
