@@ -9,7 +9,9 @@ mod settings;
 mod trace;
 
 pub use cluster::{Cluster, RECOVERY_TIMEOUT, wait_until};
-pub use nemesis::{DataLossFault, Fault, MembershipFault, Nemesis, NetworkFault, NodeFault};
+pub use nemesis::{
+    DataLossFault, Fault, LongFault, MembershipFault, Nemesis, NetworkFault, NodeFault,
+};
 pub use node::Node;
 pub use run::{RunOptions, RunSummary, run_seed};
 pub use settings::{ClusterSettings, FaultSettings};

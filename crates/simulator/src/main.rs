@@ -12,6 +12,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use clap::Parser;
 use forklog_simulator::{Fault, RunOptions, RunSummary, run_seed};
+use forklog_verify::Generator;
 use parking_lot::Mutex;
 
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(10);
@@ -31,6 +32,9 @@ struct Arguments {
     /// Enables exactly these faults, or none, instead of those that the seed selects.
     #[arg(long, num_args = 0..=1, value_delimiter = ',', value_parser = parse_fault)]
     faults: Option<Vec<Fault>>,
+    /// Enables exactly these generators, or none, instead of all.
+    #[arg(long, num_args = 0..=1, value_delimiter = ',')]
+    generators: Option<Vec<Generator>>,
     /// Writes every request and reply of one seed to this file, as JSON lines.
     #[arg(long, value_name = "FILE")]
     history: Option<PathBuf>,
@@ -64,6 +68,7 @@ struct Totals {
     virtual_time: Duration,
     fault_counts: BTreeMap<String, u64>,
     operation_counts: BTreeMap<&'static str, u64>,
+    delayed_counts: BTreeMap<&'static str, u64>,
 }
 
 impl Totals {
@@ -72,6 +77,9 @@ impl Totals {
         self.virtual_time += summary.virtual_time;
         for fault in &summary.injected_faults {
             *self.fault_counts.entry(fault.to_string()).or_default() += 1;
+        }
+        for (kind, count) in &summary.progress.delayed_requests {
+            *self.delayed_counts.entry(kind).or_default() += count;
         }
         for (kind, counts) in &summary.progress.operations {
             *self.operation_counts.entry(kind).or_default() += counts.ok;
@@ -132,17 +140,19 @@ fn run_seeds(
 }
 
 fn main() -> Result<ExitCode> {
-    let Arguments { seeds, threads, trace, faults, history, check_replay } = Arguments::parse();
+    let Arguments { seeds, threads, trace, faults, generators, history, check_replay } =
+        Arguments::parse();
     let is_single_seed = seeds.end - seeds.start == 1;
     ensure!(is_single_seed || trace.is_none(), "--trace requires a single seed");
     ensure!(is_single_seed || history.is_none(), "--history requires a single seed");
-    let options = RunOptions { faults, trace_filter: trace, history_path: history };
+    let options = RunOptions { faults, generators, trace_filter: trace, history_path: history };
     let thread_count = threads.map_or_else(thread::available_parallelism, Ok)?.get();
 
     let start_time = Instant::now();
     let totals = run_seeds(seeds, thread_count, |seed| check_seed(seed, &options, check_replay));
     println!("faults: {:?}", totals.fault_counts);
     println!("successful operations: {:?}", totals.operation_counts);
+    println!("delayed requests: {:?}", totals.delayed_counts);
     println!(
         "{} passed with {:.0?} of virtual time in {:.1?}; {} failed: {:?}",
         totals.passed_count,

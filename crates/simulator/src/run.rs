@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use forklog_simenv::{Simulation, run_simulation};
-use forklog_verify::{History, Progress, Workload, WorkloadOptions, check_history};
+use forklog_verify::{Generator, History, Progress, Workload, WorkloadOptions, check_history};
 use rand::Rng;
 
 use crate::nemesis::Nemesis;
@@ -18,6 +18,8 @@ use crate::{Cluster, ClusterSettings, Fault, FaultSettings, RECOVERY_TIMEOUT, en
 pub struct RunOptions {
     /// Replaces the faults that the seed enables.
     pub faults: Option<Vec<Fault>>,
+    /// Replaces the default generators.
+    pub generators: Option<Vec<Generator>>,
     /// See [`enable_tracing`].
     pub trace_filter: Option<String>,
     /// Receives the history as JSON lines.
@@ -55,8 +57,11 @@ async fn run_cluster(simulation: Simulation, options: &RunOptions) -> Result<Run
     let _guard = options.trace_filter.as_deref().map(enable_tracing).transpose()?;
     let mut random = simulation.create_random_generator();
     let cluster_settings = ClusterSettings::generate(&mut random);
-    let workload_options = generate_workload_options(&mut random);
+    let mut workload_options = generate_workload_options(&mut random);
     let mut fault_settings = FaultSettings::generate(&mut random);
+    if let Some(generators) = &options.generators {
+        workload_options.generators.clone_from(generators);
+    }
     if let Some(faults) = &options.faults {
         fault_settings.enabled_faults.clone_from(faults);
     }
@@ -69,7 +74,10 @@ async fn run_cluster(simulation: Simulation, options: &RunOptions) -> Result<Run
 
     let mut final_history = None;
     let run_phases = async {
-        let injected_faults = Nemesis::new(&cluster, &fault_settings).inject_faults().await?;
+        let nemesis = Nemesis::new(&cluster, &fault_settings);
+        let mut injected_faults = nemesis.inject_faults().await?;
+        let recorder = workload.create_link_cut_recorder();
+        injected_faults.extend(nemesis.inject_long_faults(&recorder).await?);
         tracing::warn!("all faults have ended");
         cluster.wait_until_healthy().await?;
         match workload.finish().await {
@@ -87,13 +95,15 @@ async fn run_cluster(simulation: Simulation, options: &RunOptions) -> Result<Run
     };
     let result = cluster.supervise(run_phases).await;
 
-    // A safety violation is often the cause of a later failure, so it is reported first. The
-    // history of an aborted run lacks the pending requests, without which the checker is unsound.
-    save_history(final_history.as_ref().unwrap_or(&workload.take_history()), options)?;
-    if let Some(violation) =
-        final_history.and_then(|history| check_history(&history).violations.into_iter().next())
-    {
-        bail!("{violation}");
+    // A safety violation is often the cause of a later failure, so it is reported first.
+    let history = match final_history {
+        Some(history) => history,
+        None => workload.finish_within(Duration::ZERO).await.unwrap_or_else(|error| error.history),
+    };
+    save_history(&history, options)?;
+    let report = check_history(&history);
+    if let Some((first, others)) = report.violations.split_first() {
+        bail!("{first}{}", String::from_iter(others.iter().map(|other| format!("\n  {other:#}"))));
     }
     let virtual_time = simulation.get_elapsed_time();
     Ok(RunSummary {

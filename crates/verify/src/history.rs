@@ -47,6 +47,40 @@ pub struct Operation {
     pub topic: Arc<str>,
     pub request: Request,
     pub outcome: Outcome,
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub context: RequestContext,
+}
+
+fn is_default<T: Default + PartialEq>(value: &T) -> bool {
+    *value == T::default()
+}
+
+/// How a request was sent, which decides what a node can know of its sender's intent.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct RequestContext {
+    /// It used the administration API, as HTTP and MCP do. There, "not found" is final.
+    #[serde(skip_serializing_if = "is_default")]
+    pub is_admin: bool,
+    /// Equal for all attempts of one request, of which at most one takes effect.
+    #[serde(skip_serializing_if = "is_default")]
+    pub request_id: Option<u64>,
+    /// An earlier request of its connection had no response yet.
+    #[serde(skip_serializing_if = "is_default")]
+    pub is_pipelined: bool,
+    /// The workload delivered it only after its completion. The checker ignores this field.
+    #[serde(skip_serializing_if = "is_default")]
+    pub is_delayed: bool,
+    /// It reads at, or commits, a position that its consumer had at this time. Either its connection
+    /// used the name before that time, or the consumer has presented `leader_epoch`.
+    #[serde(skip_serializing_if = "is_default")]
+    pub position_ns: Option<u64>,
+    /// The epoch of the batch before that position.
+    #[serde(skip_serializing_if = "is_default")]
+    pub leader_epoch: Option<i32>,
+    /// Its client uses the fork continuously, through the node that the cluster directs it to.
+    #[serde(skip_serializing_if = "is_default")]
+    pub is_continuous_use: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -55,7 +89,7 @@ pub enum Request {
     CreateTopic {
         partition_count: i32,
         retention_ms: u64,
-        /// Only the forks of such a topic are continuous or promoted. Their names are not reused.
+        /// Only the forks of such a topic are continuous or promoted.
         #[serde(default)]
         accepts_promotions: bool,
     },
@@ -91,7 +125,7 @@ pub enum Request {
         partition: i32,
         offset: i64,
     },
-    /// `offset` is unique in the history, so that a fetched offset identifies its commit.
+    /// Only retries repeat an `offset`, so that a fetched offset identifies its commit.
     CommitOffset {
         partition: i32,
         group: Arc<str>,
@@ -102,6 +136,42 @@ pub enum Request {
         partition: i32,
         group: Arc<str>,
     },
+    /// OffsetDelete, or DeleteGroups for a group that has no other offset.
+    DeleteOffset {
+        partition: i32,
+        group: Arc<str>,
+        deletes_group: bool,
+    },
+    /// Searches all partitions for the record's key. Answered by its offset, or -1.
+    Search {
+        record_id: u64,
+    },
+    /// Only retries repeat a `value` in one log.
+    AlterSetting {
+        setting: Setting,
+        value: i64,
+    },
+    /// Answered by the value, as an offset.
+    DescribeSetting {
+        setting: Setting,
+    },
+    /// The user has the name of the topic.
+    CreateUser {
+        quota: i64,
+    },
+    DropUser,
+    /// Not a request: from invocation to completion, the only fault was one cut link between nodes.
+    CutLink,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Setting {
+    PartitionCount,
+    RetentionMs,
+    LeaseMs,
+    /// The quota of [`Request::CreateUser`], or -1 without that user.
+    UserQuota,
 }
 
 /// The `fork.*` configs of a creation.
@@ -130,6 +200,8 @@ impl ForkSpecification {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Batch {
     pub producer_id: i64,
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub producer_epoch: i16,
     pub sequence: i32,
     pub first_record_id: u64,
     pub timestamps: Vec<i64>,
@@ -255,13 +327,20 @@ impl Request {
             | Self::Drop
             | Self::DescribeFork
             | Self::Promote { .. }
-            | Self::GetMetadata => None,
+            | Self::GetMetadata
+            | Self::Search { .. }
+            | Self::AlterSetting { .. }
+            | Self::DescribeSetting { .. }
+            | Self::CreateUser { .. }
+            | Self::DropUser
+            | Self::CutLink => None,
             Self::Append { partition, .. }
             | Self::Read { partition, .. }
             | Self::GetStartOffset { partition }
             | Self::GetEndOffset { partition }
             | Self::DeleteRecords { partition, .. }
             | Self::CommitOffset { partition, .. }
+            | Self::DeleteOffset { partition, .. }
             | Self::FetchOffset { partition, .. } => Some(*partition),
         }
     }
@@ -276,6 +355,21 @@ impl Request {
                 | Self::Append { .. }
                 | Self::DeleteRecords { .. }
                 | Self::CommitOffset { .. }
+                | Self::DeleteOffset { .. }
+                | Self::AlterSetting { .. }
+                | Self::CreateUser { .. }
+                | Self::DropUser
+        )
+    }
+
+    /// Whether it says nothing about the topic whose name the user has.
+    pub fn is_for_user(&self) -> bool {
+        matches!(
+            self,
+            Self::CreateUser { .. }
+                | Self::DropUser
+                | Self::AlterSetting { setting: Setting::UserQuota, .. }
+                | Self::DescribeSetting { setting: Setting::UserQuota }
         )
     }
 
@@ -294,6 +388,13 @@ impl Request {
             Self::DeleteRecords { .. } => "delete_records",
             Self::CommitOffset { .. } => "commit_offset",
             Self::FetchOffset { .. } => "fetch_offset",
+            Self::DeleteOffset { .. } => "delete_offset",
+            Self::Search { .. } => "search",
+            Self::AlterSetting { .. } => "alter_setting",
+            Self::DescribeSetting { .. } => "describe_setting",
+            Self::CreateUser { .. } => "create_user",
+            Self::DropUser => "drop_user",
+            Self::CutLink => "cut_link",
         }
     }
 }
@@ -304,6 +405,15 @@ impl Operation {
         match self.outcome {
             Outcome::Unknown(_) => u64::MAX,
             _ => self.completed_ns,
+        }
+    }
+
+    /// The request must not act on a log whose creation began after this time.
+    pub fn get_target_deadline_ns(&self) -> u64 {
+        match self.context.position_ns {
+            Some(position_ns) => position_ns,
+            None if self.context.is_pipelined => self.get_effect_deadline_ns(),
+            None => self.completed_ns,
         }
     }
 }

@@ -9,4 +9,6 @@ mod workload;
 pub use checker::{Promise, Report, Violation, check_history};
 pub use command::{VerifyArguments, run_verify};
 pub use history::History;
-pub use workload::{LivenessError, OutcomeCounts, Progress, Workload, WorkloadOptions};
+pub use workload::{
+    Generator, LinkCutRecorder, LivenessError, OutcomeCounts, Progress, Workload, WorkloadOptions,
+};

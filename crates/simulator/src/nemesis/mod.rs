@@ -1,6 +1,7 @@
 //! Injects faults in concurrent lanes. A lane runs one fault at a time, and ends it before the next.
 
 mod data_loss;
+mod long;
 mod membership;
 mod network;
 mod node;
@@ -18,6 +19,7 @@ use tokio::sync::RwLock;
 use tokio::time::{Instant, sleep, sleep_until};
 
 pub use self::data_loss::DataLossFault;
+pub use self::long::LongFault;
 pub use self::membership::MembershipFault;
 pub use self::network::NetworkFault;
 pub use self::node::NodeFault;
@@ -35,6 +37,7 @@ pub enum Fault {
     DataLoss(DataLossFault),
     Membership(MembershipFault),
     ClockJump,
+    Long(LongFault),
 }
 
 impl Fault {
@@ -44,6 +47,7 @@ impl Fault {
             .chain(DataLossFault::ALL.map(Self::DataLoss))
             .chain(MembershipFault::ALL.map(Self::Membership))
             .chain([Self::ClockJump])
+            .chain(LongFault::ALL.map(Self::Long))
     }
 }
 
@@ -54,6 +58,7 @@ impl fmt::Display for Fault {
             Self::Node(fault) => write!(formatter, "{fault:?}"),
             Self::DataLoss(fault) => write!(formatter, "{fault:?}"),
             Self::Membership(fault) => write!(formatter, "{fault:?}"),
+            Self::Long(fault) => write!(formatter, "{fault:?}"),
             Self::ClockJump => write!(formatter, "{self:?}"),
         }
     }
@@ -80,8 +85,9 @@ impl<'a> Nemesis<'a> {
     }
 
     /// Returns the injected faults once all have ended and all servers have been started.
-    pub async fn inject_faults(self) -> Result<Vec<Fault>> {
+    pub async fn inject_faults(&self) -> Result<Vec<Fault>> {
         let mut faults = self.settings.enabled_faults.clone();
+        faults.retain(|fault| !matches!(fault, Fault::Long(_)));
         faults.sort_unstable();
         let lanes = faults
             .chunk_by(|left, right| std::mem::discriminant(left) == std::mem::discriminant(right))
@@ -92,7 +98,7 @@ impl<'a> Nemesis<'a> {
         let end_time = Instant::now() + self.settings.injection_duration;
         try_join_all(lanes.map(|faults| self.run_lane(faults, end_time))).await?;
         sleep_until(end_time).await;
-        Ok(self.injected_faults.into_inner())
+        Ok(self.injected_faults.take())
     }
 
     async fn run_lane(&self, faults: &[Fault], end_time: Instant) -> Result<()> {
@@ -125,6 +131,7 @@ impl<'a> Nemesis<'a> {
             Fault::DataLoss(fault) => self.inject_data_loss(fault, node).await?,
             Fault::Membership(fault) => self.change_membership(fault, node).await?,
             Fault::ClockJump => self.inject_clock_jump(node).await,
+            Fault::Long(_) => unreachable!("a long fault has no lane"),
         }
         tracing::warn!(%fault, node_id = node.get_id(), "fault ends");
         Ok(())

@@ -7,12 +7,17 @@
 mod batches;
 mod end_offsets;
 mod fork_point;
-mod groups;
+mod leases;
 mod lineage;
 mod log;
 mod names;
+mod positions;
+mod producers;
 mod records;
+mod registers;
 mod report;
+mod retries;
+mod searches;
 mod slots;
 mod start_offsets;
 mod timeline;
@@ -34,7 +39,9 @@ fn get_minimum_duration_ns(duration_ms: u64) -> u64 {
 
 /// Takes time proportional to the operations plus the records that they read.
 pub fn check_history(history: &History) -> Report {
-    let mut operations: Vec<&Operation> = history.operations.iter().collect();
+    let merged = retries::merge_attempts(&history.operations);
+    let others = history.operations.iter().filter(|other| other.context.request_id.is_none());
+    let mut operations: Vec<&Operation> = others.chain(&merged).collect();
     operations.sort_by_key(|operation| operation.completed_ns);
     let mut findings = Findings::default();
     for operation in &operations {
@@ -43,10 +50,11 @@ pub fn check_history(history: &History) -> Report {
     let batches = BatchIndex::new(&operations);
     let incarnations = names::resolve_names(&operations, &mut findings);
     for (index, incarnation) in incarnations.iter().enumerate() {
-        groups::check_group_offsets(incarnation, &incarnations, &mut findings);
-        if let Request::CreateTopic { partition_count, accepts_promotions, .. } =
-            incarnation.creation.request
-        {
+        registers::check_registers(incarnation, &incarnations, &mut findings);
+        positions::check_positions(incarnation, &mut findings);
+        searches::check_searches(incarnation, &batches, &mut findings);
+        if let Request::CreateTopic { accepts_promotions, .. } = incarnation.creation.request {
+            let partition_count = incarnation.count_partitions(|_| true);
             for partition in 0..partition_count.min(MAXIMUM_PARTITION_COUNT) {
                 if accepts_promotions {
                     lineage::check_tree(index, partition, &incarnations, &batches, &mut findings);

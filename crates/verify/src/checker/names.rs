@@ -1,21 +1,21 @@
-//! Resolves names to incarnations, and checks when a fork exists.
+//! Resolves names to incarnations, and checks when a topic or fork exists.
 //!
 //! An incarnation is one creation that was not refused. The history bounds the times of its
 //! creation and removal, and an operation belongs to it if no other incarnation of the name can
 //! have existed during that operation.
 //!
-//! Only the existence of forks is checked. Nodes learn of topics asynchronously, because
-//! production does not wait for the controller.
+//! Production does not wait for the controller, so Kafka's requests for records and offsets can
+//! lag behind a topic's creation or deletion. Clients retry those. All other answers are final.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
 
 use kafka_protocol::ResponseError;
 
-use super::get_minimum_duration_ns;
+use super::leases::compute_lease_ends;
 use super::report::{Findings, Promise};
 use super::timeline::Timeline;
-use crate::history::{ForkSpecification, Operation, Request};
+use crate::history::{ForkSpecification, Operation, Request, Setting};
 
 pub struct Incarnation<'a> {
     pub creation: &'a Operation,
@@ -23,13 +23,15 @@ pub struct Incarnation<'a> {
     pub created_before_ns: u64,
     /// The first operation which showed that this incarnation no longer exists.
     removal: Option<&'a Operation>,
+    /// Like `removal`, but for the catalog alone. Nodes can serve a topic's records for longer.
+    catalog_removal: Option<&'a Operation>,
     /// The invocation of the first drop that can have removed it.
     pub first_drop_ns: u64,
     lease_ends: Timeline<'a, u64>,
     /// Operations that can have reached no other incarnation, by partition, in completion order.
     operations: BTreeMap<Option<i32>, Vec<&'a Operation>>,
-    /// Appends, deletions and commits that can have changed it, by partition.
-    writes: BTreeMap<i32, Vec<&'a Operation>>,
+    /// The writes that can have changed it, by partition.
+    writes: BTreeMap<Option<i32>, Vec<&'a Operation>>,
     pub parent: Option<usize>,
     pub children: Vec<usize>,
     /// The indexes of all incarnations of this name.
@@ -53,7 +55,7 @@ impl<'a> Incarnation<'a> {
     }
 
     pub fn get_writes(&self, partition: i32) -> &[&'a Operation] {
-        self.writes.get(&partition).map_or(&[], Vec::as_slice)
+        self.writes.get(&Some(partition)).map_or(&[], Vec::as_slice)
     }
 
     pub fn get_all_writes(&self) -> impl Iterator<Item = &'a Operation> {
@@ -63,7 +65,7 @@ impl<'a> Incarnation<'a> {
     pub fn can_be_changed_by(&self, operation: &Operation) -> bool {
         !operation.outcome.is_refused()
             && operation.topic == self.creation.topic
-            && self.can_exist_during(operation.invoked_ns, operation.get_effect_deadline_ns())
+            && self.can_exist_during(operation.invoked_ns, operation.get_target_deadline_ns())
     }
 
     pub fn get_ancestors<'i>(
@@ -103,20 +105,17 @@ impl<'a> Incarnation<'a> {
             && lease_end.is_none_or(|lease_end| operation.completed_ns < lease_end.value)
     }
 
-    /// A creation and each use guarantee a whole lease. A node over its pin budget refuses
-    /// renewals, so the cluster under test must have disk space to spare.
-    fn compute_lease_ends(&mut self) {
-        let Some(specification) = self.get_fork_specification() else { return };
-        let lease_ns = get_minimum_duration_ns(specification.lease_ms);
-        let uses = self.get_all_operations().filter(|operation| {
-            operation.outcome.is_ok()
-                && matches!(operation.request, Request::Append { .. } | Request::Read { .. })
-        });
-        let renewals = uses.map(|operation| {
-            (operation.completed_ns, operation.invoked_ns.saturating_add(lease_ns), operation)
-        });
-        let grant = (0, self.creation.invoked_ns.saturating_add(lease_ns), self.creation);
-        self.lease_ends = Timeline::new(renewals.chain([grant]));
+    /// The partitions of a topic, after those additions that `is_included` selects.
+    pub fn count_partitions(&self, is_included: impl Fn(&Operation) -> bool) -> i32 {
+        let writes = self.writes.get(&None).into_iter().flatten().copied();
+        let counts = writes.filter(|write| is_included(write)).chain([self.creation]).map(
+            |write| match write.request {
+                Request::CreateTopic { partition_count, .. } => partition_count,
+                Request::AlterSetting { setting: Setting::PartitionCount, value } => value as i32,
+                _ => 0,
+            },
+        );
+        counts.max().unwrap_or(0)
     }
 }
 
@@ -125,13 +124,16 @@ fn is_creation(operation: &Operation) -> bool {
 }
 
 /// Whether the name existed at some time during `operation`.
-fn shows_presence(operation: &Operation) -> bool {
+pub fn shows_presence(operation: &Operation) -> bool {
     match operation.request {
-        Request::CommitOffset { .. } | Request::FetchOffset { .. } => false,
+        Request::CommitOffset { .. }
+        | Request::FetchOffset { .. }
+        | Request::DeleteOffset { .. }
+        | Request::CutLink => false,
         _ if is_creation(operation) => {
             operation.outcome.has_error(ResponseError::TopicAlreadyExists)
         }
-        _ => operation.outcome.is_ok(),
+        _ => operation.outcome.is_ok() && !operation.request.is_for_user(),
     }
 }
 
@@ -141,7 +143,31 @@ fn shows_absence(operation: &Operation) -> bool {
         operation.outcome.is_ok()
     } else {
         operation.outcome.has_error(ResponseError::UnknownTopicOrPartition)
+            && !operation.request.is_for_user()
     }
+}
+
+fn is_creation_or_drop(operation: &Operation) -> bool {
+    is_creation(operation) || operation.request == Request::Drop
+}
+
+/// Whether a client passes "unknown topic" to its application instead of retrying.
+fn has_final_answer(operation: &Operation) -> bool {
+    operation.context.is_admin
+        || (operation.request.get_partition().is_none()
+            && operation.request != Request::GetMetadata)
+}
+
+/// The indexes in `incarnations` of those that `operation` can have reached before its completion.
+fn find_targets(incarnations: &[Incarnation], operation: &Operation) -> Vec<usize> {
+    let mut indexes = find_candidates(incarnations, operation.invoked_ns, operation.completed_ns);
+    if is_creation_or_drop(operation) {
+        indexes.retain(|index| {
+            let removal = incarnations[*index].catalog_removal;
+            removal.is_none_or(|removal| operation.invoked_ns < removal.completed_ns)
+        });
+    }
+    indexes
 }
 
 /// The indexes in `incarnations` of those that can exist between the two times.
@@ -159,12 +185,17 @@ pub fn resolve_names<'a>(
     for operation in operations {
         operations_by_name.entry(&operation.topic).or_default().push(operation);
     }
+    let link_cuts = operations.iter().filter(|operation| operation.request == Request::CutLink);
+    let link_cuts = Vec::from_iter(link_cuts.map(|cut| cut.invoked_ns..cut.completed_ns));
     let mut incarnations = Vec::new();
     let mut ranges = BTreeMap::new();
     for (name, operations) in &operations_by_name {
         let mut resolved = create_incarnations(operations, incarnations.len());
         bound_lifetimes(&mut resolved, operations);
         assign_operations(&mut resolved, operations, findings);
+        for incarnation in &mut resolved {
+            incarnation.lease_ends = compute_lease_ends(incarnation, &link_cuts);
+        }
         check_absences(&resolved, operations, findings);
         ranges.insert(*name, incarnations.len()..incarnations.len() + resolved.len());
         incarnations.append(&mut resolved);
@@ -192,9 +223,10 @@ fn create_incarnations<'a>(
         creation,
         created_before_ns: creation.get_effect_deadline_ns(),
         removal: None,
+        catalog_removal: None,
         first_drop_ns: drops
             .iter()
-            .filter(|drop| creation.invoked_ns < drop.get_effect_deadline_ns())
+            .filter(|drop| creation.invoked_ns < drop.get_target_deadline_ns())
             .fold(u64::MAX, |first_ns, drop| first_ns.min(drop.invoked_ns)),
         lease_ends: Timeline::new([]),
         operations: BTreeMap::new(),
@@ -212,8 +244,7 @@ fn bound_lifetimes<'a>(incarnations: &mut [Incarnation<'a>], operations: &[&'a O
         let is_drop = operation.request == Request::Drop && operation.outcome.is_ok();
         let mut only_candidate = None;
         if shows_presence(operation)
-            && let [index] =
-                find_candidates(incarnations, operation.invoked_ns, operation.completed_ns)[..]
+            && let [index] = find_targets(incarnations, operation)[..]
         {
             let created_before_ns = &mut incarnations[index].created_before_ns;
             *created_before_ns = operation.completed_ns.min(*created_before_ns);
@@ -221,10 +252,19 @@ fn bound_lifetimes<'a>(incarnations: &mut [Incarnation<'a>], operations: &[&'a O
         }
         if is_drop || shows_absence(operation) {
             for (index, incarnation) in incarnations.iter_mut().enumerate() {
+                // A late creation must not take effect once its name has been reused.
+                let is_superseded = is_creation(operation)
+                    && incarnation.creation.get_target_deadline_ns() < operation.invoked_ns;
                 let is_affected = incarnation.created_before_ns < operation.invoked_ns
                     || only_candidate == Some(index);
+                if !is_affected && !is_superseded {
+                    continue;
+                }
                 let is_fork = incarnation.get_fork_specification().is_some();
-                if is_affected && (is_fork || is_creation(operation)) {
+                if is_fork || is_creation_or_drop(operation) {
+                    incarnation.catalog_removal.get_or_insert(operation);
+                }
+                if is_fork || is_creation(operation) {
                     incarnation.removal.get_or_insert(operation);
                 }
             }
@@ -238,7 +278,7 @@ fn assign_operations<'a>(
     findings: &mut Findings,
 ) {
     for operation in operations {
-        match find_candidates(incarnations, operation.invoked_ns, operation.completed_ns)[..] {
+        match find_targets(incarnations, operation)[..] {
             [] if shows_presence(operation) => {
                 report_stale_name(incarnations, operation, &operation.topic, findings);
             }
@@ -250,10 +290,8 @@ fn assign_operations<'a>(
             _ if is_creation(operation) => {}
             _ => findings.report.ambiguous_operation_count += u64::from(operation.outcome.is_ok()),
         }
-        if let Request::Append { partition, .. }
-        | Request::DeleteRecords { partition, .. }
-        | Request::CommitOffset { partition, .. } = operation.request
-        {
+        if operation.request.is_write() {
+            let partition = operation.request.get_partition();
             for incarnation in incarnations.iter_mut() {
                 if incarnation.can_be_changed_by(operation) {
                     incarnation.writes.entry(partition).or_default().push(operation);
@@ -261,7 +299,6 @@ fn assign_operations<'a>(
             }
         }
     }
-    incarnations.iter_mut().for_each(Incarnation::compute_lease_ends);
 }
 
 fn report_stale_name(
@@ -270,7 +307,7 @@ fn report_stale_name(
     name: &str,
     findings: &mut Findings,
 ) {
-    let removals = incarnations.iter().filter_map(|incarnation| incarnation.removal);
+    let removals = incarnations.iter().filter_map(|incarnation| incarnation.catalog_removal);
     let last_removal = removals
         .filter(|removal| removal.completed_ns < operation.invoked_ns)
         .max_by_key(|removal| removal.completed_ns);
@@ -294,8 +331,9 @@ fn check_absences(
 }
 
 fn check_absence(incarnations: &[Incarnation], absence: &Operation, findings: &mut Findings) {
-    for fork in incarnations.iter().filter(|fork| fork.must_exist_throughout(absence)) {
-        let Some(lease_end) = fork.lease_ends.get_maximum_before(absence.invoked_ns) else {
+    for incarnation in incarnations.iter().filter(|other| other.must_exist_throughout(absence)) {
+        let Some(lease_end) = incarnation.lease_ends.get_maximum_before(absence.invoked_ns) else {
+            check_topic_absence(incarnation, absence, findings);
             continue;
         };
         findings.add_violation(
@@ -305,10 +343,21 @@ fn check_absence(incarnations: &[Incarnation], absence: &Operation, findings: &m
             &[absence, lease_end.operation],
             format!(
                 "fork {} was absent before any drop, with at least {} ms of its lease left",
-                fork.creation.topic,
+                incarnation.creation.topic,
                 (lease_end.value - absence.completed_ns) / 1_000_000
             ),
         );
+    }
+}
+
+fn check_topic_absence(topic: &Incarnation, absence: &Operation, findings: &mut Findings) {
+    let partition = absence.request.get_partition();
+    let is_earlier =
+        |write: &Operation| write.outcome.is_ok() && write.completed_ns < absence.invoked_ns;
+    if has_final_answer(absence) && partition.unwrap_or(0) < topic.count_partitions(is_earlier) {
+        let message = format!("topic {} was not found before any deletion", topic.creation.topic);
+        let operations = [absence, topic.creation];
+        findings.add_violation(Promise::TopicExists, partition, None, &operations, message);
     }
 }
 

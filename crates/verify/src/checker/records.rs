@@ -4,7 +4,6 @@ use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 
 use forklog_env::{HashMap, HashSet};
-use kafka_protocol::ResponseError;
 
 use super::batches::SentBatch;
 use super::fork_point::ForkPoint;
@@ -13,14 +12,6 @@ use super::report::Promise;
 use super::slots::{Record, Slots};
 use super::timeline::Timeline;
 use crate::history::{Batch, Operation, Request};
-
-/// Kafka's limit: a broker remembers the offsets of this many batches of a producer.
-const REMEMBERED_BATCH_COUNT: usize = 5;
-const SEQUENCE_ERRORS: [ResponseError; 3] = [
-    ResponseError::OutOfOrderSequenceNumber,
-    ResponseError::DuplicateSequenceNumber,
-    ResponseError::UnknownProducerId,
-];
 
 /// Where one of the log's own batches is.
 #[derive(Clone, Copy)]
@@ -32,7 +23,7 @@ pub struct Placement<'a> {
 }
 
 impl Placement<'_> {
-    fn get_end_offset(&self) -> i64 {
+    pub fn get_end_offset(&self) -> i64 {
         self.offset + self.batch.timestamps.len() as i64
     }
 }
@@ -210,7 +201,7 @@ impl<'a> LogChecker<'a, '_> {
         let (promise, cause) = if effective.is_none() {
             (Promise::NoUnsentRecord, "was refused")
         } else if attempt.topic == witness.topic && is_same_partition {
-            (Promise::NoStaleName, "was sent to another fork of this name")
+            (Promise::NoStaleName, "was sent to another log of this name")
         } else {
             (Promise::ForkIsolation, "was sent to a log that this log does not inherit")
         };
@@ -274,7 +265,7 @@ impl<'a> LogChecker<'a, '_> {
         (slots, maximum_end_offset)
     }
 
-    fn get_sent_batches(&self) -> impl Iterator<Item = (&'a Batch, &'a Operation)> + use<'a> {
+    pub fn get_sent_batches(&self) -> impl Iterator<Item = (&'a Batch, &'a Operation)> + use<'a> {
         let writes = self.incarnation.get_writes(self.partition).iter();
         writes.filter_map(|operation| match &operation.request {
             Request::Append { batch, .. } => Some((&**batch, *operation)),
@@ -287,54 +278,5 @@ impl<'a> LogChecker<'a, '_> {
         let batches = self.get_sent_batches().map(|(batch, _)| batch);
         let distinct = batches.filter(|batch| counted.insert(batch.first_record_id));
         distinct.map(|batch| batch.timestamps.len() as i64).sum()
-    }
-
-    /// `unobserved_count` records of unknown identity can fill gaps in a producer's sequence.
-    pub fn check_producers(&mut self, placements: &[Placement<'a>], unobserved_count: usize) {
-        let mut placements_by_producer: BTreeMap<i64, Vec<&Placement>> = BTreeMap::new();
-        for placement in placements {
-            let earlier = placements_by_producer.entry(placement.batch.producer_id).or_default();
-            let previous = earlier.last().copied();
-            let expected = previous.map_or(0, |previous| {
-                i64::from(previous.batch.sequence) + previous.get_end_offset() - previous.offset
-            });
-            let sequence = i64::from(placement.batch.sequence);
-            if !(expected..=expected + unobserved_count as i64).contains(&sequence) {
-                self.add_violation(
-                    Promise::ProducerOrder,
-                    placement.offset,
-                    &[placement.witness, previous.unwrap_or(placement).witness],
-                    format!(
-                        "producer {} has sequence {sequence}; expected {expected}",
-                        placement.batch.producer_id
-                    ),
-                );
-            }
-            earlier.push(placement);
-        }
-        if unobserved_count == 0 {
-            self.check_refused_retries(&placements_by_producer);
-        }
-    }
-
-    /// A retry of one of a producer's latest batches must not get a sequence error.
-    fn check_refused_retries(&mut self, placements_by_producer: &BTreeMap<i64, Vec<&Placement>>) {
-        for retry in self.operations {
-            if let Request::Append { batch, .. } = &retry.request
-                && SEQUENCE_ERRORS.into_iter().any(|error| retry.outcome.has_error(error))
-                && self.incarnation.must_exist_throughout(retry)
-                && let Some(placements) = placements_by_producer.get(&batch.producer_id)
-                && let Ok(index) =
-                    placements.binary_search_by_key(&batch.sequence, |placed| placed.batch.sequence)
-                && placements[index].witness.completed_ns < retry.invoked_ns
-                && placements
-                    .get(index + REMEMBERED_BATCH_COUNT)
-                    .is_none_or(|evictor| retry.completed_ns < evictor.first_attempt.invoked_ns)
-            {
-                let Placement { offset, witness, .. } = *placements[index];
-                let message = "a retry got a sequence error instead of its offset".to_owned();
-                self.add_violation(Promise::RetryOffset, offset, &[retry, witness], message);
-            }
-        }
     }
 }

@@ -37,6 +37,10 @@ pub enum Promise {
     FreshOutOfRange,
     /// OffsetFetch returns the latest commit of that group and principal.
     FreshGroupOffset,
+    /// A setting has the latest value that was written to this log.
+    FreshSetting,
+    /// A complete search finds each acknowledged record.
+    FreshSearch,
     /// A fork point is the requested offset, timestamp or end.
     ForkPoint,
     /// Below its fork point, a fork shows its parent's records.
@@ -55,14 +59,18 @@ pub enum Promise {
     PromotionReport,
     /// No promotion passes a conflict that its check covers, and each named conflict is one.
     PromotionConflict,
-    /// A name never reaches a dropped fork or its group offsets.
+    /// A name never reaches a dropped log, and a late request never reaches a newer one.
     NoStaleName,
+    /// A consumer with a position from a dropped log skips no record of a newer one.
+    NoStalePosition,
     /// A fork's start offset never moves, and its prefix stays readable.
     PinnedPrefix,
     /// A topic's records are removed only by DeleteRecords or after `retention.ms`.
     Retention,
     /// A fork exists, on every node, until it is dropped or its lease has expired.
     ForkExists,
+    /// No final answer denies a topic or one of its partitions before the topic is deleted.
+    TopicExists,
     /// An error reply has offset -1.
     ErrorOffset,
 }
@@ -78,6 +86,7 @@ pub struct Violation {
     pub operations: Vec<Operation>,
 }
 
+/// The alternate form, `{:#}`, omits the operations.
 impl fmt::Display for Violation {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(formatter, "{:?} violated in {}", self.promise, self.topic)?;
@@ -88,6 +97,9 @@ impl fmt::Display for Violation {
             write!(formatter, ", offset {offset}")?;
         }
         write!(formatter, ": {}", self.message)?;
+        if formatter.alternate() {
+            return Ok(());
+        }
         for operation in &self.operations {
             let line = serde_json::to_string(operation).map_err(|_| fmt::Error)?;
             write!(formatter, "\n    {line:.700}")?;

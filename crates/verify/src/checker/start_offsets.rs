@@ -5,6 +5,7 @@ use kafka_protocol::ResponseError;
 use super::fork_point::ForkPoint;
 use super::get_minimum_duration_ns;
 use super::log::{Log, LogChecker};
+use super::positions::has_old_position;
 use super::report::Promise;
 use super::timeline::Timeline;
 use crate::history::{Operation, Request};
@@ -118,6 +119,7 @@ impl<'a> LogChecker<'a, '_> {
         for operation in self.get_binding_operations() {
             if let Request::Read { offset, .. } = operation.request
                 && operation.outcome.has_error(ResponseError::OffsetOutOfRange)
+                && !has_old_position(self.incarnation, operation)
             {
                 self.check_out_of_range(log, point, offset, operation);
             }

@@ -4,6 +4,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use super::faults::FaultKind;
+use crate::Generator;
 
 /// Runs clients while nodes fail, records what they send and receive, and checks each guarantee.
 #[derive(Clone, Debug, clap::Args)]
@@ -24,11 +25,14 @@ pub struct VerifyArguments {
     /// The mean time between two steps of a client. A lower value raises the load.
     #[arg(long, default_value = "20ms", value_parser = humantime::parse_duration)]
     pub step_interval: Duration,
+    /// The clients that run beside the basic workload, separated by commas [default: all].
+    #[arg(long, num_args = 0..=1, value_delimiter = ',')]
+    pub generators: Option<Vec<Generator>>,
     /// Uses an existing cluster and injects no faults.
     #[arg(
         long,
         value_name = "HOST:PORT",
-        conflicts_with_all = ["nodes", "faults", "data_dir", "base_port", "settings"]
+        conflicts_with_all = ["nodes", "faults", "data_dir", "base_port", "settings", "server_binary"]
     )]
     pub bootstrap_server: Option<String>,
     /// Keeps the history in this file [default: kept after a failure or with --bootstrap-server].
@@ -46,6 +50,9 @@ pub struct VerifyArguments {
     /// The first of the cluster's ports [default: any free ports].
     #[arg(long, value_name = "PORT", value_parser = clap::value_parser!(u16).range(1..=65_000))]
     pub base_port: Option<u16>,
+    /// The `forklog` binary of the local nodes [default: this one].
+    #[arg(long, value_name = "FILE")]
+    pub server_binary: Option<PathBuf>,
     /// A setting for every local node.
     #[arg(long = "set", value_name = "KEY=VALUE")]
     pub settings: Vec<String>,

@@ -19,6 +19,7 @@ use tokio::runtime::Handle;
 
 use super::disk_faults::{copy_directory, flip_bit};
 use super::proxy::{Link, PeerProxy, list_links};
+use crate::{Generator, LinkCutRecorder};
 
 /// Short, so that a flipped bit is repaired before another replica loses its copy.
 pub const SCRUB_INTERVAL: Duration = Duration::from_secs(3);
@@ -49,6 +50,8 @@ pub enum FaultKind {
     OneWayPartition,
     /// Two nodes cannot reach each other, but both reach the others.
     PartialPartition,
+    /// The controller's leader and one other node cannot reach each other for two fork leases.
+    LongLinkCut,
     /// No fault.
     None,
 }
@@ -67,6 +70,7 @@ pub struct Fault {
 pub struct FaultInjector<'a> {
     pub cluster: &'a mut LocalCluster,
     pub proxy: Arc<PeerProxy>,
+    pub link_cut_recorder: LinkCutRecorder,
     pub client: Client,
     pub runtime: &'a Handle,
     pub random: SmallRng,
@@ -138,6 +142,7 @@ impl FaultInjector<'_> {
                 return self
                     .partition(|link| link == (node_id, other_id) || link == (other_id, node_id));
             }
+            FaultKind::LongLinkCut => return self.cut_controller_link(fault),
             FaultKind::KillAll => {
                 // All signals precede all waits, so that no node outlives another by much.
                 (1..=node_count).try_for_each(|id| self.cluster.signal_node(id, Signal::KILL))?;
@@ -174,6 +179,20 @@ impl FaultInjector<'_> {
     fn partition(&mut self, is_blocked: impl Fn(Link) -> bool) -> anyhow::Result<()> {
         self.proxy.block_links(list_links(self.get_node_count()).filter(|link| is_blocked(*link)));
         self.sleep_during_fault();
+        self.proxy.block_links([]);
+        self.check_exits()
+    }
+
+    fn cut_controller_link(&mut self, fault: &mut Fault) -> anyhow::Result<()> {
+        self.wait_for_recovery()?;
+        let status = self.runtime.block_on(async { execute_admin!(self.client, ClusterStatus) })?;
+        let node_id = fault.node_id;
+        let leader_id = status.controller_leader.filter(|leader_id| *leader_id != node_id);
+        let other_id = leader_id.unwrap_or(node_id % self.get_node_count() + 1);
+        fault.detail = format!(", to node {other_id}");
+        self.proxy.block_links([(node_id, other_id), (other_id, node_id)]);
+        let cut = tokio::time::sleep(Generator::LONG_CUT_DURATION);
+        self.runtime.block_on(self.link_cut_recorder.record_cut(cut));
         self.proxy.block_links([]);
         self.check_exits()
     }

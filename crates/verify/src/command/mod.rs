@@ -28,7 +28,7 @@ use self::arguments::VerifyCommand;
 use self::faults::{FaultInjector, FaultKind, SCRUB_INTERVAL};
 use self::proxy::PeerProxy;
 use self::summary::{Summary, report_summaries};
-use crate::{Workload, WorkloadOptions};
+use crate::{Generator, Workload, WorkloadOptions};
 
 const HISTORY_WRITE_INTERVAL: Duration = Duration::from_millis(500);
 /// Bounds the wait for clients when the cluster is already known not to recover.
@@ -60,19 +60,18 @@ fn create_workload_options(arguments: &VerifyArguments, seed: u64) -> WorkloadOp
         // Not from the seed: recorders on one cluster can have the same seed.
         topic_prefix: format!("verify-{:08x}", rand::random::<u32>()),
         step_interval: arguments.step_interval,
+        generators: arguments.generators.clone().unwrap_or_else(|| Generator::DEFAULT.into()),
         ..WorkloadOptions::new_heavy(seed)
     }
 }
 
 /// Runs the workload until `stop` gives the timeout for finishing it. Returns the liveness error.
 async fn record_history(
-    bootstrap_servers: String,
-    options: WorkloadOptions,
+    mut workload: Workload,
     file: File,
     stop: impl Future<Output = Duration>,
 ) -> anyhow::Result<Option<String>> {
     let mut writer = BufWriter::new(file);
-    let mut workload = Workload::start(create_client_environment(), &bootstrap_servers, options);
     let mut stop = std::pin::pin!(stop);
     let finish_timeout = loop {
         match tokio::time::timeout(HISTORY_WRITE_INTERVAL, &mut stop).await {
@@ -114,8 +113,7 @@ fn verify_existing_cluster(
         finish_timeout
     };
     let error = runtime.block_on(record_history(
-        servers.into(),
-        options,
+        Workload::start(create_client_environment(), servers, options),
         create_history_file(&path)?,
         stop,
     ))?;
@@ -137,6 +135,7 @@ fn start_cluster(
     let proxy = runtime.block_on(PeerProxy::start(&select_ports(0), node_count))?;
     let mut options = ClusterOptions::new(directory, node_count);
     options.ports = select_ports(node_count * node_count);
+    options.binary.clone_from(&arguments.server_binary);
     options.settings = NODE_SETTINGS.map(String::from).into();
     options.settings.push(format!("scrub_interval_ms={}", SCRUB_INTERVAL.as_millis()));
     options.settings.extend(arguments.settings.iter().cloned());
@@ -174,20 +173,22 @@ fn verify_local_cluster(arguments: &VerifyArguments, seed: u64) -> anyhow::Resul
     let _guard = runtime.enter();
     let (mut cluster, proxy) = start_cluster(arguments, &directory, &runtime)?;
     let servers = cluster.get_bootstrap_servers().to_owned();
+    let options = create_workload_options(arguments, seed);
+    let finish_timeout = options.finish_timeout;
+    let workload = Workload::start(create_client_environment(), &servers, options);
     let mut injector = FaultInjector {
         cluster: &mut cluster,
         proxy,
+        link_cut_recorder: workload.create_link_cut_recorder(),
         client: Client::new(create_client_environment(), ClientConfig::new(&servers, "verify")),
         runtime: runtime.handle(),
         random: SmallRng::seed_from_u64(seed),
         start: Instant::now(),
         faults: Vec::new(),
     };
-    let options = create_workload_options(arguments, seed);
-    let finish_timeout = options.finish_timeout;
     let (stop_sender, stop_receiver) = oneshot::channel();
     let stop = async { stop_receiver.await.unwrap_or_default() };
-    let recording = runtime.spawn(record_history(servers, options, file, stop));
+    let recording = runtime.spawn(record_history(workload, file, stop));
 
     let fault_result = inject_faults(&mut injector, arguments);
     _ = stop_sender.send(if fault_result.is_ok() {

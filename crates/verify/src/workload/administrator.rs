@@ -8,7 +8,7 @@ use tokio::time::Instant;
 
 use super::client::{Client, is_absent};
 use super::shared::Topic;
-use crate::history::Outcome;
+use crate::history::{Outcome, Request};
 
 pub const LONG_RETENTION_MS: u64 = 7 * 24 * 3_600_000;
 
@@ -35,7 +35,12 @@ impl Client {
             match self
                 .connect_to_any_node()
                 .await
-                .create_topic(&topic, retention_ms, accepts_promotions)
+                .create_topic(
+                    &topic,
+                    self.shared.options.partition_count,
+                    retention_ms,
+                    accepts_promotions,
+                )
                 .await
             {
                 Outcome::Ok(_) => return topic,
@@ -53,7 +58,7 @@ impl Client {
         topic.is_dropped.store(true, Ordering::Relaxed);
         let mut unknown_count = 0;
         loop {
-            let outcome = self.connect_to_any_node().await.drop_topic(topic).await;
+            let outcome = self.connect_to_any_node().await.execute(topic, &Request::Drop).await;
             if outcome.is_ok() || is_absent(&outcome) {
                 return unknown_count;
             }

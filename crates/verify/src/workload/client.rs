@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use forklog_env::Environment;
 use kafka_protocol::ResponseError;
 use rand::rngs::SmallRng;
 use rand::seq::{IndexedRandom, IteratorRandom};
@@ -92,11 +93,26 @@ impl Client {
         }
     }
 
+    pub async fn open_connection(
+        &self,
+        environment: &Environment,
+        node_id: i32,
+        address: &str,
+    ) -> Option<NodeConnection> {
+        NodeConnection::connect(environment, &self.shared, &self.id, node_id, address, self.timeout)
+            .await
+    }
+
+    /// Later requests use new connections. Handles of the old ones stay usable.
+    pub fn forget_connections(&mut self) {
+        self.connections.clear();
+    }
+
     /// Returns whether a random bootstrap server reported the address of any node.
     async fn query_bootstrap_server(&mut self) -> bool {
         let address =
             self.shared.bootstrap_servers.choose(&mut self.random).cloned().unwrap_or_default();
-        match NodeConnection::connect(&self.shared, &self.id, -1, &address, self.timeout).await {
+        match self.open_connection(&self.shared.environment, -1, &address).await {
             Some(connection) => connection
                 .send_metadata(None)
                 .await
@@ -110,8 +126,7 @@ impl Client {
             self.connections.remove(&node_id);
             let address = self.shared.registry.lock().nodes.get(&node_id)?.clone();
             let connection =
-                NodeConnection::connect(&self.shared, &self.id, node_id, &address, self.timeout)
-                    .await;
+                self.open_connection(&self.shared.environment, node_id, &address).await;
             if connection.is_none() && self.shared.is_stopping() {
                 // The faults have ended, so it has left the cluster, or Metadata will list it again.
                 self.shared.registry.lock().nodes.remove(&node_id);

@@ -3,11 +3,14 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use forklog_api::AdminErrorKind;
 use forklog_client::{ClientConfig, ClientError, Connection};
+use forklog_env::Environment;
+use kafka_protocol::ResponseError;
 use kafka_protocol::protocol::Request;
 
 use super::shared::Shared;
-use crate::history::{Failure, Response};
+use crate::history::{Failure, RequestContext, Response};
 
 pub type Reply<T = Response> = Result<T, Failure>;
 
@@ -18,16 +21,33 @@ pub struct NodeConnection {
     pub node_id: i32,
     pub timeout: Duration,
     pub connection: Connection,
+    pub context: RequestContext,
+}
+
+/// The Kafka error that has the same meaning for the checker.
+fn convert_admin_error(kind: AdminErrorKind) -> ResponseError {
+    match kind {
+        AdminErrorKind::NotFound => ResponseError::UnknownTopicOrPartition,
+        AdminErrorKind::AlreadyExists => ResponseError::TopicAlreadyExists,
+        AdminErrorKind::OutOfRange => ResponseError::OffsetOutOfRange,
+        _ if kind.is_retriable() => ResponseError::RequestTimedOut,
+        _ => ResponseError::PolicyViolation,
+    }
 }
 
 impl From<ClientError> for Failure {
     fn from(error: ClientError) -> Self {
-        Self { error_code: error.get_code().map(|code| code.code()), ..Self::from_message(error) }
+        let code = match &error {
+            ClientError::Admin(error) => Some(convert_admin_error(error.kind)),
+            _ => error.get_code(),
+        };
+        Self { error_code: code.map(|code| code.code()), ..Self::from_message(error) }
     }
 }
 
 impl NodeConnection {
     pub async fn connect(
+        environment: &Environment,
         shared: &Arc<Shared>,
         client_id: &Arc<str>,
         node_id: i32,
@@ -39,15 +59,23 @@ impl NodeConnection {
             request_timeout: timeout,
             ..ClientConfig::new(address, client_id)
         };
-        let connection =
-            Connection::open(&shared.environment, address, Arc::new(config)).await.ok()?;
+        let connection = Connection::open(environment, address, Arc::new(config)).await.ok()?;
         Some(Self {
             shared: shared.clone(),
             client_id: client_id.clone(),
             node_id,
             timeout,
             connection,
+            context: RequestContext::default(),
         })
+    }
+
+    /// Returns a handle whose requests are sent and recorded with `context`.
+    pub fn with_context(mut self, context: RequestContext) -> Self {
+        if let Some(request_id) = context.request_id {
+            self.connection = self.connection.with_request_id(request_id);
+        }
+        Self { context, ..self }
     }
 
     pub fn is_usable(&self) -> bool {

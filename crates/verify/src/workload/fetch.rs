@@ -108,6 +108,7 @@ impl NodeConnection {
                 self.node_id,
                 &topic.name,
                 Request::Read { partition, offset },
+                self.context,
             )
         };
         let ids: Vec<u64> = fetcher.offsets.iter().map(invoke_read).collect();

@@ -3,11 +3,15 @@
 //! The workload follows the rules of [`forklog_env`], so a seed replays exactly in the simulator.
 //! It injects no faults. Errors do not stop it: only the checker evaluates the replies.
 
+mod admin_requests;
 mod administrator;
 mod client;
 mod connection;
+mod delayed_link;
+mod dispatch;
 mod fetch;
 mod forker;
+mod generators;
 mod options;
 mod payload;
 mod producer;
@@ -17,6 +21,7 @@ mod readers;
 mod recorder;
 mod requests;
 mod roles;
+mod setting_requests;
 mod shared;
 
 use std::collections::BTreeSet;
@@ -26,12 +31,13 @@ use std::time::Duration;
 
 use forklog_env::{Environment, Pool};
 use futures::future::RemoteHandle;
+pub use generators::Generator;
 pub use options::WorkloadOptions;
 pub use progress::{OutcomeCounts, Progress};
 
 use self::roles::Clients;
 use self::shared::{Shared, Topic};
-use crate::history::History;
+use crate::history::{History, Outcome, Request, RequestContext, Response};
 
 /// The cluster did not serve every client within `finish_timeout`.
 pub struct LivenessError {
@@ -55,6 +61,19 @@ impl fmt::Debug for LivenessError {
 
 impl std::error::Error for LivenessError {}
 
+/// Tells the checker when one cut link between two nodes was the only fault.
+pub struct LinkCutRecorder(Arc<Shared>);
+
+impl LinkCutRecorder {
+    /// The cluster must be healthy before `cut`, and have no other fault until it completes.
+    pub async fn record_cut(&self, cut: impl Future<Output = ()>) {
+        let (recorder, context) = (&self.0.recorder, RequestContext::default());
+        let id = recorder.invoke(&"faults".into(), -1, &"".into(), Request::CutLink, context);
+        cut.await;
+        recorder.complete(id, Outcome::Ok(Response::Done));
+    }
+}
+
 /// Dropping it cancels its clients.
 pub struct Workload {
     clients: Clients,
@@ -71,6 +90,10 @@ impl Workload {
         let clients = Clients::new(Shared::new(environment.clone(), bootstrap_servers, options));
         let task = environment.spawn_with_handle(Pool::Background, clients.clone().run());
         Self { clients, task: Some(task) }
+    }
+
+    pub fn create_link_cut_recorder(&self) -> LinkCutRecorder {
+        LinkCutRecorder(self.clients.shared.clone())
     }
 
     pub fn get_progress(&self) -> Progress {

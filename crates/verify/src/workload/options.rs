@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use super::Generator;
+
 #[derive(Clone, Debug)]
 pub struct WorkloadOptions {
     pub seed: u64,
@@ -16,6 +18,8 @@ pub struct WorkloadOptions {
     pub forker_count: usize,
     /// Clients that promote the continuous and severed forks of one more topic.
     pub promoter_count: usize,
+    /// Further clients, each with its own topics.
+    pub generators: Vec<Generator>,
     /// The mean time between two steps of a client. A step has about two operations.
     pub step_interval: Duration,
     pub request_timeout: Duration,
@@ -38,6 +42,7 @@ impl WorkloadOptions {
             reader_count: 1,
             forker_count: 3,
             promoter_count: 2,
+            generators: Generator::DEFAULT.into(),
             step_interval: Duration::from_millis(100),
             request_timeout: Duration::from_secs(2),
             finish_timeout: Duration::from_secs(120),

@@ -19,7 +19,7 @@ pub fn compute_timestamp(record_id: u64) -> i64 {
 }
 
 /// One value in 50 has several kilobytes, so that batches span storage blocks.
-fn generate_value(record_id: u64) -> Vec<u8> {
+pub fn generate_value(record_id: u64) -> Vec<u8> {
     let mut random = SmallRng::seed_from_u64(!record_id);
     let maximum_length = if random.random_ratio(1, 50) { 8000 } else { 200 };
     let mut value = vec![0; random.random_range(0..maximum_length)];
@@ -42,8 +42,33 @@ pub fn encode_batch(batch: &Batch, compression: Compression) -> Bytes {
             }
         }
     }
-    let Batch { producer_id, sequence: base_sequence, .. } = *batch;
-    builder.finish(compression, ProducerStamp { producer_id, producer_epoch: 0, base_sequence })
+    let Batch { producer_id, producer_epoch, sequence: base_sequence, .. } = *batch;
+    builder.finish(compression, ProducerStamp { producer_id, producer_epoch, base_sequence })
+}
+
+/// Fails if the record differs from the one that its `id` generates.
+pub fn add_record(
+    runs: &mut Vec<RecordRun>,
+    offset: i64,
+    id: Option<&[u8]>,
+    timestamp: i64,
+    value: Option<&[u8]>,
+) -> anyhow::Result<()> {
+    let id = u64::from_be_bytes(id.unwrap_or_default().try_into()?);
+    anyhow::ensure!(
+        timestamp == compute_timestamp(id) && value == Some(&generate_value(id)),
+        "record {id} at offset {offset} has a wrong timestamp or value"
+    );
+    match runs.last_mut() {
+        Some(run)
+            if run.get_end_offset() == offset
+                && run.first_record_id.wrapping_add(run.count.into()) == id =>
+        {
+            run.count += 1;
+        }
+        _ => runs.push(RecordRun { offset, first_record_id: id, count: 1 }),
+    }
+    Ok(())
 }
 
 /// Fails if a batch is malformed or a record differs from the one that its ID generates.
@@ -58,24 +83,9 @@ pub fn decode_records(bytes: Bytes) -> anyhow::Result<Vec<RecordRun>> {
             let record = record?;
             let header = record.headers.clone().next().filter(|h| Some(h.key) == record.key);
             let id = header.map_or(record.key, |header| header.value);
-            let id = u64::from_be_bytes(id.unwrap_or_default().try_into()?);
-            anyhow::ensure!(
-                record.timestamp == compute_timestamp(id)
-                    && record.value == Some(&generate_value(id)),
-                "record {id} at offset {} has a wrong timestamp or value",
-                record.offset
-            );
+            add_record(&mut runs, record.offset, id, record.timestamp, record.value)?;
             end_offset = record.offset.saturating_add(1);
             maximum_timestamp = maximum_timestamp.max(record.timestamp);
-            match runs.last_mut() {
-                Some(run)
-                    if run.get_end_offset() == record.offset
-                        && run.first_record_id.wrapping_add(run.count.into()) == id =>
-                {
-                    run.count += 1;
-                }
-                _ => runs.push(RecordRun { offset: record.offset, first_record_id: id, count: 1 }),
-            }
         }
         anyhow::ensure!(
             (batch.get_end_offset(), batch.get_max_timestamp()) == (end_offset, maximum_timestamp),
@@ -92,7 +102,7 @@ mod tests {
 
     fn create_batch() -> Batch {
         let timestamps = (7..12).map(compute_timestamp).collect();
-        Batch { producer_id: 1, sequence: 0, first_record_id: 7, timestamps, keys: Vec::new() }
+        Batch { producer_id: 1, first_record_id: 7, timestamps, ..Batch::default() }
     }
 
     #[test]

@@ -45,6 +45,14 @@ pub struct Producer {
 }
 
 impl Client {
+    /// Returns a batch of new records, in epoch 0.
+    pub fn create_batch(&self, producer_id: i64, sequence: i32, record_count: u64) -> Batch {
+        let first_record_id = self.shared.allocate_ids(record_count);
+        let record_ids = first_record_id..first_record_id + record_count;
+        let timestamps = record_ids.map(compute_timestamp).collect();
+        Batch { producer_id, sequence, first_record_id, timestamps, ..Batch::default() }
+    }
+
     /// Retries until it succeeds.
     pub async fn allocate_producer_id(&mut self) -> i64 {
         loop {
@@ -68,15 +76,8 @@ impl Producer {
 
     fn create_batch(&mut self, client: &mut Client, partition: i32) -> EncodedBatch {
         let record_count = client.random.random_range(1..=8);
-        let first_record_id = client.shared.allocate_ids(record_count);
         let state = self.partitions.entry(partition).or_default();
         let batch = Batch {
-            producer_id: self.producer_id,
-            sequence: state.next_sequence,
-            first_record_id,
-            timestamps: (first_record_id..first_record_id + record_count)
-                .map(compute_timestamp)
-                .collect(),
             keys: (0..if self.key_count == 0 { 0 } else { record_count })
                 .map(|_| {
                     self.next_key
@@ -84,6 +85,7 @@ impl Producer {
                         .unwrap_or_else(|| client.random.random_range(0..self.key_count))
                 })
                 .collect(),
+            ..client.create_batch(self.producer_id, state.next_sequence, record_count)
         };
         let compression = Compression::ALL[client.random.random_range(0..Compression::ALL.len())];
         let encoded =

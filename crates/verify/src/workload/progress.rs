@@ -18,6 +18,8 @@ pub struct OutcomeCounts {
 pub struct Progress {
     /// By [`Request::get_kind`].
     pub operations: BTreeMap<&'static str, OutcomeCounts>,
+    /// The requests that the workload delivered after their senders had given up, by kind.
+    pub delayed_requests: BTreeMap<&'static str, u64>,
     /// The longest time from a new batch's first attempt to its acknowledgement, on a topic.
     pub longest_append_gap_ms: u64,
     #[serde(skip)]
@@ -41,6 +43,10 @@ impl Progress {
             Outcome::Ok(_) => counts.ok += 1,
             Outcome::Refused(_) => counts.refused += 1,
             Outcome::Unknown(_) => counts.unknown += 1,
+        }
+        if operation.context.is_delayed {
+            *self.delayed_requests.entry(operation.request.get_kind()).or_default() += 1;
+            return;
         }
         match &operation.request {
             Request::CreateTopic { .. } => _ = self.topics.insert(operation.topic.clone()),

@@ -15,7 +15,7 @@ use super::fetch::Fetcher;
 use super::shared::{Acknowledgement, Topic};
 
 const GROUPS: [&str; 2] = ["verify-a", "verify-b"];
-const LARGE_READ_BYTES: i32 = 256 << 10;
+pub const LARGE_READ_BYTES: i32 = 256 << 10;
 /// A prober keeps its connection through a pause of this many request timeouts.
 const PROBE_TIMEOUT_FACTOR: u32 = 4;
 
@@ -80,8 +80,9 @@ impl Client {
         let group = GROUPS[self.random.random_range(0..GROUPS.len())];
         let partition = self.random.random_range(0..self.shared.options.partition_count.min(2));
         let Some(node) = self.connect_to_coordinator(group).await else { return false };
+        let offset = self.shared.allocate_ids(1) as i64;
         node.fetch_offset(topic, partition, group).await.is_ok()
-            && node.commit_offset(topic, partition, group).await.is_ok()
+            && node.commit_offset(topic, partition, group, offset).await.is_ok()
     }
 }
 

@@ -7,7 +7,7 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use super::progress::Progress;
-use crate::history::{Failure, History, Operation, Outcome, Request};
+use crate::history::{Failure, History, Operation, Outcome, Request, RequestContext};
 
 #[derive(Default)]
 struct State {
@@ -37,6 +37,10 @@ impl Recorder {
         state.last_time_ns
     }
 
+    pub fn get_time_ns(&self) -> u64 {
+        self.take_time_ns(&mut self.state.lock())
+    }
+
     /// Call this before the request is sent. Returns the operation's ID.
     pub fn invoke(
         &self,
@@ -44,11 +48,15 @@ impl Recorder {
         node_id: i32,
         topic: &Arc<str>,
         request: Request,
+        context: RequestContext,
     ) -> u64 {
         let state = &mut *self.state.lock();
         let id = state.next_id;
         state.next_id += 1;
         if !state.is_closed {
+            let mut others = state.pending.values();
+            let is_pipelined = request.is_write()
+                && others.any(|other| other.node_id == node_id && other.client == *client);
             let operation = Operation {
                 id,
                 client: client.clone(),
@@ -58,6 +66,7 @@ impl Recorder {
                 topic: topic.clone(),
                 request,
                 outcome: Outcome::Unknown(Failure::default()),
+                context: RequestContext { is_pipelined, ..context },
             };
             state.pending.insert(id, operation);
         }

@@ -35,11 +35,15 @@ use crate::history::{Batch, Failure, ForkSpecification, Outcome, Request, Respon
 
 const EARLIEST_TIMESTAMP: i64 = -2;
 const LATEST_TIMESTAMP: i64 = -1;
-const TOPIC_RESOURCE_TYPE: i8 = 2;
+pub const TOPIC_RESOURCE_TYPE: i8 = 2;
 
 /// The errors after which a write has no effect. After any other, such as NOT_LEADER_OR_FOLLOWER,
 /// its entry can still commit.
-const DEFINITE_ERRORS: [ResponseError; 10] = [
+const DEFINITE_ERRORS: [ResponseError; 14] = [
+    ResponseError::InvalidPartitions,
+    ResponseError::InvalidRecord,
+    ResponseError::InvalidProducerEpoch,
+    ResponseError::GroupIdNotFound,
     ResponseError::OffsetOutOfRange,
     ResponseError::UnknownTopicOrPartition,
     ResponseError::TopicAlreadyExists,
@@ -73,11 +77,11 @@ fn check_offset(error_code: i16, offset: i64) -> Reply {
     check_error(error_code, Some(offset), None).map(|()| Response::Offset(offset))
 }
 
-fn get_first<T>(items: &[T]) -> Reply<&T> {
+pub fn get_first<T>(items: &[T]) -> Reply<&T> {
     items.first().ok_or_else(|| Failure::from_message("the response lacks the requested item"))
 }
 
-fn to_text(text: &str) -> StrBytes {
+pub fn to_text(text: &str) -> StrBytes {
     StrBytes::from_string(text.to_owned())
 }
 
@@ -100,31 +104,32 @@ fn format_fork_configs(specification: &ForkSpecification) -> Vec<(String, String
 
 impl NodeConnection {
     /// `exchange` sends the request when it is first polled, which is after the invocation time.
-    async fn record(
+    pub async fn record(
         &self,
         topic: &Topic,
         request: Request,
         exchange: impl Future<Output = Reply>,
     ) -> Outcome {
         let is_write = request.is_write();
-        let id = self.shared.recorder.invoke(&self.client_id, self.node_id, &topic.name, request);
+        let recorder = &self.shared.recorder;
+        let id = recorder.invoke(&self.client_id, self.node_id, &topic.name, request, self.context);
         let outcome = to_outcome(exchange.await, is_write);
-        self.shared.recorder.complete(id, outcome.clone());
+        recorder.complete(id, outcome.clone());
         outcome
     }
 
     /// Shorter than the client's timeout, so that the node's own timeout error arrives.
-    fn get_timeout_ms(&self) -> i32 {
+    pub fn get_timeout_ms(&self) -> i32 {
         self.timeout.mul_f64(0.9).as_millis() as i32
     }
 
     pub async fn create_topic(
         &self,
         topic: &Topic,
+        partition_count: i32,
         retention_ms: u64,
         accepts_promotions: bool,
     ) -> Outcome {
-        let partition_count = self.shared.options.partition_count;
         let mut configs = vec![(RETENTION_MS.into(), retention_ms.to_string())];
         configs.extend(accepts_promotions.then(|| (FORK_PROMOTE_ENABLE.into(), true.to_string())));
         let exchange = self.send_creation(topic, partition_count, configs);
@@ -184,19 +189,24 @@ impl NodeConnection {
         self.record(fork, Request::Promote { check, is_dry_run }, exchange).await
     }
 
-    pub async fn describe_fork(&self, fork: &Topic) -> Outcome {
+    /// Returns an empty text if the topic lacks the config.
+    pub async fn describe_config(&self, topic: &Topic, name: &str) -> Reply<String> {
         let resource = DescribeConfigsResource::default()
             .with_resource_type(TOPIC_RESOURCE_TYPE)
-            .with_resource_name(to_text(&fork.name))
+            .with_resource_name(to_text(&topic.name))
             .with_configuration_keys(None);
+        let response =
+            self.send(DescribeConfigsRequest::default().with_resources(vec![resource])).await?;
+        let result = get_first(&response.results)?;
+        check_error(result.error_code, None, result.error_message.as_ref())?;
+        let config = result.configs.iter().find(|config| config.name.as_str() == name);
+        Ok(config.and_then(|config| config.value.as_deref()).unwrap_or_default().into())
+    }
+
+    pub async fn describe_fork(&self, fork: &Topic) -> Outcome {
         let exchange = async {
-            let response =
-                self.send(DescribeConfigsRequest::default().with_resources(vec![resource])).await?;
-            let result = get_first(&response.results)?;
-            check_error(result.error_code, None, result.error_message.as_ref())?;
-            let config = result.configs.iter().find(|config| config.name.as_str() == FORK_OFFSETS);
-            let text = config.and_then(|config| config.value.as_deref()).unwrap_or_default();
-            Ok(parse_fork_offsets(text).map_or_else(Response::Corrupt, |offsets| {
+            let text = self.describe_config(fork, FORK_OFFSETS).await?;
+            Ok(parse_fork_offsets(&text).map_or_else(Response::Corrupt, |offsets| {
                 let points =
                     offsets.into_iter().map(|(partition, offset)| (partition as i32, offset));
                 Response::ForkPoints(points.collect())
@@ -324,10 +334,16 @@ impl NodeConnection {
         check_error(response.error_code, None, None).map(|()| response.node_id.0)
     }
 
-    pub async fn commit_offset(&self, topic: &Topic, partition: i32, group: &str) -> Outcome {
-        let offset = self.shared.allocate_ids(1) as i64;
+    pub async fn commit_offset(
+        &self,
+        topic: &Topic,
+        partition: i32,
+        group: &str,
+        offset: i64,
+    ) -> Outcome {
         let commit = OffsetCommitRequestPartition::default()
             .with_partition_index(partition)
+            .with_committed_leader_epoch(self.context.leader_epoch.unwrap_or(-1))
             .with_committed_offset(offset);
         let commits = OffsetCommitRequestTopic::default()
             .with_name(to_topic_name(&topic.name))

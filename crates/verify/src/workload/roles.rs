@@ -17,6 +17,9 @@ use super::shared::{Shared, Topic};
 use super::{forker, producer, promoter, readers};
 use crate::history::ForkSpecification;
 
+/// Runs the client with the given index among those of its role.
+pub type Role = fn(Client, usize) -> BoxFuture<'static, ()>;
+
 #[derive(Clone)]
 pub struct Clients {
     pub shared: Arc<Shared>,
@@ -87,14 +90,13 @@ impl Clients {
 
         let mut tasks =
             vec![self.spawn_client("administrator".into(), |_| administrator.run().boxed())];
-        let mut spawn_role =
-            |role: &str, count: usize, run: fn(Client, usize) -> BoxFuture<'static, ()>| {
-                for index in 0..count {
-                    tasks.push(
-                        self.spawn_client(format!("{role}-{index}"), |client| run(client, index)),
-                    );
-                }
-            };
+        let mut spawn_role = |role: &str, count: usize, run: Role| {
+            for index in 0..count {
+                tasks.push(
+                    self.spawn_client(format!("{role}-{index}"), |client| run(client, index)),
+                );
+            }
+        };
         let service_count = options.forker_count / 3;
         spawn_role("producer", options.producer_count, |client, _| {
             producer::run_producer(client).boxed()
@@ -114,6 +116,9 @@ impl Clients {
         });
         spawn_role("forker", service_count, |client, _| forker::run_forker(client).boxed());
         spawn_role("fork-writer", 1, |client, _| producer::run_fork_writer(client).boxed());
+        for (role, count, run) in options.generators.iter().flat_map(|g| g.list_roles(node_count)) {
+            spawn_role(role, count, run);
+        }
         let run_lineage = async {
             if options.promoter_count > 0 {
                 self.run_lineage().await;

@@ -107,6 +107,8 @@ pub struct Registry {
     pub uncertain_names: BTreeSet<Arc<str>>,
     /// The latest is last.
     pub acknowledgements: VecDeque<Acknowledgement>,
+    /// The first record of the newest topic or partition, and its ID.
+    pub newest_partition: Option<(Acknowledgement, u64)>,
 }
 
 pub struct Shared {

@@ -3,7 +3,8 @@
 use std::sync::Arc;
 
 use forklog_verify::history::{
-    Batch, Failure, ForkSpecification, Operation, Outcome, RecordRun, Records, Request, Response,
+    Batch, Failure, ForkSpecification, Operation, Outcome, RecordRun, Records, Request,
+    RequestContext, Response,
 };
 use forklog_verify::{History, Promise, Report, check_history};
 use kafka_protocol::ResponseError;
@@ -39,7 +40,7 @@ pub fn create_specification(parent: &str) -> ForkSpecification {
 pub struct Builder {
     pub history: History,
     pub client: &'static str,
-    time_ns: u64,
+    pub time_ns: u64,
 }
 
 impl Builder {
@@ -68,7 +69,14 @@ impl Builder {
             topic: topic.into(),
             request,
             outcome,
+            context: RequestContext::default(),
         });
+        self
+    }
+
+    /// Changes the context of the last operation.
+    pub fn set_context(&mut self, update: impl FnOnce(&mut RequestContext)) -> &mut Self {
+        update(&mut self.history.operations.last_mut().unwrap().context);
         self
     }
 
@@ -176,7 +184,7 @@ pub fn create_first_batch() -> Batch {
         sequence: 0,
         first_record_id: 100,
         timestamps: vec![10, 30, 20, 40],
-        keys: vec![],
+        ..Batch::default()
     }
 }
 
@@ -187,6 +195,6 @@ pub fn create_batch(record_id: u64) -> Batch {
         sequence: 0,
         first_record_id: record_id,
         timestamps: vec![50],
-        keys: vec![],
+        ..Batch::default()
     }
 }

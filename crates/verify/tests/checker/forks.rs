@@ -86,13 +86,6 @@ fn detects_a_reused_name_that_reaches_the_old_fork() {
 }
 
 #[test]
-fn allows_a_delayed_append_to_reach_the_new_fork() {
-    let mut builder = Builder::new();
-    builder.fork("a", "main").send("a", create_batch(1), create_timeout()).drop_fork("a");
-    builder.fork("a", "main").read("a", 4, &[1]).assert_legal();
-}
-
-#[test]
 fn checks_a_creation_of_unknown_outcome_once_it_is_observed() {
     let mut base = Builder::new();
     base.create_fork("a", create_specification("main"), create_timeout());

@@ -3,3 +3,4 @@
 mod builder;
 mod forks;
 mod logs;
+mod reuse;

@@ -22,8 +22,9 @@ fn record_history(seed: u64, bug: Option<Bug>) -> History {
         let environment = simulation.add_host("clients").start_process();
         let options = WorkloadOptions {
             step_interval: Duration::from_millis(30),
-            // This server has severed forks only.
+            // This server has severed forks only, and no administration API.
             promoter_count: 0,
+            generators: Vec::new(),
             ..WorkloadOptions::new_light(seed)
         };
         let mut workload = Workload::start(environment, server::ADDRESS, options);

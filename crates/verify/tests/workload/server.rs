@@ -48,12 +48,14 @@ async fn serve_connection(
     let mut frames = FrameReader::new(1 << 20);
     let mut session = BTreeMap::new();
     while let Ok(Some(frame)) = frames.read_frame(&mut stream).await {
+        let request_time = tokio::time::Instant::now();
         let fault = environment.generate_random_u64() % 300;
         if fault == 0 {
             // The client times out first, so the request takes effect after its completion.
             tokio::time::sleep(Duration::from_secs(3)).await;
         }
         let producer_id = (environment.generate_random_u64() >> 1) as i64;
+        store.lock().request_time = Some(request_time);
         let mut output = handle_request(&mut store.lock(), &mut session, frame, producer_id);
         if fault < 5 || output.write_to(&mut stream).await.is_err() {
             return;

@@ -47,6 +47,10 @@ pub struct Store {
     pub bug: Option<Bug>,
     topics: BTreeMap<String, Topic>,
     dropped_topics: BTreeMap<String, Topic>,
+    /// When each name was last created.
+    creation_times: BTreeMap<String, Instant>,
+    /// When the current request arrived.
+    pub request_time: Option<Instant>,
 }
 
 type Result<T> = std::result::Result<T, ResponseError>;
@@ -60,7 +64,15 @@ impl Store {
         self.topics.is_empty()
     }
 
+    fn check_name_is_not_reused(&self, name: &str) -> Result<()> {
+        match self.creation_times.get(name).copied() > self.request_time {
+            true => Err(ResponseError::RequestTimedOut),
+            false => Ok(()),
+        }
+    }
+
     pub fn get_topic(&mut self, name: &str) -> Result<&mut Topic> {
+        self.check_name_is_not_reused(name)?;
         let topic = self.topics.get(name).ok_or(ResponseError::UnknownTopicOrPartition)?;
         let early_bug =
             if topic.parent.is_some() { Bug::EarlyLeaseExpiry } else { Bug::EarlyRetention };
@@ -101,6 +113,7 @@ impl Store {
         partition_count: i32,
         configs: &BTreeMap<&str, &str>,
     ) -> Result<()> {
+        self.check_name_is_not_reused(name)?;
         if self.get_topic(name).is_ok() {
             return Err(ResponseError::TopicAlreadyExists);
         }
@@ -126,6 +139,7 @@ impl Store {
             }
             _ => {}
         }
+        self.creation_times.insert(name.into(), Instant::now());
         self.topics.insert(name.into(), topic);
         Ok(())
     }
