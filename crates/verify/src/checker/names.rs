@@ -9,6 +9,7 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::rc::Rc;
 
 use kafka_protocol::ResponseError;
 
@@ -36,6 +37,8 @@ pub struct Incarnation<'a> {
     pub children: Vec<usize>,
     /// The indexes of all incarnations of this name.
     pub same_name: Range<usize>,
+    /// All operations on this name, in completion order.
+    pub name_operations: Rc<[&'a Operation]>,
 }
 
 impl<'a> Incarnation<'a> {
@@ -219,6 +222,7 @@ fn create_incarnations<'a>(
     let effective = operations.iter().copied().filter(|operation| !operation.outcome.is_refused());
     let creations: Vec<_> = effective.clone().filter(|operation| is_creation(operation)).collect();
     let drops: Vec<_> = effective.filter(|operation| operation.request == Request::Drop).collect();
+    let name_operations = Rc::<[_]>::from(operations);
     let create_incarnation = |creation: &&'a Operation| Incarnation {
         creation,
         created_before_ns: creation.get_effect_deadline_ns(),
@@ -234,6 +238,7 @@ fn create_incarnations<'a>(
         parent: None,
         children: Vec::new(),
         same_name: first_index..first_index + creations.len(),
+        name_operations: name_operations.clone(),
     };
     creations.iter().map(create_incarnation).collect()
 }

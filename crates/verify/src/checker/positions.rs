@@ -4,8 +4,27 @@ use super::names::Incarnation;
 use super::report::{Findings, Promise};
 use crate::history::{Operation, Request};
 
-pub fn has_old_position(incarnation: &Incarnation, operation: &Operation) -> bool {
+fn has_old_position(incarnation: &Incarnation, operation: &Operation) -> bool {
     operation.context.position_ns.is_some_and(|time_ns| time_ns < incarnation.creation.invoked_ns)
+}
+
+/// Whether `read` can continue a position from an earlier log, so that a node may refuse it as out of
+/// range. A client without a position can still read where its connection's last read ended.
+pub fn can_continue_old_position(incarnation: &Incarnation, read: &Operation) -> bool {
+    let is_continued = |earlier: &&Operation| {
+        let (&Request::Read { partition, offset }, Some(records)) =
+            (&earlier.request, earlier.outcome.get_records())
+        else {
+            return false;
+        };
+        let end_offset = records.runs.last().map_or(offset, |run| run.get_end_offset());
+        (&earlier.client, earlier.node_id) == (&read.client, read.node_id)
+            && earlier.invoked_ns < incarnation.created_before_ns
+            && (offset..=end_offset)
+                .any(|offset| read.request == Request::Read { partition, offset })
+    };
+    has_old_position(incarnation, read)
+        || (incarnation.same_name.len() > 1 && incarnation.name_operations.iter().any(is_continued))
 }
 
 /// Two forks of one name can share a prefix, so only a log's own records count as skipped.

@@ -5,7 +5,7 @@ use kafka_protocol::ResponseError;
 use super::fork_point::ForkPoint;
 use super::get_minimum_duration_ns;
 use super::log::{Log, LogChecker};
-use super::positions::has_old_position;
+use super::positions::can_continue_old_position;
 use super::report::Promise;
 use super::timeline::Timeline;
 use crate::history::{Operation, Request};
@@ -119,7 +119,6 @@ impl<'a> LogChecker<'a, '_> {
         for operation in self.get_binding_operations() {
             if let Request::Read { offset, .. } = operation.request
                 && operation.outcome.has_error(ResponseError::OffsetOutOfRange)
-                && !has_old_position(self.incarnation, operation)
             {
                 self.check_out_of_range(log, point, offset, operation);
             }
@@ -154,6 +153,7 @@ impl<'a> LogChecker<'a, '_> {
         }
         if let Some(end) = log.reached_ends.get_maximum_before(read.invoked_ns)
             && (start..=end.value).contains(&offset)
+            && !can_continue_old_position(self.incarnation, read)
         {
             let is_inherited = offset < point.lower.value;
             self.add_violation(
