@@ -166,11 +166,11 @@ def test_fetch_by_topic_id_across_reused_name(
         wait_until(lambda: has_records(7), "the records of the first fork")
         confluent.delete_topic(fork)
         confluent.create_fork(fork, topic)
-        # One batch takes the new fork past the consumer's position, which librdkafka keeps.
+        # One batch takes the new fork past the consumer's position.
         new_records = raw.append_values(fork, make_values("new", 6))
-        wait_until(lambda: has_records(10), "the records of the second fork")
+        wait_until(lambda: has_records(17), "the records of the second fork")
 
-    assert records == history + old_records + new_records[3:]
+    assert records == history + old_records + history + new_records
     versions = {int(version) for version in re.findall(r"Sent FetchRequest \(v(\d+)", caplog.text)}
     assert versions and min(versions) >= 13, "librdkafka fetched by name"
     result = raw.connect_leader(fork).call(old_id_request).responses[0].partitions[0]

@@ -1,5 +1,6 @@
 //! What the coordinator needs from the server.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -9,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use uuid::Uuid;
 
 use crate::limits::MAX_CLIENT_ID_BYTES;
-use crate::{GroupCommand, GroupKey, GroupStore, PartitionId};
+use crate::{ConnectionLogs, GroupCommand, GroupKey, GroupStore, LogEpoch, PartitionId};
 
 const LEADERSHIP_POLL_INTERVAL: Duration = Duration::from_millis(500);
 
@@ -19,6 +20,13 @@ pub struct TopicReference {
     pub id: u64,
     pub is_fork: bool,
     pub partition_count: u32,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ResolvedLog {
+    pub topic: TopicReference,
+    /// `None` while a node of the cluster may still send batches without it.
+    pub epoch: Option<LogEpoch>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -47,6 +55,7 @@ pub struct RequestContext<P = ()> {
     pub client_id: String,
     pub client_host: String,
     pub version: i16,
+    pub connection_logs: Arc<ConnectionLogs>,
 }
 
 impl<P> RequestContext<P> {
@@ -100,6 +109,9 @@ pub trait GroupBackend: Send + Sync + 'static {
     /// Changes whenever a production topic does.
     fn get_topics_version(&self) -> u64;
 
+    /// The ID of the production topic `name`.
+    fn find_topic_id(&self, name: &str) -> Option<u64>;
+
     /// The production topics whose names pass `filter`.
     fn list_topic_names(&self, filter: impl Fn(&str) -> bool) -> Vec<String>;
 
@@ -144,7 +156,7 @@ pub trait GroupBackend: Send + Sync + 'static {
         &self,
         principal: &Self::Principal,
         names: &[&str],
-    ) -> Result<Vec<Option<TopicReference>>, BackendError>;
+    ) -> Result<Vec<Option<ResolvedLog>>, BackendError>;
 
     /// One result for each ID: `None` for a topic or fork that was dropped.
     async fn resolve_topic_names(

@@ -65,8 +65,9 @@ pub struct MemberRecord {
     pub rebalance_timeout_ms: u32,
     /// In the member's order of preference.
     pub protocols: Vec<Protocol>,
-    /// The forks in the member's subscription when it joined.
-    pub fork_ids: Vec<u64>,
+    /// The ID that each subscribed name denoted for the member, in name order and with 0 for none, and
+    /// then a 0. A record of release 0.1 is shorter: it lists only the forks, in ID order.
+    pub log_ids: Vec<u64>,
     pub assignment: Bytes,
 }
 

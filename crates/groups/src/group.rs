@@ -60,11 +60,17 @@ impl Group {
     pub fn list_consumed_ids(&self, excluded_member_id: &str) -> impl Iterator<Item = u64> {
         let classic_ids = (self.classic.list_members())
             .filter(move |member| member.record.member_id != excluded_member_id)
-            .flat_map(|member| member.record.fork_ids.iter().copied());
+            .flat_map(|member| member.record.list_log_ids());
         let consumer_ids = (self.consumer.list_members())
             .filter(move |(member_id, _)| *member_id != excluded_member_id)
             .flat_map(|(_, member)| member.record.list_topic_ids());
         classic_ids.chain(consumer_ids)
+    }
+
+    /// The ID of the log in which the member's positions under `name` are, if its membership tells.
+    pub fn bind_log_id(&mut self, member_id: &str, name: &str, current_id: u64) -> Option<u64> {
+        (self.classic.bind_log_id(member_id, name, current_id))
+            .or_else(|| self.consumer.get_member(member_id)?.record.find_log_id(name))
     }
 
     /// Whether dropping the group loses nothing.

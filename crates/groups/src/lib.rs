@@ -8,25 +8,29 @@
 mod backend;
 mod classic;
 mod command;
+mod commit_fence;
 mod consumer;
 mod consumer_protocol;
 mod coordinator;
 mod group;
 mod limits;
+mod log_epoch;
 mod scope;
 mod shard;
 mod store;
 mod table;
 
-pub use backend::{BackendError, GroupBackend, RequestContext, TopicReference};
+pub use backend::{BackendError, GroupBackend, RequestContext, ResolvedLog, TopicReference};
 pub use command::{
     CommittedOffset, ConsumerChanges, GroupCommand, GroupKey, MemberRecord, Membership,
     PartitionId, Protocol, Scope,
 };
+pub use commit_fence::ConnectionLogs;
 pub use consumer::{
     Assignor, ConsumerProfile, ConsumerRecord, ConsumerSettings, Partitions, SubscribedTopic,
 };
 pub use coordinator::Coordinator;
+pub use log_epoch::LogEpoch;
 pub use store::GroupStore;
 
 type KafkaResult<T> = Result<T, kafka_protocol::ResponseError>;

@@ -32,7 +32,7 @@ impl Scope {
 }
 
 /// The forks among `topics`, in ascending order.
-pub fn list_fork_ids(topics: &[(&str, Resolution)]) -> Vec<u64> {
+fn list_fork_ids(topics: &[(&str, Resolution)]) -> Vec<u64> {
     let references = topics.iter().filter_map(|(_, resolution)| resolution.ok().flatten());
     let mut fork_ids: Vec<_> =
         references.filter(|topic| topic.is_fork).map(|fork| fork.id).collect();

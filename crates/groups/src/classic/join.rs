@@ -42,10 +42,14 @@ impl ClassicGroup {
         self.protocol_type.clone_from(&join.protocol_type);
 
         let member_id = record.member_id.clone();
+        let mut member = Member::new(join.record, join.subscription, now);
+        if let Some(previous) = self.members.get(&member_id) {
+            // Only a client that has lost its membership discards the positions that it keeps.
+            member.inherit_log_ids(previous).inspect_err(|_| self.evict_member(&member_id, now))?;
+        }
         let previous_member = previous_id.and_then(|id| self.members.remove(&id));
         let is_replacement = join.is_first_join && previous_member.is_some();
         let is_new = previous_member.is_none();
-        let mut member = Member::new(join.record, join.subscription, now);
         let reply = member.join_slot.hold_request();
         let mut is_metadata_unchanged = false;
         let mut is_subscription_unchanged = false;

@@ -1,5 +1,6 @@
 //! One member: its replicated record, its session and its held replies.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -10,6 +11,9 @@ use tokio::time::Instant;
 
 use crate::consumer_protocol::Subscription;
 use crate::{HeldReply, KafkaResult, MemberRecord};
+
+/// No topic or fork has this ID.
+const NO_LOG_ID: u64 = 0;
 
 /// Holds at most one request of a member.
 pub(super) struct ReplySlot<T>(Option<oneshot::Sender<KafkaResult<T>>>);
@@ -37,6 +41,8 @@ pub struct Member {
     pub record: MemberRecord,
     /// `None` if the member's metadata is opaque.
     pub subscription: Option<Subscription>,
+    /// The index in `record.log_ids` of each subscribed name.
+    log_indexes: BTreeMap<String, usize>,
     last_contact: Instant,
     pub(super) join_slot: ReplySlot<JoinGroupResponse>,
     pub(super) sync_slot: ReplySlot<SyncGroupResponse>,
@@ -50,11 +56,16 @@ pub struct Member {
 
 impl Member {
     pub(super) fn new(
-        record: MemberRecord,
+        mut record: MemberRecord,
         subscription: Option<Subscription>,
         now: Instant,
     ) -> Self {
+        let log_indexes = BTreeMap::from_iter(subscription.iter().flatten().cloned().zip(0..));
+        if record.log_ids.len() <= log_indexes.len() {
+            record.log_ids.splice(..0, vec![NO_LOG_ID; log_indexes.len() + 1]);
+        }
         Self {
+            log_indexes,
             record,
             subscription,
             last_contact: now,
@@ -70,6 +81,31 @@ impl Member {
     pub fn get_metadata(&self, protocol_name: &str) -> Option<&Bytes> {
         let protocol = self.record.protocols.iter().find(|protocol| protocol.name == protocol_name);
         protocol.map(|protocol| &protocol.metadata)
+    }
+
+    /// Returns the ID of the log that `name` denotes for this member, which is `current_id` if it has
+    /// met none yet. `None` if it does not subscribe to `name`.
+    pub(super) fn bind_log_id(&mut self, name: &str, current_id: u64) -> Option<u64> {
+        let log_id = &mut self.record.log_ids[*self.log_indexes.get(name)?];
+        if *log_id == NO_LOG_ID {
+            *log_id = current_id;
+        }
+        Some(*log_id)
+    }
+
+    /// Takes over the logs in which `previous` may have positions. Fails if one has a successor.
+    pub(super) fn inherit_log_ids(&mut self, previous: &Self) -> KafkaResult<()> {
+        for (name, &previous_id) in previous.log_indexes.keys().zip(&previous.record.log_ids) {
+            let Some(&index) = self.log_indexes.get(name).filter(|_| previous_id != NO_LOG_ID)
+            else {
+                continue;
+            };
+            // A lower ID comes from an outdated cluster map.
+            if std::mem::replace(&mut self.record.log_ids[index], previous_id) > previous_id {
+                return Err(ResponseError::UnknownMemberId);
+            }
+        }
+        Ok(())
     }
 
     pub(super) fn renew_session(&mut self, now: Instant) {
@@ -103,6 +139,15 @@ impl Member {
 }
 
 impl MemberRecord {
+    /// `log_ids` has one item for each subscribed name, in name order.
+    pub(crate) fn set_log_ids(&mut self, log_ids: impl Iterator<Item = Option<u64>>) {
+        self.log_ids = log_ids.chain([None]).map(|id| id.unwrap_or(NO_LOG_ID)).collect();
+    }
+
+    pub(crate) fn list_log_ids(&self) -> impl Iterator<Item = u64> {
+        self.log_ids.iter().copied().filter(|&id| id != NO_LOG_ID)
+    }
+
     /// The size of the variable-length fields that JoinGroup sets.
     pub(crate) fn count_bytes(&self) -> usize {
         let protocol_bytes: usize = self
@@ -111,6 +156,6 @@ impl MemberRecord {
             .map(|protocol| protocol.name.len() + protocol.metadata.len())
             .sum();
         let instance_id_bytes = self.instance_id.as_ref().map_or(0, String::len);
-        protocol_bytes + instance_id_bytes + self.client_id.len() + size_of_val(&self.fork_ids[..])
+        protocol_bytes + instance_id_bytes + self.client_id.len() + size_of_val(&self.log_ids[..])
     }
 }

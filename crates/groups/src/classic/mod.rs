@@ -184,8 +184,17 @@ impl ClassicGroup {
             return Ok(());
         }
         self.check_identity(identity)?;
-        self.evict_members(now, |member| member.record.member_id == identity.member_id);
+        self.evict_member(identity.member_id, now);
         Ok(())
+    }
+
+    pub fn evict_member(&mut self, member_id: &str, now: Instant) {
+        self.evict_members(now, |member| member.record.member_id == member_id);
+    }
+
+    /// See [`Member::bind_log_id`].
+    pub fn bind_log_id(&mut self, member_id: &str, name: &str, current_id: u64) -> Option<u64> {
+        self.members.get_mut(member_id)?.bind_log_id(name, current_id)
     }
 
     pub fn get_next_deadline(&self) -> Option<Instant> {

@@ -38,7 +38,7 @@ pub struct ConsumerProfile {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ConsumerRecord {
     pub profile: ConsumerProfile,
-    /// What the names and the pattern denoted at the latest resolution.
+    /// What the names and the pattern denoted at the latest resolution, in name order.
     pub topics: Vec<SubscribedTopic>,
     /// Rises whenever the member gains partitions or confirms a revocation.
     pub epoch: i32,
@@ -82,6 +82,28 @@ impl ConsumerRecord {
     /// The partitions that no other member may be given.
     pub(crate) fn list_owned(&self) -> impl Iterator<Item = &PartitionId> {
         self.assigned.iter().chain(&self.revoking)
+    }
+
+    /// The ID of the log in which its positions under `name` are. `None` if it does not subscribe to
+    /// `name`.
+    pub(crate) fn find_log_id(&self, name: &str) -> Option<u64> {
+        let index = self.topics.binary_search_by_key(&name, |topic| &topic.name);
+        let resolved_id = index.ok().map(|index| self.topics[index].reference.id);
+        if resolved_id.is_some_and(|id| self.owns_partition_of(id))
+            || (resolved_id.is_none() && !self.profile.topic_names.contains(name))
+        {
+            return resolved_id;
+        }
+        // The record has no name for a dropped log whose partitions are being revoked.
+        let mut revoked_ids = Vec::from_iter(self.list_owned().map(|id| id.topic_id));
+        revoked_ids.dedup();
+        let is_resolved = |id: &u64| self.topics.iter().any(|topic| topic.reference.id == *id);
+        revoked_ids.into_iter().find(|id| !is_resolved(id)).or(resolved_id)
+    }
+
+    fn owns_partition_of(&self, topic_id: u64) -> bool {
+        let range = PartitionId { topic_id, index: 0 }..=PartitionId { topic_id, index: u32::MAX };
+        [&self.assigned, &self.revoking].iter().any(|set| set.range(range.clone()).next().is_some())
     }
 
     /// The topics that the member subscribes to or has not given up yet, with repetitions.

@@ -18,7 +18,7 @@ use crate::limits::{
     MAX_IDENTIFIER_BYTES, MAX_MEMBER_METADATA_BYTES, MAX_MEMBERS_PER_SCOPE,
     MAX_PROTOCOLS_PER_MEMBER, MAX_REBALANCE_TIMEOUT_MS, SESSION_TIMEOUT_RANGE_MS,
 };
-use crate::scope::{list_fork_ids, select_scope};
+use crate::scope::select_scope;
 use crate::shard::Shard;
 use crate::table::GroupTable;
 use crate::{GroupBackend, GroupKey, KafkaResult, MemberRecord, Protocol, RequestContext, Scope};
@@ -145,14 +145,20 @@ impl<B: GroupBackend> Coordinator<B> {
         let is_known_primary = shard.lock_table(|table, _| {
             let primary = table.get_scopes(&key).get_active(Scope::Primary);
             let member = primary.and_then(|group| group.classic.get_member(member_id));
-            Ok(member.is_some_and(|member| member.subscription == join.subscription))
+            Ok(key.is_production()
+                && member.is_some_and(|member| member.subscription == join.subscription))
         })?;
         let subscription = join.subscription.clone().filter(|_| !is_known_primary);
         let mut topics = None;
         if let Some(subscription) = &subscription {
             let names: Vec<_> = subscription.iter().map(String::as_str).collect();
             let resolutions = self.resolve_topics(context, &names).await;
+            join.record.set_log_ids(resolutions.iter().map(|topic| Some(topic.ok()??.id)));
             topics = Some(Vec::from_iter(names.into_iter().zip(resolutions)));
+        } else {
+            let names = join.subscription.iter().flatten();
+            join.record
+                .set_log_ids(names.map(|name| self.dependencies.backend.find_topic_id(name)));
         }
 
         let reply = shard.lock_table(|table, now| {
@@ -161,7 +167,6 @@ impl<B: GroupBackend> Coordinator<B> {
                 let current_scope = Some(Scope::from_member_id(member_id));
                 scope =
                     select_scope(&key, table.get_scopes(&key), member_id, current_scope, topics)?;
-                join.record.fork_ids = list_fork_ids(topics);
             }
             if join.is_first_join {
                 table.check_capacity(&key, scope)?;

@@ -24,6 +24,7 @@ use crate::scope::Resolution;
 use crate::shard::{Dependencies, Shard};
 use crate::{
     BackendError, ConsumerSettings, GroupBackend, GroupKey, HeldReply, KafkaResult, RequestContext,
+    ResolvedLog,
 };
 
 /// How long a request waits for the controller.
@@ -131,12 +132,21 @@ impl<B: GroupBackend> Coordinator<B> {
         generate_half() << 64 | generate_half()
     }
 
-    /// One result for each name. Production topics resolve even if other names fail.
     async fn resolve_topics(
         &self,
         context: &RequestContext<B::Principal>,
         names: &[&str],
     ) -> Vec<Resolution> {
+        let logs = self.resolve_logs(context, names).await;
+        logs.into_iter().map(|log| Ok(log?.map(|log| log.topic))).collect()
+    }
+
+    /// One result for each name. Production topics resolve even if other names fail.
+    async fn resolve_logs(
+        &self,
+        context: &RequestContext<B::Principal>,
+        names: &[&str],
+    ) -> Vec<Result<Option<ResolvedLog>, BackendError>> {
         let backend = &self.dependencies.backend;
         if let Ok(Ok(topics)) =
             timeout(CATALOG_TIMEOUT, backend.resolve_topics(&context.principal, names)).await

@@ -23,17 +23,20 @@ use tokio::time::timeout;
 
 use super::{CATALOG_TIMEOUT, Coordinator, get_error_code};
 use crate::classic::MemberIdentity;
+use crate::commit_fence::admit_offset;
 use crate::consumer_protocol::PROTOCOL_TYPE;
 use crate::limits::MAX_OFFSET_METADATA_BYTES;
-use crate::scope::{Resolution, check_commit_topic};
+use crate::scope::check_commit_topic;
 use crate::shard::Shard;
 use crate::{
-    CommittedOffset, GroupBackend, GroupCommand, GroupKey, KafkaResult, PartitionId,
-    RequestContext, Scope, TopicReference,
+    BackendError, CommittedOffset, GroupBackend, GroupCommand, GroupKey, KafkaResult, LogEpoch,
+    PartitionId, RequestContext, Scope, TopicReference,
 };
 
 /// Clients retry this error on the same connection, at the top level and for a partition.
 const CATALOG_ERROR: ResponseError = ResponseError::CoordinatorLoadInProgress;
+/// The first version of OffsetCommit that has a leader epoch.
+const FIRST_EPOCH_VERSION: i16 = 6;
 const NO_OFFSET: CommittedOffset =
     CommittedOffset { offset: -1, leader_epoch: -1, metadata: String::new() };
 
@@ -112,7 +115,7 @@ impl<B: GroupBackend> Coordinator<B> {
     ) -> KafkaResult<Vec<KafkaResult<()>>> {
         let (key, shard) = self.locate_group(context, &request.group_id).await?;
         let names: Vec<_> = request.topics.iter().map(|topic| topic.name.as_str()).collect();
-        let resolutions = self.resolve_topics(context, &names).await;
+        let resolutions = self.resolve_logs(context, &names).await;
         let member_id = request.member_id.as_str();
         let identity =
             MemberIdentity { member_id, instance_id: request.group_instance_id.as_deref() };
@@ -131,20 +134,46 @@ impl<B: GroupBackend> Coordinator<B> {
                     None => group.classic.handle_commit(identity, generation, now),
                 })?;
             }
-            let scopes = table.get_scopes(&key);
-            let mut offsets = BTreeMap::new();
+            let (mut offsets, mut is_evicted) = (BTreeMap::new(), false);
             for (requested_topic, resolution) in request.topics.iter().zip(resolutions) {
-                let topic = self
-                    .require_topic(context, &requested_topic.name, resolution)
-                    .and_then(|topic| {
-                        check_commit_topic(&key, scopes, scope, is_simple_commit, topic)
-                            .map(|()| topic)
-                    });
-                results.extend(requested_topic.partitions.iter().map(|partition| {
-                    let partition_id = require_partition(topic?, partition.partition_index)?;
-                    offsets.insert(partition_id, parse_offset(partition)?);
-                    Ok(())
+                let (name, partitions) = (&requested_topic.name, &requested_topic.partitions);
+                let log = self.require_topic(context, name, resolution).and_then(|log| {
+                    let scopes = table.get_scopes(&key);
+                    check_commit_topic(&key, scopes, scope, is_simple_commit, log.topic)?;
+                    Ok(log)
+                });
+                let Ok(log) = log else {
+                    results.extend(partitions.iter().map(|_| log.map(drop)));
+                    continue;
+                };
+                let member_log_id = (table.get_group_mut(&key, scope))
+                    .and_then(|group| group.bind_log_id(member_id, name, log.topic.id));
+                let known_id = member_log_id
+                    .or_else(|| context.connection_logs.get_log_id(&key.group_id, name))
+                    .unwrap_or(log.topic.id);
+                // An admin client could send an epoch but has none. It has no position either.
+                if !is_simple_commit
+                    || context.version < FIRST_EPOCH_VERSION
+                    || partitions.iter().any(|partition| partition.committed_leader_epoch > 0)
+                {
+                    context.connection_logs.set_log_id(&key.group_id, name, known_id);
+                }
+                let is_outdated = known_id < log.topic.id;
+                // Nothing else revokes the partitions of a classic member's dropped log.
+                let may_evict = is_outdated && member_log_id.is_some() && consumer_scope.is_none();
+                results.extend(partitions.iter().map(|partition| {
+                    let partition_id = require_partition(log.topic, partition.partition_index)?;
+                    match admit_offset(log, is_outdated, parse_offset(partition)?) {
+                        Err(_) if may_evict => {
+                            is_evicted = true;
+                            Err(ResponseError::UnknownMemberId)
+                        }
+                        offset => offset.map(|offset| _ = offsets.insert(partition_id, offset)),
+                    }
                 }));
+            }
+            if is_evicted {
+                table.update_group(&key, scope, |group| group.classic.evict_member(member_id, now));
             }
             let offsets = Vec::from_iter(offsets);
             Ok((!offsets.is_empty())
@@ -167,22 +196,29 @@ impl<B: GroupBackend> Coordinator<B> {
         };
         let names: Vec<_> = requested.keys().map(|name| name.as_str()).collect();
         // An unconfirmed name must fail: the offset -1 would make the consumer reset its position.
-        let topics: Result<Vec<_>, _> =
-            self.resolve_topics(context, &names).await.into_iter().collect();
-        let topics = requested.clone().into_iter().zip(topics.map_err(|_| CATALOG_ERROR)?);
+        let logs: Result<Vec<_>, _> =
+            self.resolve_logs(context, &names).await.into_iter().collect();
+        let logs = logs.map_err(|_| CATALOG_ERROR)?;
+        for (name, log) in names.iter().zip(&logs).filter_map(|(name, log)| Some((name, (*log)?))) {
+            context.connection_logs.set_log_id(group_id, name, log.topic.id);
+        }
+        let topics = requested.clone().into_iter().zip(logs);
         let grants = Vec::from_iter(names.iter().map(|name| self.check_grant(context, name)));
         let initial_offsets = self.get_initial_offsets(context, group_id).await?;
         let read = shard.read_store(move |store| {
             let group = store.get_group(&key);
-            let offsets = topics.zip(grants).map(|(((name, indexes), topic), grant)| {
+            let offsets = topics.zip(grants).map(|(((name, indexes), log), grant)| {
+                // sarama commits the epoch that it gets here, not that of its batches.
+                let leader_epoch = log.and_then(|log| log.epoch).map_or(-1, LogEpoch::get_value);
+                let no_offset = CommittedOffset { leader_epoch, ..NO_OFFSET };
                 let find_offset = |index| {
-                    let partition = require_partition(topic?, index).ok()?;
+                    let partition = require_partition(log?.topic, index).ok()?;
                     group
                         .and_then(|group| group.offsets.get(&partition))
                         .or(initial_offsets.get(&partition))
                 };
                 let offsets = (indexes.into_iter())
-                    .map(|index| (index, find_offset(index).cloned().unwrap_or(NO_OFFSET)));
+                    .map(|index| (index, find_offset(index).unwrap_or(&no_offset).clone()));
                 (name, get_error_code(&grant), offsets.collect())
             });
             offsets.collect()
@@ -289,12 +325,12 @@ impl<B: GroupBackend> Coordinator<B> {
         }
     }
 
-    fn require_topic(
+    fn require_topic<T>(
         &self,
         context: &RequestContext<B::Principal>,
         name: &str,
-        resolution: Resolution,
-    ) -> KafkaResult<TopicReference> {
+        resolution: Result<Option<T>, BackendError>,
+    ) -> KafkaResult<T> {
         match resolution.map_err(|_| CATALOG_ERROR)? {
             Some(topic) => Ok(topic),
             None => {

@@ -7,7 +7,8 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use async_trait::async_trait;
 use forklog_env::{Pool, Runtime};
 use forklog_groups::{
-    BackendError, GroupBackend, GroupCommand, GroupKey, GroupStore, TopicReference,
+    BackendError, GroupBackend, GroupCommand, GroupKey, GroupStore, LogEpoch, ResolvedLog,
+    TopicReference,
 };
 use futures::FutureExt;
 use futures::future::BoxFuture;
@@ -17,6 +18,10 @@ use tokio::time::Instant;
 use uuid::Uuid;
 
 type CommitSender = oneshot::Sender<Result<(), BackendError>>;
+
+pub fn create_log_epoch(log_id: u64) -> LogEpoch {
+    LogEpoch::new(log_id, [log_id; 2], true)
+}
 
 #[derive(Default)]
 pub struct BackendState {
@@ -159,6 +164,10 @@ impl GroupBackend for FakeBackend {
         state.topics.values().map(|topic| topic.id << 32 | u64::from(topic.partition_count)).sum()
     }
 
+    fn find_topic_id(&self, name: &str) -> Option<u64> {
+        self.state.lock().topics.get(name).filter(|topic| !topic.is_fork).map(|topic| topic.id)
+    }
+
     fn list_topic_names(&self, filter: impl Fn(&str) -> bool) -> Vec<String> {
         let state = self.state.lock();
         let topics = state.topics.iter().filter(|(name, topic)| !topic.is_fork && filter(name));
@@ -173,7 +182,7 @@ impl GroupBackend for FakeBackend {
         &self,
         (): &(),
         names: &[&str],
-    ) -> Result<Vec<Option<TopicReference>>, BackendError> {
+    ) -> Result<Vec<Option<ResolvedLog>>, BackendError> {
         let (topics, is_controller_down) = {
             let state = self.state.lock();
             let topics: Vec<_> =
@@ -184,7 +193,9 @@ impl GroupBackend for FakeBackend {
         {
             std::future::pending::<()>().await;
         }
-        Ok(topics)
+        let to_log =
+            |topic: TopicReference| ResolvedLog { topic, epoch: Some(create_log_epoch(topic.id)) };
+        Ok(topics.into_iter().map(|topic| topic.map(to_log)).collect())
     }
 
     async fn resolve_topic_names(

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::{BufMut, Bytes, BytesMut};
 use forklog_env::{Environment, Pool};
-use forklog_groups::{ConsumerSettings, Coordinator, RequestContext};
+use forklog_groups::{ConnectionLogs, ConsumerSettings, Coordinator, RequestContext};
 use futures::future::join_all;
 use kafka_protocol::ResponseError;
 use kafka_protocol::error::ParseResponseErrorCode;
@@ -55,6 +55,7 @@ pub struct Client {
     pub join_version: i16,
     /// The latest successful response, which holds the member ID and the generation.
     pub joined: JoinGroupResponse,
+    pub connection_logs: Arc<ConnectionLogs>,
 }
 
 impl Client {
@@ -82,6 +83,7 @@ impl Client {
             instance_id: None,
             join_version: 9,
             joined: JoinGroupResponse::default(),
+            connection_logs: Arc::default(),
         }
     }
 
@@ -95,6 +97,7 @@ impl Client {
             topics: topics.to_vec(),
             instance_id: None,
             joined: Default::default(),
+            connection_logs: Arc::default(),
             ..self.clone()
         }
     }
@@ -110,6 +113,7 @@ impl Client {
             client_id: "client".to_owned(),
             client_host: "/127.0.0.1".to_owned(),
             version,
+            connection_logs: self.connection_logs.clone(),
         }
     }
 

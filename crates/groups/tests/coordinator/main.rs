@@ -9,5 +9,6 @@ mod failover;
 mod forks;
 mod offsets;
 mod rebalance;
+mod reused_names;
 mod static_membership;
 mod versions;

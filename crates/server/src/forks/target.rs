@@ -2,12 +2,14 @@
 
 use std::sync::Arc;
 
-use forklog_core::catalog::Topic;
+use forklog_core::catalog::{ClusterMap, Topic};
 use forklog_core::fork::{ForkDescriptor, Prefix};
 use forklog_core::shard::{LogSource, get_allocation_time_ms};
 use forklog_core::{LogId, Placement, TopicId};
+use forklog_groups::LogEpoch;
 use forklog_kafka::protocol::ResponseError;
 
+use crate::cluster::RELEASE_0_2_VERSION;
 use crate::error::{RequestError, Result};
 
 /// Two nodes' estimates of the cluster's time differ by the network's delay.
@@ -70,9 +72,29 @@ impl Target {
         }
     }
 
-    /// Committed records are never truncated, so an epoch only has to rise with leadership.
-    pub fn get_leader_epoch(&self, term: u64) -> i32 {
-        i32::try_from(u64::from(self.get_epoch_base()) + term).unwrap_or(i32::MAX)
+    /// False if no earlier topic or fork had this name. Reusing a name raises its epoch base.
+    pub fn may_have_predecessor(&self) -> bool {
+        self.get_epoch_base() > 0
+    }
+
+    /// The epoch that clients see in its batches. `None` while a node may send Raft terms instead.
+    pub fn get_log_epoch(&self, map: &ClusterMap) -> Option<LogEpoch> {
+        let ancestor_ids = match self {
+            Self::Topic(_) => [self.get_id(); 2],
+            // Its root is the earlier log of its name.
+            Self::Fork { descriptor: fork, .. } if fork.name == fork.root_name => {
+                [fork.parent_id; 2]
+            }
+            Self::Fork { descriptor: fork, .. } => [fork.parent_id, fork.placement.root_id],
+        };
+        (map.protocol_version >= RELEASE_0_2_VERSION)
+            .then(|| LogEpoch::new(self.get_id(), ancestor_ids, self.may_have_predecessor()))
+    }
+
+    /// Rises with leadership and with each reuse of the name, and is above the epoch of the batches.
+    pub fn get_leader_epoch(&self, map: &ClusterMap, term: u64) -> i32 {
+        let step = i32::try_from(u64::from(self.get_epoch_base()) + term).unwrap_or(i32::MAX);
+        self.get_log_epoch(map).map_or(0, LogEpoch::get_value).saturating_add(step)
     }
 
     /// Whether the producer can have appended to an earlier topic or fork of this name.
@@ -81,8 +103,7 @@ impl Target {
             Self::Topic(topic) => topic.created_at_ms,
             Self::Fork { descriptor, .. } => descriptor.created_at_ms,
         };
-        // Reusing a name raises its epoch base.
-        self.get_epoch_base() > 0
+        self.may_have_predecessor()
             && get_allocation_time_ms(producer_id) <= created_at_ms.saturating_add(CLOCK_SLACK_MS)
     }
 

@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use forklog_env::{HashSet, Pool, Stream};
+use forklog_groups::ConnectionLogs;
 use forklog_kafka::protocol::messages::{ApiKey, RequestHeader};
 use forklog_kafka::protocol::protocol::Decodable;
 use forklog_kafka::wire::{FrameReader, OutputBuffer, decode_request, decode_request_header};
@@ -43,6 +44,7 @@ pub(super) struct Connection {
     pub client: Client,
     pub output: OutputBuffer,
     pub fetch_session: FetchSession,
+    pub group_logs: Arc<ConnectionLogs>,
     pub produce_state: ProduceState,
     /// Fork memory that `output` holds.
     pub response_permit: Option<MemoryPermit>,
@@ -71,6 +73,7 @@ impl Connection {
             client,
             output: OutputBuffer::default(),
             fetch_session: FetchSession::default(),
+            group_logs: Arc::default(),
             produce_state: ProduceState::default(),
             response_permit: None,
             frames: FrameReader::new(MAX_REQUEST_SIZE),

@@ -120,7 +120,7 @@ impl Connection {
                 respond!(Box::pin(client.describe_log_dirs(decode!())).await)
             }
             ApiKey::ListOffsets => {
-                respond!(Box::pin(client.list_offsets(decode!())).await)
+                respond!(Box::pin(client.list_offsets(version, decode!())).await)
             }
             ApiKey::OffsetForLeaderEpoch => {
                 respond!(Box::pin(client.find_epoch_ends(decode!())).await)
@@ -164,6 +164,7 @@ impl Connection {
             client_host: format!("/{host}"),
             version,
             principal: client.principal.clone(),
+            connection_logs: self.group_logs.clone(),
         }
     }
 

@@ -10,7 +10,7 @@ use forklog_core::{ShardId, encode};
 use forklog_env::Pool;
 use forklog_groups::{
     BackendError, ConsumerSettings, Coordinator, GroupBackend, GroupCommand, GroupKey, GroupStore,
-    PartitionId, TopicReference,
+    PartitionId, ResolvedLog, TopicReference,
 };
 use forklog_kafka::protocol::ResponseError;
 use forklog_kafka::protocol::messages::{
@@ -168,6 +168,10 @@ impl GroupBackend for Backend {
         self.node.map.load().version
     }
 
+    fn find_topic_id(&self, name: &str) -> Option<u64> {
+        Some(self.node.map.load().get_topic(name)?.placement.root_id)
+    }
+
     fn list_topic_names(&self, filter: impl Fn(&str) -> bool) -> Vec<String> {
         let map = self.node.map.load();
         map.iter_topics().map(|topic| &topic.name).filter(|name| filter(name)).cloned().collect()
@@ -219,20 +223,21 @@ impl GroupBackend for Backend {
         &self,
         principal: &Principal,
         names: &[&str],
-    ) -> Result<Vec<Option<TopicReference>>, BackendError> {
+    ) -> Result<Vec<Option<ResolvedLog>>, BackendError> {
         let keys: Vec<_> = names.iter().map(|name| TopicKey::Name((*name).to_owned())).collect();
-        let to_reference = |target: Target| TopicReference {
+        let to_reference = |target: &Target| TopicReference {
             id: target.get_id(),
             // A branch's forks are its topics, so its groups have one scope, like production's.
             is_fork: target.is_fork() && principal.get_branch().is_none(),
             partition_count: target.get_placement().partition_count,
         };
-        Ok(self
-            .resolve_keys(principal, keys.into_iter(), Access::Use)
-            .await?
-            .into_iter()
-            .map(|target| target.map(to_reference))
-            .collect())
+        let targets = self.resolve_keys(principal, keys.into_iter(), Access::Use).await?;
+        let map = self.node.map.load();
+        let to_log = |target: Target| ResolvedLog {
+            topic: to_reference(&target),
+            epoch: target.get_log_epoch(&map),
+        };
+        Ok(targets.into_iter().map(|target| target.map(to_log)).collect())
     }
 
     async fn resolve_topic_names(

@@ -46,7 +46,7 @@ fn describe_partitions(
                 ResponseError::LeaderNotAvailable.code()
             })
             .with_leader_id(BrokerId(shard.leader.map_or(-1, |leader| leader as i32)))
-            .with_leader_epoch(target.get_leader_epoch(shard.term))
+            .with_leader_epoch(target.get_leader_epoch(map, shard.term))
             .with_replica_nodes(to_brokers(&mut replicas.iter()))
             .with_isr_nodes(to_brokers(&mut shard.in_sync_replicas.iter()))
             .with_offline_replicas(to_brokers(

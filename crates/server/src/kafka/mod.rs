@@ -171,7 +171,7 @@ impl Client {
         let view = self.node.gossip.get_view();
         let shard = view.get_shard(shard_id);
         let leader = shard.leader.filter(|&leader| leader != self.node.config.node_id)?;
-        Some((leader as i32, target.get_leader_epoch(shard.term)))
+        Some((leader as i32, target.get_leader_epoch(&self.node.map.load(), shard.term)))
     }
 
     /// The live nodes: ID, host, port and rack.

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use forklog_core::ShardId;
 use forklog_core::fork::Prefix;
 use forklog_core::shard::LogSource;
+use forklog_groups::LogEpoch;
 use forklog_kafka::protocol::ResponseError;
 use forklog_kafka::protocol::messages::delete_records_response::{
     DeleteRecordsPartitionResult, DeleteRecordsTopicResult,
@@ -34,6 +35,8 @@ const LATEST: i64 = -1;
 const EARLIEST: i64 = -2;
 const MAX_TIMESTAMP: i64 = -3;
 const EARLIEST_LOCAL: i64 = -4;
+/// The first version of ListOffsets that returns a leader epoch.
+const FIRST_LISTED_EPOCH_VERSION: i16 = 4;
 const MAX_LOGS_PER_READ: usize = 256;
 const CONCURRENT_LOOKUPS: usize = 32;
 
@@ -187,8 +190,14 @@ impl Client {
             .await
     }
 
+    fn list_log_epochs(&self, logs: &[Result<ConfirmedLog>]) -> Vec<Option<LogEpoch>> {
+        let map = self.node.map.load();
+        logs.iter().map(|log| log.as_ref().ok()?.target.get_log_epoch(&map)).collect()
+    }
+
     pub(super) async fn list_offsets(
         &mut self,
+        version: i16,
         request: ListOffsetsRequest,
     ) -> ListOffsetsResponse {
         let topics = request
@@ -203,18 +212,19 @@ impl Client {
             .map(|partition| partition.timestamp)
             .collect();
         let logs = self.confirm_logs(topics).await;
-        let mut results = self.look_up_offsets(logs, timestamps).await.into_iter();
+        let epochs = self.list_log_epochs(&logs);
+        let mut results = self.look_up_offsets(logs, timestamps).await.into_iter().zip(epochs);
         let mut response = ListOffsetsResponse::default();
         for topic in request.topics {
             let partitions =
-                topic.partitions.iter().zip(&mut results).map(|(partition, result)| {
+                topic.partitions.iter().zip(&mut results).map(|(partition, (result, epoch))| {
                     let mut entry = ListOffsetsPartitionResponse::default()
                         .with_partition_index(partition.partition_index);
                     entry.error_code = split_error(&result).0;
-                    // The leader epoch stays unknown. After a commit with an epoch above those of the
-                    // batches, librdkafka would take each later position for an older one, and skip it.
                     if let Ok(Some(record)) = result {
                         (entry.offset, entry.timestamp) = (record.offset, record.timestamp);
+                        let epoch = epoch.filter(|_| version >= FIRST_LISTED_EPOCH_VERSION);
+                        entry.leader_epoch = epoch.map_or(-1, LogEpoch::get_value);
                     }
                     entry
                 });
@@ -227,7 +237,8 @@ impl Client {
         response
     }
 
-    /// Clients only ever saw committed records, so every epoch extends to the end of the log.
+    /// Clients only ever saw committed records, so an epoch extends to the end of the log. That of an
+    /// earlier log of the name ends at this one's start, where the client then continues.
     pub(super) async fn find_epoch_ends(
         &mut self,
         request: OffsetForLeaderEpochRequest,
@@ -238,18 +249,25 @@ impl Client {
             .map(|t| (&t.topic, t.partitions.iter().map(|p| p.partition).collect()))
             .collect();
         let logs = self.confirm_logs(topics).await;
-        let timestamps = vec![LATEST; logs.len()];
-        let mut results = self.look_up_offsets(logs, timestamps).await.into_iter();
+        let partitions = request.topics.iter().flat_map(|topic| &topic.partitions);
+        let (timestamps, epochs): (_, Vec<_>) = (partitions.zip(self.list_log_epochs(&logs)))
+            .map(|(partition, epoch)| match epoch {
+                Some(epoch) if epoch.supersedes(partition.leader_epoch) => {
+                    (EARLIEST, epoch.get_value())
+                }
+                _ => (LATEST, partition.leader_epoch.max(0)),
+            })
+            .unzip();
+        let mut results = self.look_up_offsets(logs, timestamps).await.into_iter().zip(epochs);
         let mut response = OffsetForLeaderEpochResponse::default();
         for topic in request.topics {
             let partitions =
-                topic.partitions.iter().zip(&mut results).map(|(partition, result)| {
+                topic.partitions.iter().zip(&mut results).map(|(partition, (result, epoch))| {
                     let mut entry = EpochEndOffset::default()
                         .with_partition(partition.partition)
                         .with_error_code(split_error(&result).0);
                     if let Ok(Some(end)) = result {
-                        (entry.end_offset, entry.leader_epoch) =
-                            (end.offset, partition.leader_epoch.max(0));
+                        (entry.end_offset, entry.leader_epoch) = (end.offset, epoch);
                     }
                     entry
                 });

@@ -1,5 +1,6 @@
 //! Fetch: long polling over a connection's session.
 
+mod positions;
 mod response;
 mod session;
 mod shard_read;
@@ -65,6 +66,7 @@ struct Pass {
 impl Pass {
     fn add_clean_slot(&mut self, slot_index: u32, slot: &mut session::Slot) {
         slot.is_dirty = false;
+        slot.record_position(slot.fetch_offset);
         if slot.reported_offsets.as_ref().is_none_or(|reported| *reported != slot.offsets) {
             self.contents.push((slot_index, Content::Empty));
         }
@@ -108,7 +110,7 @@ impl Connection {
             (request.max_bytes.max(0) as usize, request.min_bytes.max(0) as usize);
         drop(request);
         if self.client.get_class() == TrafficClass::Fork {
-            self.reserve_memory(self.fetch_session.slots.len())?;
+            self.reserve_memory(self.fetch_session.count_partitions())?;
         }
         self.resolve_session_topics().await;
         let max_bytes = max_bytes.min(match self.client.get_class() {
@@ -120,6 +122,7 @@ impl Connection {
         self.fetch_session.check_leases();
         self.fetch_session.check_change_flags();
         let mut pass = self.read_dirty_slots(max_bytes).await;
+        let mut may_miss_drop = false;
         while pass.byte_count < min_bytes.min(max_bytes.max(1)) && !pass.has_failure_or_surplus {
             if pass.byte_count > 0 {
                 if Instant::now() >= deadline {
@@ -127,12 +130,17 @@ impl Connection {
                 }
                 sleep_until(deadline.min(Instant::now() + MIN_BYTES_POLL_INTERVAL)).await;
             } else if self.fetch_session.dirty_slots.is_empty() {
-                let Ok(Some(change)) =
-                    timeout_at(deadline, self.fetch_session.changes.recv()).await
-                else {
-                    break;
-                };
-                self.fetch_session.accept_change(change);
+                may_miss_drop |= self.client.has_fork_traffic && Instant::now() < deadline;
+                match timeout_at(deadline, self.fetch_session.changes.recv()).await {
+                    Ok(Some(change)) => self.fetch_session.accept_change(change),
+                    // A fork's drop ends no wait, and the next fetch may go to its successor's leader.
+                    _ if std::mem::take(&mut may_miss_drop)
+                        && self.fetch_session.needs_fork_fence() =>
+                    {
+                        self.resolve_session_topics().await
+                    }
+                    _ => break,
+                }
             }
             let mut unchanged = std::mem::take(&mut pass.contents);
             self.requeue_slots(&unchanged);
@@ -171,6 +179,10 @@ impl Connection {
                 .into_iter()
                 .zip(Box::pin(self.client.resolve_all(keys, Access::Use)).await)
             {
+                if let Ok(target) = &target {
+                    let name = self.client.principal.get_visible_name(target);
+                    self.fetch_session.set_resolved_name(index, name);
+                }
                 self.fetch_session.set_target(index, target);
             }
         }

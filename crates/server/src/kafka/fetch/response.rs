@@ -2,12 +2,23 @@
 
 use super::{Content, count_bytes};
 use crate::kafka::connection::Connection;
+use forklog_core::catalog::ClusterMap;
 use forklog_kafka::protocol::ResponseError;
 use forklog_kafka::protocol::messages::fetch_response::NodeEndpoint;
 use forklog_kafka::wire::{FetchedPartition, encode_fetch_response};
 
 impl Connection {
-    fn describe_slot(&mut self, slot_index: u32, content: Content) -> FetchedPartition {
+    fn describe_slot(
+        &mut self,
+        slot_index: u32,
+        mut content: Content,
+        map: &ClusterMap,
+    ) -> FetchedPartition {
+        if matches!(&content, Content::Failed(error) if error.is_not_found())
+            && let Err(error) = self.fetch_session.check_position(slot_index, None)
+        {
+            content = Content::Failed(error);
+        }
         let slot = &mut self.fetch_session.slots[slot_index as usize];
         let topic = &self.fetch_session.topics[slot.topic_index];
         let class = topic
@@ -25,7 +36,15 @@ impl Connection {
         };
         slot.reported_offsets = Some(slot.offsets.clone());
         match content {
-            Content::Batches(batches) => {
+            Content::Batches(mut batches) => {
+                if let Some(last_batch) = batches.last() {
+                    slot.record_position(last_batch.get_end_offset());
+                }
+                if let Some(epoch) =
+                    topic.target.as_ref().ok().and_then(|log| log.get_log_epoch(map))
+                {
+                    batches.iter_mut().for_each(|batch| batch.leader_epoch = epoch.get_value());
+                }
                 let byte_count = count_bytes(&batches) as u64;
                 metrics.fetched_bytes.inc_by(byte_count);
                 if class == crate::node::TrafficClass::Fork {
@@ -68,9 +87,10 @@ impl Connection {
                 self.fetch_session.slots[*slot_index as usize].topic_index
             });
         }
+        let map = self.client.node.map.load();
         let partitions: Vec<_> = contents
             .into_iter()
-            .map(|(slot_index, content)| self.describe_slot(slot_index, content))
+            .map(|(slot_index, content)| self.describe_slot(slot_index, content, &map))
             .collect();
         let mut endpoints = Vec::new();
         if partitions.iter().any(|partition| partition.current_leader.is_some()) {

@@ -2,13 +2,15 @@
 //! changed. A client without fetch sessions gets the same saving from one request to the next.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::hash::BuildHasher;
 use std::ops::Range;
 use std::sync::Arc;
 
-use forklog_core::ShardId;
 use forklog_core::shard::LogSource;
+use forklog_core::{ShardId, TopicId};
 use forklog_env::HashMap;
 use forklog_kafka::protocol::ResponseError;
+use forklog_kafka::protocol::messages::fetch_request::FetchPartition;
 use forklog_kafka::protocol::messages::{FetchRequest, TopicName};
 use forklog_kafka::records::StoredBatch;
 use forklog_kafka::wire::MAX_REQUEST_ELEMENTS;
@@ -17,6 +19,7 @@ use tokio::sync::mpsc;
 use tokio::time::Instant;
 use uuid::Uuid;
 
+use super::positions::{Position, RetiredPositions};
 use crate::error::{RequestError, Result};
 use crate::forks::Target;
 use crate::shards::{ChangeFlags, LogChange, Subscriber};
@@ -33,6 +36,8 @@ pub(super) struct SessionTopic {
     pub uuid: Uuid,
     pub target: Result<Target>,
     pub member_count: usize,
+    /// Of the name under which the client knows it. An ID has it once it is resolved.
+    name_hash: u64,
     slot_indexes: HashMap<i32, u32>,
 }
 
@@ -41,6 +46,9 @@ pub(super) struct Slot {
     pub topic_index: usize,
     pub partition: i32,
     pub fetch_offset: i64,
+    /// From the client's metadata, or -1.
+    pub leader_epoch: i32,
+    position: Option<Position>,
     pub max_bytes: usize,
     /// The client currently fetches it.
     pub is_member: bool,
@@ -60,7 +68,20 @@ pub(super) struct Slot {
     pub is_dirty: bool,
 }
 
+fn hash_name(name: &str) -> u64 {
+    HashMap::<(), ()>::default().hasher().hash_one(name)
+}
+
 impl Slot {
+    /// Notes that the client is sent the records from `fetch_offset` up to `end_offset`.
+    pub fn record_position(&mut self, end_offset: i64) {
+        if let Some((_, source)) = &self.source {
+            let log_id = source.log_id.owner_id;
+            self.position =
+                Some(Position::advance(self.position, log_id, self.fetch_offset, end_offset));
+        }
+    }
+
     fn cancel_watch(&mut self) {
         (self.is_watched, self.tail, self.watch_token) = (false, None, Arc::new(()));
     }
@@ -96,7 +117,10 @@ pub(crate) struct FetchSession {
     pub(super) sent_bytes: usize,
     pub(super) topics: Vec<SessionTopic>,
     topic_indexes: HashMap<(TopicName, Uuid), usize>,
+    /// By the hash of a name, the topic that was last resolved to it.
+    named_topic_indexes: HashMap<u64, usize>,
     pub(super) slots: Vec<Slot>,
+    retired_positions: RetiredPositions,
     /// The members, in the order of the last full request.
     pub(super) full_request: Vec<u32>,
     pub(super) dirty_slots: VecDeque<u32>,
@@ -118,7 +142,9 @@ impl Default for FetchSession {
             sent_bytes: 0,
             topics,
             topic_indexes,
+            named_topic_indexes: HashMap::default(),
             slots,
+            retired_positions: RetiredPositions::default(),
             full_request,
             dirty_slots,
             leases,
@@ -141,7 +167,9 @@ impl FetchSession {
             let partition_count: usize =
                 request.topics.iter().map(|topic| topic.partitions.len()).sum();
             if self.slots.len() + self.topics.len() > 4 * partition_count + MAX_SURPLUS_SLOTS {
-                *self = Self::default();
+                (0..self.topics.len()).for_each(|topic_index| self.retire_positions(topic_index));
+                let retired_positions = std::mem::take(&mut self.retired_positions);
+                *self = Self { retired_positions, ..Self::default() };
             }
             // After an incremental request, `full_request` no longer lists the members.
             self.slots
@@ -166,12 +194,7 @@ impl FetchSession {
             let topic_index = self.find_or_add_topic(&topic.topic, topic.topic_id);
             for partition in &topic.partitions {
                 let slot_index = self.find_or_add_slot(topic_index, partition.partition);
-                self.update_slot(
-                    slot_index,
-                    partition.fetch_offset,
-                    partition.partition_max_bytes,
-                    is_full,
-                );
+                self.update_slot(slot_index, partition, is_full);
             }
         }
         for topic in request.forgotten_topics_data.iter().filter(|_| !is_full) {
@@ -189,6 +212,7 @@ impl FetchSession {
         self.topic_indexes.insert((name.clone(), uuid), self.topics.len());
         let target = Err(RequestError::not_leader("the topic is not resolved yet"));
         self.topics.push(SessionTopic {
+            name_hash: hash_name(&name),
             name,
             uuid,
             target,
@@ -204,6 +228,8 @@ impl FetchSession {
                 topic_index,
                 partition,
                 fetch_offset: -1,
+                leader_epoch: -1,
+                position: None,
                 max_bytes: 0,
                 is_member: false,
                 source: None,
@@ -218,10 +244,11 @@ impl FetchSession {
         })
     }
 
-    fn update_slot(&mut self, slot_index: u32, fetch_offset: i64, max_bytes: i32, is_full: bool) {
-        let slot = &mut self.slots[slot_index as usize];
+    fn update_slot(&mut self, slot_index: u32, request: &FetchPartition, is_full: bool) {
+        let (slot, fetch_offset) = (&mut self.slots[slot_index as usize], request.fetch_offset);
         let is_moved = std::mem::replace(&mut slot.fetch_offset, fetch_offset) != fetch_offset;
-        slot.max_bytes = max_bytes.max(0) as usize;
+        slot.max_bytes = request.partition_max_bytes.max(0) as usize;
+        slot.leader_epoch = request.current_leader_epoch;
         if !std::mem::replace(&mut slot.is_member, true) {
             self.topics[slot.topic_index].member_count += 1;
             if is_full {
@@ -304,6 +331,59 @@ impl FetchSession {
         for (slot_index, _) in raised {
             self.slots[slot_index as usize].cancel_watch();
             self.mark_dirty(slot_index);
+        }
+    }
+
+    /// The partitions of which the session keeps any state.
+    pub(super) fn count_partitions(&self) -> usize {
+        self.slots.len() + self.retired_positions.count_positions()
+    }
+
+    fn retire_positions(&mut self, topic_index: usize) {
+        let topic = &self.topics[topic_index];
+        for (&partition, &slot_index) in &topic.slot_indexes {
+            if let Some(position) = self.slots[slot_index as usize].position.take() {
+                self.retired_positions.insert_position((topic.name_hash, partition), position);
+            }
+        }
+    }
+
+    /// Fails once if the slot's offset continues a position in another log than `log_id`, which is
+    /// `None` if the slot has no log.
+    pub(super) fn check_position(
+        &mut self,
+        slot_index: u32,
+        log_id: Option<TopicId>,
+    ) -> Result<()> {
+        let slot = &mut self.slots[slot_index as usize];
+        let topic = &self.topics[slot.topic_index];
+        let key = (topic.name_hash, slot.partition);
+        slot.position = slot.position.or_else(|| self.retired_positions.take_position(key));
+        let lost_position = slot.position.take_if(|position| Some(position.get_log_id()) != log_id);
+        lost_position.map_or(Ok(()), |position| {
+            position.check_continuation(slot.fetch_offset, !topic.uuid.is_nil())
+        })
+    }
+
+    /// Whether the client has a position in a fork that only this session can invalidate.
+    pub(super) fn needs_fork_fence(&self) -> bool {
+        self.slots.iter().any(|slot| {
+            let topic = &self.topics[slot.topic_index];
+            let needs_fence =
+                |position: Position| position.needs_fence(slot.fetch_offset, !topic.uuid.is_nil());
+            slot.is_member
+                && topic.target.as_ref().is_ok_and(Target::is_fork)
+                && slot.position.is_some_and(needs_fence)
+        })
+    }
+
+    /// Passes the positions under the earlier ID of `name` on to the topic `topic_index`.
+    pub(super) fn set_resolved_name(&mut self, topic_index: usize, name: &str) {
+        let name_hash = hash_name(name);
+        self.topics[topic_index].name_hash = name_hash;
+        let previous_index = self.named_topic_indexes.insert(name_hash, topic_index);
+        if let Some(previous_index) = previous_index.filter(|&index| index != topic_index) {
+            self.retire_positions(previous_index);
         }
     }
 

@@ -9,7 +9,11 @@ use crate::kafka::connection::Connection;
 use crate::kafka::{FORK_ADMISSION_TIMEOUT, finish_fork_work};
 use crate::node::TrafficClass;
 use crate::shards::{LogReader, ReadPlan};
+use forklog_core::ShardId;
+use forklog_core::shard::LogSource;
 use forklog_env::Pool;
+use forklog_groups::LogEpoch;
+use forklog_kafka::protocol::ResponseError;
 use futures::future::RemoteHandle;
 use std::sync::Arc;
 use tokio::time::Instant;
@@ -39,7 +43,7 @@ impl Connection {
     fn spawn_reader<T: Send + 'static>(
         &self,
         slot_index: u32,
-        source: Arc<forklog_core::shard::LogSource>,
+        source: Arc<LogSource>,
         work: impl for<'a> FnOnce(LogReader<'a>) -> futures::future::BoxFuture<'a, T> + Send + 'static,
     ) -> (TrafficClass, RemoteHandle<T>) {
         let session = &self.fetch_session;
@@ -59,6 +63,29 @@ impl Connection {
         (class, self.client.node.environment.spawn_with_handle(class.get_worker_pool(), task))
     }
 
+    /// Fails if the client may mean an earlier log of the slot's name.
+    fn build_source(&mut self, slot_index: u32) -> Result<(ShardId, Arc<LogSource>)> {
+        let (session, node) = (&mut self.fetch_session, &self.client.node);
+        let slot = &session.slots[slot_index as usize];
+        let target = session.topics[slot.topic_index].target.as_ref().map_err(Clone::clone)?;
+        let partition = target.check_partition(slot.partition)?;
+        let (shard_id, source) =
+            (target.get_placement().get_shard_id(partition), target.get_source(partition));
+        let term = node.gossip.get_view().get_shard(shard_id).term;
+        let has_old_metadata = target.may_have_predecessor()
+            && LogEpoch::identifies_log(slot.leader_epoch)
+            && slot.leader_epoch < target.get_leader_epoch(&node.map.load(), term);
+        session.check_position(slot_index, Some(source.log_id.owner_id))?;
+        if has_old_metadata {
+            // The client then refreshes its metadata, and validates its position.
+            return Err(RequestError::new(
+                ResponseError::FencedLeaderEpoch,
+                "the metadata is outdated",
+            ));
+        }
+        Ok((shard_id, Arc::new(source)))
+    }
+
     /// Builds the sources that the next visit's slots lack, and returns those that have one.
     pub(super) async fn prepare_reads(
         &mut self,
@@ -67,27 +94,19 @@ impl Connection {
     ) -> Vec<SlotRead> {
         let mut resolutions = Vec::new();
         for &slot_index in slot_indexes {
-            let session = &mut self.fetch_session;
-            let slot = &mut session.slots[slot_index as usize];
-            if slot.source.is_some() {
+            if self.fetch_session.slots[slot_index as usize].source.is_some() {
                 continue;
             }
-            let target = session.topics[slot.topic_index].target.as_ref().map_err(Clone::clone);
-            match target.and_then(|target| Ok((target, target.check_partition(slot.partition)?))) {
+            match self.build_source(slot_index) {
                 Err(error) => pass.add_failure(slot_index, error),
-                Ok((target, partition)) => {
-                    let (shard_id, source) = (
-                        target.get_placement().get_shard_id(partition),
-                        Arc::new(target.get_source(partition)),
-                    );
-                    if source.prefix.is_resolved() {
-                        slot.source = Some((shard_id, source));
-                    } else {
-                        let task = self.spawn_reader(slot_index, source, |reader| {
-                            Box::pin(async move { reader.resolve_source().await })
-                        });
-                        resolutions.push((slot_index, shard_id, task));
-                    }
+                Ok((shard_id, source)) if source.prefix.is_resolved() => {
+                    self.fetch_session.slots[slot_index as usize].source = Some((shard_id, source));
+                }
+                Ok((shard_id, source)) => {
+                    let task = self.spawn_reader(slot_index, source, |reader| {
+                        Box::pin(async move { reader.resolve_source().await })
+                    });
+                    resolutions.push((slot_index, shard_id, task));
                 }
             }
         }

@@ -1,0 +1,82 @@
+use kafka_protocol::ResponseError::{self, *};
+
+use crate::backend::create_log_epoch;
+use crate::client::*;
+use crate::consumer::*;
+
+const SUCCESSOR_ID: u64 = 9;
+
+async fn commit_in_log(client: &Client, log_id: u64) -> Result<(), ResponseError> {
+    let mut request = client.create_commit_request("orders", 5);
+    request.topics[0].partitions[0].committed_leader_epoch = create_log_epoch(log_id).get_value();
+    client.send_commit(request).await[0]
+}
+
+/// A member that joined for the predecessor of `name`, and has a new coordinator and connection.
+async fn start_outdated_member(name: &'static str) -> Client {
+    let mut member = Client::start_production().create_peer(&[name]);
+    rebalance_clients(&mut [&mut member]).await;
+    member.backend.create_topic(name, SUCCESSOR_ID, name.starts_with("fork"));
+    member.backend.set_term(Some(2));
+    member.connection_logs = Default::default();
+    member
+}
+
+#[tokio::test(start_paused = true)]
+async fn member_that_commits_for_a_replaced_log_loses_its_membership() {
+    for name in ["orders", "fork-a"] {
+        let mut member = start_outdated_member(name).await;
+        assert_eq!(member.commit_offset(name, 5).await, Err(UnknownMemberId));
+        assert_eq!(member.send_heartbeat().await, Err(UnknownMemberId));
+        // aiokafka commits once more, without its membership.
+        member.joined = Default::default();
+        assert_eq!(member.commit_offset(name, 5).await, Err(OffsetOutOfRange));
+        assert_eq!(member.create_peer(&[]).fetch_offset(name).await, Ok(-1));
+        rebalance_clients(&mut [&mut member]).await;
+        assert_eq!(member.commit_offset(name, 1).await, Ok(()));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn member_cannot_keep_positions_in_a_replaced_log_across_a_rebalance() {
+    for name in ["orders", "fork-a"] {
+        assert_eq!(start_outdated_member(name).await.join_group().await, Err(UnknownMemberId));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn epoch_of_an_offset_overrides_what_its_sender_joined_for() {
+    let member = start_outdated_member("orders").await;
+    assert_eq!(commit_in_log(&member, SUCCESSOR_ID).await, Ok(()));
+    member.leave_group().await.unwrap();
+    let standalone = member.create_peer(&[]);
+    assert_eq!(commit_in_log(&standalone, 1).await, Err(OffsetOutOfRange));
+    assert_eq!(commit_in_log(&standalone, SUCCESSOR_ID).await, Ok(()));
+}
+
+#[tokio::test(start_paused = true)]
+async fn connection_commits_for_a_replaced_log_only_after_it_fetches_the_offsets_again() {
+    let client = Client::start_production();
+    client.fetch_offset("orders").await.unwrap();
+    client.backend.create_topic("orders", SUCCESSOR_ID, false);
+    for offset in [5, 5, 6] {
+        assert_eq!(client.commit_offset("orders", offset).await, Err(OffsetOutOfRange));
+    }
+    assert_eq!(client.fetch_offset("orders").await, Ok(-1));
+    assert_eq!(client.commit_offset("orders", 5).await, Ok(()));
+}
+
+#[tokio::test(start_paused = true)]
+async fn commit_during_the_revocation_of_a_replaced_log_is_refused() {
+    for name in ["orders", "fork-a"] {
+        let mut member = Consumer::new(&Client::start_production(), "member", &[name]);
+        assert_eq!(member.send_heartbeat().await, Ok(4));
+        member.client.backend.create_topic(name, SUCCESSOR_ID, name.starts_with("fork"));
+        assert_eq!(member.commit_offset(name, member.get_epoch()).await, Err(OffsetOutOfRange));
+        assert_eq!(member.send_heartbeat().await, Ok(0));
+        member.client.backend.set_term(Some(2));
+        assert_eq!(member.commit_offset(name, member.get_epoch()).await, Err(OffsetOutOfRange));
+        assert_eq!(reconcile_consumers(&mut [&mut member]).await, [4]);
+        assert_eq!(member.commit_offset(name, member.get_epoch()).await, Ok(()));
+    }
+}

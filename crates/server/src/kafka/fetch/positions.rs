@@ -1,0 +1,87 @@
+//! Keeps a reader's position in a dropped topic or fork from continuing in a later one of that name.
+//!
+//! A client that fetches by ID compares the epoch of its last batch by itself. Any other position gets
+//! OFFSET_OUT_OF_RANGE once. That happens as soon as its log is gone, because the next log of the name
+//! can have another leader, which cannot tell the position from a deliberate seek.
+
+use forklog_core::TopicId;
+use forklog_env::HashMap;
+use forklog_kafka::protocol::ResponseError;
+
+use crate::error::{RequestError, Result};
+
+const MAX_RETIRED_POSITIONS: usize = 16_384;
+
+/// Where the client stood in one partition when it was last served.
+#[derive(Clone, Copy)]
+pub(super) struct Position {
+    log_id: TopicId,
+    fetch_offset: i64,
+    /// The end of the batches that it was sent from there.
+    end_offset: i64,
+    /// It reached `fetch_offset` through a batch, whose epoch it has.
+    has_epoch: bool,
+}
+
+impl Position {
+    /// The position after the client was sent `fetch_offset..end_offset` of the log `log_id`.
+    pub fn advance(
+        previous: Option<Self>,
+        log_id: TopicId,
+        fetch_offset: i64,
+        end_offset: i64,
+    ) -> Self {
+        let has_epoch = previous.is_some_and(|previous| {
+            previous.log_id == log_id && previous.has_epoch_at(fetch_offset)
+        });
+        Self { log_id, fetch_offset, end_offset, has_epoch }
+    }
+
+    pub fn get_log_id(self) -> TopicId {
+        self.log_id
+    }
+
+    fn continues_at(self, offset: i64) -> bool {
+        (self.fetch_offset..=self.end_offset).contains(&offset)
+    }
+
+    fn has_epoch_at(self, offset: i64) -> bool {
+        self.continues_at(offset) && (self.has_epoch || offset > self.fetch_offset)
+    }
+
+    /// Whether a client that fetches at `offset` would not notice another log there.
+    pub fn needs_fence(self, offset: i64, is_fetched_by_id: bool) -> bool {
+        offset > 0 && self.continues_at(offset) && !(is_fetched_by_id && self.has_epoch_at(offset))
+    }
+
+    /// Call it when the position's log is gone.
+    pub fn check_continuation(self, offset: i64, is_fetched_by_id: bool) -> Result<()> {
+        if self.needs_fence(offset, is_fetched_by_id) {
+            let message = "the offset belongs to a topic or fork that was dropped";
+            return Err(RequestError::new(ResponseError::OffsetOutOfRange, message));
+        }
+        Ok(())
+    }
+}
+
+/// The positions of slots that the session has dropped, or whose topic ID another has replaced, by
+/// the hash of their name and their partition.
+#[derive(Default)]
+pub(super) struct RetiredPositions(HashMap<(u64, i32), Position>);
+
+impl RetiredPositions {
+    pub fn count_positions(&self) -> usize {
+        self.0.len()
+    }
+
+    pub fn insert_position(&mut self, key: (u64, i32), position: Position) {
+        if self.0.len() >= MAX_RETIRED_POSITIONS {
+            self.0.clear();
+        }
+        self.0.insert(key, position);
+    }
+
+    pub fn take_position(&mut self, key: (u64, i32)) -> Option<Position> {
+        self.0.remove(&key)
+    }
+}
