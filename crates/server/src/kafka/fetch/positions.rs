@@ -1,8 +1,7 @@
 //! Keeps a reader's position in a dropped topic or fork from continuing in a later one of that name.
 //!
 //! A client that fetches by ID compares the epoch of its last batch by itself. Any other position gets
-//! OFFSET_OUT_OF_RANGE once. That happens as soon as its log is gone, because the next log of the name
-//! can have another leader, which cannot tell the position from a deliberate seek.
+//! OFFSET_OUT_OF_RANGE once.
 
 use forklog_core::TopicId;
 use forklog_env::HashMap;

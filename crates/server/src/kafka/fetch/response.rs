@@ -11,14 +11,9 @@ impl Connection {
     fn describe_slot(
         &mut self,
         slot_index: u32,
-        mut content: Content,
+        content: Content,
         map: &ClusterMap,
     ) -> FetchedPartition {
-        if matches!(&content, Content::Failed(error) if error.is_not_found())
-            && let Err(error) = self.fetch_session.check_position(slot_index, None)
-        {
-            content = Content::Failed(error);
-        }
         let slot = &mut self.fetch_session.slots[slot_index as usize];
         let topic = &self.fetch_session.topics[slot.topic_index];
         let class = topic
