@@ -11,46 +11,36 @@ use crate::error::{RequestError, Result};
 
 const MAX_RETIRED_POSITIONS: usize = 16_384;
 
-/// Where the client stood in one partition when it was last served.
+/// Where the last response left the client in one partition.
 #[derive(Clone, Copy)]
 pub(super) struct Position {
     log_id: TopicId,
-    fetch_offset: i64,
-    /// The end of the batches that it was sent from there.
-    end_offset: i64,
-    /// It reached `fetch_offset` through a batch, whose epoch it has.
+    offset: i64,
+    /// It reached `offset` through a batch, whose epoch it has.
     has_epoch: bool,
 }
 
 impl Position {
-    /// The position after the client was sent `fetch_offset..end_offset` of the log `log_id`.
+    /// The position after the client was sent `fetch_offset..offset` of the log `log_id`.
     pub fn advance(
         previous: Option<Self>,
         log_id: TopicId,
         fetch_offset: i64,
-        end_offset: i64,
+        offset: i64,
     ) -> Self {
-        let has_epoch = previous.is_some_and(|previous| {
-            previous.log_id == log_id && previous.has_epoch_at(fetch_offset)
-        });
-        Self { log_id, fetch_offset, end_offset, has_epoch }
+        let unchanged = previous.filter(|last| (last.log_id, last.offset) == (log_id, offset));
+        let has_epoch = offset > fetch_offset || unchanged.is_some_and(|last| last.has_epoch);
+        Self { log_id, offset, has_epoch }
     }
 
     pub fn get_log_id(self) -> TopicId {
         self.log_id
     }
 
-    fn continues_at(self, offset: i64) -> bool {
-        (self.fetch_offset..=self.end_offset).contains(&offset)
-    }
-
-    fn has_epoch_at(self, offset: i64) -> bool {
-        self.continues_at(offset) && (self.has_epoch || offset > self.fetch_offset)
-    }
-
-    /// Whether a client that fetches at `offset` would not notice another log there.
+    /// Whether a client that fetches at `offset` would not notice another log there. Any other offset
+    /// than the position's is a deliberate seek.
     pub fn needs_fence(self, offset: i64, is_fetched_by_id: bool) -> bool {
-        offset > 0 && self.continues_at(offset) && !(is_fetched_by_id && self.has_epoch_at(offset))
+        offset > 0 && offset == self.offset && !(is_fetched_by_id && self.has_epoch)
     }
 
     /// Call it when the position's log is gone.
