@@ -69,7 +69,7 @@ impl Shard {
         else {
             return Ok(None);
         };
-        let parent_end = self.get_followed_end(followed, item.log_id.partition, *catalog_index);
+        let parent_end = self.get_followed_end(followed, item.log_id, *catalog_index);
         parent_end.map(Some).ok_or(AppendError::StaleCatalog)
     }
 
@@ -146,6 +146,7 @@ impl Shard {
             let LogId { owner_id, partition } = item.log_id;
             let inherited = item.tail_origin.as_ref().map_or(0..0, |tail| tail.inherited.clone());
             self.owners.entry(owner_id).or_default().insert_log(partition, Log::new(inherited));
+            self.log_count += 1;
             self.collection_version += 1;
         }
         let log = self.get_log_for_update(item.log_id).expect("the log exists");

@@ -33,6 +33,7 @@ pub(super) enum Key<'a> {
     MergePage(LogId, usize),
     Promotions(LogId),
     Producer(LogId, i64),
+    Stops(TopicId),
 }
 
 type LogEntries = BTreeMap<LogId, (LogHeader, Vec<Chunk>, Vec<Producer>)>;
@@ -66,6 +67,9 @@ impl Shard {
                 self.segment_bytes += u64::from(chunk.byte_count);
                 state.chunks.push(chunk);
                 chunks.push(batches);
+                self.chunk_count += 1;
+                let owner = self.owners.get_mut(&log_id.owner_id).expect("the log has an owner");
+                owner.sealed_bytes += u64::from(chunk.byte_count);
             }
         }
         self.packable_logs.append(&mut self.dirty_logs);
@@ -120,12 +124,14 @@ impl Shard {
                 Key::MergePage(log_id, index) => {
                     merge_pages.extend([((log_id, index), decode(&value)?)])
                 }
+                Key::Stops(topic_id) => shard.stops.0.extend([(topic_id, decode(&value)?)]),
                 Key::Promotions(log_id) => shard.promotions.extend([(log_id, decode(&value)?)]),
                 Key::Group(key) => {
                     shard.groups.restore_entry(key, value).map_err(io::Error::other)?
                 }
             }
         }
+        (shard.log_count, shard.chunk_count) = (logs.len() as u64, chunk_ids.len() as u64);
         for (LogId { owner_id, partition }, (header, chunks, producers)) in logs {
             let log = Log::restore(header, chunks, producers);
             shard.owners.entry(owner_id).or_default().insert_log(partition, log);

@@ -126,6 +126,12 @@ pub enum ShardCommand {
         topic_ids: Vec<TopicId>,
         before_ms: i64,
     },
+    /// Stops the topic's followers up to the last of the ascending `stop_ids` at its present ends.
+    /// Earlier stops that are not listed have no live fork. Since protocol version 4.
+    StopForks {
+        topic_id: TopicId,
+        stop_ids: Vec<TopicId>,
+    },
 }
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]

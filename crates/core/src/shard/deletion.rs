@@ -47,6 +47,7 @@ impl Shard {
         self.closed_topics.insert(topic_id);
         self.has_deleted_batches = true;
         self.changes.set(&Key::ClosedTopic(topic_id), &());
+        self.remove_unused_stops(topic_id);
     }
 
     fn delete_chunks(
@@ -62,6 +63,7 @@ impl Shard {
                 budget.0 -= 1;
                 self.changes.remove(&Key::Chunk(log_id, chunk.base_offset));
                 self.segment_bytes -= u64::from(chunk.byte_count);
+                self.chunk_count -= 1;
                 self.shrunk_segments.insert(chunk.seal_index);
                 let ordinals =
                     self.segments.get_mut(&chunk.seal_index).expect("a live chunk has a segment");
@@ -133,6 +135,7 @@ impl Shard {
         self.reduce_log_producers(log_id, i64::MAX, ProducerTable::expire_producers, budget);
         let is_deleted = pins.is_none() && budget.0 > 0;
         if is_deleted {
+            self.log_count -= 1;
             self.changes.remove(&Key::Log(log_id));
             self.merge_lists.remove(log_id, &mut self.changes);
             self.remove_promotions(log_id);
@@ -164,6 +167,7 @@ impl Shard {
             } else if self.owners.remove(&owner_id).is_some() && was_dropped {
                 self.changes.remove(&Key::DroppedOwner(owner_id));
             }
+            self.remove_unused_stops(owner_id);
         }
         self.finish_deletion(budget)
     }

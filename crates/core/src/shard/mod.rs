@@ -14,6 +14,7 @@ mod producer;
 mod promotion;
 mod read;
 mod retention;
+mod stops;
 mod view;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -46,6 +47,7 @@ pub use self::promotion::{
 };
 pub use self::read::{Location, LogSource, ReadError};
 pub use self::retention::{HeldChunk, RetentionPoint};
+pub use self::stops::StopTable;
 pub use self::view::FollowedLogs;
 use crate::changes::ChangeList;
 use crate::{LogId, ShardId, TopicId};
@@ -66,6 +68,8 @@ struct Owner {
     logs: Vec<(u32, Log)>,
     /// It was dropped, and only pins keep its logs.
     is_dropped: bool,
+    /// Not replicated: the bytes that were sealed since this replica was restored.
+    sealed_bytes: u64,
 }
 
 impl Owner {
@@ -94,12 +98,15 @@ pub struct Shard {
     groups: GroupStore,
     idempotency_keys: idempotency::IdempotencyKeys,
     merge_lists: MergeLists,
+    stops: StopTable,
     staged: promotion::StagedBatches,
     /// By the fork's log, oldest first.
     promotions: BTreeMap<LogId, Vec<Promotion>>,
     /// The live chunk ordinals of each segment, sorted, by seal index.
     segments: BTreeMap<u64, SmallVec<[u32; 4]>>,
     segment_bytes: u64,
+    chunk_count: u64,
+    log_count: u64,
     /// Logs with changes that no checkpoint has.
     dirty_logs: Vec<LogId>,
     changes: ChangeList,
@@ -178,6 +185,12 @@ impl Shard {
             ShardCommand::TrimLogs { logs } => {
                 logs.iter().for_each(|(log_id, ..)| on_change((*log_id, None)));
                 return self.trim_logs(logs);
+            }
+            ShardCommand::StopForks { topic_id: owner_id, stop_ids } => {
+                for &(partition, _) in self.get_logs(owner_id) {
+                    on_change((LogId { owner_id, partition }, None));
+                }
+                self.stop_forks(owner_id, &stop_ids);
             }
             ShardCommand::DropOwners { catalog_index, owners } => {
                 return self.drop_owners(catalog_index, owners);

@@ -82,6 +82,7 @@ pub fn list_appended_batches(
         | ShardCommand::Group { .. }
         | ShardCommand::CloseTopic { .. }
         | ShardCommand::TrimLogs { .. }
+        | ShardCommand::StopForks { .. }
         | ShardCommand::DropOwners { .. }
         | ShardCommand::CompactProducers { .. }
         | ShardCommand::ExpireProducers { .. } => Vec::new(),

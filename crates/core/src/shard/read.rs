@@ -158,8 +158,7 @@ impl Shard {
     ) -> Result<Range<i64>, ReadError> {
         let log = self.get_own_log(source, catalog_index)?;
         if let Some(followed) = source.get_followed_logs() {
-            let parent_end =
-                self.get_followed_end(&followed, source.log_id.partition, catalog_index);
+            let parent_end = self.get_followed_end(&followed, source.log_id, catalog_index);
             let parent_end = parent_end.ok_or(ReadError::Unavailable)?;
             return Ok(source.prefix.start..self.get_merged_end(source.log_id, parent_end));
         }

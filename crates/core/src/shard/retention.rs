@@ -107,12 +107,16 @@ impl Shard {
         self.owners.range(first_id..).map(|(owner_id, owner)| (*owner_id, owner.is_dropped))
     }
 
-    /// The memory of the logs and their chunk summaries, without batches. It visits each owner and
-    /// each segment.
+    /// The memory of the logs and their chunk summaries, without batches.
     pub fn estimate_log_bytes(&self) -> u64 {
-        let log_count: usize = self.owners.values().map(|owner| owner.logs.len()).sum();
-        let chunk_count: usize = self.segments.values().map(|ordinals| ordinals.len()).sum();
-        log_count as u64 * LOG_BYTES + chunk_count as u64 * CHUNK_BYTES
+        self.log_count * LOG_BYTES + self.chunk_count * CHUNK_BYTES
+    }
+
+    /// A counter of the bytes appended to a topic. It starts again when the replica is restored.
+    pub fn count_appended_bytes(&self, topic_id: TopicId) -> u64 {
+        let logs = self.get_logs(topic_id).iter();
+        let open_bytes = logs.map(|(_, log)| u64::from(log.get_state().open_chunk.byte_count));
+        open_bytes.sum::<u64>() + self.owners.get(&topic_id).map_or(0, |owner| owner.sealed_bytes)
     }
 
     /// Whether dropping an owner down to `pins` would change anything.

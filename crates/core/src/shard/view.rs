@@ -61,19 +61,25 @@ impl LogSource {
 }
 
 impl Shard {
-    /// The end offset of a continuous fork's parent. Returns `None` if a missing log may have been
-    /// deleted since `catalog_index`, at which the fork existed and pinned it.
+    /// The end of the parent's offsets that a continuous fork receives. Returns `None` if a missing
+    /// log or stop may have been deleted since `catalog_index`, at which the fork existed.
     pub(super) fn get_followed_end(
         &self,
         followed: &FollowedLogs,
-        partition: u32,
+        LogId { owner_id: fork_id, partition }: LogId,
         catalog_index: u64,
     ) -> Option<i64> {
+        let follower_id = followed.merged_ids.first().copied().unwrap_or(fork_id);
         let mut end_offset = followed.base_offset;
         for owner_id in followed.iter_owner_ids() {
             let log_id = LogId { owner_id, partition };
             end_offset = match self.get_log(log_id) {
                 None if catalog_index < self.counters.min_catalog_index => return None,
+                _ if owner_id == followed.base_id
+                    && follower_id <= self.stops.get_last_stop_id(owner_id) =>
+                {
+                    self.stops.find_end_offset(log_id, follower_id)?
+                }
                 Some(log) if owner_id == followed.base_id => log.end_offset,
                 _ => self.get_merged_end(log_id, end_offset),
             };
@@ -138,7 +144,13 @@ impl Shard {
         let (prefix, log_id) = (&source.prefix, source.log_id);
         if prefix.is_continuous {
             let own_merge = Merge { owner_id: log_id.owner_id, record_count: 0 };
-            self.find_span(source, prefix, Some(&own_merge), offset..i64::MAX)
+            let mut span = self.find_span(source, prefix, Some(&own_merge), offset..i64::MAX)?;
+            if span.log_id.owner_id == source.root_id
+                && let Some(stop_offset) = self.find_stop_offset(source)
+            {
+                span.offsets.end = span.offsets.end.min(stop_offset);
+            }
+            Ok(span)
         } else if offset < prefix.end {
             self.find_span(source, prefix, None, offset..prefix.end)
         } else {
