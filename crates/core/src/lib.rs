@@ -9,6 +9,7 @@ mod placement;
 pub mod shard;
 
 use serde::{Deserialize, Serialize};
+use sha2::{Digest, Sha256};
 
 pub use changes::Change;
 pub use placement::Placement;
@@ -28,6 +29,10 @@ pub struct LogId {
 /// Serializes a command, a checkpoint value or a message between nodes.
 pub fn encode(value: &impl Serialize) -> bytes::Bytes {
     postcard::to_stdvec(value).expect("the value is serializable").into()
+}
+
+pub fn compute_digest<const LENGTH: usize>(value: &impl Serialize) -> [u8; LENGTH] {
+    *Sha256::digest(encode(value)).first_chunk().expect("LENGTH is at most 32")
 }
 
 pub fn decode<T: serde::de::DeserializeOwned>(bytes: &[u8]) -> std::io::Result<T> {

@@ -16,6 +16,7 @@ use crate::error::ApiResult;
 
 const CLIENT_ID_HEADER: &str = "x-client-id";
 const REQUEST_ID_HEADER: &str = "forklog-request-id";
+const EXPECTED_ID_HEADER: &str = "forklog-expected-id";
 const MAX_CLIENT_ID_LENGTH: usize = 255;
 
 #[derive(Clone)]
@@ -58,6 +59,13 @@ fn check_browser_origin(headers: &HeaderMap, is_loopback: bool) -> Result<(), Ad
     Ok(())
 }
 
+fn parse_expected_id(headers: &HeaderMap) -> Result<Option<u64>, AdminError> {
+    get_header(headers, EXPECTED_ID_HEADER)?.map(str::parse).transpose().map_err(|_| {
+        let message = "Forklog-Expected-Id must be the `id` of a fork or branch";
+        AdminError::new(AdminErrorKind::InvalidArgument, message)
+    })
+}
+
 /// Adds the [`Caller`] to the request.
 pub(crate) async fn authenticate(
     State(server): State<Arc<Server>>,
@@ -83,8 +91,11 @@ pub(crate) async fn authenticate(
         let message = format!("X-Client-Id is longer than {MAX_CLIENT_ID_LENGTH} bytes");
         return Err(AdminError::new(AdminErrorKind::InvalidArgument, message).into());
     }
+    let mut principal = node.authenticate_http(bearer_token, client_name).await?;
+    principal.attempt.origin = request.extensions().get().copied();
+    principal.attempt.expected_id = parse_expected_id(headers)?;
     let caller = Caller {
-        principal: node.authenticate_http(bearer_token, client_name).await?,
+        principal,
         bearer_token: bearer_token.map(Arc::from),
         request_id: headers.get(REQUEST_ID_HEADER).cloned(),
         class: TrafficClass::Fork,

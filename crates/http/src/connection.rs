@@ -2,8 +2,8 @@
 
 use std::convert::Infallible;
 use std::pin::Pin;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Mutex};
 use std::task::Poll;
 use std::time::Duration;
 
@@ -11,7 +11,7 @@ use axum::Router;
 use axum::extract::Request;
 use forklog_env::{Environment, Pool};
 use forklog_security::NodeTls;
-use forklog_server::TrafficClass;
+use forklog_server::{BacklogMonitor, CatalogTime, NodeHandle, RequestOrigin, TrafficClass};
 use futures::FutureExt;
 use futures::future::{BoxFuture, poll_fn};
 use hyper::server::conn::http1;
@@ -20,9 +20,11 @@ use hyper_util::rt::{TokioIo, TokioTimer};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpListener;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 use tokio_io_timeout::TimeoutStream;
 use tower_service::Service;
+
+use crate::SharedNode;
 
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 const TLS_HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -63,24 +65,46 @@ pub(crate) async fn accept_connections(
     listener: TcpListener,
     tls: Option<NodeTls>,
     max_connections: u64,
+    node: SharedNode,
     router: Router,
 ) -> Infallible {
     // Further connections wait in the listener's backlog.
     let slots = Arc::new(Semaphore::new((max_connections / CONNECTION_SHARE_DIVISOR) as usize));
+    let get_time = move || node.get().map(NodeHandle::get_catalog_time).unwrap_or_default();
+    let mut backlog = BacklogMonitor::new(Instant::now(), get_time.clone());
     loop {
         let slot = slots.clone().acquire_owned().await.expect("the semaphore is never closed");
-        match listener.accept().await {
+        let (result, min_send_time) = backlog.observe_accept(listener.accept()).await;
+        match result {
             Ok((stream, _)) => {
                 let _ = stream.set_nodelay(true);
-                let (tls, router, task_environment) =
-                    (tls.clone(), router.clone(), environment.clone());
+                let origin = RequestOrigin {
+                    connection_id: environment.generate_random_u64(),
+                    min_send_time,
+                };
+                let (tls, router, get_time, task_environment) =
+                    (tls.clone(), router.clone(), get_time.clone(), environment.clone());
                 environment.spawn(Pool::Background, async move {
                     let Some(tls) = tls else {
-                        return serve_connection(task_environment, stream, slot, router);
+                        return serve_connection(
+                            task_environment,
+                            stream,
+                            slot,
+                            router,
+                            origin,
+                            get_time,
+                        );
                     };
                     match timeout(TLS_HANDSHAKE_TIMEOUT, tls.accept_client(Box::new(stream))).await
                     {
-                        Ok(Ok(stream)) => serve_connection(task_environment, stream, slot, router),
+                        Ok(Ok(stream)) => serve_connection(
+                            task_environment,
+                            stream,
+                            slot,
+                            router,
+                            origin,
+                            get_time,
+                        ),
                         Ok(Err(error)) => tracing::debug!(%error, "TLS for HTTP failed"),
                         Err(_) => {}
                     }
@@ -99,15 +123,22 @@ fn serve_connection(
     stream: impl AsyncRead + AsyncWrite + Send + 'static,
     slot: OwnedSemaphorePermit,
     router: Router,
+    origin: RequestOrigin,
+    get_time: impl Fn() -> CatalogTime + Clone + Send + 'static,
 ) {
     let mut stream = TimeoutStream::new(stream);
     stream.set_write_timeout(Some(WRITE_TIMEOUT));
     let stream: Pin<Box<_>> = Box::pin(stream);
     let connection_use = ConnectionUse::default();
     let extension = connection_use.clone();
+    let origin = Arc::new(Mutex::new(origin));
     let service = service_fn(move |mut request: Request<hyper::body::Incoming>| {
         request.extensions_mut().insert(extension.clone());
-        router.clone().call(request)
+        request.extensions_mut().insert(*origin.lock().expect("no holder panics"));
+        let (origin, get_time) = (origin.clone(), get_time.clone());
+        let response = router.clone().call(request);
+        response
+            .inspect(move |_| origin.lock().expect("no holder panics").min_send_time = get_time())
     });
     let connection = http1::Builder::new()
         .timer(TokioTimer::new())

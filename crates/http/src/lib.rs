@@ -50,8 +50,9 @@ pub async fn serve_http(
     node: SharedNode,
 ) -> Infallible {
     let is_loopback = listener.local_addr().is_ok_and(|address| address.ip().is_loopback());
-    let router = create_router(environment.clone(), &config, node, is_loopback);
-    connection::accept_connections(environment, listener, tls, config.max_connections, router).await
+    let router = create_router(environment.clone(), &config, node.clone(), is_loopback);
+    connection::accept_connections(environment, listener, tls, config.max_connections, node, router)
+        .await
 }
 
 fn create_router(

@@ -2,6 +2,7 @@
 
 use std::fmt::Display;
 
+use forklog_api::AdminErrorKind;
 use forklog_core::catalog::CatalogError;
 use forklog_core::shard::{AppendError, ReadError};
 use forklog_kafka::protocol::ResponseError;
@@ -129,18 +130,25 @@ impl From<CatalogError> for RequestError {
             CatalogError::AlreadyExists
             | CatalogError::BeingDeleted
             | CatalogError::BranchExists
-            | CatalogError::UserExists => ResponseError::TopicAlreadyExists,
+            | CatalogError::UserExists
+            | CatalogError::RequestClosed { outcome: Err(AdminErrorKind::AlreadyExists) } => {
+                ResponseError::TopicAlreadyExists
+            }
             CatalogError::NotFound
             | CatalogError::ParentNotFound
             | CatalogError::BranchNotFound
-            | CatalogError::UserNotFound => ResponseError::UnknownTopicOrPartition,
+            | CatalogError::UserNotFound
+            | CatalogError::RequestClosed { outcome: Err(AdminErrorKind::NotFound) } => {
+                ResponseError::UnknownTopicOrPartition
+            }
             CatalogError::BelowStart { .. } => ResponseError::InvalidConfig,
             CatalogError::PartitionCountNotHigher { .. } => ResponseError::InvalidPartitions,
             CatalogError::Topology(_) => ResponseError::PolicyViolation,
             CatalogError::LimitExceeded(_)
             | CatalogError::NameReserved
-            | CatalogError::UserChanged => ResponseError::PolicyViolation,
-            CatalogError::Conflict => ResponseError::NotLeaderOrFollower,
+            | CatalogError::UserChanged
+            | CatalogError::RequestClosed { .. } => ResponseError::PolicyViolation,
+            CatalogError::Conflict | CatalogError::Superseded => ResponseError::NotLeaderOrFollower,
         };
         Self::new(code, error)
     }

@@ -54,6 +54,11 @@ impl NodeHandle {
         admin::execute(&self.0, principal, request).await
     }
 
+    /// Returns a time that is not too late, for a [`RequestOrigin`](crate::RequestOrigin).
+    pub fn get_catalog_time(&self) -> crate::CatalogTime {
+        self.0.get_catalog_time()
+    }
+
     /// Whether an append to `name`, or an unfiltered read of it, is in the production class.
     pub fn is_production_work(&self, principal: &Principal, name: &str) -> bool {
         let topic = self.0.find_topic(&TopicKey::Name(name.to_owned()));

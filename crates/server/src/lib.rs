@@ -10,6 +10,7 @@ mod forks;
 mod handle;
 mod kafka;
 mod lag;
+mod late_requests;
 mod membership;
 mod memory;
 mod metrics;
@@ -22,8 +23,10 @@ mod shards;
 mod startup;
 mod topics;
 
+pub use forklog_core::catalog::{CatalogTime, RequestOrigin};
 pub use forks::ForkWork;
 pub use handle::NodeHandle;
+pub use late_requests::{BacklogMonitor, RequestAttempt};
 pub use node::TrafficClass;
 pub use security::{Principal, load_tls};
 pub use startup::start_node;

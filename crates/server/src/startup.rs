@@ -14,13 +14,14 @@ use forklog_storage::{
     BlobOptions, SegmentStore, SegmentStoreOptions, SyncMonitor, check_format_versions,
 };
 use tokio::sync::{Notify, mpsc};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use crate::cluster::{self, Gossip, Peers};
 use crate::controller;
 use crate::forks::{ForkAdmission, Resolver, WorkPacer};
 use crate::handle::NodeHandle;
 use crate::kafka;
+use crate::late_requests::BacklogMonitor;
 use crate::membership::{self, Membership};
 use crate::memory::{self, MIB, Memory, MemoryBudget};
 use crate::metrics::Metrics;
@@ -56,8 +57,9 @@ pub async fn start_node(
             .await
             .with_context(|| format!("cannot listen on {key} {address}"))
     };
-    let kafka_listener = listen("kafka_address", &config.kafka_address).await?;
-    let peer_listener = listen("peer_address", &config.peer_address).await?;
+    let bind_time = Instant::now();
+    let mut kafka_listener = listen("kafka_address", &config.kafka_address).await?;
+    let mut peer_listener = listen("peer_address", &config.peer_address).await?;
     let format_context = || format!("cannot open the data directory {data_directory}");
     check_format_versions(&environment, &config.data_dir).await.with_context(format_context)?;
     cluster::check_directory_owner(&environment, &config).await?;
@@ -67,13 +69,20 @@ pub async fn start_node(
     security_tasks.spawn_tasks(&node);
 
     let peer_node = node.clone();
-    let accept_peer = move |stream, _| cluster::serve_peer(&peer_node, stream);
-    environment.spawn(Pool::Background, accept_connections(peer_listener, accept_peer));
-    let broker = kafka::Broker::new(node.clone());
+    environment.spawn(Pool::Background, async move {
+        loop {
+            cluster::serve_peer(&peer_node, accept_connection(&mut peer_listener).await.0);
+        }
+    });
+    let (broker, clock_node) = (kafka::Broker::new(node.clone()), node.clone());
+    let mut backlog = BacklogMonitor::new(bind_time, move || clock_node.get_catalog_time());
     environment.spawn(Pool::Background, async move {
         let _directory_lock = directory_lock;
-        accept_connections(kafka_listener, |stream, address| broker.serve_client(stream, address))
-            .await;
+        loop {
+            let ((stream, address), min_connect_time) =
+                backlog.observe_accept(accept_connection(&mut kafka_listener)).await;
+            broker.serve_client(stream, address, min_connect_time);
+        }
     });
     Ok(NodeHandle(node))
 }
@@ -197,13 +206,10 @@ async fn open_node(
     Ok(node)
 }
 
-async fn accept_connections(
-    mut listener: Box<dyn Listener>,
-    serve: impl Fn(Box<dyn Stream>, String),
-) {
+async fn accept_connection(listener: &mut Box<dyn Listener>) -> (Box<dyn Stream>, String) {
     loop {
         match listener.accept().await {
-            Ok((stream, remote_address)) => serve(stream, remote_address),
+            Ok(connection) => return connection,
             Err(error) => {
                 tracing::warn!(%error, "cannot accept a connection");
                 sleep(ACCEPT_RETRY_DELAY).await;

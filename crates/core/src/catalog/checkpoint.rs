@@ -30,6 +30,8 @@ pub(super) enum Key {
     ReservedNames,
     /// By catalog index.
     AppliedRequest(u64),
+    /// By the digest of its subject.
+    RequestHistory(u64),
 }
 
 fn encode_fork(descriptor: &ForkDescriptor) -> Bytes {
@@ -49,6 +51,7 @@ impl Catalog {
                 Key::AppliedRequest(index) => {
                     self.applied_requests.get(*index).as_ref().map(encode)
                 }
+                Key::RequestHistory(key) => self.request_history.get_entry(*key).map(encode),
                 Key::Map => Some(encode(&self.map)),
                 Key::StartOffsets(topic_id) => self.start_offsets.get(topic_id).map(encode),
                 Key::EpochFloor(bucket) => self.epoch_floors.get(bucket).map(encode),
@@ -81,6 +84,9 @@ impl Catalog {
                 Key::ReservedNames => catalog.reserved_names = decode(&value)?,
                 Key::AppliedRequest(index) => {
                     catalog.applied_requests.insert(index, decode(&value)?)
+                }
+                Key::RequestHistory(key) => {
+                    catalog.request_history.insert_entry(key, decode(&value)?)
                 }
                 Key::Map => catalog.map = decode(&value)?,
                 Key::StartOffsets(topic_id) => {

@@ -1,9 +1,9 @@
 //! The entries of the controller's Raft log, and their results.
 
-use forklog_api::{AuditEvent, Secret, UserSettings};
+use forklog_api::{AdminErrorKind, AuditEvent, Secret, UserSettings};
 use serde::{Deserialize, Serialize};
 
-use super::{ClusterMap, NewBranch, TailUsage, TopicConfig};
+use super::{ClusterMap, NewBranch, RequestGuard, Subject, TailUsage, TopicConfig};
 use crate::fork::PrefixTable;
 use crate::membership::{Topology, TopologyCommand, TopologyError};
 use crate::{LogId, TopicId};
@@ -143,6 +143,23 @@ pub enum CatalogCommand {
         request_digest: Option<u64>,
         command: Box<CatalogCommand>,
     },
+    /// Applies a client's `command`, unless its request is late. This and the next two exist since
+    /// protocol version 4.
+    Guarded {
+        guard: RequestGuard,
+        command: Box<CatalogCommand>,
+    },
+    /// Records a request's final answer. `subject` is a name that it did not find, or the
+    /// promotions of a fork.
+    CloseRequest {
+        guard: RequestGuard,
+        subject: Option<Subject>,
+        outcome: Result<(), AdminErrorKind>,
+    },
+    /// Precedes a promotion's appends. The result is its catalog index.
+    StartPromotion {
+        fork_id: TopicId,
+    },
 }
 
 impl CatalogCommand {
@@ -153,7 +170,9 @@ impl CatalogCommand {
                 std::slice::from_ref(fork)
             }
             Self::CreateBranch(branch) => &branch.forks,
-            Self::Audited { command, .. } => command.list_new_forks(),
+            Self::Audited { command, .. } | Self::Guarded { command, .. } => {
+                command.list_new_forks()
+            }
             _ => &[],
         }
     }
@@ -161,7 +180,7 @@ impl CatalogCommand {
     /// Whether the command can keep data from being deleted for longer.
     pub fn is_pinning(&self) -> bool {
         match self {
-            Self::Audited { command, .. } => command.is_pinning(),
+            Self::Audited { command, .. } | Self::Guarded { command, .. } => command.is_pinning(),
             Self::RenewForks { .. } => true,
             _ => !self.list_new_forks().is_empty(),
         }
@@ -204,6 +223,12 @@ pub enum CatalogError {
     UserChanged,
     #[error("{0}")]
     LimitExceeded(String),
+    #[error(
+        "the request may be outdated: since this connection's last response, another request has reused the name or made a change that this one would replace; send it again to confirm"
+    )]
+    Superseded,
+    #[error("an earlier attempt with this request ID has had the final answer")]
+    RequestClosed { outcome: Result<(), AdminErrorKind> },
 }
 
 /// The ID of the topic, fork, branch or user that was created, changed or dropped, and 0 for other commands.

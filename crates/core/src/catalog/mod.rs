@@ -8,9 +8,11 @@ mod checkpoint;
 mod cluster_map;
 mod command;
 mod forks;
+mod late_requests;
 mod membership;
 mod pins;
 mod quotas;
+mod request_history;
 mod requests;
 mod usage;
 mod users;
@@ -26,8 +28,10 @@ use self::checkpoint::Key;
 pub use self::cluster_map::{ClusterMap, Topic, TopicConfig};
 pub use self::command::{CatalogCommand, CatalogError, CatalogResult, NewFork};
 pub use self::forks::{ForkEntry, MAX_TICK_MS};
+pub use self::late_requests::RequestGuard;
 pub use self::pins::{CatalogSnapshot, PinTable};
 pub use self::quotas::TailUsage;
+pub use self::request_history::{CatalogTime, RequestOrigin, Subject};
 pub use self::usage::{ForkBytes, ShardHoldings, ShardPass, UsageTable};
 pub use self::users::{ForkScope, MAX_SHARES_PER_FORK, User, UserReference};
 use crate::{LogId, Placement, TopicId};
@@ -72,6 +76,7 @@ pub struct Catalog {
     /// clients may still be running.
     reserved_names: BTreeMap<String, u64>,
     applied_requests: requests::AppliedRequests,
+    request_history: request_history::RequestHistory,
     dirty_keys: BTreeSet<Key>,
     baselines: Baselines,
     /// (index, fork) after `invalidation_floor_index`, for nodes that validate their caches.
@@ -179,6 +184,13 @@ impl Catalog {
             }
             CatalogCommand::DropUser { name } => return self.drop_user(&name),
             CatalogCommand::NoChange => {}
+            CatalogCommand::StartPromotion { .. } => return Ok(self.counters.index),
+            CatalogCommand::Guarded { guard, command } => {
+                return self.apply_guarded(index, guard, *command);
+            }
+            CatalogCommand::CloseRequest { guard, subject, outcome } => {
+                return self.close_request(guard, subject, outcome);
+            }
             CatalogCommand::Audited { event, request_digest, command } => {
                 return self.apply_audited(index, *command, event, request_digest);
             }

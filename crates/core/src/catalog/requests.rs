@@ -25,6 +25,10 @@ impl AppliedRequests {
         self.digests.get(&index).map(|digest| (*digest, self.results[digest]))
     }
 
+    pub fn find_result(&self, digest: Option<u64>) -> Option<TopicId> {
+        self.results.get(&digest?).copied()
+    }
+
     pub fn insert(&mut self, index: u64, (digest, result): (u64, TopicId)) {
         self.digests.insert(index, digest);
         self.results.insert(digest, result);
@@ -39,8 +43,7 @@ impl Catalog {
         event: AuditEvent,
         request_digest: Option<u64>,
     ) -> CatalogResult {
-        let find_result = |digest| self.applied_requests.results.get(&digest);
-        if let Some(&result) = request_digest.and_then(find_result) {
+        if let Some(result) = self.applied_requests.find_result(request_digest) {
             return Ok(result);
         }
         let result = self.apply(raft_index, command)?;

@@ -100,7 +100,7 @@ pub(crate) async fn resolve_fork(
             format!("{name} is a topic, not a fork"),
         ));
     }
-    Ok(target)
+    principal.attempt.check_id(name, target.get_id()).map(|()| target)
 }
 
 pub(super) async fn describe_fork(
@@ -151,5 +151,6 @@ pub(crate) async fn renew_lease(
             command,
         );
     }
-    commit_command(node, TrafficClass::Fork, command).await.map(drop)
+    commit_command(node, TrafficClass::Fork, command).await?.result?;
+    Ok(())
 }

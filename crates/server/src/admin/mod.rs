@@ -22,6 +22,7 @@ pub(crate) use self::readiness::check_readiness;
 pub(crate) use self::users::check_patterns;
 use crate::controller::{CatalogQuery, ControllerRequest};
 use crate::error::{RequestError, Result};
+use crate::late_requests::{GuardedRequest, classify_request};
 use crate::membership::recover_groups;
 use crate::node::{Node, TrafficClass};
 use crate::security::Principal;
@@ -101,6 +102,17 @@ pub(crate) async fn execute(
     if !is_open_to_all_roles(&request) {
         principal.require_admin()?;
     }
+    let guarded_request = classify_request(principal, &request);
+    let result = dispatch_request(node, principal, request).await;
+    let Some(GuardedRequest { class, name, .. }) = guarded_request else { return result };
+    node.commit_refusal(principal, class, name, result).await
+}
+
+async fn dispatch_request(
+    node: &Arc<Node>,
+    principal: &Principal,
+    request: AdminRequest,
+) -> Result<AdminResponse, AdminError> {
     Ok(match request {
         AdminRequest::ClusterStatus => {
             AdminResponse::ClusterStatus(cluster::get_cluster_status(node, principal).await)

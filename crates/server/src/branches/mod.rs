@@ -26,12 +26,13 @@ pub(crate) async fn describe_branch(
 ) -> Result<BranchSummary> {
     let request =
         CatalogQuery::DescribeBranch { scope: principal.get_fork_scope(), name: name.into() };
-    node.query_catalog::<Option<_>>(request).await?.ok_or_else(|| {
+    let branch = node.query_catalog::<Option<BranchSummary>>(request).await?.ok_or_else(|| {
         RequestError::new(
             ResponseError::UnknownTopicOrPartition,
             format!("no branch is named {name:.249}"),
         )
-    })
+    })?;
+    principal.attempt.check_id(name, branch.id).map(|()| branch)
 }
 
 pub(crate) async fn list_branches(

@@ -40,6 +40,8 @@ pub(crate) struct Gossip {
     pub disk: ArcSwap<DiskReport>,
     /// The highest catalog index that a local shard has acted on.
     pub shard_catalog_index: AtomicU64,
+    /// The highest catalog index that the controller has returned for a client's request.
+    pub request_catalog_index: AtomicU64,
 }
 
 impl Gossip {
@@ -57,6 +59,7 @@ impl Gossip {
             map_changed: Notify::new(),
             disk: ArcSwap::default(),
             shard_catalog_index: AtomicU64::new(0),
+            request_catalog_index: AtomicU64::new(0),
         }
     }
 

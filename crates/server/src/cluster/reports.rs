@@ -79,7 +79,9 @@ pub(super) fn create_report(node: &Node) -> NodeReport {
             .find(|status| status.is_established_leader)
             .map(|status| status.term),
         map_version,
-        catalog_index: map_version.max(node.gossip.shard_catalog_index.load(Ordering::Relaxed)),
+        catalog_index: map_version
+            .max(node.gossip.shard_catalog_index.load(Ordering::Relaxed))
+            .max(node.gossip.request_catalog_index.load(Ordering::Relaxed)),
         recovering_replica_count: shards
             .values()
             .chain(controller.values())

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use forklog_api::{BRANCH_SEPARATOR, BranchPage, BranchSummary, ForkMode};
-use forklog_core::catalog::{BranchEntry, Catalog, ForkScope};
+use forklog_core::catalog::{BranchEntry, Catalog, ForkScope, RequestOrigin};
 use forklog_core::{TopicId, decode, encode};
 use forklog_groups::PartitionId;
 use serde::de::DeserializeOwned;
@@ -43,6 +43,8 @@ pub(crate) enum CatalogQuery {
     GetQuotaUsage { owner: String },
     /// `Vec<AuditEvent>`
     ListAuditEvents { after_sequence: u64, limit: u32 },
+    /// `Result<(), CatalogError>` and the catalog index. Since protocol version 4.
+    CheckNameNotReused { origin: RequestOrigin, name: String },
 }
 
 impl Node {
@@ -81,6 +83,9 @@ pub(super) async fn handle_query(
         }
         CatalogQuery::GetCopiedOffsets { branch_id, group_id } => {
             respond(get_copied_offsets(catalog, branch_id, group_id))
+        }
+        CatalogQuery::CheckNameNotReused { origin, name } => {
+            respond((catalog.check_name_not_reused(&origin, name), catalog.get_index()))
         }
         CatalogQuery::GetMapVersion => respond(catalog.get_map().version),
         CatalogQuery::GetUserVersion { name } => {

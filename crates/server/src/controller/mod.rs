@@ -43,6 +43,9 @@ pub(crate) struct CatalogMachine(pub Catalog);
 pub(crate) struct Committed {
     pub result: CatalogResult,
     pub map_version: u64,
+    /// Only [`ControllerRequest::CommitGuarded`] sends it.
+    #[serde(skip)]
+    catalog_index: u64,
 }
 
 impl StateMachine for CatalogMachine {
@@ -55,7 +58,11 @@ impl StateMachine for CatalogMachine {
 
     fn apply(&mut self, index: u64, _term: u64, command: &Bytes) -> Committed {
         let result = self.0.apply(index, decode(command).expect("a committed entry is a command"));
-        Committed { result, map_version: self.0.get_map().version }
+        Committed {
+            result,
+            map_version: self.0.get_map().version,
+            catalog_index: self.0.get_index(),
+        }
     }
 
     fn take_checkpoint(&mut self, _index: u64) -> (Vec<Change>, ()) {
@@ -198,7 +205,15 @@ pub(crate) async fn commit_command(
     command: CatalogCommand,
 ) -> Result<Committed> {
     let is_fork_work = class == TrafficClass::Fork;
-    node.call_controller(class, ControllerRequest::Commit { command, is_fork_work }).await
+    if !matches!(command, CatalogCommand::Guarded { .. } | CatalogCommand::CloseRequest { .. }) {
+        return node
+            .call_controller(class, ControllerRequest::Commit { command, is_fork_work })
+            .await;
+    }
+    let request = ControllerRequest::CommitGuarded { command, is_fork_work };
+    let (catalog_index, committed) = node.call_controller(class, request).await?;
+    node.record_catalog_index(catalog_index);
+    Ok(committed)
 }
 
 /// The first voters are the initial nodes with the lowest IDs.

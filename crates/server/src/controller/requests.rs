@@ -41,6 +41,8 @@ pub(crate) enum ControllerRequest {
     MeasureForks { scope: ForkScope, fork_id: Option<TopicId>, limit: u32 },
     /// The checkpoint, from any replica.
     GetSnapshot,
+    /// The catalog index and [`Committed`]. Since protocol version 4.
+    CommitGuarded { command: CatalogCommand, is_fork_work: bool },
 }
 
 #[derive(Serialize, Deserialize)]
@@ -87,6 +89,10 @@ pub(crate) async fn handle_request(node: &Arc<Node>, request: ControllerRequest)
     match request {
         ControllerRequest::Commit { command, is_fork_work } => {
             encode(&commit(node, controller, command, is_fork_work).await)
+        }
+        ControllerRequest::CommitGuarded { command, is_fork_work } => {
+            let result = commit(node, controller, command, is_fork_work).await;
+            encode(&result.map(|committed| (committed.catalog_index, committed)))
         }
         ControllerRequest::Resolve { validated_index, keys } => {
             encode(&resolve_keys(node, controller, validated_index, keys).await)

@@ -29,7 +29,7 @@ pub(crate) fn compute_request_digest(
     principal: &Principal,
     configs: &BTreeMap<String, String>,
 ) -> u64 {
-    u64::from_le_bytes(crate::records::compute_digest(&(&principal.name, configs)))
+    u64::from_le_bytes(forklog_core::compute_digest(&(&principal.name, configs)))
 }
 
 fn check_continuous_depth(rows: &[(u32, Prefix)]) -> Result<()> {

@@ -7,6 +7,7 @@ use std::io;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use forklog_core::catalog::CatalogTime;
 use forklog_env::{HashSet, Pool, Stream};
 use forklog_groups::ConnectionLogs;
 use forklog_kafka::protocol::messages::{ApiKey, RequestHeader};
@@ -24,6 +25,7 @@ use super::produce::{ProduceOutcome, ProduceState};
 use super::topic_pipeline::TopicOutcome;
 use super::{Broker, Client};
 use crate::forks::{ForkWork, MemoryPermit};
+use crate::late_requests::OriginTracker;
 use crate::memory::ConnectionMemory;
 use crate::node::TrafficClass;
 use crate::security::ConnectionSlot;
@@ -49,6 +51,7 @@ pub(super) struct Connection {
     /// Fork memory that `output` holds.
     pub response_permit: Option<MemoryPermit>,
     pub frames: FrameReader,
+    pub origin_tracker: OriginTracker,
     /// Fork memory that the frame being read, or `next_request`, holds.
     pub request_permit: Option<MemoryPermit>,
     memory: ConnectionMemory,
@@ -65,8 +68,9 @@ pub(super) struct Connection {
 }
 
 impl Connection {
-    pub fn new(broker: Arc<Broker>, client: Client) -> Self {
+    pub fn new(broker: Arc<Broker>, client: Client, min_connect_time: CatalogTime) -> Self {
         Self {
+            origin_tracker: OriginTracker::new(&client.node.environment, min_connect_time),
             broker,
             request_permit: None,
             memory: ConnectionMemory::new(client.node.clone()),
@@ -136,6 +140,7 @@ impl Connection {
                 client.principal = client.node.identify_client(client_id);
             }
         }
+        client.principal.attempt.origin = Some(self.origin_tracker.get_origin());
         Ok((header, frame))
     }
 
@@ -193,6 +198,7 @@ impl Connection {
                     let permit = self.request_permit.take().filter(|_| !is_long_poll(&header));
                     self.handle_request(header, body).await?;
                     drop(permit);
+                    self.origin_tracker.record_response(&self.client.node);
                     self.write_response(&mut writer, class).await?;
                 }
                 None => {}
@@ -213,7 +219,7 @@ impl Connection {
                 biased;
                 Some(outcome) = self.pipeline.next() => self.finish_request(outcome)?,
                 result = self.output.write_to(&mut writer), if !self.output.is_empty() => result?,
-                frame = self.client.read_frame(&mut self.frames, &mut self.request_permit, &mut reader), if may_read => {
+                frame = self.origin_tracker.observe_read(self.client.read_frame(&mut self.frames, &mut self.request_permit, &mut reader)), if may_read => {
                     if let Err(error) = frame.and_then(|frame| self.accept_frame(frame)) {
                         self.request_permit = None;
                         // A client that has closed only its own direction still gets its responses.
@@ -243,6 +249,7 @@ impl Connection {
 
     fn finish_request(&mut self, outcome: Outcome) -> io::Result<()> {
         self.pipelined_bytes -= self.request_sizes.pop_front().expect("each request has a size").0;
+        self.origin_tracker.record_response(&self.client.node);
         match outcome {
             Outcome::Produce(outcome) => self.finish_produce(outcome),
             Outcome::Topics(outcome) => self.finish_topic_request(outcome),

@@ -73,8 +73,8 @@ impl Connection {
         &mut self,
         stream: &mut Box<dyn Stream>,
     ) -> io::Result<(RequestHeader, Bytes)> {
-        let frame =
-            self.client.read_frame(&mut self.frames, &mut self.request_permit, stream).await?;
+        let read = self.client.read_frame(&mut self.frames, &mut self.request_permit, stream);
+        let frame = self.origin_tracker.observe_read(read).await?;
         self.decode_frame(frame)
     }
 
@@ -91,6 +91,7 @@ impl Connection {
             response,
         )
         .map_err(io::Error::other)?;
+        self.origin_tracker.record_response(&self.client.node);
         self.output.write_to(stream).await
     }
 
@@ -105,6 +106,7 @@ impl Connection {
             match ApiKey::try_from(header.request_api_key) {
                 Ok(ApiKey::ApiVersions) => {
                     self.handle_request(header, body).await?;
+                    self.origin_tracker.record_response(&self.client.node);
                     self.output.write_to(stream).await?;
                 }
                 Ok(ApiKey::SaslHandshake) => {

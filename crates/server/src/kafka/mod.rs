@@ -22,6 +22,7 @@ mod versions;
 use std::sync::Arc;
 use std::time::Duration;
 
+use forklog_core::catalog::CatalogTime;
 use forklog_core::{ShardId, TopicId};
 use forklog_env::{Pool, Stream};
 use forklog_kafka::protocol::ResponseError;
@@ -62,7 +63,12 @@ impl Broker {
         Arc::new(Self { coordinators: Coordinators::new(&node), node })
     }
 
-    pub fn serve_client(self: &Arc<Self>, stream: Box<dyn Stream>, remote_address: String) {
+    pub fn serve_client(
+        self: &Arc<Self>,
+        stream: Box<dyn Stream>,
+        remote_address: String,
+        min_connect_time: CatalogTime,
+    ) {
         let Some(slot) = ConnectionSlot::reserve(&self.node) else { return };
         let client = Client {
             node: self.node.clone(),
@@ -73,9 +79,10 @@ impl Broker {
             has_fork_traffic: false,
         };
         // The first request decides the pool, so that agents' connections never reach production.
-        self.node
-            .environment
-            .spawn(Pool::Background, Connection::new(self.clone(), client).start(stream, slot));
+        self.node.environment.spawn(
+            Pool::Background,
+            Connection::new(self.clone(), client, min_connect_time).start(stream, slot),
+        );
     }
 }
 

@@ -21,7 +21,7 @@ use super::configs::require_value;
 use super::{Client, split_error};
 use crate::error::{RequestError, Result};
 use crate::forks::{Access, Principal, create_fork};
-use crate::node::Node;
+use crate::node::{Node, TrafficClass};
 use crate::topics::{check_name, create_topic, drop_topic_or_fork};
 
 const CONCURRENT_OPERATIONS: usize = 256;
@@ -114,13 +114,23 @@ impl Client {
                     .with_error_code(ResponseError::InvalidRequest.code())
                     .with_error_message(Some("the request repeats this name".into()));
             }
-            let pool = if find_parent(&topic).is_some() { Pool::Fork } else { Pool::Background };
+            let class = if find_parent(&topic).is_some() {
+                TrafficClass::Fork
+            } else {
+                TrafficClass::Production
+            };
             let request_id = topic.unknown_tagged_fields.get(&REQUEST_ID_TAG);
             let principal = client
                 .principal
                 .for_attempt_of(request_id.map(|id| ("create", id, topic.name.as_str())));
-            let creation = create(client.node.clone(), principal, topic, request.validate_only);
-            let result = client.node.environment.spawn_with_handle(pool, creation).await;
+            let node = client.node.clone();
+            let creation = async move {
+                let result =
+                    create(node.clone(), principal.clone(), topic, request.validate_only).await;
+                node.commit_refusal(&principal, class, None, result).await
+            };
+            let result =
+                client.node.environment.spawn_with_handle(class.get_worker_pool(), creation).await;
             (entry.error_code, entry.error_message) = split_admin_error(&result);
             if let Ok((topic_id, partition_count)) = result {
                 entry.topic_id =
@@ -151,8 +161,9 @@ impl Client {
             };
             let is_topic = key.as_ref().is_ok_and(|key| client.node.find_topic(key).is_some());
             let identity = request_id.map(|id| ("delete", id, key.as_ref().ok()));
-            let (node, principal) =
+            let (node, mut principal) =
                 (client.node.clone(), client.principal.for_attempt_of(identity));
+            principal.attempt.origin.take_if(|_| !uuid.is_nil());
             let deletion = async move { drop_topic_or_fork(&node, &principal, key?).await };
             let result = client
                 .node

@@ -8,13 +8,11 @@ use bytes::Bytes;
 use forklog_api::{
     AdminError, AdminErrorKind, AppendReceipt, AppendRequest, MAX_IDEMPOTENCY_KEY_LENGTH, NewRecord,
 };
-use forklog_core::encode;
+use forklog_core::compute_digest;
 use forklog_core::shard::{AppendCondition, AppendError, IdempotencyKey, KeyRouting};
 use forklog_kafka::partitioner::select_partition;
 use forklog_kafka::protocol::ResponseError;
 use forklog_kafka::records::{BatchBuilder, Compression, ProducerStamp, RecordHeader};
-use serde::Serialize;
-use sha2::{Digest, Sha256};
 use tokio::time::sleep;
 
 use crate::error::{RequestError, Result};
@@ -24,10 +22,6 @@ use crate::node::{Node, TrafficClass};
 /// A fenced attempt is repeated until its node has learned the new partition count.
 const FENCED_RETRY_DELAY: Duration = Duration::from_millis(50);
 const MAX_FENCED_ATTEMPT_COUNT: usize = 20;
-
-pub(crate) fn compute_digest<const LENGTH: usize>(value: &impl Serialize) -> [u8; LENGTH] {
-    *Sha256::digest(encode(value)).first_chunk().expect("LENGTH is at most 32")
-}
 
 fn check_request(request: &AppendRequest) -> Result<()> {
     let key_length = request.idempotency_key.as_ref().map(String::len);
@@ -176,6 +170,7 @@ pub(crate) async fn append_records(
 ) -> Result<AppendReceipt, AdminError> {
     check_request(&request)?;
     let mut target = node.resolve_name(principal, &request.name, Access::Write).await?;
+    node.check_name_not_reused(principal, &target).await?;
     for _ in 0..MAX_FENCED_ATTEMPT_COUNT {
         match attempt_append(node, principal, &target, &request).await? {
             (_, Err(AppendError::KeyFenced)) => sleep(FENCED_RETRY_DELAY).await,

@@ -15,7 +15,7 @@ use bytes::Bytes;
 use forklog_core::encode;
 use serde::{Deserialize, Serialize};
 
-pub(crate) use self::append::{append_records, compute_digest};
+pub(crate) use self::append::append_records;
 pub(crate) use self::diff::diff_fork;
 pub(crate) use self::read::{read_records, wait_for_records};
 use self::routing::PartitionAddress;

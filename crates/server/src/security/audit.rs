@@ -1,12 +1,10 @@
 //! Attributes a change of the catalog to its principal.
 
-use forklog_api::{AdminRequest, AuditEvent, BranchOptions};
+use forklog_api::AuditEvent;
 use forklog_core::catalog::CatalogCommand;
-use serde::Serialize;
 
 use super::Principal;
-use crate::node::Node;
-use crate::records::compute_digest;
+use crate::node::{Node, TrafficClass};
 
 /// Keeps one client from pushing many events out of the log with a few long ones.
 const MAX_FIELD_LENGTH: usize = 1000;
@@ -29,7 +27,7 @@ impl<'a> AuditedAction<'a> {
 }
 
 impl Node {
-    /// Returns `command`, with an event that the catalog logs if the command succeeds.
+    /// Returns `command`, guarded, with an event that the catalog logs if the command succeeds.
     pub(crate) fn audit_command(
         &self,
         principal: &Principal,
@@ -45,46 +43,12 @@ impl Node {
             resource: action.resource.into(),
             detail: truncate(&action.detail),
         };
-        CatalogCommand::Audited {
-            event,
-            request_digest: principal.request_digest,
-            command: Box::new(command),
-        }
-    }
-}
-
-/// Whether `request` commits one command, and a repetition can be answered from its result. An
-/// attempt that generates a password cannot.
-fn is_deduplicated(request: &AdminRequest) -> bool {
-    use AdminRequest::*;
-    match request {
-        CreateBranch(BranchOptions { password, .. })
-        | CreateUser { password, .. }
-        | ResetPassword { password, .. } => password.is_some(),
-        CreateFork(_)
-        | DropFork { .. }
-        | RenewFork { .. }
-        | ShareFork { .. }
-        | AcceptFork { .. } => true,
-        DropBranch { .. } | RenewBranch { .. } | AlterUser { .. } | DropUser { .. } => true,
-        DrainNode { .. } | ResumeNode { .. } | RemoveNode { .. } => true,
-        _ => false,
-    }
-}
-
-impl Principal {
-    /// Returns the principal with which to execute `request`, so that the catalog applies at most
-    /// one of the attempts that carry `request_id`.
-    pub fn for_request(&self, request: &AdminRequest, request_id: Option<&[u8]>) -> Self {
-        let identity = request_id.filter(|_| is_deduplicated(request)).map(|request_id| {
-            (request_id, serde_json::to_string(request).expect("a request is serializable"))
-        });
-        self.for_attempt_of(identity)
-    }
-
-    /// Likewise, for the attempts with an equal `identity`.
-    pub(crate) fn for_attempt_of(&self, identity: Option<impl Serialize>) -> Self {
-        let digest = identity.map(|identity| compute_digest(&(&self.name, identity)));
-        Self { request_digest: digest.map(u64::from_le_bytes), ..self.clone() }
+        let class = match action.action.split_once('.') {
+            Some(("fork" | "branch", _)) => TrafficClass::Fork,
+            _ => TrafficClass::Production,
+        };
+        let request_digest = principal.attempt.digest.filter(|_| principal.attempt.is_deduplicated);
+        let command = CatalogCommand::Audited { event, request_digest, command: Box::new(command) };
+        self.guard_command(principal, class, command)
     }
 }

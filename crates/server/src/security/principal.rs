@@ -10,6 +10,7 @@ use forklog_core::catalog::{Branch, ForkScope, User};
 use super::quotas::Account;
 use crate::error::RequestError;
 use crate::forks::Target;
+use crate::late_requests::RequestAttempt;
 use crate::node::{Node, TrafficClass};
 
 const AGENT_CLIENT_ID_PREFIX: &str = "agent-";
@@ -30,8 +31,7 @@ pub struct Principal {
     /// Fork capacity is shared fairly among these. A branch has its owner's.
     pub(crate) key: u64,
     pub(super) identity: Identity,
-    /// The same for all attempts of the current request. See [`Self::for_request`].
-    pub(super) request_digest: Option<u64>,
+    pub attempt: RequestAttempt,
     /// Absent for an administrator that did not authenticate.
     pub(super) account: Option<Arc<Account>>,
 }
@@ -70,8 +70,14 @@ impl Node {
 
 impl Principal {
     pub(super) fn new(name: &str, role: Role, identity: Identity) -> Self {
-        let mut principal =
-            Self { name: name.into(), role, key: 0, identity, request_digest: None, account: None };
+        let mut principal = Self {
+            name: name.into(),
+            role,
+            key: 0,
+            identity,
+            attempt: RequestAttempt::default(),
+            account: None,
+        };
         principal.key =
             forklog_env::HashSet::<()>::default().hasher().hash_one(principal.get_owner_name());
         principal

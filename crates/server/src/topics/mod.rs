@@ -40,6 +40,20 @@ pub(crate) async fn change_map(node: &Arc<Node>, command: CatalogCommand) -> Res
     Ok(committed.result?)
 }
 
+/// Resolves the target of a change.
+async fn resolve_managed_target(
+    node: &Arc<Node>,
+    principal: &Principal,
+    key: TopicKey,
+) -> Result<Target> {
+    let name = match &key {
+        TopicKey::Name(name) => principal.create_log_subject(name),
+        TopicKey::Id(_) => None,
+    };
+    let result = node.resolve(principal, key, Access::Manage).await;
+    node.commit_refusal(principal, TrafficClass::Fork, name, result).await
+}
+
 /// Returns the topic's ID, which is 0 with `is_dry_run`.
 pub(crate) async fn create_topic(
     node: &Arc<Node>,
@@ -94,7 +108,9 @@ pub(crate) async fn alter_topic(
     is_incremental: bool,
     is_dry_run: bool,
 ) -> Result<()> {
-    let Target::Topic(topic) = node.resolve_name(principal, name, Access::Manage).await? else {
+    let Target::Topic(topic) =
+        resolve_managed_target(node, principal, TopicKey::Name(name.into())).await?
+    else {
         return Err(RequestError::invalid_config(format!(
             "{name} is a fork, whose configs cannot change; `forklog fork renew` sets its lease"
         )));
@@ -119,7 +135,9 @@ pub(crate) async fn add_partitions(
     is_dry_run: bool,
 ) -> Result<()> {
     check_reference(name)?;
-    let Target::Topic(topic) = node.resolve_name(principal, name, Access::Manage).await? else {
+    let Target::Topic(topic) =
+        resolve_managed_target(node, principal, TopicKey::Name(name.into())).await?
+    else {
         let message = format!("{name} is a fork, whose partition count cannot change");
         return Err(RequestError::new(ResponseError::InvalidPartitions, message));
     };
@@ -145,7 +163,7 @@ pub(crate) async fn drop_topic_or_fork(
     principal: &Principal,
     key: TopicKey,
 ) -> Result<Target> {
-    let target = node.resolve(principal, key, Access::Manage).await?;
+    let target = resolve_managed_target(node, principal, key).await?;
     let command = CatalogCommand::Drop {
         name: target.get_name().to_owned(),
         expected_id: Some(target.get_id()),

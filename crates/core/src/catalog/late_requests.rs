@@ -1,0 +1,226 @@
+//! Refuses a client's command if its sender may have given up: the request has had its final answer,
+//! or another connection has since reused the name or changed the setting that it acts on.
+//! See `journal/late-requests.md`.
+
+use forklog_api::AdminErrorKind;
+use serde::{Deserialize, Serialize};
+
+use super::checkpoint::Key;
+use super::request_history::{CatalogTime, Event, HistoryEntry, RequestOrigin, Subject};
+use super::{Catalog, CatalogCommand, CatalogError, CatalogResult};
+use crate::TopicId;
+use crate::membership::TopologyCommand;
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct RequestGuard {
+    /// Absent if the request cannot be late.
+    pub origin: Option<RequestOrigin>,
+    /// The same for all attempts of a request with an ID.
+    pub request_digest: Option<u64>,
+    /// The cluster's time at which the command was built.
+    pub time_ms: i64,
+    pub is_production: bool,
+}
+
+#[derive(Clone, Copy)]
+enum Effect {
+    /// The request means the current holder of the name.
+    Use,
+    Create {
+        is_name_free: bool,
+    },
+    Change,
+}
+
+impl Catalog {
+    fn find_history(&self, subject: &Subject) -> Option<&HistoryEntry> {
+        self.request_history.get_entry(subject.compute_key())
+    }
+
+    fn update_history(
+        &mut self,
+        guard: &RequestGuard,
+        subject: &Subject,
+        update: impl FnOnce(&mut HistoryEntry, Event),
+    ) {
+        let (key, index) = (subject.compute_key(), self.counters.index);
+        let event = Event {
+            connection_id: guard.origin.map_or(0, |origin| origin.connection_id),
+            time: CatalogTime { index, time_ms: guard.time_ms },
+        };
+        let history = &mut self.request_history;
+        let evicted_key =
+            history.update_entry(key, index, guard.is_production, |entry| update(entry, event));
+        self.dirty_keys.extend(evicted_key.into_iter().chain([key]).map(Key::RequestHistory));
+    }
+
+    fn is_name_taken(&self, subject: &Subject) -> bool {
+        match subject {
+            Subject::LogName(name) => {
+                self.check_name_is_free(name) == Err(CatalogError::AlreadyExists)
+            }
+            Subject::BranchName(name) => self.branch_ids.contains_key(name),
+            Subject::UserName(name) => self.map.users.contains_key(name),
+            _ => false,
+        }
+    }
+
+    /// `id` is that of a topic, fork or branch.
+    fn find_name(&self, id: TopicId) -> Option<Subject> {
+        let fork_name = self.forks.get(&id).map(|fork| &fork.descriptor.name);
+        match fork_name.or(self.map.get_topic_by_id(id).map(|topic| &topic.name)) {
+            Some(name) => Some(Subject::LogName(name.clone())),
+            None => Some(Subject::BranchName(self.branches.get(&id)?.branch.name.clone())),
+        }
+    }
+
+    fn list_effects(&self, command: &CatalogCommand) -> Vec<(Effect, Subject)> {
+        use CatalogCommand::*;
+        let create =
+            |name| Some((Effect::Create { is_name_free: !self.is_name_taken(&name) }, name));
+        let change = |subject| Some((Effect::Change, subject));
+        let use_id = |id: &TopicId| Some((Effect::Use, self.find_name(*id)?));
+        let use_user = |name: &String| Some((Effect::Use, Subject::UserName(name.clone())));
+        let change_user = |name: &String, get_subject: fn(u64) -> Subject| {
+            let user = self.map.users.get(name);
+            vec![use_user(name), user.and_then(|user| change(get_subject(user.id)))]
+        };
+        let create_forks = || {
+            command.list_new_forks().iter().flat_map(|fork| {
+                [create(Subject::LogName(fork.name.clone())), use_id(&fork.parent_id)]
+            })
+        };
+        let effects = match command {
+            Audited { command, .. } => return self.list_effects(command),
+            CreateTopic { name, .. } => vec![create(Subject::LogName(name.clone()))],
+            CreateFork(_) | CreatePrivateTopic { .. } => create_forks().collect(),
+            CreateBranch(new_branch) => {
+                let name = Subject::BranchName(new_branch.branch.name.clone());
+                create_forks().chain([create(name)]).collect()
+            }
+            CreateUser { settings, .. } => vec![create(Subject::UserName(settings.name.clone()))],
+            Drop { name, .. } => vec![Some((Effect::Use, Subject::LogName(name.clone())))],
+            DropBranch { branch_id: id }
+            | AddPartitions { topic_id: id, .. }
+            | AcceptFork { fork_id: id, .. } => vec![use_id(id)],
+            DropUser { name } => vec![use_user(name)],
+            AlterTopic { topic_id: id, .. } => vec![use_id(id), change(Subject::Settings(*id))],
+            RenewForks { fork_ids, .. } => {
+                let renew = |id| [use_id(id), change(Subject::Settings(*id))];
+                fork_ids.iter().flat_map(renew).collect()
+            }
+            ShareFork { fork_id: id, added_users, .. } => {
+                let users = added_users.iter().map(use_user);
+                users.chain([use_id(id), change(Subject::Shares(*id))]).collect()
+            }
+            StartPromotion { fork_id: id } => vec![use_id(id), change(Subject::Promotions(*id))],
+            AlterUser { settings, .. } => change_user(&settings.name, Subject::Settings),
+            SetPassword { name, .. } => change_user(name, Subject::Password),
+            AdvanceStarts { starts, .. } => {
+                starts.iter().map(|(log_id, _)| change(Subject::StartOffset(*log_id))).collect()
+            }
+            Topology(TopologyCommand::SetNodeState { node_id, .. }) => {
+                vec![change(Subject::NodeState(*node_id))]
+            }
+            // No client's request is one of these. Classify a new command above if it can be.
+            Bootstrap { .. }
+            | Topology(_)
+            | SkipLostEntries { .. }
+            | RewindShard { .. }
+            | RaiseProtocolVersion { .. }
+            | FinishTopicDeletion { .. }
+            | Tick { .. }
+            | ChargeTails(_)
+            | NoChange
+            | Guarded { .. }
+            | CloseRequest { .. } => Vec::new(),
+        };
+        effects.into_iter().flatten().collect()
+    }
+
+    fn check_effect(
+        &self,
+        origin: &RequestOrigin,
+        (effect, subject): &(Effect, Subject),
+    ) -> Result<(), CatalogError> {
+        let is_superseded = self.find_history(subject).is_some_and(|entry| match effect {
+            Effect::Use => entry.reuse.supersedes(origin),
+            // The command itself refuses a name that is taken.
+            Effect::Create { is_name_free } => *is_name_free && entry.change.supersedes(origin),
+            Effect::Change => entry.change.supersedes(origin),
+        });
+        if is_superseded { Err(CatalogError::Superseded) } else { Ok(()) }
+    }
+
+    /// For a request that changes the topic or fork `name` outside the catalog.
+    pub fn check_name_not_reused(
+        &self,
+        origin: &RequestOrigin,
+        name: String,
+    ) -> Result<(), CatalogError> {
+        self.check_effect(origin, &(Effect::Use, Subject::LogName(name)))
+    }
+
+    fn check_request_open(&self, guard: &RequestGuard) -> Result<(), CatalogError> {
+        let find_outcome = |digest| self.find_history(&Subject::Request(digest))?.outcome;
+        let outcome = guard.request_digest.and_then(find_outcome);
+        outcome.map_or(Ok(()), |outcome| Err(CatalogError::RequestClosed { outcome }))
+    }
+
+    pub(super) fn apply_guarded(
+        &mut self,
+        raft_index: u64,
+        guard: RequestGuard,
+        command: CatalogCommand,
+    ) -> CatalogResult {
+        if let Some(result) = self.applied_requests.find_result(guard.request_digest) {
+            return Ok(result);
+        }
+        self.check_request_open(&guard)?;
+        let effects = self.list_effects(&command);
+        if let Some(origin) = &guard.origin {
+            effects.iter().try_for_each(|effect| self.check_effect(origin, effect))?;
+        }
+        let result = self.apply(raft_index, command);
+        for (effect, subject) in effects {
+            match effect {
+                // The entry outlives the name's holder, and makes the next creation a reuse.
+                Effect::Use => self.update_history(&guard, &subject, |_, _| {}),
+                // Also after "already exists", so that no earlier attempt follows a drop.
+                Effect::Create { is_name_free } if self.is_name_taken(&subject) => {
+                    let is_reuse = is_name_free && self.find_history(&subject).is_some();
+                    self.update_history(&guard, &subject, |entry, event| {
+                        entry.change = event;
+                        entry.reuse = if is_reuse { event } else { entry.reuse };
+                    });
+                }
+                Effect::Change if result != Err(CatalogError::Conflict) => {
+                    self.update_history(&guard, &subject, |entry, event| entry.change = event);
+                }
+                Effect::Create { .. } | Effect::Change => {}
+            }
+        }
+        result
+    }
+
+    /// Returns the catalog's index if `subject` had an entry, and otherwise 0.
+    pub(super) fn close_request(
+        &mut self,
+        guard: RequestGuard,
+        subject: Option<Subject>,
+        outcome: Result<(), AdminErrorKind>,
+    ) -> CatalogResult {
+        self.check_request_open(&guard)?;
+        if let Some(request) = guard.request_digest.map(Subject::Request) {
+            self.update_history(&guard, &request, |entry, _| entry.outcome = Some(outcome));
+        }
+        let Some(subject) = subject else { return Ok(0) };
+        let result = self.find_history(&subject).map_or(0, |_| self.counters.index);
+        self.update_history(&guard, &subject, |entry, event| {
+            if matches!(subject, Subject::Promotions(_)) {
+                entry.change = event;
+            }
+        });
+        Ok(result)
+    }
+}

@@ -1,0 +1,120 @@
+//! When clients last reused each name and changed each setting, and which requests have ended.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use forklog_api::AdminErrorKind;
+use serde::{Deserialize, Serialize};
+
+use crate::{LogId, NodeId, TopicId, compute_digest};
+
+/// For fork work and for the rest, so that a burst of forks cannot evict the entry of a topic.
+const MAX_ENTRY_COUNT: usize = 65_536;
+
+/// A point in time on two clocks. A node's index can lag, and wall clocks differ, so one time is
+/// after another only if both clocks agree.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct CatalogTime {
+    pub index: u64,
+    pub time_ms: i64,
+}
+
+/// A connection, and a time before which its current request was not sent.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct RequestOrigin {
+    pub connection_id: u64,
+    pub min_send_time: CatalogTime,
+}
+
+/// What a request acts on.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Subject {
+    /// The name of a topic or fork.
+    LogName(String),
+    BranchName(String),
+    UserName(String),
+    /// The configs of a topic, the lease of a fork or branch, or the settings of a user.
+    Settings(TopicId),
+    Shares(TopicId),
+    Password(TopicId),
+    Promotions(TopicId),
+    StartOffset(LogId),
+    NodeState(NodeId),
+    /// The digest of a request with an ID.
+    Request(u64),
+}
+
+impl Subject {
+    pub(super) fn compute_key(&self) -> u64 {
+        u64::from_le_bytes(compute_digest(self))
+    }
+}
+
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub(super) struct Event {
+    pub connection_id: u64,
+    pub time: CatalogTime,
+}
+
+impl Event {
+    /// A connection's own requests run in order, so none of them supersedes a later one.
+    pub fn supersedes(&self, origin: &RequestOrigin) -> bool {
+        self.connection_id != origin.connection_id
+            && self.time.index > origin.min_send_time.index
+            && self.time.time_ms > origin.min_send_time.time_ms
+    }
+}
+
+/// The default event supersedes nothing.
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct HistoryEntry {
+    /// The last change of a setting, or the last request to create a name.
+    pub change: Event,
+    /// The last creation of a name that already had an entry.
+    pub reuse: Event,
+    /// The final answer to a request.
+    pub outcome: Option<Result<(), AdminErrorKind>>,
+    is_production: bool,
+    update_index: u64,
+}
+
+#[derive(Default)]
+pub(super) struct RequestHistory {
+    /// By [`Subject::compute_key`].
+    entries: BTreeMap<u64, HistoryEntry>,
+    /// (update index, key), by `is_production`.
+    eviction_queues: [BTreeSet<(u64, u64)>; 2],
+}
+
+impl RequestHistory {
+    pub fn get_entry(&self, key: u64) -> Option<&HistoryEntry> {
+        self.entries.get(&key)
+    }
+
+    pub fn insert_entry(&mut self, key: u64, entry: HistoryEntry) {
+        self.eviction_queues[usize::from(entry.is_production)].insert((entry.update_index, key));
+        self.entries.insert(key, entry);
+    }
+
+    fn remove_entry(&mut self, key: u64) -> Option<HistoryEntry> {
+        let entry = self.entries.remove(&key)?;
+        self.eviction_queues[usize::from(entry.is_production)].remove(&(entry.update_index, key));
+        Some(entry)
+    }
+
+    /// Creates the entry if necessary. Returns the key of the entry that this evicts.
+    pub fn update_entry(
+        &mut self,
+        key: u64,
+        update_index: u64,
+        is_production: bool,
+        update: impl FnOnce(&mut HistoryEntry),
+    ) -> Option<u64> {
+        let mut entry = self.remove_entry(key).unwrap_or_default();
+        update(&mut entry);
+        let is_production = is_production || entry.is_production;
+        self.insert_entry(key, HistoryEntry { is_production, update_index, ..entry });
+        let queue = &self.eviction_queues[usize::from(is_production)];
+        let &(_, oldest_key) = queue.first().filter(|_| queue.len() > MAX_ENTRY_COUNT)?;
+        self.remove_entry(oldest_key).map(|_| oldest_key)
+    }
+}

@@ -1,0 +1,162 @@
+//! Keeps a request from taking effect after its sender gave up. The catalog decides; this module
+//! tells it where a request comes from, and how it ended. See `journal/late-requests.md`.
+
+mod classification;
+mod send_time;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use forklog_api::{AdminError, AdminErrorKind};
+use forklog_core::TopicId;
+use forklog_core::catalog::{
+    CatalogCommand, CatalogError, CatalogResult, RequestGuard, RequestOrigin, Subject,
+};
+use forklog_kafka::protocol::ResponseError;
+use tokio::time::timeout;
+
+pub(crate) use self::classification::{GuardedRequest, classify_request};
+pub use self::send_time::BacklogMonitor;
+pub(crate) use self::send_time::OriginTracker;
+use crate::cluster::RELEASE_0_2_VERSION;
+use crate::controller::{CatalogQuery, ControllerRequest, commit_command};
+use crate::error::{RequestError, Result};
+use crate::forks::Target;
+use crate::node::{Node, TrafficClass};
+use crate::security::Principal;
+
+/// After this long without the controller, a request for a topic is refused. Its retry needs no check.
+const TOPIC_CHECK_TIMEOUT: Duration = Duration::from_millis(200);
+
+/// What is known about a principal's current request.
+#[derive(Clone, Copy, Default)]
+pub struct RequestAttempt {
+    /// Absent if the request cannot be late, or names its target by ID.
+    pub origin: Option<RequestOrigin>,
+    /// The ID that the request's fork or branch must have.
+    pub expected_id: Option<TopicId>,
+    /// The same for all attempts of a request with an ID.
+    pub(crate) digest: Option<u64>,
+    /// Whether a repetition can be answered from the result of the request's one command.
+    pub(crate) is_deduplicated: bool,
+}
+
+impl RequestAttempt {
+    /// `id` is that of the fork or branch that `name` denotes now.
+    pub(crate) fn check_id(&self, name: &str, id: TopicId) -> Result<()> {
+        let Some(expected_id) = self.expected_id.filter(|&expected_id| expected_id != id) else {
+            return Ok(());
+        };
+        let message = format!(
+            "{name} with the ID {expected_id} does not exist; the name now has the ID {id}"
+        );
+        Err(RequestError::new(ResponseError::UnknownTopicOrPartition, message))
+    }
+}
+
+impl Node {
+    pub(crate) fn guards_requests(&self) -> bool {
+        self.map.load().protocol_version >= RELEASE_0_2_VERSION
+    }
+
+    fn create_guard(&self, principal: &Principal, class: TrafficClass) -> RequestGuard {
+        RequestGuard {
+            origin: principal.attempt.origin,
+            request_digest: principal.attempt.digest,
+            time_ms: self.gossip.get_view().clock.get_append_time_ms(),
+            is_production: class == TrafficClass::Production,
+        }
+    }
+
+    /// Returns `command` with the condition that the principal's request is not late.
+    pub(crate) fn guard_command(
+        &self,
+        principal: &Principal,
+        class: TrafficClass,
+        command: CatalogCommand,
+    ) -> CatalogCommand {
+        if !self.guards_requests() {
+            return command;
+        }
+        let guard = self.create_guard(principal, class);
+        CatalogCommand::Guarded { guard, command: Box::new(command) }
+    }
+
+    /// Commits that the principal's request has its final answer. Send that only afterwards.
+    pub(crate) async fn close_request(
+        self: &Arc<Self>,
+        principal: &Principal,
+        class: TrafficClass,
+        subject: Option<Subject>,
+        outcome: Result<(), AdminErrorKind>,
+    ) -> Result<CatalogResult> {
+        if !self.guards_requests() || (subject.is_none() && principal.attempt.digest.is_none()) {
+            return Ok(Ok(0));
+        }
+        let class = if principal.is_agent() { TrafficClass::Fork } else { class };
+        let guard = self.create_guard(principal, class);
+        let command = CatalogCommand::CloseRequest { guard, subject, outcome };
+        Ok(commit_command(self, class, command).await?.result)
+    }
+
+    /// Returns `result` of a request that needs `name` to exist. If that is a final refusal, no other
+    /// attempt of the request can succeed afterwards.
+    pub(crate) async fn commit_refusal<T, E: Clone + Into<AdminError> + From<RequestError>>(
+        self: &Arc<Self>,
+        principal: &Principal,
+        class: TrafficClass,
+        name: Option<Subject>,
+        result: Result<T, E>,
+    ) -> Result<T, E> {
+        let kind = result.as_ref().err().map(|error| error.clone().into().kind);
+        if let Some(kind) = kind.filter(|kind| !kind.is_retriable()) {
+            let missing_name = name.filter(|_| kind == AdminErrorKind::NotFound);
+            // The only refusal is that another attempt has closed the request.
+            let _ = self.close_request(principal, class, missing_name, Err(kind)).await?;
+        }
+        result
+    }
+
+    /// For a request that changes `target` outside the catalog. It asks the controller only about a
+    /// target that is newer than the connection's last response.
+    pub(crate) async fn check_name_not_reused(
+        self: &Arc<Self>,
+        principal: &Principal,
+        target: &Target,
+    ) -> Result<()> {
+        let is_target_newer = |RequestOrigin { min_send_time, .. }: &RequestOrigin| match target {
+            // Reusing a name raises its epoch base.
+            Target::Topic(topic) => {
+                topic.epoch_base > 0
+                    && topic.created_at_ms > min_send_time.time_ms
+                    && self.map.load().version > min_send_time.index
+            }
+            Target::Fork { descriptor, .. } => {
+                descriptor.epoch_base > 0 && descriptor.created_at_ms > min_send_time.time_ms
+            }
+        };
+        match principal.attempt.origin.filter(is_target_newer) {
+            Some(origin) if self.guards_requests() => {
+                Box::pin(self.query_name_reuse(principal.get_class(target), origin, target)).await
+            }
+            _ => Ok(()),
+        }
+    }
+
+    async fn query_name_reuse(
+        self: &Arc<Self>,
+        class: TrafficClass,
+        origin: RequestOrigin,
+        target: &Target,
+    ) -> Result<()> {
+        let query = CatalogQuery::CheckNameNotReused { origin, name: target.get_name().into() };
+        let call = self.call_controller(class, ControllerRequest::Query(query));
+        let response: Result<(Result<(), CatalogError>, u64)> = match class {
+            TrafficClass::Production => async { timeout(TOPIC_CHECK_TIMEOUT, call).await? }.await,
+            TrafficClass::Fork => call.await,
+        };
+        let (result, index) = response.map_err(|error| RequestError::not_leader(error.message))?;
+        self.record_catalog_index(index);
+        Ok(result?)
+    }
+}

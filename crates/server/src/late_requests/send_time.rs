@@ -1,0 +1,110 @@
+//! Bounds the time at which a request was sent. One that was not pipelined is no older than its
+//! connection's last response, and the first is no older than the connection.
+
+use std::future::poll_fn;
+use std::pin::pin;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use forklog_core::catalog::{CatalogTime, RequestOrigin};
+use forklog_env::Environment;
+use futures::FutureExt;
+use tokio::time::{Instant, timeout};
+
+use crate::node::Node;
+
+/// The delay of reports makes the cluster's time lag. Within this, the node's own clock is better.
+const MAX_REPORT_LAG_MS: i64 = 50;
+const BACKLOG_CHECK_INTERVAL: Duration = Duration::from_millis(50);
+/// A listener that has not seen its backlog empty for this long was paused or is saturated.
+const MAX_BACKLOG_AGE: Duration = Duration::from_millis(250);
+
+impl Node {
+    /// A time that is not too late.
+    pub(crate) fn get_catalog_time(&self) -> CatalogTime {
+        let view = self.gossip.get_view();
+        let (own_ms, cluster_ms) = (self.environment.get_wall_time_ms(), view.clock.get_time_ms());
+        let is_own_better = (0..=MAX_REPORT_LAG_MS).contains(&(own_ms - cluster_ms));
+        let own_index = self.gossip.request_catalog_index.load(Ordering::Relaxed);
+        CatalogTime {
+            index: own_index.max(view.highest_catalog_index).max(self.map.load().version),
+            time_ms: if is_own_better { own_ms } else { cluster_ms },
+        }
+    }
+
+    pub(crate) fn record_catalog_index(&self, index: u64) {
+        self.gossip.request_catalog_index.fetch_max(index, Ordering::Relaxed);
+    }
+}
+
+/// The origin of one connection's next request.
+pub(crate) struct OriginTracker {
+    origin: RequestOrigin,
+    /// Of the last response, while requests that preceded it can still be in the socket.
+    response_time: Option<CatalogTime>,
+}
+
+impl OriginTracker {
+    pub fn new(environment: &Environment, min_connect_time: CatalogTime) -> Self {
+        let connection_id = environment.generate_random_u64();
+        let origin = RequestOrigin { connection_id, min_send_time: min_connect_time };
+        Self { origin, response_time: None }
+    }
+
+    pub fn get_origin(&self) -> RequestOrigin {
+        self.origin
+    }
+
+    /// Call it before the response is written, since the process can be paused just after.
+    pub fn record_response(&mut self, node: &Node) {
+        self.response_time = Some(node.get_catalog_time());
+    }
+
+    /// Runs `read`. If that has to wait, all requests that were pipelined have been read.
+    pub async fn observe_read<T>(&mut self, read: impl Future<Output = T>) -> T {
+        let mut read = pin!(read);
+        poll_fn(|context| {
+            let poll = read.as_mut().poll(context);
+            if let Some(time) = self.response_time.take_if(|_| poll.is_pending()) {
+                self.origin.min_send_time = time;
+            }
+            poll
+        })
+        .await
+    }
+}
+
+/// The kernel completes connections while the process is paused, so one can be older than its accept.
+pub struct BacklogMonitor<F> {
+    get_time: F,
+    /// When the backlog was last empty.
+    empty_at: (Instant, CatalogTime),
+}
+
+impl<F: Fn() -> CatalogTime> BacklogMonitor<F> {
+    /// The listener exists since `bind_time`.
+    pub fn new(bind_time: Instant, get_time: F) -> Self {
+        Self { get_time, empty_at: (bind_time, CatalogTime::default()) }
+    }
+
+    fn read_clocks(&self) -> (Instant, CatalogTime) {
+        (Instant::now(), (self.get_time)())
+    }
+
+    /// Returns the result of `accept`, and a time before which that connection did not exist.
+    pub async fn observe_accept<T>(&mut self, accept: impl Future<Output = T>) -> (T, CatalogTime) {
+        let (mut accept, mut start) =
+            (pin!(tokio::task::unconstrained(accept)), self.read_clocks());
+        let mut connection = accept.as_mut().now_or_never();
+        let connection = loop {
+            if let Some(connection) = connection {
+                break connection;
+            }
+            // After a pause a timer can fire before I/O is polled, so only the wait's start counts.
+            self.empty_at = std::mem::replace(&mut start, self.read_clocks());
+            connection = timeout(BACKLOG_CHECK_INTERVAL, &mut accept).await.ok();
+        };
+        let (now, (empty_instant, empty_time)) = ((self.get_time)(), self.empty_at);
+        (connection, if empty_instant.elapsed() > MAX_BACKLOG_AGE { empty_time } else { now })
+    }
+}
