@@ -32,6 +32,7 @@ pub(super) enum Key {
     AppliedRequest(u64),
     /// By the digest of its subject.
     RequestHistory(u64),
+    Stops,
 }
 
 fn encode_fork(descriptor: &ForkDescriptor) -> Bytes {
@@ -52,6 +53,7 @@ impl Catalog {
                     self.applied_requests.get(*index).as_ref().map(encode)
                 }
                 Key::RequestHistory(key) => self.request_history.get_entry(*key).map(encode),
+                Key::Stops => Some(encode(&self.stops)),
                 Key::Map => Some(encode(&self.map)),
                 Key::StartOffsets(topic_id) => self.start_offsets.get(topic_id).map(encode),
                 Key::EpochFloor(bucket) => self.epoch_floors.get(bucket).map(encode),
@@ -88,6 +90,7 @@ impl Catalog {
                 Key::RequestHistory(key) => {
                     catalog.request_history.insert_entry(key, decode(&value)?)
                 }
+                Key::Stops => catalog.stops = decode(&value)?,
                 Key::Map => catalog.map = decode(&value)?,
                 Key::StartOffsets(topic_id) => {
                     drop(catalog.start_offsets.insert(topic_id, decode(&value)?))

@@ -160,6 +160,20 @@ pub enum CatalogCommand {
     StartPromotion {
         fork_id: TopicId,
     },
+    /// Like `Tick`, but a lease ends only if it has by `reported_ms` on the catalog's clock, up to
+    /// which every node has reported its uses. Since protocol version 4.
+    AdvanceClock {
+        elapsed_ms: u64,
+        reported_ms: u64,
+        time_ms: i64,
+    },
+    /// Decides that the live continuous forks stop receiving their topics' records. Since protocol
+    /// version 4.
+    StopForks,
+    /// Every shard has committed the stops up to `stop_id`. Since protocol version 4.
+    FinishStop {
+        stop_id: TopicId,
+    },
 }
 
 impl CatalogCommand {

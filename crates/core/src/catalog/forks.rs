@@ -98,6 +98,11 @@ impl Catalog {
         self.user_forks.range(keys).map(|(_, fork_id)| &self.forks[fork_id])
     }
 
+    /// The time on which leases are measured.
+    pub fn get_clock_ms(&self) -> u64 {
+        self.counters.clock_ms
+    }
+
     pub fn has_leases(&self) -> bool {
         !self.expirations.is_empty()
     }
@@ -250,6 +255,7 @@ impl Catalog {
 
     pub(super) fn insert_fork(&mut self, descriptor: ForkDescriptor, lease: Lease) {
         self.retain_baselines(&descriptor);
+        self.fork_counts.change_count(&descriptor, 1);
         self.fork_bytes += descriptor.estimate_memory_bytes();
         self.expirations.extend(lease.get_expiry_ms().map(|expiry_ms| (expiry_ms, descriptor.id)));
         self.add_to_user_index(&descriptor);
@@ -304,6 +310,7 @@ impl Catalog {
             self.expirations.remove(&(expiry_ms, fork_id));
         }
         self.release_baselines(&descriptor);
+        self.fork_counts.change_count(&descriptor, -1);
         self.fork_bytes -= descriptor.estimate_memory_bytes();
         self.remove_from_user_index(&descriptor);
         self.release_fork(fork_id, &descriptor.owner, tail_usage);
@@ -321,12 +328,12 @@ impl Catalog {
         self.fork_ids.remove_entry(&descriptor.name).expect("a fork has its name").0
     }
 
-    pub(super) fn advance_clock(&mut self, elapsed_ms: u64, time_ms: i64) {
+    pub(super) fn advance_clock(&mut self, elapsed_ms: u64, reported_ms: u64, time_ms: i64) {
         self.counters.clock_ms += elapsed_ms.min(MAX_TICK_MS);
         let expired = self
             .expirations
             .iter()
-            .take_while(|(expiry_ms, _)| *expiry_ms <= self.counters.clock_ms);
+            .take_while(|(expiry_ms, _)| *expiry_ms <= self.counters.clock_ms.min(reported_ms));
         for id in expired.take(MAX_EXPIRATIONS_PER_TICK).map(|(_, id)| *id).collect::<Vec<_>>() {
             let (action, resource) = match self.branches.get(&id) {
                 Some(entry) => {

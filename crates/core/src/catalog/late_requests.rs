@@ -130,6 +130,9 @@ impl Catalog {
             | RaiseProtocolVersion { .. }
             | FinishTopicDeletion { .. }
             | Tick { .. }
+            | AdvanceClock { .. }
+            | StopForks
+            | FinishStop { .. }
             | ChargeTails(_)
             | NoChange
             | Guarded { .. }

@@ -14,6 +14,7 @@ mod pins;
 mod quotas;
 mod request_history;
 mod requests;
+mod stops;
 mod usage;
 mod users;
 
@@ -29,7 +30,7 @@ pub use self::cluster_map::{ClusterMap, Topic, TopicConfig};
 pub use self::command::{CatalogCommand, CatalogError, CatalogResult, NewFork};
 pub use self::forks::{ForkEntry, MAX_TICK_MS};
 pub use self::late_requests::RequestGuard;
-pub use self::pins::{CatalogSnapshot, PinTable};
+pub use self::pins::{CatalogSnapshot, PinTable, StoppedPin};
 pub use self::quotas::TailUsage;
 pub use self::request_history::{CatalogTime, RequestOrigin, Subject};
 pub use self::usage::{ForkBytes, ShardHoldings, ShardPass, UsageTable};
@@ -61,6 +62,8 @@ pub struct Catalog {
     start_offsets: BTreeMap<TopicId, Vec<i64>>,
     forks: BTreeMap<TopicId, ForkEntry>,
     fork_ids: BTreeMap<String, TopicId>,
+    fork_counts: stops::ForkCounts,
+    stops: stops::ForkStops,
     /// (its owner or a user that it is shared with, fork)
     user_forks: BTreeSet<(String, TopicId)>,
     /// By owner.
@@ -158,7 +161,14 @@ impl Catalog {
             CatalogCommand::RenewForks { fork_ids, lease_ms } => {
                 fork_ids.into_iter().for_each(|fork_id| self.renew_fork(fork_id, lease_ms));
             }
-            CatalogCommand::Tick { elapsed_ms, time_ms } => self.advance_clock(elapsed_ms, time_ms),
+            CatalogCommand::Tick { elapsed_ms, time_ms } => {
+                self.advance_clock(elapsed_ms, u64::MAX, time_ms)
+            }
+            CatalogCommand::AdvanceClock { elapsed_ms, reported_ms, time_ms } => {
+                self.advance_clock(elapsed_ms, reported_ms, time_ms)
+            }
+            CatalogCommand::StopForks => self.stop_forks(),
+            CatalogCommand::FinishStop { stop_id } => self.finish_stop(stop_id),
             CatalogCommand::ShareFork { fork_id, added_users, removed_users } => {
                 return self.share_fork(fork_id, &added_users, &removed_users);
             }

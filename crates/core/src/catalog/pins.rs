@@ -8,11 +8,13 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use forklog_env::HashSet;
+use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use super::Catalog;
+use super::stops::ForkStops;
 use crate::fork::{Extent, ForkDescriptor};
-use crate::shard::PinnedRanges;
+use crate::shard::{PinnedRanges, StopTable};
 use crate::{LogId, ShardId, TopicId};
 
 /// Sorted and disjoint. Most dropped logs have one range, which then takes no allocation.
@@ -23,6 +25,7 @@ pub struct CatalogSnapshot {
     catalog_index: u64,
     last_id: TopicId,
     start_offsets: BTreeMap<TopicId, Vec<i64>>,
+    stops: ForkStops,
     /// Sorted by ID.
     pub forks: Vec<Arc<ForkDescriptor>>,
 }
@@ -38,6 +41,7 @@ impl Catalog {
             catalog_index: self.counters.index,
             last_id: self.counters.last_id,
             start_offsets: self.start_offsets.clone(),
+            stops: self.stops.clone(),
             forks: self.forks.values().map(|fork| fork.descriptor.clone()).collect(),
         }
     }
@@ -52,6 +56,29 @@ pub struct PinTable {
     root_pins: BTreeMap<TopicId, Vec<(ShardId, RangeSet)>>,
     /// Of dropped forks.
     tail_pins: BTreeMap<(ShardId, LogId), RangeSet>,
+    stops: ForkStops,
+    /// By topic log and stop: the lowest offset that a fork of that stop reads.
+    stopped_pins: BTreeMap<ShardId, BTreeMap<(LogId, TopicId), i64>>,
+}
+
+/// What the forks of one stop pin in a topic's log. Only the shard knows where that ends.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct StoppedPin {
+    pub log_id: LogId,
+    stop_id: TopicId,
+    start_offset: i64,
+}
+
+impl StoppedPin {
+    /// It has no end while `stops` lacks its stop.
+    pub fn add_to(&self, pins: &mut PinnedRanges, stops: &StopTable) {
+        let end_offset = stops.find_end_offset(self.log_id, self.stop_id).unwrap_or(i64::MAX);
+        if self.start_offset < end_offset {
+            let mut ranges = RangeSet::from_vec(std::mem::take(pins));
+            insert_range(&mut ranges, self.start_offset..end_offset);
+            *pins = ranges.into_vec();
+        }
+    }
 }
 
 #[inline]
@@ -78,10 +105,22 @@ fn insert_range(ranges: &mut RangeSet, range: Range<i64>) {
 impl PinTable {
     /// Returns a table without pins, and the forks that must all be added before it is used.
     pub fn new(snapshot: CatalogSnapshot) -> (Self, Vec<Arc<ForkDescriptor>>) {
-        let CatalogSnapshot { catalog_index, last_id, start_offsets, forks } = snapshot;
+        let CatalogSnapshot { catalog_index, last_id, start_offsets, stops, forks } = snapshot;
         let fork_ids = forks.iter().map(|fork| fork.id).collect();
-        let (root_pins, tail_pins) = Default::default();
-        (Self { catalog_index, last_id, fork_ids, start_offsets, root_pins, tail_pins }, forks)
+        let (root_pins, tail_pins, stopped_pins) = Default::default();
+        (
+            Self {
+                catalog_index,
+                last_id,
+                fork_ids,
+                start_offsets,
+                root_pins,
+                tail_pins,
+                stops,
+                stopped_pins,
+            },
+            forks,
+        )
     }
 
     pub fn add_fork(&mut self, fork: &ForkDescriptor) {
@@ -90,8 +129,16 @@ impl PinTable {
         let root_pins = self.root_pins.entry(root_id).or_default();
         let new_partitions = root_pins.len() as u32..placement.partition_count;
         root_pins.extend(new_partitions.map(|p| (placement.get_shard_id(p), RangeSet::new())));
+        let stop_id = fork.find_follower_id().and_then(|id| self.stops.find_stop_id(id));
         fork.prefixes.visit_extents(root_id, |partition, Extent { owner_id, offsets }| {
-            if owner_id == root_id {
+            if let Some(stop_id) = stop_id
+                && (owner_id, offsets.end) == (root_id, i64::MAX)
+            {
+                let pins = self.stopped_pins.entry(placement.get_shard_id(partition)).or_default();
+                let start =
+                    pins.entry((LogId { owner_id, partition }, stop_id)).or_insert(i64::MAX);
+                *start = offsets.start.min(*start);
+            } else if owner_id == root_id {
                 let index = partition as usize;
                 let end =
                     start_offsets.map_or(offsets.end, |starts| offsets.end.min(starts[index]));
@@ -120,6 +167,12 @@ impl PinTable {
             && !self.fork_ids.contains(&owner_id)
     }
 
+    /// The pins that [`Self::get_topic_pins`] and [`Self::get_dropped_pins`] leave out.
+    pub fn iter_stopped_pins(&self, shard_id: ShardId) -> impl Iterator<Item = StoppedPin> {
+        let pins = self.stopped_pins.get(&shard_id).into_iter().flatten();
+        pins.map(|(&(log_id, stop_id), &start_offset)| StoppedPin { log_id, stop_id, start_offset })
+    }
+
     /// The committed start of a live topic's log, and the pins below it.
     pub fn get_topic_pins(&self, log_id: LogId) -> Option<(i64, PinnedRanges)> {
         let start_offset =
@@ -131,7 +184,8 @@ impl PinTable {
         Some((start_offset, pins.map_or_else(Vec::new, |(_, ranges)| ranges.to_vec())))
     }
 
-    /// The pins of a dropped topic or fork in one shard, sorted by partition.
+    /// The pins of a dropped topic or fork in one shard, sorted by partition. A partition that only
+    /// stopped forks pin is listed without a range.
     pub fn get_dropped_pins(
         &self,
         shard_id: ShardId,
@@ -144,6 +198,10 @@ impl PinTable {
         let get_key = |partition| (shard_id, LogId { owner_id, partition });
         let tail_pins = self.tail_pins.range(get_key(0)..=get_key(u32::MAX));
         let tail_pins = tail_pins.map(|((_, log_id), ranges)| (log_id.partition, ranges.to_vec()));
-        root_pins.chain(tail_pins).collect()
+        let get_key = |partition| (LogId { owner_id, partition }, 0);
+        let stopped_pins = self.stopped_pins.get(&shard_id).into_iter();
+        let stopped_pins = stopped_pins.flat_map(|pins| pins.range(get_key(0)..get_key(u32::MAX)));
+        let stopped_pins = stopped_pins.map(|((log_id, _), _)| (log_id.partition, Vec::new()));
+        Vec::from_iter(BTreeMap::from_iter(stopped_pins.chain(root_pins).chain(tail_pins)))
     }
 }

@@ -7,7 +7,7 @@ use forklog_env::{HashMap, HashSet};
 use serde::{Deserialize, Serialize};
 
 use crate::fork::{Extent, ForkDescriptor};
-use crate::shard::HeldChunk;
+use crate::shard::{HeldChunk, StopTable};
 use crate::{LogId, ShardId, TopicId};
 
 /// What one shard stores only for forks.
@@ -16,6 +16,9 @@ pub struct ShardHoldings {
     /// Chunks below a topic's start, and chunks of dropped topics and forks.
     pub held_chunks: Vec<(LogId, Vec<HeldChunk>)>,
     pub tail_bytes: Vec<(TopicId, u64)>,
+    /// Peers send it in a response of its own.
+    #[serde(skip)]
+    pub stops: StopTable,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -78,7 +81,14 @@ impl<'a> UsageTable<'a> {
         }
         let logs = holdings.held_chunks.into_iter();
         let logs = logs.map(|(log_id, chunks)| (log_id, HeldLog::new(chunks))).collect();
-        ShardPass { table: self, shard_id, logs, partitions: HashMap::default(), fork_index: 0 }
+        ShardPass {
+            table: self,
+            shard_id,
+            logs,
+            stops: holdings.stops,
+            partitions: HashMap::default(),
+            fork_index: 0,
+        }
     }
 
     /// Returns the usage of each fork, in bytes of one replica.
@@ -98,6 +108,7 @@ pub struct ShardPass<'t, 'a> {
     table: &'t mut UsageTable<'a>,
     shard_id: ShardId,
     logs: HashMap<LogId, HeldLog>,
+    stops: StopTable,
     /// The shard's partitions, by root and partition count.
     partitions: HashMap<(TopicId, u32), Vec<u32>>,
     fork_index: usize,
@@ -130,12 +141,19 @@ impl ShardPass<'_, '_> {
             .partitions
             .entry((root_id, placement.partition_count))
             .or_insert_with(list_partitions);
-        let add_extent = |partition, Extent { owner_id, offsets }| {
+        let add_extent = |partition, Extent { owner_id, mut offsets }| {
             extent_count += 1;
             if owner_id != root_id {
                 self.table.inherited_ids.insert(owner_id);
             }
-            if let Some(log) = self.logs.get_mut(&LogId { owner_id, partition }) {
+            let log_id = LogId { owner_id, partition };
+            if offsets.end == i64::MAX
+                && self.stops.get_last_stop_id(owner_id) > 0
+                && let Some(follower_id) = fork.prefixes.get(partition).get_follower_id(fork.id)
+            {
+                offsets.end = self.stops.find_end_offset(log_id, follower_id).unwrap_or(i64::MAX);
+            }
+            if let Some(log) = self.logs.get_mut(&log_id).filter(|_| !offsets.is_empty()) {
                 self.table.usages[self.fork_index].pinned_bytes +=
                     log.add_pin(self.fork_index, offsets);
             }

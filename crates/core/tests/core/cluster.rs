@@ -296,17 +296,25 @@ impl Cluster {
     /// The deletions that the collector would propose.
     pub fn plan_collection(&self, shard_index: usize, table: &PinTable) -> Vec<ShardCommand> {
         let (shard, mut commands) = (&self.shards[shard_index][0].shard, Vec::new());
+        let add_stopped_pins = |log_id, ranges: &mut _| {
+            let pins = table.iter_stopped_pins(shard_index as u32);
+            pins.filter(|pin| pin.log_id == log_id)
+                .for_each(|pin| pin.add_to(ranges, shard.get_stops()));
+        };
         for (owner_id, _) in shard.iter_owners(0) {
-            let pins = table.get_dropped_pins(shard_index as u32, owner_id);
+            let mut pins = table.get_dropped_pins(shard_index as u32, owner_id);
+            for (partition, ranges) in &mut pins {
+                add_stopped_pins(LogId { owner_id, partition: *partition }, ranges);
+            }
             if table.is_dropped(owner_id) && shard.is_drop_required(owner_id, &pins) {
                 let (catalog_index, owners) = (table.catalog_index, vec![(owner_id, pins)]);
                 commands.push(ShardCommand::DropOwners { catalog_index, owners });
             }
             for (partition, log) in shard.get_logs(owner_id) {
                 let log_id = LogId { owner_id, partition: *partition };
-                if let Some((start, pins)) = table.get_topic_pins(log_id)
-                    && (log.get_start_offset() < start || log.has_deletable_chunks(start, &pins))
-                {
+                let Some((start, mut pins)) = table.get_topic_pins(log_id) else { continue };
+                add_stopped_pins(log_id, &mut pins);
+                if log.get_start_offset() < start || log.has_deletable_chunks(start, &pins) {
                     commands
                         .push(ShardCommand::TrimLogs { logs: vec![(log_id, start, Some(pins))] });
                 }

@@ -271,7 +271,10 @@ impl Simulation {
             ShardCommand::DropOwners { owners, .. } => {
                 self.collected_owners.insert((shard_index, owners[0].0));
             }
-            _ => unreachable!("only deletions are delayed"),
+            ShardCommand::StopForks { topic_id, stop_ids } => {
+                self.record_stop(shard_index, *topic_id, *stop_ids.last().unwrap())
+            }
+            _ => unreachable!("only deletions and stops are delayed"),
         }
         if self.random.random_ratio(1, 4) {
             self.pending_commands.push((shard_index, command));
@@ -359,6 +362,7 @@ impl Simulation {
             190..192 => self.finish_topic_deletions(),
             192 if self.cluster.catalog.get_map().iter_topics().len() < 2 => self.create_topic(),
             193 => self.check_live_reads(),
+            194..197 if self.lineage.has_stops => self.start_stop(),
             _ => {
                 let target = self.choose_target();
                 self.check_reads(&target);
@@ -393,7 +397,13 @@ impl Simulation {
                     let prefix = fork.prefixes.get(*partition);
                     let mut extents =
                         prefix.list_pinned_extents(fork.placement.root_id).into_iter();
-                    let pin = extents.find(|e| e.owner_id == owner_id).map_or(0..0, |e| e.offsets);
+                    let mut pin =
+                        extents.find(|e| e.owner_id == owner_id).map_or(0..0, |e| e.offsets);
+                    if owner_id == fork.placement.root_id {
+                        let stop_offset =
+                            replica.shard.find_stop_offset(&fork.get_source(*partition));
+                        pin.end = stop_offset.unwrap_or(pin.end);
+                    }
                     for chunk in log.list_held_chunks(i64::MAX) {
                         let is_pinned =
                             chunk.offsets.start < pin.end && pin.start < chunk.offsets.end;
@@ -416,8 +426,9 @@ impl Simulation {
             // The counters, and the ID of each deleted topic.
             assert_eq!(replica.entries.len(), 1 + topic_count);
         }
-        // The counters, the map, and at most one epoch floor for each name.
-        assert!(self.cluster.catalog_entries.len() <= 2 + 20 + topic_count);
+        // The counters, the map, the stops, and at most one epoch floor for each name.
+        let fixed_count = 2 + usize::from(self.lineage.has_stops);
+        assert!(self.cluster.catalog_entries.len() <= fixed_count + 20 + topic_count);
     }
 }
 
@@ -453,7 +464,7 @@ fn run_seed(seed: u64) {
 #[test]
 fn forks_read_what_a_copy_would() {
     let seed_count =
-        std::env::var("FORKLOG_MODEL_SEEDS").map_or(150, |count| count.parse().unwrap());
+        std::env::var("FORKLOG_MODEL_SEEDS").map_or(230, |count| count.parse().unwrap());
     for seed in 0..seed_count {
         assert!(std::panic::catch_unwind(|| run_seed(seed)).is_ok(), "seed {seed} failed");
     }

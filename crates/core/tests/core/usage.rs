@@ -40,13 +40,18 @@ fn exclusive_bytes_are_what_only_one_fork_keeps() {
     let topic_chunks = (0..4).map(|index| create_chunk(10 * index, 1 << index)).collect();
     let shards: Vec<_> = vec![
         ShardHoldings {
+            stops: Default::default(),
             held_chunks: vec![
                 (LogId { owner_id: topic_id, partition: 0 }, topic_chunks),
                 (LogId { owner_id: dropped_id, partition: 0 }, vec![create_chunk(30, 16)]),
             ],
             tail_bytes: vec![(parent_id, 100), (leaf_id, 200)],
         },
-        ShardHoldings { held_chunks: Vec::new(), tail_bytes: vec![(leaf_id, 400)] },
+        ShardHoldings {
+            stops: Default::default(),
+            held_chunks: Vec::new(),
+            tail_bytes: vec![(leaf_id, 400)],
+        },
     ];
     let expected = [(3, 1, 0), (6, 0, 100), (8, 608, 600), (0, 0, 0), (20, 16, 0)].map(
         |(pinned_bytes, exclusive_bytes, tail_bytes)| ForkBytes {
@@ -80,6 +85,7 @@ fn each_shard_attributes_the_partitions_that_it_holds() {
         (
             shard_id,
             ShardHoldings {
+                stops: Default::default(),
                 held_chunks: partitions.map(create_log).collect(),
                 tail_bytes: Vec::new(),
             },

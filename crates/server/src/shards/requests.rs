@@ -191,5 +191,5 @@ async fn get_holdings(
     }
     let held_logs = held_logs.into_iter().map(|(log_id, chunks)| (log_id, Vec::from_iter(chunks)));
     let held_chunks = held_logs.filter(|(_, chunks)| !chunks.is_empty()).collect();
-    Ok(ShardHoldings { held_chunks, tail_bytes })
+    Ok(ShardHoldings { held_chunks, tail_bytes, ..ShardHoldings::default() })
 }

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use bytes::Bytes;
+use forklog_core::catalog::CatalogCommand;
 use forklog_core::fork::{Prefix, PrefixTable};
 use forklog_core::shard::{
     AppendError, AppendItem, PromotionCommand, ShardCommand, ShardOutput, encode_with_batches,
@@ -38,6 +39,9 @@ struct PendingPromotion {
 pub(super) struct Lineage {
     /// The share of continuous forks. Some seeds have none.
     pub continuous_share: f64,
+    pub has_stops: bool,
+    /// By the log of each stopped child of a topic: the end of the topic's log at that time.
+    stop_offsets: BTreeMap<LogId, i64>,
     parent_ids: BTreeMap<TopicId, TopicId>,
     fork_points: BTreeMap<LogId, i64>,
     /// The continuous forks of each log, dropped ones included.
@@ -49,7 +53,11 @@ pub(super) struct Lineage {
 
 impl Lineage {
     pub fn new(seed: u64) -> Self {
-        Self { continuous_share: [0.0, 0.3, 0.6, 0.9][seed as usize % 4], ..Self::default() }
+        Self {
+            continuous_share: [0.0, 0.3, 0.6, 0.9][seed as usize % 4],
+            has_stops: seed >= 150,
+            ..Self::default()
+        }
     }
 }
 
@@ -90,6 +98,29 @@ impl Simulation {
         }
     }
 
+    /// The shards' entries are delayed, repeated and reordered like deletions.
+    pub(super) fn start_stop(&mut self) {
+        self.cluster.commit(CatalogCommand::StopForks).unwrap();
+        let (_, topics) = self.cluster.catalog.find_unfinished_stop().unwrap_or_default();
+        for (placement, stop_ids) in topics {
+            self.pending_commands.extend(placement.iter_shard_ids().map(|shard_id| {
+                let (topic_id, stop_ids) = (placement.root_id, stop_ids.clone());
+                (shard_id as usize, ShardCommand::StopForks { topic_id, stop_ids })
+            }));
+        }
+    }
+
+    pub(super) fn record_stop(&mut self, shard_index: usize, topic_id: TopicId, stop_id: TopicId) {
+        let topic = self.old_targets.iter().find(|target| target.id == topic_id).unwrap();
+        for partition in (0..PARTITION_COUNT).filter(|&p| topic.get_shard_index(p) == shard_index) {
+            let log_id = LogId { owner_id: topic_id, partition };
+            let followers = self.lineage.followers.get(&log_id).into_iter().flatten();
+            for &follower in followers.filter(|follower| follower.owner_id <= stop_id) {
+                self.lineage.stop_offsets.entry(follower).or_insert(self.logs[&log_id].get_end());
+            }
+        }
+    }
+
     fn copy_records(&mut self, log_id: LogId, records: &[Record], promoted_log_id: Option<LogId>) {
         let log = self.logs.get_mut(&log_id).unwrap();
         let offsets = log.get_end()..;
@@ -97,7 +128,9 @@ impl Simulation {
             offsets.zip(records).map(|(offset, record)| Record { offset, ..record.clone() }),
         );
         for follower in self.lineage.followers.get(&log_id).cloned().unwrap_or_default() {
-            if Some(follower) != promoted_log_id {
+            if Some(follower) != promoted_log_id
+                && !self.lineage.stop_offsets.contains_key(&follower)
+            {
                 self.copy_records(follower, records, None);
             }
         }
@@ -118,7 +151,9 @@ impl Simulation {
                 .get(&parent)
                 .is_some_and(|ids| ids.contains(&log_id))
             {
-                true => self.logs[&parent].get_end(),
+                true => {
+                    *self.lineage.stop_offsets.get(&log_id).unwrap_or(&self.logs[&parent].get_end())
+                }
                 false => self.lineage.fork_points[&log_id],
             };
             let numbered = (self.logs[&log_id].get_end()..).zip(records.iter().cloned());
