@@ -23,7 +23,7 @@ from support.raw import (
 )
 from support.waiting import wait_until
 
-GAP_TIMEOUT_S = 5
+GAP_TIMEOUT_S = 0.25
 
 
 @pytest.fixture(params=["topic", "fork"])
@@ -166,6 +166,26 @@ def test_acks_zero_has_no_response(raw: RawClient, topic: str) -> None:
     # `call` checks that the next frame has the correlation ID of the Metadata request.
     assert connection.call(build_metadata(topic)).topics[0].name == topic
     wait_until(lambda: raw.find_offset(topic, LATEST_TIMESTAMP) == 1, "the append")
+
+
+@pytest.mark.parametrize("is_fork_dropped", [False, True])
+def test_acks_zero_refusal_of_a_fork_drops_no_record_of_a_topic(
+    confluent: ConfluentClient, raw: RawClient, topic: str, fork: str, is_fork_dropped: bool
+) -> None:
+    confluent.create_fork(fork, topic)
+    if is_fork_dropped:
+        confluent.delete_topic(fork)
+    producer_id, connection = raw.allocate_producer_id(), raw.connect_leader(topic)
+    # It is refused for the lack of a producer ID.
+    refused_batch = build_batch([b"value"])
+    for sequence in range(20):
+        batch = build_batch([b"value"], producer_id, sequence)
+        connection.send_requests(
+            build_produce(fork, refused_batch, acks=0), build_produce(topic, batch, acks=0)
+        )
+    assert connection.list_offset(topic, LATEST_TIMESTAMP).offset == 20
+    connection.send_requests(build_produce(topic, refused_batch, acks=0))
+    assert connection.receive_frame() is None
 
 
 def test_snappy_in_both_forms(

@@ -176,21 +176,21 @@ def test_new_epoch_cannot_repeat_stored_record(
 ) -> None:
     raw.append_values(topic, [b"inherited"])
     confluent.create_fork(fork, topic, mode=mode)
-    producer_id, connection = raw.allocate_producer_id(), raw.connect_leader(fork)
-    values = make_values("a", 8)
+    producer_id, values = raw.allocate_producer_id(), make_values("a", 8)
 
     def produce_values(epoch: int, sequence: int, indexes: range) -> int:
         selected = [values[index] for index in indexes]
         batch = build_batch(
             selected, producer_id, sequence, epoch=epoch, codec="gzip", timestamps=indexes
         )
-        return connection.produce_batch(fork, batch).error_code
+        # A client that has missed a response reconnects.
+        return raw.connect_leader(fork).produce_batch(fork, batch).error_code
 
     for start in (0, 3):
         raw.append_values(topic, [b"parent"] * 5)
         assert produce_values(0, start, range(start, start + 3)) == ErrorCode.NONE
     for start in range(6):
-        assert produce_values(1, 0, range(start, start + 2)) == ErrorCode.INVALID_RECORD
+        assert produce_values(1, 0, range(start, start + 3)) == ErrorCode.INVALID_RECORD
     for _ in range(2):
         assert produce_values(1, 0, range(6, 8)) == ErrorCode.NONE
     assert [

@@ -91,11 +91,13 @@ def decode_records(records: bytes, partition: int = 0) -> list[Record]:
     return [Record(partition, item.offset, item.value) for batch in batches for item in batch]
 
 
-def build_produce(topic: str, batch: bytes, partition: int = 0, acks: int = -1) -> Any:
+def build_produce(
+    topic: str, batch: bytes, partition: int = 0, acks: int = -1, version: int = 9
+) -> Any:
     partition_data = ProduceRequest.TopicProduceData.PartitionProduceData
     data = [partition_data(index=partition, records=batch)]
     topics = [ProduceRequest.TopicProduceData(name=topic, partition_data=data)]
-    return ProduceRequest(version=9, acks=acks, timeout_ms=5000, topic_data=topics)
+    return ProduceRequest(version=version, acks=acks, timeout_ms=5000, topic_data=topics)
 
 
 def build_fetch(
