@@ -183,6 +183,12 @@ def test_acks_zero_refusal_of_a_fork_drops_no_record_of_a_topic(
         connection.send_requests(
             build_produce(fork, refused_batch, acks=0), build_produce(topic, batch, acks=0)
         )
+    wait_until(lambda: raw.find_offset(topic, LATEST_TIMESTAMP) == 20, "the appends")
+
+    # A connection that a topic has used stays open, until the topic itself refuses a batch.
+    connection = raw.connect_leader(topic)
+    connection.produce_batch(topic, batch)
+    connection.send_requests(build_produce(fork, refused_batch, acks=0))
     assert connection.list_offset(topic, LATEST_TIMESTAMP).offset == 20
     connection.send_requests(build_produce(topic, refused_batch, acks=0))
     assert connection.receive_frame() is None

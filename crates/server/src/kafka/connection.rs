@@ -17,7 +17,8 @@ use futures::StreamExt;
 use futures::future::BoxFuture;
 use futures::stream::FuturesOrdered;
 
-use tokio::time::timeout;
+use tokio::io::AsyncWriteExt;
+use tokio::time::{Instant, timeout};
 
 use super::fetch::FetchSession;
 use super::paced_output::FORK_WRITE_TIMEOUT;
@@ -48,6 +49,8 @@ pub(super) struct Connection {
     pub fetch_session: FetchSession,
     pub group_logs: Arc<ConnectionLogs>,
     pub produce_state: ProduceState,
+    /// When the node shut down its own direction, to signal a refusal with `acks=0`.
+    pub shutdown_time: Option<Instant>,
     /// Fork memory that `output` holds.
     pub response_permit: Option<MemoryPermit>,
     pub frames: FrameReader,
@@ -79,6 +82,7 @@ impl Connection {
             fetch_session: FetchSession::default(),
             group_logs: Arc::default(),
             produce_state: ProduceState::default(),
+            shutdown_time: None,
             response_permit: None,
             frames: FrameReader::new(MAX_REQUEST_SIZE),
             pipeline: FuturesOrdered::new(),
@@ -159,7 +163,17 @@ impl Connection {
             self.reserve_memory(0)?;
         }
         let (mut reader, mut writer) = tokio::io::split(stream);
+        let mut is_shut_down = false;
         loop {
+            if self.shutdown_time.is_some() {
+                if !std::mem::replace(&mut is_shut_down, true) {
+                    // After a move to another pool, it is already shut down.
+                    let _ = timeout(FORK_WRITE_TIMEOUT, writer.shutdown()).await?;
+                }
+                self.output = OutputBuffer::default();
+                self.next_request
+                    .take_if(|(header, _)| header.request_api_key != ApiKey::Produce as i16);
+            }
             let next_key = self.next_request.as_ref().map(|(header, _)| header.request_api_key);
             let is_misplaced = self.client.get_class() != class;
             if is_misplaced || next_key.is_some_and(|key| Some(key) != self.pipelined_key) {

@@ -16,7 +16,7 @@ use crate::node::TrafficClass;
 
 /// One read from the socket can return a whole request of this size, so it needs no permit.
 const MAX_UNBUDGETED_SIZE: usize = 32 << 10;
-/// While others wait for request memory, a sender that is slower than this loses its connection.
+/// While others wait for request memory, an agent that is slower than this loses its connection.
 const MIN_BYTES_PER_INTERVAL: usize = 128 << 10;
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -36,7 +36,7 @@ impl Client {
                 *permit = Box::pin(self.reserve_request_memory(frame_size)).await?;
             }
             if permit.is_some() {
-                return Box::pin(self.read_admitted_frame(frames, stream)).await;
+                return Box::pin(self.read_admitted_frame(frames, permit, stream)).await;
             }
         }
         frames.read_frame(stream).await
@@ -63,6 +63,7 @@ impl Client {
     async fn read_admitted_frame(
         &self,
         frames: &mut FrameReader,
+        permit: &mut Option<MemoryPermit>,
         stream: &mut (impl AsyncRead + Unpin),
     ) -> io::Result<Option<Bytes>> {
         let start_time = Instant::now();
@@ -74,6 +75,11 @@ impl Client {
             let (received_size, elapsed) = (frames.get_received_size(), start_time.elapsed());
             let is_slow = received_size < min_received_size || elapsed >= FORK_WORK_TIMEOUT;
             if is_slow && self.node.admission.requests.is_exhausted() {
+                if !self.principal.is_agent() {
+                    // The request may be for a topic.
+                    *permit = None;
+                    return frames.read_frame(stream).await;
+                }
                 return Err(self.refuse_connection(format!(
                     "only {received_size} bytes of a fork request arrived in {elapsed:?}, and others wait for its memory"
                 )));

@@ -24,18 +24,8 @@ const OLDER_BATCH_LIFETIME_MS: i64 = 600_000;
 /// Identifies a run of requests on one connection, whose client is sent each one's outcome. A client
 /// closes a connection on which it misses a response, so it has received the earlier responses of
 /// the session that it still uses.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SessionId(pub [u8; 4]);
-
-impl SessionId {
-    /// Replaces a session in which the client has repeated a batch, and so has missed a response.
-    const UNRELIABLE: Self = Self([0; 4]);
-
-    /// The session of a batch that was answered in `self`, and now again in `session_id`.
-    fn record_repetition(self, session_id: Self) -> Self {
-        if self == session_id || self == Self::UNRELIABLE { Self::UNRELIABLE } else { session_id }
-    }
-}
 
 /// What the leader knows about a producer's batch, beyond its header.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -77,7 +67,7 @@ impl RecentBatch {
             record_count: header.record_count,
             base_offset,
             digest: evidence.map(|evidence| evidence.content.digest),
-            session_id: evidence.map_or(SessionId::UNRELIABLE, |evidence| evidence.session_id),
+            session_id: evidence.map(|evidence| evidence.session_id).unwrap_or_default(),
         }
     }
 
@@ -137,6 +127,8 @@ pub(super) struct Producer {
     older_batch_expiry_ms: i64,
     /// The latest batch that was refused because its records may be stored.
     refused_batch: Option<Box<RecentBatch>>,
+    /// The latest session in which the client has repeated a batch, and so has missed a response.
+    unreliable_session_id: Option<SessionId>,
     /// It has been idle for long, and only its last batch is kept.
     is_compacted: bool,
     /// Present until a batch comes with [`BatchEvidence`]: how many sequences before the expected
@@ -171,7 +163,9 @@ impl Producer {
             stored.digest.get_or_insert(digest);
         }
         if let Some(original) = self.batches.iter_mut().find(|stored| batch.is_retry_of(stored)) {
-            original.session_id = original.session_id.record_repetition(batch.session_id);
+            if std::mem::replace(&mut original.session_id, batch.session_id) == batch.session_id {
+                self.unreliable_session_id = Some(batch.session_id);
+            }
             return Ok(Some(*original));
         }
         let last_batch = self.get_last_batch();
@@ -222,9 +216,16 @@ impl Producer {
         batch: RecentBatch,
         fingerprints: &[Fingerprint],
     ) -> Result<(), AppendError> {
-        let refused = self.refused_batch.as_deref().filter(|refused| batch.is_retry_of(refused));
+        let session_id = batch.session_id;
+        let refused = self.refused_batch.as_deref();
+        if refused
+            .is_some_and(|refused| refused.session_id == session_id && batch.is_retry_of(refused))
+        {
+            self.unreliable_session_id = Some(session_id);
+        }
         let is_candidate = |&index: &usize| {
-            refused.is_some() || self.batches[index].session_id != batch.session_id
+            self.batches[index].session_id != session_id
+                || self.unreliable_session_id == Some(session_id)
         };
         let mut indexes = (self.get_window_start()..self.batches.len()).filter(is_candidate);
         let Some(resent_indexes) = indexes.find_map(|index| {
@@ -233,9 +234,6 @@ impl Producer {
             return Ok(());
         };
         // The refusal answers for these records. If they come again, the application has sent them.
-        let session_id = refused.map_or(batch.session_id, |refused| {
-            refused.session_id.record_repetition(batch.session_id)
-        });
         self.batches[resent_indexes].iter_mut().for_each(|stored| stored.session_id = session_id);
         self.refused_batch = Some(Box::new(batch));
         Err(AppendError::ResentInNewEpoch { epoch: batch.epoch })

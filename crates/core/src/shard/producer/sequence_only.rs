@@ -25,7 +25,7 @@ impl From<SequenceOnlyProducer> for Producer {
     fn from(value: SequenceOnlyProducer) -> Self {
         let SequenceOnlyProducer { id, epoch, last_append_time_ms, .. } = value;
         let create_batch = |(base_sequence, record_count, base_offset)| {
-            let (digest, session_id) = (None, SessionId::UNRELIABLE);
+            let (digest, session_id) = (None, SessionId::default());
             RecentBatch { epoch, base_sequence, record_count, base_offset, digest, session_id }
         };
         let batches = value.batches.into_iter().map(create_batch).collect();

@@ -2,6 +2,7 @@
 
 use super::ProduceOutcome;
 use super::retries::TrackedBatch;
+use crate::error::RequestError;
 use crate::kafka::connection::Connection;
 use crate::kafka::split_error;
 use crate::node::TrafficClass;
@@ -12,8 +13,24 @@ use forklog_kafka::protocol::messages::produce_response::{
 use forklog_kafka::protocol::messages::{ProduceResponse, TopicName};
 use forklog_kafka::wire::encode_response;
 use std::io;
+use std::time::Duration;
+use tokio::time::Instant;
+
+/// A client that never reads does not notice a shutdown of the node's direction.
+const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(1);
 
 impl Connection {
+    /// The end of its connection is the only signal that a client with `acks=0` gets. A fork's refusal
+    /// must cost no topic a record or a reconnection. So it ends only a connection that no topic has
+    /// used, and the node reads on, because a topic's first request can be among those already sent.
+    fn signal_refusal(&mut self, error: RequestError, is_of_topic: bool) -> io::Result<()> {
+        let is_closed = is_of_topic
+            || (!self.client.has_production_traffic
+                && self.shutdown_time.get_or_insert_with(Instant::now).elapsed()
+                    > SHUTDOWN_TIMEOUT);
+        if is_closed { Err(io::Error::other(error.message)) } else { Ok(()) }
+    }
+
     pub(in crate::kafka) fn finish_produce(&mut self, outcome: ProduceOutcome) -> io::Result<()> {
         let (header, topics) = (&outcome.header, &outcome.topics);
         let api_version = header.request_api_version;
@@ -21,7 +38,7 @@ impl Connection {
             |(name, _): &(TopicName, _)| TopicProduceResponse::default().with_name(name.clone());
         let mut response =
             ProduceResponse::default().with_responses(topics.iter().map(create_topic).collect());
-        let (mut closing_error, mut has_error, mut has_leader_hint) = (None, false, false);
+        let (mut first_error, mut has_topic_error, mut has_leader_hint) = (None, false, false);
         let mut last_class = self.client.get_class();
         for mut append in outcome.partitions {
             let (name, target) = &topics[append.topic_index];
@@ -55,39 +72,32 @@ impl Connection {
                     if error.is(ResponseError::RequestTimedOut) {
                         self.produce_state.session_id = None;
                     }
-                    let moved_target = target
-                        .as_ref()
-                        .ok()
-                        .filter(|_| error.is(ResponseError::NotLeaderOrFollower));
-                    let other_leader = moved_target.and_then(|target| {
-                        let shard_id = target.get_placement().get_shard_id(append.partition as u32);
-                        self.client.find_other_leader(target, shard_id)
-                    });
-                    if let Some((leader, epoch)) = other_leader.filter(|_| api_version >= 10) {
+                    if let Ok(target) = target
+                        && api_version >= 10
+                        && error.is(ResponseError::NotLeaderOrFollower)
+                        && let shard_id =
+                            target.get_placement().get_shard_id(append.partition as u32)
+                        && let Some((leader, epoch)) =
+                            self.client.find_other_leader(target, shard_id)
+                    {
                         partition.current_leader = LeaderIdAndEpoch::default()
                             .with_leader_id(leader.into())
                             .with_leader_epoch(epoch);
                         has_leader_hint = true;
                     }
-                    // Closing discards the requests that follow, and any of them can be for a topic.
-                    let is_worth_closing = (target.is_ok()
-                        && last_class == TrafficClass::Production)
-                        || self.client.principal.is_agent()
-                        || (other_leader.is_some() && !self.client.has_production_traffic);
-                    closing_error = closing_error.or(is_worth_closing.then_some(error));
-                    has_error = true;
+                    has_topic_error |= target.is_ok() && last_class == TrafficClass::Production;
+                    first_error.get_or_insert(error);
                 }
             }
             response.responses[append.topic_index].partition_responses.push(partition);
         }
         let (node, latency) = (&self.client.node, outcome.start_time.elapsed());
         node.metrics.get_class(last_class).append_seconds.observe(latency.as_secs_f64());
-        if last_class == TrafficClass::Production && !has_error {
+        if last_class == TrafficClass::Production && first_error.is_none() {
             node.admission.pacer.record_production_append(outcome.start_time, latency);
         }
         if !outcome.is_response_expected {
-            // Closing the connection is the only signal that such a client gets.
-            return closing_error.map_or(Ok(()), |error| Err(io::Error::other(error.message)));
+            return first_error.map_or(Ok(()), |error| self.signal_refusal(error, has_topic_error));
         }
         if has_leader_hint {
             response.node_endpoints =
