@@ -56,6 +56,8 @@ pub struct RequestContext<P = ()> {
     pub client_host: String,
     pub version: i16,
     pub connection_logs: Arc<ConnectionLogs>,
+    /// The sender may have given up, so the request gets an error that a waiting one retries.
+    pub is_late: bool,
 }
 
 impl<P> RequestContext<P> {

@@ -124,6 +124,9 @@ impl<B: GroupBackend> Coordinator<B> {
         let shard_id = self.dependencies.backend.get_shard_id(&key);
         let shard =
             self.load_shard(shard_id.ok_or(ResponseError::CoordinatorNotAvailable)?).await?;
+        if context.is_late {
+            return Err(ResponseError::CoordinatorLoadInProgress);
+        }
         Ok((key, shard))
     }
 

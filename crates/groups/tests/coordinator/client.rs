@@ -114,6 +114,7 @@ impl Client {
             client_host: "/127.0.0.1".to_owned(),
             version,
             connection_logs: self.connection_logs.clone(),
+            is_late: false,
         }
     }
 

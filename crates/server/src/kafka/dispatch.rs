@@ -83,7 +83,17 @@ impl Connection {
         }
         macro_rules! coordinate {
             ($method:ident) => {{
-                let (context, request) = (self.create_group_context(version), decode!());
+                let mut context = self.create_group_context(version);
+                context.principal.attempt.origin = None;
+                coordinate!($method, context, decode!())
+            }};
+            (unless_late $method:ident) => {{
+                let (mut context, request) = (self.create_group_context(version), decode!());
+                context.is_late = !self.admit_group_mutation(&request);
+                coordinate!($method, context, request)
+            }};
+            ($method:ident, $context:expr, $request:expr) => {{
+                let (context, request) = ($context, $request);
                 // Boxed, so that an idle connection does not allocate every handler's state.
                 respond!(
                     Box::pin(
@@ -143,14 +153,14 @@ impl Connection {
             ApiKey::SyncGroup => coordinate!(sync_group),
             ApiKey::Heartbeat => coordinate!(heartbeat),
             ApiKey::LeaveGroup => coordinate!(leave_group),
-            ApiKey::OffsetCommit => coordinate!(commit_offsets),
+            ApiKey::OffsetCommit => coordinate!(unless_late commit_offsets),
             ApiKey::OffsetFetch => coordinate!(fetch_offsets),
-            ApiKey::OffsetDelete => coordinate!(delete_offsets),
+            ApiKey::OffsetDelete => coordinate!(unless_late delete_offsets),
             ApiKey::ListGroups => coordinate!(list_groups),
             ApiKey::DescribeGroups => coordinate!(describe_groups),
             ApiKey::ConsumerGroupHeartbeat => coordinate!(heartbeat_consumer),
             ApiKey::ConsumerGroupDescribe => coordinate!(describe_consumer_groups),
-            ApiKey::DeleteGroups => coordinate!(delete_groups),
+            ApiKey::DeleteGroups => coordinate!(unless_late delete_groups),
             _ => unreachable!("{key:?} is advertised without a handler"),
         }
     }
@@ -164,6 +174,7 @@ impl Connection {
             client_host: format!("/{host}"),
             version,
             principal: client.principal.clone(),
+            is_late: false,
             connection_logs: self.group_logs.clone(),
         }
     }

@@ -232,6 +232,10 @@ impl GroupBackend for Backend {
             partition_count: target.get_placement().partition_count,
         };
         let targets = self.resolve_keys(principal, keys.into_iter(), Access::Use).await?;
+        for target in targets.iter().flatten() {
+            let result = self.node.check_name_not_reused(principal, target).await;
+            result.map_err(|_| BackendError::Unavailable)?;
+        }
         let map = self.node.map.load();
         let to_log = |target: Target| ResolvedLog {
             topic: to_reference(&target),

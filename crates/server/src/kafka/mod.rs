@@ -7,6 +7,7 @@ mod dispatch;
 mod fetch;
 mod groups;
 mod handshake;
+mod late_group_requests;
 mod log_dirs;
 mod metadata;
 mod offsets;
@@ -19,7 +20,7 @@ mod topic_pipeline;
 mod topics;
 mod versions;
 
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use forklog_core::catalog::CatalogTime;
@@ -56,11 +57,17 @@ const FORK_ADMISSION_TIMEOUT: Duration = Duration::from_secs(4);
 pub(crate) struct Broker {
     node: Arc<Node>,
     coordinators: Coordinators,
+    /// Production's and the agents'.
+    group_histories: [Mutex<late_group_requests::GroupRequestHistory>; 2],
 }
 
 impl Broker {
     pub fn new(node: Arc<Node>) -> Arc<Self> {
-        Arc::new(Self { coordinators: Coordinators::new(&node), node })
+        Arc::new(Self {
+            coordinators: Coordinators::new(&node),
+            group_histories: Default::default(),
+            node,
+        })
     }
 
     pub fn serve_client(
@@ -152,6 +159,16 @@ impl Client {
             targets.push(target);
         }
         targets
+    }
+
+    /// Call it for each target that a request changes by name.
+    async fn check_name_not_reused(&self, target: &Target) -> Result<()> {
+        let check = self.node.check_name_not_reused(&self.principal, target);
+        if target.is_fork() {
+            Box::pin(finish_fork_work(self.get_fork_deadline(), check)).await
+        } else {
+            check.await
+        }
     }
 
     fn encode_topic_id(&self, topic_id: TopicId) -> Uuid {

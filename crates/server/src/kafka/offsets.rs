@@ -1,6 +1,7 @@
 //! ListOffsets, OffsetForLeaderEpoch and DeleteRecords. Each answer is confirmed by a quorum.
 
 use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
 use std::sync::Arc;
 
 use forklog_core::ShardId;
@@ -305,19 +306,32 @@ impl Client {
             .map(|t| (&t.name, t.partitions.iter().map(|p| p.partition_index).collect()))
             .collect();
         let logs = self.confirm_logs(topics).await;
+        let (mut name_checks, mut is_relative) = (BTreeMap::new(), false);
         let (mut starts, mut results) = (BTreeMap::<ShardId, Vec<_>>::new(), Vec::new());
         for (log, partition) in
             logs.into_iter().zip(request.topics.iter().flat_map(|topic| &topic.partitions))
         {
+            if let Ok(ConfirmedLog { target, .. }) = &log
+                && let Entry::Vacant(entry) = name_checks.entry(target.get_id())
+            {
+                entry.insert(self.check_name_not_reused(target).await);
+            }
+            is_relative |= partition.offset == LATEST;
             results.push(log.and_then(|log| {
+                name_checks[&log.target.get_id()].clone()?;
                 let start = self.check_new_start(&log, partition.offset)?;
                 starts.entry(log.shard_id).or_default().push((log.source.log_id, start));
                 Ok(start)
             }));
         }
+        // A late deletion up to the end would take records that followed its retry.
+        let sender = is_relative.then_some(&self.principal);
         // After any failure the catalog may have the new starts, which the shards then adopt.
-        let commit =
-            if starts.is_empty() { Ok(()) } else { advance_starts(&self.node, None, starts).await };
+        let commit = if starts.is_empty() {
+            Ok(())
+        } else {
+            advance_starts(&self.node, None, sender, starts).await
+        };
         let commit = commit.map_err(|error| RequestError::timed_out(error.message));
         let mut results = results
             .into_iter()

@@ -40,24 +40,30 @@ impl Node {
 /// The origin of one connection's next request.
 pub(crate) struct OriginTracker {
     origin: RequestOrigin,
+    min_send_instant: Instant,
     /// Of the last response, while requests that preceded it can still be in the socket.
-    response_time: Option<CatalogTime>,
+    response_time: Option<(Instant, CatalogTime)>,
 }
 
 impl OriginTracker {
     pub fn new(environment: &Environment, min_connect_time: CatalogTime) -> Self {
         let connection_id = environment.generate_random_u64();
         let origin = RequestOrigin { connection_id, min_send_time: min_connect_time };
-        Self { origin, response_time: None }
+        Self { origin, min_send_instant: Instant::now(), response_time: None }
     }
 
     pub fn get_origin(&self) -> RequestOrigin {
         self.origin
     }
 
+    /// For comparisons with what this process has done.
+    pub fn get_min_send_instant(&self) -> Instant {
+        self.min_send_instant
+    }
+
     /// Call it before the response is written, since the process can be paused just after.
     pub fn record_response(&mut self, node: &Node) {
-        self.response_time = Some(node.get_catalog_time());
+        self.response_time = Some((Instant::now(), node.get_catalog_time()));
     }
 
     /// Runs `read`. If that has to wait, all requests that were pipelined have been read.
@@ -66,7 +72,7 @@ impl OriginTracker {
         poll_fn(|context| {
             let poll = read.as_mut().poll(context);
             if let Some(time) = self.response_time.take_if(|_| poll.is_pending()) {
-                self.origin.min_send_time = time;
+                (self.min_send_instant, self.origin.min_send_time) = time;
             }
             poll
         })

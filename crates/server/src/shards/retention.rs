@@ -16,6 +16,7 @@ use crate::cluster::RELEASE_0_2_VERSION;
 use crate::controller::commit_command;
 use crate::error::Result;
 use crate::node::{Node, TrafficClass};
+use crate::security::Principal;
 
 const PASS_INTERVAL: Duration = Duration::from_secs(2);
 /// Clock reports are delayed by the network, so an append time can be slightly early.
@@ -125,7 +126,7 @@ pub(super) async fn enforce_retention(node: Arc<Node>) {
             }
         }
         if !starts.is_empty()
-            && let Err(error) = advance_starts(&node, Some(map.version), starts).await
+            && let Err(error) = advance_starts(&node, Some(map.version), None, starts).await
         {
             tracing::debug!(error.message, "retention did not advance");
             boundary_times.clear();
@@ -134,16 +135,21 @@ pub(super) async fn enforce_retention(node: Arc<Node>) {
 }
 
 /// Commits new starts, which must not be past the committed ends, for shards that this node leads.
-/// With a `map_version`, the catalog refuses them if topic configs have changed since.
+/// With a `map_version`, the catalog refuses them if topic configs have changed since, and with a
+/// `sender` if its request is late.
 pub(crate) async fn advance_starts(
     node: &Arc<Node>,
     map_version: Option<u64>,
+    sender: Option<&Principal>,
     starts: BTreeMap<ShardId, Vec<(LogId, i64)>>,
 ) -> Result<()> {
-    let command = CatalogCommand::AdvanceStarts {
+    let mut command = CatalogCommand::AdvanceStarts {
         map_version,
         starts: starts.values().flatten().copied().collect(),
     };
+    if let Some(sender) = sender {
+        command = node.guard_command(sender, TrafficClass::Production, command);
+    }
     commit_command(node, TrafficClass::Production, command).await?.result?;
     let trim_logs = |(shard_id, logs): (ShardId, Vec<(LogId, i64)>)| async move {
         let logs = logs.into_iter().map(|(log_id, start)| (log_id, start, None)).collect();

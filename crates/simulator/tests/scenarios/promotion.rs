@@ -22,7 +22,11 @@ use crate::continuous_forks::describe_continuous_fork;
 use crate::scenario::*;
 
 /// Each record is its key and its ID.
-fn create_keyed_batch(producer: ProducerIdentity, sequence: i32, records: &[(&str, i64)]) -> Bytes {
+pub fn create_keyed_batch(
+    producer: ProducerIdentity,
+    sequence: i32,
+    records: &[(&str, i64)],
+) -> Bytes {
     let mut builder = BatchBuilder::new();
     for &(key, record_id) in records {
         let value = create_value(record_id);
@@ -42,12 +46,12 @@ fn list_conflicts(report: &PromotionReport) -> Vec<(&str, i64, i64)> {
 }
 
 impl Scenario {
-    async fn enable_promotion(&self, topic: &str) -> Result<()> {
+    pub async fn enable_promotion(&self, topic: &str) -> Result<()> {
         let change = (FORK_PROMOTE_ENABLE.into(), Some("true".into()));
         Ok(self.client.alter_configs(topic, &[change]).await?)
     }
 
-    async fn append_keyed_to(
+    pub async fn append_keyed_to(
         &self,
         partition: &TopicPartition,
         records: &[(&str, i64)],
@@ -76,7 +80,7 @@ impl Scenario {
     }
 
     /// Creates the topic `wide`, and forks of it that each write the key `a` to all partitions.
-    async fn create_wide_forks(&self, partition_count: i32, names: &[&str]) -> Result<()> {
+    pub async fn create_wide_forks(&self, partition_count: i32, names: &[&str]) -> Result<()> {
         self.client.create_topic("wide", partition_count, &[]).await?;
         self.enable_promotion("wide").await?;
         for (record_id, name) in (0..).zip(names) {
@@ -446,10 +450,10 @@ fn large_conflicting_promotions_beside_appends_are_atomic_and_only_one_commits()
     }
 }
 
-const WIDE_PARTITION_COUNT: usize = 8;
+pub const WIDE_PARTITION_COUNT: usize = 8;
 
 /// The partitions of the key `truck-1` in `wide`: by Murmur2, and by CRC32.
-fn select_default_partitions() -> [i32; 2] {
+pub fn select_default_partitions() -> [i32; 2] {
     let crc32 = crc_fast::crc32_iso_hdlc(b"truck-1") as usize % WIDE_PARTITION_COUNT;
     let partitions = [select_partition(b"truck-1", WIDE_PARTITION_COUNT), crc32 as i32];
     assert_ne!(partitions[0], partitions[1]);

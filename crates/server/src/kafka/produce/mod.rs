@@ -128,7 +128,16 @@ impl Connection {
             });
             (topic.name.clone(), target)
         });
-        targets.collect()
+        let mut targets: Vec<_> = targets.collect();
+        // Without a response, a refusal would lose the records.
+        for (_, result) in targets.iter_mut().filter(|_| request.acks != 0) {
+            if let Ok(target) = result
+                && let Err(error) = client.check_name_not_reused(target).await
+            {
+                *result = Err(error);
+            }
+        }
+        targets
     }
 
     /// Returns once the batches are queued in their shards, which fixes their order.
