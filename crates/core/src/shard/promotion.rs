@@ -170,7 +170,9 @@ impl Shard {
         let appended = first.expect("a promotion has a record");
         let record_count = own_offsets.end - own_offsets.start;
         let parent_offsets = appended.base_offset..appended.base_offset + record_count;
-        if self.merge_lists.get(fork_log_id).is_some() {
+        let is_stopped =
+            fork_log_id.owner_id <= self.stops.get_last_stop_id(parent.log_id.owner_id);
+        if self.merge_lists.get(fork_log_id).is_some() && !is_stopped {
             // The fork has these records already.
             self.merge_lists.start_run(fork_log_id, unpromoted.end, parent_offsets.clone());
         }

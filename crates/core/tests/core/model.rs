@@ -426,8 +426,8 @@ impl Simulation {
             // The counters, and the ID of each deleted topic.
             assert_eq!(replica.entries.len(), 1 + topic_count);
         }
-        // The counters, the map, the stops, and at most one epoch floor for each name.
-        let fixed_count = 2 + usize::from(self.lineage.has_stops);
+        // The counters, the map, the reserved names, the stops, and an epoch floor for each name.
+        let fixed_count = 3 + usize::from(self.lineage.has_stops);
         assert!(self.cluster.catalog_entries.len() <= fixed_count + 20 + topic_count);
     }
 }
