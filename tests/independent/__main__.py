@@ -94,7 +94,7 @@ def run_local_cluster(arguments: argparse.Namespace, directory: Path) -> LocalCl
         if arguments.secure:
             cluster.enable_security()
         try:
-            cluster.wait_until_ready()
+            cluster.initialize()
             with run_workloads(cluster.target, arguments, directory):
                 injector = FaultInjector(cluster, arguments.seed)
                 injector.run_faults(arguments.faults, arguments.duration)

@@ -103,6 +103,12 @@ class LocalCluster:
             self.recorder.write_event("failure", message=message)
         return exit_code is not None
 
+    def initialize(self) -> None:
+        for node_id in NODE_IDS:
+            self.start_node(node_id)
+        self.target.run_command("cluster", "init")
+        self.wait_until_ready()
+
     def wait_until_ready(self) -> None:
         """Starts every stopped node, and waits for `/readyz` on all nodes."""
         deadline = time.monotonic() + READY_TIMEOUT_S

@@ -6,6 +6,11 @@ use serde::{Deserialize, Serialize};
 
 /// The name of the [`ClusterFile`] in a local cluster's directory.
 pub const CLUSTER_FILE_NAME: &str = "cluster.json";
+/// The file that a node has in its `data_dir` once it is in a cluster.
+pub const CLUSTER_MAP_FILE_NAME: &str = "cluster-map";
+/// An empty file in `data_dir`, with which a launcher requests what `forklog cluster init` does,
+/// without a credential. The node removes it when it starts.
+pub const FORMATION_REQUEST_FILE_NAME: &str = "formation-request";
 
 /// The content of `cluster.json`, which is written once every node is ready.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

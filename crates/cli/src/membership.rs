@@ -1,4 +1,4 @@
-//! `forklog cluster drain`, `resume`, `remove` and `recover`.
+//! `forklog cluster init`, `drain`, `resume`, `remove` and `recover`.
 
 use std::time::Duration;
 
@@ -29,6 +29,14 @@ pub struct DrainArguments {
 
 #[derive(clap::Subcommand)]
 pub enum MembershipCommand {
+    /// Form a new cluster of the initial_nodes, once
+    #[command(after_help = "\
+All initial nodes must be running. It changes nothing if one of them knows of a cluster.
+Keep it out of start-up scripts: erased nodes that are cut off from their cluster would form a second one.
+
+Example:
+  forklog cluster init --bootstrap-server 10.0.0.1:9092")]
+    Init,
     /// Move all replicas off nodes, which stay members
     #[command(after_help = "Example:\n  forklog cluster drain 4")]
     Drain(DrainArguments),
@@ -69,6 +77,14 @@ pub async fn run_membership(
     output: &mut Output,
 ) -> anyhow::Result<()> {
     match command {
+        MembershipCommand::Init => {
+            let formation = execute_admin!(client, InitCluster)?;
+            let node_list = format_list(&formation.node_ids);
+            output.print_result(&formation, || match formation.is_new {
+                true => format!("Formed a new cluster of the nodes {node_list}."),
+                false => format!("The cluster already exists, with the nodes {node_list}."),
+            })
+        }
         MembershipCommand::Drain(arguments) => drain_nodes(arguments, false, client, output).await,
         MembershipCommand::Remove(arguments) => drain_nodes(arguments, true, client, output).await,
         MembershipCommand::Resume { node_id } => {

@@ -9,7 +9,7 @@ use anyhow::{Context, bail, ensure};
 use forklog_api::{ClusterFile, ClusterFileNode};
 use rustix::process::Signal;
 
-use crate::directory::ClusterDirectory;
+use crate::directory::{ClusterDirectory, request_formation};
 use crate::http::send_get_request;
 use crate::options::PORTS_PER_NODE;
 use crate::process::NodeProcess;
@@ -104,6 +104,7 @@ impl LocalCluster {
                 command: command.map(String::from).into(),
             });
         }
+        request_formation(&nodes)?;
         let addresses: Vec<_> = nodes.iter().map(|node| node.kafka_address.as_str()).collect();
         let mut cluster = Self {
             processes: nodes.iter().map(|_| None).collect(),

@@ -5,7 +5,10 @@ use std::io;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, anyhow, bail};
-use forklog_api::{CLUSTER_FILE_NAME, ClusterFile, NodeConfig};
+use forklog_api::{
+    CLUSTER_FILE_NAME, CLUSTER_MAP_FILE_NAME, ClusterFile, ClusterFileNode,
+    FORMATION_REQUEST_FILE_NAME, NodeConfig,
+};
 
 /// A cluster's directory, locked against other launchers.
 pub(crate) struct ClusterDirectory {
@@ -54,6 +57,18 @@ impl ClusterDirectory {
     pub(crate) fn remove_cluster_file(&self) {
         let _ = fs::remove_file(self.path.join(CLUSTER_FILE_NAME));
     }
+}
+
+/// Makes the next start of `nodes` form a cluster, unless one of them is in a cluster.
+pub(crate) fn request_formation(nodes: &[ClusterFileNode]) -> anyhow::Result<()> {
+    if nodes.iter().any(|node| node.data_dir.join(CLUSTER_MAP_FILE_NAME).exists()) {
+        return Ok(());
+    }
+    nodes.iter().try_for_each(|ClusterFileNode { data_dir, .. }| {
+        fs::create_dir_all(data_dir)
+            .and_then(|()| fs::write(data_dir.join(FORMATION_REQUEST_FILE_NAME), ""))
+            .with_context(|| format!("cannot write to {}", data_dir.display()))
+    })
 }
 
 /// Returns the node count of the cluster in `directory`, or `None` if it holds no cluster.

@@ -194,6 +194,7 @@ async fn open_node(
         resolver,
         security,
     });
+    membership::load_formation_request(&node).await?;
     controller::restore_controller(&node).await?;
     cluster::spawn_tasks(&node);
     membership::spawn_tasks(&node);

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use forklog_api::{InitialNode, NodeConfig, NodeState};
+use forklog_api::{AdminRequest, InitialNode, NodeConfig, NodeState};
 use forklog_simenv::{Host, SimulatedNetwork, Simulation};
 use tokio::time::{Instant, sleep};
 
@@ -33,8 +33,19 @@ pub struct Cluster {
 }
 
 impl Cluster {
-    /// Adds the hosts and starts their servers.
+    /// Adds the hosts, starts their servers, and initializes the cluster in the background.
     pub fn start(simulation: Simulation, settings: &ClusterSettings) -> Result<Self> {
+        let cluster = Self::start_uninitialized(simulation, settings)?;
+        let node = cluster.nodes[0].clone();
+        tokio::spawn(async move {
+            while node.execute_admin(AdminRequest::InitCluster).await.is_err() {
+                sleep(POLL_INTERVAL).await;
+            }
+        });
+        Ok(cluster)
+    }
+
+    pub fn start_uninitialized(simulation: Simulation, settings: &ClusterSettings) -> Result<Self> {
         simulation.get_network().set_profile(settings.network_profile);
         simulation.get_network().mark_framed_port(PEER_PORT);
         let all_nodes: Vec<_> = (1..=settings.node_count + settings.spare_node_count)
@@ -106,9 +117,17 @@ impl Cluster {
 
     /// Blocks both directions between `node` and the other nodes. Clients still reach it.
     pub fn isolate_node(&self, node: &Node) {
-        let other_hosts: Vec<Host> =
-            self.list_other_nodes(node).iter().map(|other| other.host.clone()).collect();
-        self.get_network().partition_hosts(std::slice::from_ref(&node.host), &other_hosts);
+        self.isolate_nodes(std::slice::from_ref(node));
+    }
+
+    /// Like [`Self::isolate_node`]. `nodes` still reach each other.
+    pub fn isolate_nodes(&self, nodes: &[Node]) {
+        let list_hosts = |is_isolated: bool| -> Vec<Host> {
+            let is_listed = |other: &Node| nodes.iter().any(|node| node.get_id() == other.get_id());
+            let side = self.nodes.iter().filter(|other| is_listed(other) == is_isolated);
+            side.map(|node| node.host.clone()).collect()
+        };
+        self.get_network().partition_hosts(&list_hosts(true), &list_hosts(false));
     }
 
     /// Runs `task`, but fails as soon as a node stops itself without an injected cause.

@@ -27,6 +27,7 @@ struct NodeState {
     server: Option<(Environment, NodeHandle)>,
 }
 
+#[derive(Clone)]
 pub struct Node {
     pub host: Host,
     pub config: NodeConfig,

@@ -24,6 +24,13 @@ impl Display for NodeState {
     }
 }
 
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ClusterFormation {
+    /// False if the cluster existed before the request.
+    pub is_new: bool,
+    pub node_ids: Vec<u32>,
+}
+
 /// A group that has lost its majority, and the replica from which it continues.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct RecoveredGroup {

@@ -41,6 +41,8 @@ pub const REQUEST_ID_TAG: i32 = 10000;
 #[serde(rename_all = "snake_case")]
 pub enum AdminRequest {
     ClusterStatus,
+    /// Forms a new cluster of the receiver's `initial_nodes`, unless one of them knows of a cluster.
+    InitCluster,
     /// Starts to move all replicas off a node. The node stays a member.
     DrainNode {
         node_id: u32,
@@ -173,6 +175,7 @@ pub enum AdminRequest {
 #[serde(rename_all = "snake_case")]
 pub enum AdminResponse {
     ClusterStatus(ClusterStatus),
+    InitCluster(ClusterFormation),
     ListTopics(TopicPage),
     DescribeTopic(TopicDescription),
     GetTraffic(TrafficHistory),

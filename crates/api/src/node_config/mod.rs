@@ -171,10 +171,15 @@ impl NodeConfig {
         }
     }
 
-    /// Returns `initial_nodes` sorted by ID, or this node alone if it has neither those nor seeds.
+    /// Whether the node names no peer, so that it forms a cluster of its own without a request.
+    pub fn is_standalone(&self) -> bool {
+        self.initial_nodes.is_empty() && self.seed_addresses.is_empty()
+    }
+
+    /// Returns `initial_nodes` sorted by ID, or this node alone if it is standalone.
     pub fn get_initial_nodes(&self) -> Vec<InitialNode> {
         let mut nodes = self.initial_nodes.clone();
-        if nodes.is_empty() && self.seed_addresses.is_empty() {
+        if self.is_standalone() {
             nodes.push(InitialNode {
                 node_id: self.node_id,
                 peer_address: self.get_advertised_peer_address().into(),

@@ -4,7 +4,9 @@ use std::process::Command;
 
 use serde_json::json;
 
-use crate::support::{CommandRunner, TestCluster, expect_error, expect_success, set_input};
+use crate::support::{
+    CommandRunner, TestCluster, expect_error, expect_success, set_input, wait_until,
+};
 
 fn create_runner(cluster: &TestCluster, token_file: &std::path::Path) -> CommandRunner {
     let description = cluster.nodes.get_description();
@@ -67,4 +69,25 @@ fn secure_cluster_serves_users_through_the_loss_of_each_node() {
         actions,
         ["topic.create", "user.create", "user.alter", "branch.create", "user.drop"]
     );
+}
+
+#[test]
+fn empty_secure_nodes_form_a_cluster_on_the_request_of_an_administrator() {
+    let mut cluster = TestCluster::start_secure(3, &[]);
+    let description = cluster.nodes.get_description().clone();
+    for node in &description.nodes {
+        cluster.nodes.kill_node(node.node_id).unwrap();
+        std::fs::remove_dir_all(&node.data_dir).unwrap();
+    }
+    (1..=3).for_each(|node_id| cluster.nodes.restart_node(node_id).unwrap());
+
+    let admin = create_runner(&cluster, &description.admin_token_file.unwrap());
+    let status = wait_until("a node answers", || {
+        admin.create_command("cluster status").output().ok().filter(|o| o.status.success())
+    });
+    assert!(String::from_utf8(status.stdout).unwrap().contains("`forklog cluster init`"));
+    assert_eq!(admin.run_json("cluster init"), json!({"is_new": true, "node_ids": [1, 2, 3]}));
+    admin.run_text("topic create events");
+    assert!(admin.run_text("cluster init").starts_with("The cluster already exists"));
+    admin.produce_lines("events", "a\n");
 }

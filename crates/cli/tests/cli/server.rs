@@ -114,3 +114,29 @@ fn serves_http_and_keeps_records_across_a_signal() {
     assert_eq!(runner.consume_lines("orders"), "a\n");
     assert!(server.stop_with(Signal::INT).success());
 }
+
+#[test]
+fn standalone_node_admits_another_only_once_it_has_initial_nodes() {
+    let (directory, ports) = (create_directory(), reserve_ports(6));
+    let (data_dir, log_path) = (directory.path().join("first"), directory.path().join("log"));
+    let mut first = start_server(&data_dir, ports.base_port);
+    let seed_address = format!("127.0.0.1:{}", ports.base_port + 2);
+    let _second = BackgroundProcess::spawn(
+        create_server_command(&directory.path().join("second"), ports.base_port + 3)
+            .args(["--node-id", "2", "--seed-addresses", &seed_address])
+            .stderr(fs::File::create(&log_path).unwrap()),
+    );
+    wait_until("the second node is refused", || {
+        fs::read_to_string(&log_path).unwrap().find("until it runs with initial_nodes")
+    });
+    let runner = CommandRunner { bootstrap_servers: format!("127.0.0.1:{}", ports.base_port) };
+    assert_eq!(runner.run_json("cluster status")["nodes"].as_array().unwrap().len(), 1);
+
+    assert!(first.stop_with(Signal::TERM).success());
+    let _first = BackgroundProcess::spawn(
+        create_server_command(&data_dir, ports.base_port)
+            .args(["--initial-nodes", &format!("1@{seed_address}")]),
+    );
+    let http_address = format!("127.0.0.1:{}", ports.base_port + 4);
+    wait_until("the second node is ready", || fetch_http(&http_address, "/readyz").ok());
+}

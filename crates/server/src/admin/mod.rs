@@ -23,7 +23,7 @@ pub(crate) use self::users::check_patterns;
 use crate::controller::{CatalogQuery, ControllerRequest};
 use crate::error::{RequestError, Result};
 use crate::late_requests::{GuardedRequest, classify_request};
-use crate::membership::recover_groups;
+use crate::membership::{initialize_cluster, recover_groups};
 use crate::node::{Node, TrafficClass};
 use crate::security::Principal;
 use crate::{branches, records};
@@ -117,6 +117,7 @@ async fn dispatch_request(
         AdminRequest::ClusterStatus => {
             AdminResponse::ClusterStatus(cluster::get_cluster_status(node, principal).await)
         }
+        AdminRequest::InitCluster => AdminResponse::InitCluster(initialize_cluster(node).await?),
         AdminRequest::DrainNode { node_id } => AdminResponse::DrainNode(
             membership::set_node_state(node, principal, node_id, NodeState::Draining).await?,
         ),

@@ -2,17 +2,14 @@
 
 use forklog_core::membership::Assignment;
 
+use crate::membership::explain_missing_map;
 use crate::node::Node;
 
 /// The controller's leader is not required, since production does not need it.
 pub(crate) fn check_readiness(node: &Node) -> Result<(), String> {
     let (map, view, status) = (node.map.load(), node.gossip.get_view(), node.shards.get_status());
     if map.topology.shards.is_empty() {
-        return Err(if node.config.get_initial_nodes().is_empty() {
-            "the node has not joined: it waits for one of seed_addresses".into()
-        } else {
-            "the cluster has not formed: it waits for all initial nodes".into()
-        });
+        return Err(explain_missing_map(node).into());
     }
     if map.topology.is_removed(node.config.node_id) {
         return Err("the node was removed from the cluster".into());

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::ensure;
-use forklog_api::NodeConfig;
+use forklog_api::{CLUSTER_MAP_FILE_NAME, NodeConfig};
 use forklog_core::catalog::ClusterMap;
 use forklog_core::{NodeId, decode, encode};
 use forklog_env::Environment;
@@ -25,7 +25,7 @@ const RETRY_DELAY: Duration = Duration::from_millis(200);
 const PROPAGATION_TIMEOUT: Duration = Duration::from_secs(1);
 
 fn get_map_path(config: &NodeConfig) -> PathBuf {
-    config.data_dir.join("cluster-map")
+    config.data_dir.join(CLUSTER_MAP_FILE_NAME)
 }
 
 /// A corrupt file counts as missing, since its content can be had again.

@@ -222,15 +222,19 @@ fn list_initial_voters(node: &Node) -> Vec<NodeId> {
     nodes.iter().take(get_controller_size(nodes.len())).map(|node| node.node_id).collect()
 }
 
-/// Opens the controller's host if this node has its directory, or helps to form the cluster.
-pub(crate) async fn restore_controller(node: &Arc<Node>) -> io::Result<()> {
+/// Starts this node's replica of a new cluster's controller, if it is one of the first voters.
+pub(crate) async fn create_initial_replica(node: &Arc<Node>) -> io::Result<()> {
     let voters = list_initial_voters(node);
-    let is_initial_node = node.map.load().version == 0 && voters.contains(&node.config.node_id);
-    let names = node.environment.disk.list_directory(&node.config.data_dir).await?;
-    if is_initial_node {
+    if voters.contains(&node.config.node_id) {
         open_controller(node).await?.host.assign_group(GROUP_ID, &Assignment::new(voters)).await?;
-    } else if names.iter().any(|name| node.membership.controller_options.directory.ends_with(name))
-    {
+    }
+    Ok(())
+}
+
+/// Opens the controller's host if this node has its directory.
+pub(crate) async fn restore_controller(node: &Arc<Node>) -> io::Result<()> {
+    let names = node.environment.disk.list_directory(&node.config.data_dir).await?;
+    if names.iter().any(|name| node.membership.controller_options.directory.ends_with(name)) {
         open_controller(node).await?;
     }
     Ok(())

@@ -31,6 +31,8 @@ pub(crate) fn classify_request(
         // These work without the controller. A shard deduplicates appends, and a recovery acts
         // only on the groups that have no majority when it runs.
         AppendRecords(_) | RecoverCluster { .. } => return None,
+        // It is bound to the processes that it found without a cluster.
+        InitCluster => return None,
         CreateFork(ForkRequest { parent: name, .. })
         | DropFork { name }
         | RenewFork { name, .. }

@@ -3,18 +3,20 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use forklog_api::NodeConfig;
 use forklog_core::NodeId;
 use forklog_core::catalog::{CatalogError, ClusterMap};
 use forklog_core::membership::{NodeState, Topology, TopologyCommand};
 use serde::{Deserialize, Serialize};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
-use super::{MembershipRequest, change_topology, list_peer_addresses};
+use super::{MembershipRequest, call_node, change_topology, list_peer_addresses};
 use crate::cluster::{Request, publish_map, wait_for_map_everywhere};
 use crate::error::{RequestError, Result};
 use crate::node::Node;
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(500);
+const CONTACT_TIMEOUT: Duration = Duration::from_secs(2);
 /// A failure is logged at every so many attempts.
 const ATTEMPTS_PER_WARNING: usize = 20;
 
@@ -41,6 +43,27 @@ pub(crate) struct JoinRequest {
     map_version: u64,
 }
 
+impl JoinRequest {
+    fn new(config: &NodeConfig, map: &ClusterMap) -> Self {
+        Self {
+            peer_address: config.get_advertised_peer_address().into(),
+            rack: config.rack.clone(),
+            is_new: map.version == 0 && config.get_initial_nodes().is_empty(),
+            cluster_uid: map.cluster_uid,
+            map_version: map.version,
+        }
+    }
+}
+
+/// Adopts the map of the node at `address`, if it lists this node.
+async fn fetch_first_map(node: &Node, address: &str) -> Result<()> {
+    let map: Arc<ClusterMap> = node.peers.call_address(address, &Request::GetMap).await?;
+    if map.topology.nodes.contains_key(&node.config.node_id) {
+        publish_map(node, map);
+    }
+    Ok(())
+}
+
 /// Returns this node's map if it is newer. A node that is registered already needs no controller.
 pub(super) async fn admit_node(
     node: &Arc<Node>,
@@ -48,10 +71,20 @@ pub(super) async fn admit_node(
     request: JoinRequest,
 ) -> Result<Option<Arc<ClusterMap>>> {
     let JoinRequest { peer_address, rack, is_new, cluster_uid, map_version } = request;
+    if map_version > 0 && node.map.load().version == 0 {
+        fetch_first_map(node, &peer_address).await?;
+    }
     let map = node.map.load_full();
     // Another cluster with the same `cluster_id` can have taken over a former peer's address.
     if map.version == 0 || ![0, map.cluster_uid].contains(&cluster_uid) {
         return Err(RequestError::not_leader("the contacted node has no map of this cluster"));
+    }
+    // With an erased disk, it would form a second cluster beside the nodes that it has admitted.
+    if node.config.is_standalone() && !map.topology.nodes.contains_key(&node_id) {
+        return Err(RequestError::not_leader(format!(
+            "node {} admits no other node until it runs with initial_nodes or seed_addresses",
+            node.config.node_id
+        )));
     }
     if is_new {
         let check = map.topology.check_registration(node_id, &peer_address, is_new);
@@ -105,14 +138,8 @@ pub(super) async fn maintain_registration(node: Arc<Node>) {
         let is_outdated = !is_registered(&map.topology, config.node_id, peer_address, rack)
             && (map.version > 0 || !is_initial_node);
         if is_outdated || is_possibly_cut_off(&node, &map) {
-            let is_new = map.version == 0 && !is_initial_node;
-            let request = JoinRequest {
-                peer_address: peer_address.into(),
-                rack: rack.clone(),
-                is_new,
-                cluster_uid: map.cluster_uid,
-                map_version: map.version,
-            };
+            let request = JoinRequest::new(config, &map);
+            let is_new = request.is_new;
             let result = send_request(&node, &map, request, attempt_count).await;
             attempt_count += 1;
             match result {
@@ -128,5 +155,21 @@ pub(super) async fn maintain_registration(node: Arc<Node>) {
             }
         }
         sleep(CHECK_INTERVAL).await;
+    }
+}
+
+/// Sends a [`JoinRequest`] to the members that do not report, in turn. An erased one may know no
+/// address of a node that has the map, and learns this node's.
+pub(super) async fn contact_absent_members(node: Arc<Node>) {
+    for turn in node.config.node_id as usize.. {
+        sleep(CHECK_INTERVAL).await;
+        let (map, view) = (node.map.load_full(), node.gossip.get_view().clone());
+        let member_ids = map.topology.iter_members().map(|(node_id, _)| node_id);
+        let absent_ids = Vec::from_iter(member_ids.filter(|id| !view.live_nodes.contains_key(id)));
+        if let Some(index) = turn.checked_rem(absent_ids.len()) {
+            let request = MembershipRequest::Join(JoinRequest::new(&node.config, &map));
+            let call = call_node::<Option<ClusterMap>>(&node, absent_ids[index], request);
+            let _ = timeout(CONTACT_TIMEOUT, call).await;
+        }
     }
 }

@@ -2,6 +2,7 @@
 //! controller's leader plans where replicas and leaders go.
 
 mod forced_recovery;
+mod formation;
 mod join;
 mod load;
 mod planning;
@@ -23,6 +24,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::forced_recovery::recover_groups;
+pub(crate) use self::formation::{explain_missing_map, initialize_cluster, load_formation_request};
 pub(crate) use self::planning::plan_placement;
 use crate::cluster::{Request, wait_for_map_everywhere};
 use crate::controller::commit_command;
@@ -35,11 +37,14 @@ pub(crate) struct Membership {
     pub controller_options: HostOptions,
     sync_monitor: Arc<SyncMonitor>,
     load: Mutex<load::LoadReport>,
+    formation: formation::Formation,
 }
 
 impl Membership {
     pub fn new(controller_options: HostOptions, sync_monitor: Arc<SyncMonitor>) -> Self {
-        Self { controller_options, sync_monitor, load: Mutex::default() }
+        let formation =
+            formation::Formation::new(controller_options.dialer.environment.generate_random_u64());
+        Self { controller_options, sync_monitor, load: Mutex::default(), formation }
     }
 }
 
@@ -56,6 +61,10 @@ pub(crate) enum MembershipRequest {
     GetForcedEndOffsets { shard_id: ShardId },
     /// `()`
     ForceSoleVoter { group: Group, version: u64, term: u64 },
+    /// [`formation::FormationState`]
+    GetFormationState,
+    /// `()`
+    StartFormation { boot_id: u64 },
 }
 
 pub(crate) async fn handle_request(
@@ -74,6 +83,12 @@ pub(crate) async fn handle_request(
         }
         MembershipRequest::ForceSoleVoter { group, version, term } => {
             encode(&forced_recovery::force_sole_voter(node, group, version, term).await)
+        }
+        MembershipRequest::GetFormationState => {
+            encode(&Result::<_>::Ok(formation::get_state(node)))
+        }
+        MembershipRequest::StartFormation { boot_id } => {
+            encode(&formation::start_formation(node, boot_id))
         }
     }
 }
@@ -138,6 +153,7 @@ pub(crate) fn is_only_node(config: &NodeConfig, topology: &Topology) -> bool {
 pub(crate) fn spawn_tasks(node: &Arc<Node>) {
     let environment = &node.environment;
     environment.spawn(Pool::Background, join::maintain_registration(node.clone()));
+    environment.spawn(Pool::Background, join::contact_absent_members(node.clone()));
     environment.spawn(Pool::Background, replicas::follow_maps(node.clone()));
     environment.spawn(Pool::Background, replicas::record_configurations(node.clone()));
     environment.spawn(Pool::Background, load::measure_load(node.clone()));

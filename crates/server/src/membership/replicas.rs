@@ -106,9 +106,12 @@ pub(super) async fn follow_maps(node: Arc<Node>) {
             }
             node.shards.set_peer_addresses(addresses);
         }
-        if map.version > 0
-            && let Err(error) = reconciler.reconcile(&node, &map).await
-        {
+        let result = match (map.version, node.membership.formation.is_requested()) {
+            (0, false) => Ok(()),
+            (0, true) => controller::create_initial_replica(&node).await,
+            _ => reconciler.reconcile(&node, &map).await,
+        };
+        if let Err(error) = result {
             tracing::error!(%error, "cannot act on the cluster map; retrying");
         }
         let _ = timeout(RETRY_DELAY, node.gossip.map_changed.notified()).await;

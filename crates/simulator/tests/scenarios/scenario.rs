@@ -43,10 +43,7 @@ pub fn run_scenario_with(settings: &ClusterSettings, test: impl AsyncFn(&Scenari
         let result = forklog_simenv::run_test(seed, async |simulation| {
             let filter = std::env::var("SIMULATOR_TRACE").ok();
             let _guard = filter.map(|filter| enable_tracing(&filter)).transpose()?;
-            let environment = simulation.add_host("client").start_process();
-            let cluster = Rc::new(Cluster::start(simulation, settings)?);
-            let config = ClientConfig::new(&cluster.list_kafka_addresses().join(","), "service");
-            let scenario = Scenario { cluster, client: Client::new(environment, config) };
+            let scenario = Scenario::new(Cluster::start(simulation, settings)?);
             let run_test = async {
                 scenario.cluster.wait_until_healthy().await?;
                 scenario.client.create_topic(TOPIC, 1, &[]).await?;
@@ -96,6 +93,12 @@ pub fn get_error_kind(error: &anyhow::Error) -> Option<AdminErrorKind> {
 }
 
 impl Scenario {
+    pub fn new(cluster: Cluster) -> Self {
+        let environment = cluster.simulation.add_host("client").start_process();
+        let config = ClientConfig::new(&cluster.list_kafka_addresses().join(","), "service");
+        Self { cluster: Rc::new(cluster), client: Client::new(environment, config) }
+    }
+
     /// Sends the JSON of an `AdminRequest`, and returns the content of its response.
     pub async fn execute_json(&self, request: Value) -> Result<Value> {
         let response = json!(self.client.execute_admin(serde_json::from_value(request)?).await?);

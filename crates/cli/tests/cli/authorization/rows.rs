@@ -86,6 +86,7 @@ pub const ROWS: &[(Operation, Rule)] = &[
     (Operation::Admin("drain_node"), Admin),
     (Operation::Admin("resume_node"), Admin),
     (Operation::Admin("remove_node"), Admin),
+    (Operation::Admin("init_cluster"), Admin),
     (Operation::Admin("recover_cluster"), Admin),
     (Operation::Admin("list_topics"), Authenticated),
     (Operation::Admin("list_forks"), Authenticated),

@@ -1,5 +1,6 @@
 //! Nodes that join, leave and die, and the replicas that move as a result.
 
+mod formation;
 mod lost_majority;
 mod moves;
 mod placement;
