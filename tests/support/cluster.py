@@ -133,10 +133,13 @@ def find_free_base_port() -> int:
 
 @contextlib.contextmanager
 def run_cluster(
-    directory: Path, settings: Iterable[str] = (), is_secure: bool = False
+    directory: Path,
+    settings: Iterable[str] = (),
+    is_secure: bool = False,
+    binary: Path | None = None,
 ) -> Iterator[Cluster]:
     """Runs a cluster in `directory`. Afterwards it deletes the nodes' data and keeps their logs."""
-    binary = get_binary()
+    binary = binary or get_binary()
     log_path = directory / "dev.log"
     data_directory = directory / "cluster"
     command = [str(binary), "dev", "--nodes", str(NODE_COUNT), "--data-dir", str(data_directory)]
