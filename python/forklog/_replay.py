@@ -26,6 +26,8 @@ _CONSUMER_CONFIG = {
     "fetch.error.backoff.ms": 50,
 }
 _MISSING_TOPIC_CODES = {
+    KafkaError._AUTO_OFFSET_RESET,
+    KafkaError._LOG_TRUNCATION,
     KafkaError._UNKNOWN_TOPIC,
     KafkaError._UNKNOWN_PARTITION,
     KafkaError.UNKNOWN_TOPIC_OR_PART,
@@ -40,7 +42,10 @@ def replay_ranges(
     is_following: bool,
     check_existence: Callable[[], object],
 ) -> Generator[Record, None, None]:
-    """With `is_following`, the ranges have no end. `check_existence` raises if `name` is gone."""
+    """With `is_following`, the ranges have no end.
+
+    `check_existence` raises if the log that `ranges` belong to is gone.
+    """
     end_offsets = {
         index: math.inf if is_following else offsets.stop
         for index, offsets in ranges.items()
@@ -51,6 +56,7 @@ def replay_ranges(
     with contextlib.closing(Consumer({**_CONSUMER_CONFIG, **settings.kafka_config})) as consumer:
         consumer.assign([TopicPartition(name, index, ranges[index].start) for index in end_offsets])
         idle_time_s = 0
+        checked_epochs: set[int | None] = set()
         while end_offsets:
             messages: list[Any] = consumer.consume(_BATCH_RECORD_COUNT, 0)
             if not messages and (message := consumer.poll(_POLL_TIMEOUT_S)) is not None:
@@ -65,6 +71,10 @@ def replay_ranges(
                     if error.code() in _MISSING_TOPIC_CODES:
                         check_existence()
                     raise convert_kafka_error(error, name)
+                if message.leader_epoch() not in checked_epochs:
+                    # The epoch identifies a log, so this happens once unless `name` is reused.
+                    check_existence()
+                    checked_epochs.add(message.leader_epoch())
                 index, offset = message.partition(), message.offset()
                 if (end_offset := end_offsets.get(index)) is None:
                     if offset == ranges[index].stop:

@@ -14,7 +14,6 @@ mod consumer_protocol;
 mod coordinator;
 mod group;
 mod limits;
-mod log_epoch;
 mod scope;
 mod shard;
 mod store;
@@ -30,7 +29,7 @@ pub use consumer::{
     Assignor, ConsumerProfile, ConsumerRecord, ConsumerSettings, Partitions, SubscribedTopic,
 };
 pub use coordinator::Coordinator;
-pub use log_epoch::LogEpoch;
+pub use forklog_kafka::LogEpoch;
 pub use store::GroupStore;
 
 type KafkaResult<T> = Result<T, kafka_protocol::ResponseError>;

@@ -236,13 +236,14 @@ class RecordView {
 
   /** Newest first. It skips ahead when records arrive faster than anyone could read them. */
   async followPartition(path, page, showRange) {
+    const query = { ...READ_QUERY, topic_id: page.topic_id, wait_ms: 20_000 };
     for (;;) {
       this.list.prepend(...page.records.toReversed().map(createRecordRow));
       while (this.list.childElementCount > MAX_LIVE_ROW_COUNT) this.list.lastChild.remove();
       showRange(page);
       await new Promise((resolve) => setTimeout(resolve, LIVE_INTERVAL_MS));
       const offset = Math.max(page.next_offset, page.end_offset - PAGE_SIZE);
-      page = await this.call(path, { ...READ_QUERY, offset, wait_ms: 20_000 });
+      page = await this.call(path, { ...query, offset });
     }
   }
 }

@@ -18,7 +18,9 @@
 //! 2.11.1 compresses only if Produce v0 is advertised, although it sends v3 or later.
 
 pub use kafka_protocol as protocol;
+pub use log_epoch::LogEpoch;
 
+mod log_epoch;
 pub mod partitioner;
 pub mod records;
 mod varint;

@@ -21,6 +21,9 @@ pub struct TopicSummary {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct TopicDescription {
     pub name: String,
+    /// A name that is dropped and created again gets another ID. A node of release 0.1 sends none.
+    #[serde(default)]
+    pub topic_id: u64,
     pub is_fork: bool,
     pub partition_count: u32,
     /// The readable records of all partitions.

@@ -4,9 +4,9 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
-use anyhow::{Context, bail};
+use anyhow::{Context, bail, ensure};
 use forklog_client::{
-    Client, GroupConfig, GroupConsumer, ResponseError, StartOffset, TopicPartition,
+    Client, GroupConfig, GroupConsumer, ResponseError, StartOffset, TopicMetadata, TopicPartition,
 };
 use forklog_launcher::listen_for_termination;
 use tokio::sync::oneshot;
@@ -34,6 +34,7 @@ pub async fn consume_in_group(
     // The client would commit whole fetches, also the part that was not printed.
     config.commit_interval = None;
     config.consumer.out_of_range_reset = Some(StartOffset::Earliest);
+    let topic = client.get_topic_metadata(&arguments.name).await?;
     let termination = listen_with_exit_timeout()?;
     let mut consumer = GroupConsumer::new(client, config);
     let end_ranges = arguments.until_end.then_some(ranges);
@@ -41,7 +42,7 @@ pub async fn consume_in_group(
         result = print_group_records(&mut consumer, end_ranges, printer) => result,
         _ = termination => Ok(()),
     };
-    let leave_result = commit_and_leave(client, group_id, consumer, printer).await;
+    let leave_result = commit_and_leave(client, group_id, &topic, consumer, printer).await;
     leave_result.context(format!("cannot commit the offsets of group {group_id}")).and(print_result)
 }
 
@@ -101,6 +102,7 @@ fn is_at_end(
 async fn commit_and_leave(
     client: &Client,
     group_id: &str,
+    topic: &TopicMetadata,
     mut consumer: GroupConsumer,
     printer: &RecordPrinter<'_>,
 ) -> anyhow::Result<()> {
@@ -112,7 +114,12 @@ async fn commit_and_leave(
     }
     // A member can commit only whole fetches, and a group without members accepts any offsets.
     // Another member can have committed further meanwhile.
-    let committed = client.fetch_group_offsets(group_id, None).await?;
+    let partitions = Vec::from_iter(printer.next_offsets.keys().cloned());
+    let committed = client.fetch_group_offsets(group_id, Some(&partitions)).await?;
+    // The coordinator refuses the commit if the name is reused after that fetch.
+    client.invalidate_topic_metadata(&topic.name);
+    let current_id = client.get_topic_metadata(&topic.name).await?.topic_id;
+    ensure!(current_id == topic.topic_id, "{} was dropped and created again", topic.name);
     let mut offsets = printer.next_offsets.clone();
     offsets.retain(|partition, offset| committed.get(partition) < Some(&*offset));
     match client.commit_group_offsets(group_id, &offsets).await {

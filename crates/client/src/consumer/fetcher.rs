@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use forklog_env::{HashMap, Pool};
+use forklog_kafka::LogEpoch;
 use forklog_kafka::protocol::ResponseError;
 use forklog_kafka::protocol::messages::fetch_response::PartitionData;
 use futures::future::RemoteHandle;
@@ -112,7 +113,11 @@ impl Fetcher {
                     (Ok(listed), StartOffset::Timestamp(_)) if listed.offset < 0 => {
                         StartOffset::Latest
                     }
-                    (Ok(listed), _) => StartOffset::Offset(listed.offset),
+                    (Ok(listed), _) => {
+                        cursor.log_epoch = Some(listed.leader_epoch)
+                            .filter(|&epoch| LogEpoch::identifies_log(epoch));
+                        StartOffset::Offset(listed.offset)
+                    }
                     (Err(error), _) => {
                         self.release_cursor(cursor, error);
                         continue;
@@ -136,7 +141,9 @@ impl Fetcher {
             let is_out_of_range = error.get_code() == Some(ResponseError::OffsetOutOfRange);
             cursor.report_error(error);
             match self.config.out_of_range_reset {
-                Some(position) if is_out_of_range => cursor.position = position,
+                Some(position) if is_out_of_range => {
+                    (cursor.position, cursor.log_epoch) = (position, None)
+                }
                 _ => return,
             }
         }
@@ -169,7 +176,12 @@ impl Fetcher {
 
     fn handle_partition_data(&mut self, partition: &TopicPartition, data: PartitionData) {
         let Some((cursor, offset)) = self.cursors.get_mut(partition) else { return };
-        let error = match FetchedRecords::from_response(cursor.partition.clone(), *offset, data) {
+        let result = FetchedRecords::from_response(cursor.partition.clone(), *offset, data);
+        let result = result.and_then(|records| {
+            let epoch = records.batches.first().map_or(-1, |batch| batch.leader_epoch);
+            cursor.bind_to_log(epoch).map(|()| records)
+        });
+        let error = match result {
             Ok(records) if records.next_offset == *offset => return,
             Ok(mut records) => {
                 records.next_offset = records.next_offset.min(cursor.end_offset);
@@ -195,6 +207,13 @@ impl Fetcher {
 
 fn describe_fetch_error(error: ClientError, offset: i64) -> ClientError {
     match error.get_code() {
+        Some(code @ ResponseError::OffsetOutOfRange) => {
+            let message = format!(
+                "cannot fetch offset {offset}: it is outside the partition, or the name was dropped \
+                 and created again"
+            );
+            ClientError::from_code(code, message)
+        }
         Some(code) => ClientError::from_code(code, format!("cannot fetch offset {offset}")),
         None => error,
     }

@@ -12,10 +12,12 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicI64, AtomicUsize, Ordering};
 
 use forklog_env::Pool;
+use forklog_kafka::LogEpoch;
+use forklog_kafka::protocol::ResponseError;
 use futures::future::RemoteHandle;
 use tokio::sync::{Notify, mpsc};
 
-use crate::{Client, ClientError, FetchOptions, FetchedRecords, TopicPartition};
+use crate::{Client, ClientError, FetchOptions, FetchedRecords, TopicPartition, check_error_code};
 
 /// Values of a position that are not offsets.
 const UNRESOLVED_POSITION: i64 = -1;
@@ -68,7 +70,8 @@ impl Assignment {
     }
 }
 
-/// A final error, such as `OffsetOutOfRange` or `UnknownTopicOrPartition`.
+/// A final error, such as `UnknownTopicOrPartition`. A position is also `OffsetOutOfRange` once its
+/// name was dropped and created again.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("{}{error}", .partition.as_ref().map(|partition| format!("{partition}: ")).unwrap_or_default())]
 pub struct ConsumerError {
@@ -126,6 +129,7 @@ pub(crate) fn start_fetching(
         index,
         partition: assignment.partition,
         position: assignment.start,
+        log_epoch: None,
         end_offset: assignment.end_offset.unwrap_or(i64::MAX),
         output: output.clone(),
         progress: progress.clone(),
@@ -226,12 +230,21 @@ struct Cursor {
     index: usize,
     partition: TopicPartition,
     position: StartOffset,
+    /// Identifies the log that `position` is in, once a node has told it.
+    log_epoch: Option<i32>,
     end_offset: i64,
     output: mpsc::UnboundedSender<Item>,
     progress: Arc<Progress>,
 }
 
 impl Cursor {
+    /// Fails if `epoch`, which came with an offset or a batch, is that of another log.
+    fn bind_to_log(&mut self, epoch: i32) -> Result<(), ClientError> {
+        let is_same =
+            !LogEpoch::identifies_log(epoch) || *self.log_epoch.get_or_insert(epoch) == epoch;
+        check_error_code(if is_same { 0 } else { ResponseError::OffsetOutOfRange.code() }, None)
+    }
+
     fn deliver_records(&self, records: FetchedRecords) {
         self.progress.buffered_byte_count.fetch_add(records.get_byte_count(), Ordering::SeqCst);
         _ = self.output.send(Ok((self.index, records)));

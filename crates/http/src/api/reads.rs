@@ -64,6 +64,8 @@ pub(super) struct FilterParameters {
 pub(super) struct ReadParameters {
     /// The first offset. The default is the partition's start, and `-10` is 10 before its end.
     offset: Option<i64>,
+    /// The `topic_id` that came with `offset`. The read fails if the name was created again since.
+    topic_id: Option<u64>,
     /// Only records below this offset.
     end_offset: Option<i64>,
     /// The most records in the page.
@@ -89,6 +91,8 @@ pub(super) struct ReadParameters {
 pub(super) struct StreamParameters {
     /// The first offset. The default is the partition's start, and `-10` is 10 before its end.
     offset: Option<i64>,
+    /// The `topic_id` that came with `offset`. The read fails if the name was created again since.
+    topic_id: Option<u64>,
     /// Ends the stream at this offset.
     end_offset: Option<i64>,
     /// Goes on with new records at the end of the partition.
@@ -223,6 +227,7 @@ pub(super) async fn read_records(
     }
     let request = ReadRequest {
         offset,
+        expected_id: parameters.topic_id,
         end_offset,
         filter,
         is_low_priority: parameters.low_priority.unwrap_or(false),
@@ -258,6 +263,7 @@ pub(super) async fn stream_records(
     }
     let request = ReadRequest {
         offset: parameters.offset,
+        expected_id: parameters.topic_id,
         end_offset: parameters.end_offset,
         filter,
         is_low_priority: parameters.low_priority.unwrap_or(false),

@@ -52,6 +52,6 @@ pub(super) async fn describe_topic(
         start_offset: range.start,
         end_offset: range.end,
     });
-    let (is_fork, partitions) = (target.is_fork(), partitions.collect());
-    Ok(TopicDescription { name, is_fork, partition_count, record_count, partitions })
+    let (topic_id, is_fork, partitions) = (target.get_id(), target.is_fork(), partitions.collect());
+    Ok(TopicDescription { name, topic_id, is_fork, partition_count, record_count, partitions })
 }
