@@ -130,8 +130,9 @@ fn convert_records(records: &[Record]) -> anyhow::Result<Vec<RecordRun>> {
 
 fn convert_response(response: AdminResponse) -> Reply {
     Ok(match response {
+        // An equal request created the fork, which can be this one.
         AdminResponse::CreateFork(fork) if !fork.is_new => {
-            let error_code = ResponseError::TopicAlreadyExists.code();
+            let error_code = ResponseError::DuplicateResource.code();
             return check_error(error_code, None, None).map(|()| Response::Done);
         }
         AdminResponse::AppendRecords(receipt) => Response::Offset(receipt.base_offset),

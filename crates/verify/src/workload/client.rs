@@ -25,6 +25,8 @@ pub struct Client {
     pub id: Arc<str>,
     pub random: SmallRng,
     pub timeout: Duration,
+    /// See [`MISDIRECTION_PERIOD`].
+    pub misdirects_requests: bool,
     connections: BTreeMap<i32, NodeConnection>,
 }
 
@@ -39,6 +41,7 @@ impl Client {
             id: id.into(),
             random: SmallRng::from_rng(seeds),
             timeout: shared.options.request_timeout,
+            misdirects_requests: true,
             connections: BTreeMap::new(),
         }
     }
@@ -160,7 +163,8 @@ impl Client {
         if get_route().is_stale || get_route().leader.is_none() {
             self.connect_to_any_node().await.get_metadata(topic).await;
         }
-        let is_misdirected = self.random.random_ratio(1, MISDIRECTION_PERIOD);
+        let is_misdirected =
+            self.misdirects_requests && self.random.random_ratio(1, MISDIRECTION_PERIOD);
         let node_id = if is_misdirected { get_route().previous_leader } else { get_route().leader };
         if let Some(node_id) = node_id
             && let Some(connection) = self.connect_to_node(node_id).await

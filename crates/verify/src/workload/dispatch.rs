@@ -4,12 +4,15 @@ use forklog_api::BRANCH_SEPARATOR;
 use forklog_kafka::records::Compression;
 use kafka_protocol::ResponseError;
 
-use super::client::Client;
+use super::client::{Client, is_absent};
 use super::connection::NodeConnection;
 use super::payload::encode_batch;
 use super::readers::LARGE_READ_BYTES;
 use super::shared::Topic;
 use crate::history::{Outcome, Request, RequestContext, Setting};
+
+/// A partition's leader can learn of a new topic late.
+const ABSENCE_RETRY_COUNT: usize = 5;
 
 /// Whether the Kafka protocol has no message for `request`.
 fn needs_admin_api(topic: &Topic, request: &Request) -> bool {
@@ -69,15 +72,11 @@ impl NodeConnection {
     }
 }
 
-/// Whether a stock client would pass `outcome` to its application.
-fn is_final(topic: &Topic, request: &Request, outcome: &Outcome) -> bool {
-    let Some(failure) = outcome.get_failure() else { return true };
-    match failure.error_code.and_then(ResponseError::try_from_code) {
-        Some(ResponseError::UnknownTopicOrPartition) => {
-            topic.can_be_absent() || request.get_partition().is_none()
-        }
-        error => error.is_some_and(|error| !error.is_retriable()),
-    }
+fn is_retriable(outcome: &Outcome) -> bool {
+    outcome.get_failure().is_some_and(|failure| {
+        let error = failure.error_code.and_then(ResponseError::try_from_code);
+        error.is_none_or(|error| error.is_retriable())
+    })
 }
 
 impl Client {
@@ -115,16 +114,22 @@ impl Client {
         Some(outcome)
     }
 
-    /// Retries until `request` succeeds or gets an error that is not retriable.
+    /// Retries until `request` succeeds, finds no such name, or gets an error that is not retriable.
     pub async fn complete_request(
         &mut self,
         topic: &Topic,
         request: &Request,
         context: RequestContext,
     ) -> Outcome {
+        let mut absence_retries = 0..request.get_partition().map_or(0, |_| ABSENCE_RETRY_COUNT);
         loop {
             match self.attempt_request(topic, request, context).await {
-                Some(outcome) if is_final(topic, request, &outcome) => return outcome,
+                Some(outcome)
+                    if !is_retriable(&outcome)
+                        || (is_absent(&outcome) && absence_retries.next().is_none()) =>
+                {
+                    return outcome;
+                }
                 _ => self.wait_before_retry().await,
             }
         }

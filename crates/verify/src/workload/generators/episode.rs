@@ -1,6 +1,7 @@
 //! One name of one client, and the steps that all generators share.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use forklog_api::BRANCH_SEPARATOR;
 use kafka_protocol::ResponseError;
@@ -67,6 +68,7 @@ impl<'a> Episode<'a> {
         let topic_name =
             if kind == LogKind::Topic { name.clone() } else { client.shared.create_name("parent") };
         let topic = Topic::new(topic_name, MAXIMUM_PARTITION_COUNT, None);
+        topic.is_dropped.store(true, Ordering::Relaxed); // Any step can find it absent.
         let mut episode =
             Self { client, log: topic.clone(), parent: None, group: name.clone(), kind };
         if kind != LogKind::Topic {
@@ -139,7 +141,8 @@ impl<'a> Episode<'a> {
     pub async fn create_log(&mut self) -> Option<()> {
         let creation = self.generate_creation();
         let outcome = self.complete_request(&creation).await;
-        (outcome.is_ok() || outcome.has_error(ResponseError::TopicAlreadyExists)).then_some(())
+        let errors = [ResponseError::TopicAlreadyExists, ResponseError::DuplicateResource];
+        (outcome.is_ok() || errors.into_iter().any(|error| outcome.has_error(error))).then_some(())
     }
 
     pub fn generate_batch(&mut self, producer_id: i64, sequence: i32) -> Batch {

@@ -40,6 +40,8 @@ const USES: [Use; 8] = [
 ];
 
 pub async fn run_episodes(mut client: Client) {
+    // A request to another node would renew the lease over another link.
+    client.misdirects_requests = false;
     let timeout = client.timeout;
     while client.wait_for_next_step().await {
         let kind = client.choose_value(&USES);

@@ -21,7 +21,7 @@ pub enum Generator {
     DelayedRequests,
     /// A name is dropped and created again under a live producer and consumer.
     ReusedNames,
-    /// A producer reuses a sequence, restamps a retry, or resends in a new epoch.
+    /// A producer reuses a sequence, restamps or delays a retry, or resends in a new epoch.
     ReusedSequences,
     /// Forks with a short lease are in continuous use, each through one kind of request.
     ForksInUse,
@@ -48,7 +48,7 @@ impl Generator {
                 reused_sequences::run_episodes(client).boxed()
             })],
             Self::ForksInUse => {
-                vec![("fork-user", 3, |client, _| forks_in_use::run_episodes(client).boxed())]
+                vec![("fork-user", 5, |client, _| forks_in_use::run_episodes(client).boxed())]
             }
             Self::NewPartitions => vec![
                 ("partition-creator", 1, |client, _| new_partitions::run_episodes(client).boxed()),

@@ -8,6 +8,7 @@ use rand::Rng;
 use super::episode::{Episode, LogKind};
 use crate::history::{Batch, Request, RequestContext};
 use crate::workload::client::Client;
+use crate::workload::delayed_link::DelayedLink;
 
 /// Twice what a node remembers of a producer.
 const MAXIMUM_BATCH_COUNT: usize = 10;
@@ -20,12 +21,16 @@ enum Reuse {
     Restamp,
     /// A batch whose response was lost is sent again in a new epoch.
     NewEpoch,
+    /// The first attempt of a batch arrives many batches after its retry.
+    LateAttempt,
 }
+
+const REUSES: [Reuse; 5] =
+    [Reuse::Rewind, Reuse::Rewind, Reuse::Restamp, Reuse::NewEpoch, Reuse::LateAttempt];
 
 pub async fn run_episodes(mut client: Client) {
     while client.wait_for_next_episode().await {
-        let reuse =
-            client.choose_value(&[Reuse::Rewind, Reuse::Rewind, Reuse::Restamp, Reuse::NewEpoch]);
+        let reuse = client.choose_value(&REUSES);
         let kinds = [LogKind::Topic, LogKind::Fork];
         let mut episode = Episode::start(&mut client, &format!("sequence-{reuse:?}"), &kinds).await;
         episode.reuse_sequence(reuse).await;
@@ -45,6 +50,7 @@ impl Episode<'_> {
             Reuse::Rewind => self.rewind_sequence(earlier).await,
             Reuse::Restamp => self.retry_restamped(earlier).await,
             Reuse::NewEpoch => self.resend_in_new_epoch(batches.last()?).await,
+            Reuse::LateAttempt => self.delay_first_attempt(batches.last()?).await,
         }
     }
 
@@ -79,13 +85,28 @@ impl Episode<'_> {
         self.produce_batches(Batch { timestamps, ..batch.clone() }, 1).await.map(drop)
     }
 
+    async fn delay_batch(&mut self, batch: Batch) -> Option<DelayedLink> {
+        let request = Request::Append { partition: 0, batch: Arc::new(batch) };
+        self.client.delay_request(&self.log, &request, RequestContext::default()).await
+    }
+
+    async fn delay_first_attempt(&mut self, previous: &Batch) -> Option<()> {
+        let batch = self.generate_successor(previous);
+        let link = self.delay_batch(batch.clone()).await?;
+        let batch_count = self.client.random.random_range(1..=2 * MAXIMUM_BATCH_COUNT);
+        self.produce_batches(batch, batch_count).await?;
+        if self.client.random.random() {
+            self.rewind_sequence(previous).await;
+        }
+        link.deliver_request(self.client.timeout).await;
+        Some(())
+    }
+
     /// The first copy arrives before or after the resend, and DeleteRecords can pass it in between.
     async fn resend_in_new_epoch(&mut self, previous: &Batch) -> Option<()> {
         let batch = self.generate_successor(previous);
         let resend = Batch { producer_epoch: 1, sequence: 0, ..batch.clone() };
-        let request = Request::Append { partition: 0, batch: Arc::new(batch) };
-        let link =
-            self.client.delay_request(&self.log, &request, RequestContext::default()).await?;
+        let link = self.delay_batch(batch).await?;
         if self.client.random.random_ratio(1, 4) {
             self.produce_batch(&resend).await;
         }
