@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -45,6 +46,7 @@ type Reply = Option<oneshot::Sender<Result<Bytes, RpcError>>>;
 /// Calls one peer on one channel. It connects on demand.
 pub struct RpcClient {
     calls: mpsc::UnboundedSender<(Bytes, Reply)>,
+    has_failed: Arc<AtomicBool>,
 }
 
 impl RpcClient {
@@ -56,10 +58,13 @@ impl RpcClient {
         pool: Pool,
     ) -> Self {
         let (calls, mut receiver) = mpsc::unbounded_channel::<(Bytes, Reply)>();
+        let client = Self { calls, has_failed: Arc::default() };
+        let has_failed = client.has_failed.clone();
         dialer.environment.clone().spawn(pool, async move {
             while let Some(call) = receiver.recv().await {
                 match dialer.connect::<()>(peer, &address, channel).await {
                     Ok((stream, ())) => {
+                        has_failed.store(false, Ordering::Relaxed);
                         if let Err(error) = exchange_calls(stream, call, &mut receiver).await {
                             tracing::debug!(peer, ?channel, %error, "an RPC connection failed");
                         }
@@ -75,9 +80,15 @@ impl RpcClient {
                         }
                     }
                 }
+                has_failed.store(true, Ordering::Relaxed);
             }
         });
-        Self { calls }
+        client
+    }
+
+    /// Whether a connection has failed, and no later one has opened.
+    pub fn has_failed(&self) -> bool {
+        self.has_failed.load(Ordering::Relaxed)
     }
 
     /// Sends `request` as a notification, which has no response.

@@ -117,6 +117,12 @@ fn explain_live_node(
             "the pin budget of node {node_id} is exhausted: forks are refused; see `forklog fork usage`"
         ));
     }
+    if let Some(relay) = view.relays.get(&node_id) {
+        add_problem(format!(
+            "the reporting node reaches node {node_id} only through node {relay}: replicas across \
+             that link fall behind; check the network and the firewalls between them"
+        ));
+    }
     if report.is_memory_exhausted {
         add_problem(format!(
             "the memory of node {node_id} is exhausted: forks are refused; drop forks, or raise \
@@ -161,7 +167,8 @@ pub(super) fn find_problems(
 ) -> Vec<Problem> {
     let mut problems = Vec::new();
     if status.shards.is_empty() {
-        let message = "the cluster has not formed: it waits for all initial nodes";
+        let message = "the node is in no cluster: it waits for a peer that is; a new cluster needs \
+                       all initial nodes and `forklog cluster init`";
         problems.push((Health::Unavailable, message.into()));
     } else if 2 * view.live_nodes.len() <= status.nodes.len() {
         let message = format!(

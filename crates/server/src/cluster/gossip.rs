@@ -8,15 +8,14 @@ use std::time::Duration;
 
 use arc_swap::{ArcSwap, Guard};
 use forklog_core::NodeId;
-use forklog_env::{Environment, Pool};
-use forklog_replication::Channel;
+use forklog_env::Environment;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout_at};
 
 use super::clock::ClusterClock;
 use super::liveness::ReceivedReport;
-use super::{ClusterView, DiskReport, NodeReport, Request};
+use super::{ClusterView, DiskReport, NodeReport};
 use crate::membership::is_only_node;
 use crate::node::Node;
 
@@ -34,6 +33,7 @@ pub(crate) struct Gossip {
     /// Notify it when this node's report has changed.
     pub report_changed: Arc<Notify>,
     view_outdated: Notify,
+    pub(super) peer_disconnected: Notify,
     /// Wakes all waiters after each new view.
     pub view_changed: Notify,
     pub map_changed: Notify,
@@ -55,6 +55,7 @@ impl Gossip {
             reports: Mutex::default(),
             report_changed,
             view_outdated: Notify::new(),
+            peer_disconnected: Notify::new(),
             view_changed: Notify::new(),
             map_changed: Notify::new(),
             disk: ArcSwap::default(),
@@ -66,6 +67,15 @@ impl Gossip {
     pub fn get_view(&self) -> Guard<Arc<ClusterView>> {
         self.view.load()
     }
+
+    pub(super) fn has_current_report(&self, peer: NodeId) -> bool {
+        self.reports.lock().get(&peer).is_some_and(|received| received.is_current(Instant::now()))
+    }
+
+    pub(super) fn has_report_since(&self, peer: NodeId, time: Instant) -> bool {
+        let now = Instant::now();
+        self.reports.lock().get(&peer).is_some_and(|received| received.get_age(now) < now - time)
+    }
 }
 
 pub(super) fn handle_report(node: &Node, sender: NodeId, report: NodeReport, wall_time_ms: i64) {
@@ -74,42 +84,24 @@ pub(super) fn handle_report(node: &Node, sender: NodeId, report: NodeReport, wal
     }
     let received = ReceivedReport::new(report, wall_time_ms);
     // The disk figures change with every report, and can wait for the next periodic view.
-    let is_urgent = node.gossip.get_view().live_nodes.get(&sender).is_none_or(|known| {
-        let report = &received.report;
-        report.has_urgent_change(known) || report.has_minor_change(known)
-    });
+    let view = node.gossip.get_view();
+    let is_urgent = !view.has_majority
+        || view.live_nodes.get(&sender).is_none_or(|known| {
+            let report = &received.report;
+            report.has_urgent_change(known) || report.has_minor_change(known)
+        });
     node.gossip.reports.lock().insert(sender, received);
     if is_urgent {
         node.gossip.view_outdated.notify_one();
     }
 }
 
-/// Asks `peer` for its report, if this node has none or has lost the connection that carries them.
-pub(super) fn request_missing_report(node: &Arc<Node>, peer: NodeId) {
-    let is_missing = move |node: &Node| {
-        node.gossip.reports.lock().get(&peer).is_none_or(ReceivedReport::is_disconnected)
-    };
-    if !is_missing(node) {
-        return;
-    }
-    let node = node.clone();
-    node.environment.clone().spawn(Pool::Background, async move {
-        let response = node.peers.call(peer, Channel::ControlRpc, &Request::GetReport).await;
-        // A report that the peer has sent meanwhile can be newer.
-        if let Ok((report, wall_time_ms)) = response
-            && is_missing(&node)
-        {
-            handle_report(&node, peer, report, wall_time_ms);
-        }
-    });
-}
-
 /// The connection that carries a peer's reports ends as soon as its process does. If the process
-/// still runs, it answers the request.
+/// still runs, it answers a probe.
 pub(super) fn handle_disconnection(node: &Arc<Node>, peer: NodeId) {
     node.gossip.reports.lock().entry(peer).and_modify(ReceivedReport::mark_disconnected);
     node.gossip.view_outdated.notify_one();
-    request_missing_report(node, peer);
+    node.gossip.peer_disconnected.notify_one();
 }
 
 /// Returns when the next view is due, such as when a node would count as absent.
@@ -137,9 +129,22 @@ fn publish_view(node: &Node) -> Instant {
     let clock = previous.clock.update(own_time_ms, peer_times_ms, has_peers);
     let mut view = ClusterView::new(Some(&previous), live_nodes, clock);
     (view.absent_nodes, view.clock_offsets_ms) = (absent_nodes, clock_offsets_ms);
-    let deadlines = reports.iter_mut().map(|(&node_id, received)| {
-        received.check_claims(node_id, &view, now);
-        received.get_deadline()
+    let find_relay = |&peer: &NodeId| Some((peer, node.peers.get_relay(peer)?));
+    view.relays = view.live_nodes.keys().filter_map(find_relay).collect();
+    let punctual = reports.values().filter(|received| !received.is_overdue(now));
+    view.has_majority = 2 * punctual.clone().count() > node.peers.list_ids().len() + 1;
+    view.is_isolated = !view.has_majority
+        && punctual.flat_map(|received| &received.report.led_shards).count() == 0;
+    reports.iter_mut().for_each(|(&node_id, received)| received.check_claims(node_id, &view, now));
+    if view.has_majority {
+        let absent_reports = view.absent_nodes.keys().map(|node_id| &reports[node_id]);
+        let loss_times = absent_reports.filter_map(ReceivedReport::get_silent_loss_time);
+        view.silent_loss_time =
+            loss_times.filter(|time| *time <= now).max().max(view.silent_loss_time);
+    }
+    let deadlines = reports.values().flat_map(|received| {
+        let times = [received.get_overdue_time(), received.get_deadline()];
+        times.into_iter().chain(received.get_silent_loss_time())
     });
     let next_deadline =
         deadlines.filter(|deadline| *deadline > now).fold(now + MAX_VIEW_AGE, Instant::min);

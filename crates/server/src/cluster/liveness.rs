@@ -13,6 +13,10 @@ const MAX_SILENT_INTERVALS: u32 = 3;
 /// A running node reports the loss of its leaderships well within this time. One that does not is
 /// paused or cut off, which elections thus reveal long before its reports are overdue.
 const STALE_CLAIM_TIMEOUT: Duration = Duration::from_millis(150);
+/// A report that is later than this causes a probe.
+const MAX_REPORT_DELAY: Duration = Duration::from_millis(250);
+/// A running node answers a probe within this time.
+const MAX_PROBE_DELAY: Duration = Duration::from_millis(250);
 
 /// Why a peer does not count as alive.
 pub(crate) struct Absence {
@@ -46,8 +50,25 @@ impl ReceivedReport {
         self.is_disconnected = true;
     }
 
-    pub fn is_disconnected(&self) -> bool {
-        self.is_disconnected
+    /// Whether nothing suggests that a later report was lost.
+    pub fn is_current(&self, now: Instant) -> bool {
+        !self.is_disconnected
+            && self.stale_since.is_none()
+            && self.get_age(now) < self.report.interval + MAX_REPORT_DELAY
+    }
+
+    /// Whether the peer has also had the time to answer a probe.
+    pub fn is_overdue(&self, now: Instant) -> bool {
+        self.is_disconnected || now >= self.get_overdue_time()
+    }
+
+    pub fn get_overdue_time(&self) -> Instant {
+        self.received_at + self.report.interval + MAX_REPORT_DELAY + MAX_PROBE_DELAY
+    }
+
+    /// When a peer whose connections are open counts as lost, since it answers no probe either.
+    pub fn get_silent_loss_time(&self) -> Option<Instant> {
+        (!self.is_disconnected).then(|| self.get_deadline() + MAX_PROBE_DELAY)
     }
 
     pub fn get_age(&self, now: Instant) -> Duration {

@@ -6,6 +6,7 @@ mod handover;
 mod liveness;
 mod map;
 mod peers;
+mod probes;
 mod reports;
 mod rpc;
 mod upgrade;
@@ -28,7 +29,7 @@ pub(crate) use self::view::{ClusterView, DiskReport, NodeReport};
 use crate::node::Node;
 
 pub(crate) fn spawn_tasks(node: &Arc<Node>) {
-    reports::request_initial_reports(node);
+    node.environment.spawn(Pool::Background, probes::probe_peers(node.clone()));
     node.environment.spawn(Pool::Background, reports::send_reports(node.clone()));
     node.environment.spawn(Pool::Background, gossip::publish_views(node.clone()));
     node.environment.spawn(Pool::Fork, crate::lag::update_lag_metrics(node.clone()));

@@ -1,7 +1,8 @@
-//! The RPC clients of a node's peers.
+//! The RPC clients of a node's peers. Calls across a cut link go through a third node.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::Duration;
 
 use arc_swap::ArcSwap;
@@ -23,6 +24,8 @@ pub(super) fn get_pool(channel: Channel) -> Pool {
 struct PeerClient {
     address: String,
     client: RpcClient,
+    /// On the control channel, the node that relayed the last probe, or [`ANY_NODE`] for none.
+    relay: AtomicU32,
 }
 
 /// Clients for each other node and each RPC channel.
@@ -53,6 +56,7 @@ impl Peers {
                     Arc::new(PeerClient {
                         address: address.clone(),
                         client: self.create_client(peer, address, channel),
+                        relay: ANY_NODE.into(),
                     })
                 };
                 clients.insert((channel, peer), known.cloned().unwrap_or_else(create));
@@ -63,6 +67,26 @@ impl Peers {
 
     pub fn has_address(&self, peer: NodeId) -> bool {
         self.clients.load().contains_key(&(Channel::ControlRpc, peer))
+    }
+
+    /// Reports use the control channel, so it always has a recent result.
+    pub fn is_link_up(&self, peer: NodeId) -> bool {
+        let clients = self.clients.load();
+        clients.get(&(Channel::ControlRpc, peer)).is_some_and(|known| !known.client.has_failed())
+    }
+
+    /// The node that carries the calls to `peer` while the direct link is down.
+    pub fn get_relay(&self, peer: NodeId) -> Option<NodeId> {
+        let clients = self.clients.load();
+        let known = clients.get(&(Channel::ControlRpc, peer))?;
+        let relay = known.relay.load(Ordering::Relaxed);
+        (relay != ANY_NODE && known.client.has_failed()).then_some(relay)
+    }
+
+    pub(super) fn set_relay(&self, peer: NodeId, relay: Option<NodeId>) {
+        if let Some(known) = self.clients.load().get(&(Channel::ControlRpc, peer)) {
+            known.relay.store(relay.unwrap_or(ANY_NODE), Ordering::Relaxed);
+        }
     }
 
     pub fn list_ids(&self) -> Vec<NodeId> {
@@ -77,7 +101,12 @@ impl Peers {
         }
     }
 
-    async fn call_encoded(&self, peer: NodeId, channel: Channel, request: Bytes) -> Result<Bytes> {
+    pub(super) async fn call_encoded(
+        &self,
+        peer: NodeId,
+        channel: Channel,
+        request: Bytes,
+    ) -> Result<Bytes> {
         let known = self.clients.load().get(&(channel, peer)).cloned().ok_or_else(|| {
             RequestError::not_leader(format!("node {peer} is not a known member of the cluster"))
         })?;
@@ -100,7 +129,22 @@ impl Peers {
         channel: Channel,
         request: &Request,
     ) -> Result<T> {
-        decode_response(&self.call_encoded(peer, channel, encode(request)).await?)
+        self.call_via(peer, self.get_relay(peer), channel, request).await
+    }
+
+    pub(super) async fn call_via<T: DeserializeOwned>(
+        &self,
+        peer: NodeId,
+        relay: Option<NodeId>,
+        channel: Channel,
+        request: &Request,
+    ) -> Result<T> {
+        let mut request = encode(request);
+        if relay.is_some() {
+            let (sender, receiver) = (self.dialer.node_id, peer);
+            request = encode(&Request::Relay { sender, receiver, channel, request });
+        }
+        decode_response(&self.call_encoded(relay.unwrap_or(peer), channel, request).await?)
     }
 }
 

@@ -9,7 +9,7 @@ use forklog_core::encode;
 use forklog_replication::Channel;
 use tokio::time::{Instant, sleep, timeout_at};
 
-use super::gossip::{handle_report, request_missing_report};
+use super::gossip::handle_report;
 use super::view::LedShard;
 use super::{DiskReport, NodeReport, Request};
 use crate::node::Node;
@@ -162,12 +162,6 @@ pub(super) async fn send_reports(node: Arc<Node>) {
             sleep(MIN_INTERVAL - elapsed).await;
         }
     }
-}
-
-/// A node that has just started would otherwise tell clients of no leader until its peers' next
-/// periodic reports.
-pub(super) fn request_initial_reports(node: &Arc<Node>) {
-    node.peers.list_ids().into_iter().for_each(|peer| request_missing_report(node, peer));
 }
 
 #[cfg(test)]

@@ -49,6 +49,13 @@ pub(crate) enum Request {
     GetTraffic {
         after_ms: i64,
     },
+    /// Carries an encoded request to `receiver`, and returns its response. Since protocol version 4.
+    Relay {
+        sender: NodeId,
+        receiver: NodeId,
+        channel: Channel,
+        request: Bytes,
+    },
 }
 
 impl Node {
@@ -121,7 +128,13 @@ impl Node {
 #[async_trait]
 impl RpcHandler for Node {
     async fn handle_request(self: Arc<Self>, peer: NodeId, request: Bytes) -> io::Result<Bytes> {
-        Ok(match decode(&request)? {
+        let (peer, decoded) = match decode(&request)? {
+            Request::Relay { sender, receiver, request, .. } if receiver == self.config.node_id => {
+                (sender, decode(&request)?)
+            }
+            decoded => (peer, decoded),
+        };
+        Ok(match decoded {
             Request::Report { report, wall_time_ms } => {
                 handle_report(&self, peer, report, wall_time_ms);
                 Bytes::new()
@@ -135,6 +148,10 @@ impl RpcHandler for Node {
             }
             Request::AwaitMap { version } => {
                 encode(&super::map::wait_for_map(&self, version).await)
+            }
+            Request::Relay { receiver, channel, .. } => {
+                let response = self.peers.call_encoded(receiver, channel, request).await;
+                response.unwrap_or_else(|error| encode(&Result::<()>::Err(error)))
             }
             Request::GetMap => encode(&Result::<_>::Ok(self.map.load_full())),
             Request::Controller(request) => controller::handle_request(&self, request).await,

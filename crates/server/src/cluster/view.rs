@@ -67,6 +67,14 @@ pub(crate) struct ClusterView {
     pub absent_nodes: BTreeMap<NodeId, Absence>,
     /// How far each live peer's wall clock is ahead of this node's.
     pub clock_offsets_ms: BTreeMap<NodeId, i64>,
+    /// For each live peer whose direct link is down, the node that carries the calls to it.
+    pub relays: BTreeMap<NodeId, NodeId>,
+    /// Most members, this one included, have reported on time.
+    pub has_majority: bool,
+    /// It has no majority, and none of the nodes that have reported on time leads a shard.
+    pub is_isolated: bool,
+    /// When a peer was last lost without closing its connections.
+    pub silent_loss_time: Option<Instant>,
     pub controller_leader: Option<NodeId>,
     pub highest_catalog_index: u64,
     shards: Vec<ShardView>,
@@ -109,6 +117,10 @@ impl ClusterView {
                 .chain(previous.map(|view| view.highest_catalog_index))
                 .max()
                 .unwrap_or(0),
+            relays: BTreeMap::new(),
+            has_majority: false,
+            is_isolated: true,
+            silent_loss_time: previous.and_then(|view| view.silent_loss_time),
             live_nodes,
             absent_nodes: BTreeMap::new(),
             clock_offsets_ms: BTreeMap::new(),

@@ -1,6 +1,8 @@
 //! What clients and operators see when a node stops. Times are virtual, and each is compared with
 //! the timeout that it must not depend on.
 
+mod cut_links;
+
 use std::time::Duration;
 
 use anyhow::{Result, ensure};

@@ -1,0 +1,44 @@
+//! Links between nodes fail, while every node runs and reaches its clients.
+
+use std::time::Duration;
+
+use anyhow::ensure;
+use forklog_client::protocol::messages::MetadataRequest;
+use forklog_simulator::wait_until;
+use tokio::time::sleep;
+
+use crate::scenario::*;
+
+#[test]
+fn every_node_serves_forks_across_any_one_cut_link() {
+    run_scenario(async |scenario| {
+        let (nodes, network) = (&scenario.cluster.nodes, scenario.cluster.get_network());
+        for (index, (left, right)) in [(0, 1), (0, 2), (1, 2)].into_iter().enumerate() {
+            scenario.get_roles().await?;
+            let [left_hosts, right_hosts] = [left, right].map(|end| [nodes[end].host.clone()]);
+            network.partition_hosts(&left_hosts, &right_hosts);
+            sleep(Duration::from_secs(5)).await;
+            for node in nodes {
+                let (name, connection) =
+                    (format!("fork-{index}-{}", node.get_id()), scenario.connect(node).await?);
+                assert_eq!(connection.send(&MetadataRequest::default()).await?.brokers.len(), 3);
+                connection.create_topic(&name, -1, &[("fork.parent".into(), TOPIC.into())]).await?;
+                let batch = create_batch(connection.init_producer_id().await?, 0, 0..10);
+                let leader = scenario.connect(scenario.query_leader(node).await?.0).await?;
+                assert_eq!(leader.produce(&get_partition(&name), batch).await?, 0);
+            }
+            let expected = format!("reaches node {} only through", nodes[right].get_id());
+            let problems = nodes[left].get_cluster_status().await?.problems;
+            assert!(problems.iter().any(|problem| problem.contains(&expected)), "{problems:?}");
+
+            network.heal_links(0.0);
+            wait_until(TIMEOUT, async || {
+                let problems = nodes[left].get_cluster_status().await?.problems;
+                ensure!(problems.is_empty(), "{problems:?}");
+                Ok(())
+            })
+            .await?;
+        }
+        Ok(())
+    });
+}
