@@ -122,6 +122,11 @@ pub trait GroupBackend: Send + Sync + 'static {
         true
     }
 
+    /// Fails unless the sender's grants are known to be current. It precedes each refusal.
+    async fn confirm_grants(&self, _principal: &Self::Principal) -> Result<(), BackendError> {
+        Ok(())
+    }
+
     /// Whether `name` is a production topic that the sender has no grant for.
     fn is_topic_forbidden(&self, _principal: &Self::Principal, _name: &str) -> bool {
         false

@@ -11,6 +11,7 @@ mod handle;
 mod kafka;
 mod lag;
 mod late_requests;
+mod map_confirmation;
 mod membership;
 mod memory;
 mod metrics;

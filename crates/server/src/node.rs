@@ -54,6 +54,7 @@ pub(crate) struct Node {
     pub environment: Environment,
     pub config: NodeConfig,
     pub map: Arc<ArcSwap<ClusterMap>>,
+    pub map_confirmations: crate::map_confirmation::MapConfirmations,
     pub gossip: Gossip,
     pub peers: Arc<Peers>,
     pub shards: Host<ShardMachine>,

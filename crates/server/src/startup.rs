@@ -22,6 +22,7 @@ use crate::forks::{ForkAdmission, Resolver, WorkPacer};
 use crate::handle::NodeHandle;
 use crate::kafka;
 use crate::late_requests::BacklogMonitor;
+use crate::map_confirmation::MapConfirmations;
 use crate::membership::{self, Membership};
 use crate::memory::{self, MIB, Memory, MemoryBudget};
 use crate::metrics::Metrics;
@@ -174,8 +175,10 @@ async fn open_node(
     };
 
     let (resolver, resolver_requests) = Resolver::new(map.clone());
+    let (map_confirmations, confirmation_tasks) = MapConfirmations::new();
     let node = Arc::new(Node {
         map,
+        map_confirmations,
         gossip: Gossip::new(&environment, status_listener),
         promotions: Default::default(),
         follower_relay: shards::FollowerRelay::spawn(&environment),
@@ -197,6 +200,7 @@ async fn open_node(
     membership::load_formation_request(&node).await?;
     controller::restore_controller(&node).await?;
     cluster::spawn_tasks(&node);
+    confirmation_tasks.spawn_tasks(&node);
     membership::spawn_tasks(&node);
     memory::spawn_tasks(&node);
     node.environment.spawn(Pool::Background, crate::metrics::sample_traffic(node.clone()));

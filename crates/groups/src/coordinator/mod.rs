@@ -118,6 +118,7 @@ impl<B: GroupBackend> Coordinator<B> {
             return Err(ResponseError::InvalidGroupId);
         }
         if !self.dependencies.backend.can_use_group(&context.principal, group_id) {
+            self.dependencies.backend.confirm_grants(&context.principal).await?;
             return Err(ResponseError::GroupAuthorizationFailed);
         }
         let key = GroupKey { namespace: context.namespace.clone(), group_id: group_id.to_owned() };

@@ -23,6 +23,7 @@ pub(crate) use self::users::check_patterns;
 use crate::controller::{CatalogQuery, ControllerRequest};
 use crate::error::{RequestError, Result};
 use crate::late_requests::{GuardedRequest, classify_request};
+use crate::map_confirmation::MapDependence;
 use crate::membership::{initialize_cluster, recover_groups};
 use crate::node::{Node, TrafficClass};
 use crate::security::Principal;
@@ -100,10 +101,13 @@ pub(crate) async fn execute(
     request: AdminRequest,
 ) -> Result<AdminResponse, AdminError> {
     if !is_open_to_all_roles(&request) {
-        principal.require_admin()?;
+        let check_role = || async { principal.require_admin() };
+        node.run_on_confirmed_map(principal, MapDependence::Refusal, check_role).await?;
     }
     let guarded_request = classify_request(principal, &request);
-    let result = dispatch_request(node, principal, request).await;
+    let attempt = || Box::pin(dispatch_request(node, principal, request.clone()));
+    let result =
+        node.run_on_confirmed_map(principal, MapDependence::from_request(&request), attempt).await;
     let Some(GuardedRequest { class, name, .. }) = guarded_request else { return result };
     node.commit_refusal(principal, class, name, result).await
 }
@@ -208,7 +212,7 @@ async fn dispatch_request(
         AdminRequest::CreateUser { settings, password } => AdminResponse::CreateUser(
             users::create_user(node, principal, settings, password).await?,
         ),
-        AdminRequest::ListUsers => AdminResponse::ListUsers(users::list_users(node).await?),
+        AdminRequest::ListUsers => AdminResponse::ListUsers(users::list_users(node)),
         AdminRequest::DescribeUser { name } => {
             AdminResponse::DescribeUser(users::describe_user(node, principal, name).await?)
         }

@@ -9,7 +9,6 @@ use forklog_core::catalog::{CatalogCommand, CatalogError, ForkScope, MAX_SHARES_
 use forklog_kafka::protocol::ResponseError;
 
 use super::forks::{resolve_fork, summarize_fork};
-use crate::cluster::wait_for_map;
 use crate::controller::{CatalogQuery, commit_command};
 use crate::error::{RequestError, Result};
 use crate::forks::Target;
@@ -107,15 +106,9 @@ pub(super) async fn create_user(
     Ok(credential)
 }
 
-/// Returns once this node has every change of a user that was acknowledged before the call.
-async fn refresh_users(node: &Arc<Node>) -> Result<()> {
-    wait_for_map(node, node.query_catalog(CatalogQuery::GetMapVersion).await?).await
-}
-
-pub(super) async fn list_users(node: &Arc<Node>) -> Result<Vec<UserSettings>> {
-    refresh_users(node).await?;
+pub(super) fn list_users(node: &Node) -> Vec<UserSettings> {
     let (map, config_admin) = (node.map.load(), node.find_user(CONFIG_ADMIN_NAME));
-    Ok(config_admin.iter().chain(map.users.values()).map(|user| user.settings.clone()).collect())
+    config_admin.iter().chain(map.users.values()).map(|user| user.settings.clone()).collect()
 }
 
 /// A principal that is not a user, or a branch of one, is described by its role and its owner's quotas.
@@ -128,7 +121,6 @@ pub(super) async fn describe_user(
     if name.is_some() {
         principal.require_admin()?;
     }
-    refresh_users(node).await?;
     let owner = name.as_deref().unwrap_or(principal.get_owner_name());
     let is_user =
         name.is_some() || (principal.is_authenticated() && principal.get_branch().is_none());

@@ -148,7 +148,9 @@ impl Connection {
             ApiKey::IncrementalAlterConfigs => {
                 respond!(Box::pin(client.update_configs(decode!())).await)
             }
-            ApiKey::FindCoordinator => respond!(client.find_coordinator(version, decode!())),
+            ApiKey::FindCoordinator => {
+                respond!(Box::pin(client.find_coordinator(version, decode!())).await)
+            }
             ApiKey::JoinGroup => coordinate!(join_group),
             ApiKey::SyncGroup => coordinate!(sync_group),
             ApiKey::Heartbeat => coordinate!(heartbeat),

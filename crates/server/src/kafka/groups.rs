@@ -82,19 +82,25 @@ impl Backend {
     ) -> Result<Vec<Option<Target>>, BackendError> {
         let resolutions: Vec<_> =
             keys.map(|key| self.node.resolve(principal, key, access)).collect();
-        let mut targets = Vec::new();
+        let (mut targets, mut has_refusal) = (Vec::new(), false);
         for resolution in resolutions {
             targets.push(match resolution.await {
                 Ok(target) => Some(target),
                 Err(error)
                     if error.is(ResponseError::UnknownTopicOrPartition)
-                        || error.is(ResponseError::UnknownTopicId)
-                        || error.is(ResponseError::TopicAuthorizationFailed) =>
+                        || error.is(ResponseError::UnknownTopicId) =>
                 {
+                    None
+                }
+                Err(error) if error.is(ResponseError::TopicAuthorizationFailed) => {
+                    has_refusal = true;
                     None
                 }
                 Err(_) => return Err(BackendError::Unavailable),
             });
+        }
+        if has_refusal {
+            self.confirm_grants(principal).await?;
         }
         Ok(targets)
     }
@@ -179,6 +185,10 @@ impl GroupBackend for Backend {
 
     fn can_use_group(&self, principal: &Principal, group_id: &str) -> bool {
         principal.can_use_group(group_id)
+    }
+
+    async fn confirm_grants(&self, principal: &Principal) -> Result<(), BackendError> {
+        self.node.confirm_grants(principal).await.map_err(|_| BackendError::Unavailable)
     }
 
     fn is_topic_forbidden(&self, principal: &Principal, name: &str) -> bool {
@@ -298,17 +308,26 @@ impl Client {
         }
     }
 
-    pub(super) fn find_coordinator(
+    pub(super) async fn find_coordinator(
         &self,
         version: i16,
         request: FindCoordinatorRequest,
     ) -> FindCoordinatorResponse {
         let find = |group_id| self.find_group_coordinator(request.key_type, group_id);
-        if version >= 4 {
-            return FindCoordinatorResponse::default()
-                .with_coordinators(request.coordinator_keys.into_iter().map(find).collect());
+        let group_ids = if version >= 4 { request.coordinator_keys } else { vec![request.key] };
+        let mut entries = Vec::from_iter(group_ids.into_iter().map(find));
+        let refusal_code = ResponseError::GroupAuthorizationFailed.code();
+        if entries.iter().any(|entry| entry.error_code == refusal_code)
+            && self.node.confirm_grants(&self.principal).await.is_err()
+        {
+            for entry in entries.iter_mut().filter(|entry| entry.error_code == refusal_code) {
+                entry.error_code = ResponseError::CoordinatorNotAvailable.code();
+            }
         }
-        let entry = find(request.key);
+        if version >= 4 {
+            return FindCoordinatorResponse::default().with_coordinators(entries);
+        }
+        let entry = entries.remove(0);
         FindCoordinatorResponse::default()
             .with_error_code(entry.error_code)
             .with_error_message(entry.error_message)

@@ -60,8 +60,11 @@ impl Client {
     /// The topics that the principal has a grant for, and an agent's own forks. Other forks are left
     /// out, so that a pattern subscription never picks one up.
     ///
-    /// Fails only for a branch, whose application would take an empty list for deleted topics.
+    /// Fails only without a map or for a branch, since clients take an empty list for deleted topics.
     async fn list_visible_targets(&mut self) -> io::Result<Vec<Target>> {
+        if self.node.map.load().version == 0 {
+            return Err(io::Error::other(crate::membership::explain_missing_map(&self.node)));
+        }
         let mut targets = self.node.list_visible_topics(&self.principal);
         if self.principal.is_agent() {
             let forks = self.node.list_own_forks(&self.principal);

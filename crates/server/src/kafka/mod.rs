@@ -158,6 +158,14 @@ impl Client {
             }
             targets.push(target);
         }
+        let mut refusals = Vec::from_iter(targets.iter_mut().filter_map(|target| {
+            target.as_mut().err().filter(|error| error.is(ResponseError::TopicAuthorizationFailed))
+        }));
+        if !refusals.is_empty()
+            && let Err(error) = Box::pin(node.confirm_grants(&self.principal)).await
+        {
+            refusals.iter_mut().for_each(|refusal| **refusal = error.clone());
+        }
         targets
     }
 
@@ -181,13 +189,14 @@ impl Client {
             return crate::topics::check_reference(name).map(|()| TopicKey::Name(name.to_owned()));
         }
         let (cluster_uid, topic_id) = uuid.as_u64_pair();
-        if cluster_uid != self.node.map.load().cluster_uid {
-            return Err(RequestError::new(
+        match self.node.map.load().cluster_uid {
+            0 => Err(RequestError::not_leader(crate::membership::explain_missing_map(&self.node))),
+            own_uid if own_uid == cluster_uid => Ok(TopicKey::Id(topic_id)),
+            _ => Err(RequestError::new(
                 ResponseError::UnknownTopicId,
                 "the topic ID is of another cluster",
-            ));
+            )),
         }
-        Ok(TopicKey::Id(topic_id))
     }
 
     /// The leader's ID and epoch, if another node is known to lead the shard.

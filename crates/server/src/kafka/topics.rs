@@ -21,6 +21,7 @@ use super::configs::require_value;
 use super::{Client, split_error};
 use crate::error::{RequestError, Result};
 use crate::forks::{Access, Principal, create_fork};
+use crate::map_confirmation::MapDependence;
 use crate::node::{Node, TrafficClass};
 use crate::topics::{check_name, create_topic, drop_topic_or_fork};
 
@@ -125,8 +126,11 @@ impl Client {
                 .for_attempt_of(request_id.map(|id| ("create", id, topic.name.as_str())));
             let node = client.node.clone();
             let creation = async move {
-                let result =
-                    create(node.clone(), principal.clone(), topic, request.validate_only).await;
+                let is_dry_run = request.validate_only;
+                let dependence =
+                    if is_dry_run { MapDependence::AnyOutcome } else { MapDependence::Refusal };
+                let attempt = || create(node.clone(), principal.clone(), topic.clone(), is_dry_run);
+                let result = node.run_on_confirmed_map(&principal, dependence, attempt).await;
                 node.commit_refusal(&principal, class, None, result).await
             };
             let result =

@@ -71,6 +71,10 @@ impl Node {
         }
     }
 
+    pub(crate) fn is_principal_outdated(&self, principal: &Principal) -> bool {
+        self.is_revoked(&principal.identity)
+    }
+
     /// Fails only with a retriable error, if this node cannot tell whether `user_name` exists.
     pub(crate) async fn start_login(self: &Arc<Self>, user_name: &str) -> Result<Login> {
         let found = match user_name.strip_prefix(BRANCH_USER_PREFIX) {

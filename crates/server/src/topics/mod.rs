@@ -19,6 +19,7 @@ use crate::cluster::{ADD_PARTITIONS_VERSION, wait_for_map_everywhere};
 use crate::controller::{TopicKey, commit_command};
 use crate::error::{RequestError, Result};
 use crate::forks::{Access, Principal, Target};
+use crate::map_confirmation::MapDependence;
 use crate::node::{Node, TrafficClass};
 use crate::security::AuditedAction;
 
@@ -50,7 +51,13 @@ async fn resolve_managed_target(
         TopicKey::Name(name) => principal.create_log_subject(name),
         TopicKey::Id(_) => None,
     };
-    let result = node.resolve(principal, key, Access::Manage).await;
+    // The controller resolves a name that the map lacks.
+    let dependence = match node.find_topic(&key) {
+        Some(_) => MapDependence::AnyOutcome,
+        None => MapDependence::Refusal,
+    };
+    let resolve = || node.resolve(principal, key.clone(), Access::Manage);
+    let result = node.run_on_confirmed_map(principal, dependence, resolve).await;
     node.commit_refusal(principal, TrafficClass::Fork, name, result).await
 }
 

@@ -59,10 +59,10 @@ fn restarted_node_authenticates_and_authorizes_without_the_controller() {
         let node = &scenario.cluster.nodes[0];
         node.start_server()?;
         let connection = wait_until(TIMEOUT, async || service.connect(node).await).await?;
-        let request = serde_json::from_value(json!({"list_topics": {"limit": 9}}))?;
-        let topics =
-            json!(connection.execute_admin(&request).await?)["list_topics"]["topics"].take();
-        assert_eq!((topics[0]["name"].as_str(), topics.get(1)), (Some(TOPIC), None));
+        let request =
+            forklog_client::protocol::messages::MetadataRequest::default().with_topics(None);
+        let names = connection.send(&request).await?.topics.into_iter().map(|topic| topic.name);
+        assert_eq!(Vec::from_iter(names), [Some(create_topic_name(TOPIC))]);
         check_message(scenario.log_in("nobody").connect(node).await, "closed the connection");
         Ok(())
     });

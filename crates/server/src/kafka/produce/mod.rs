@@ -148,6 +148,7 @@ impl Connection {
     ) -> io::Result<BoxFuture<'static, Outcome>> {
         let start_time = Instant::now();
         let request: ProduceRequest = decode_supported(ApiKey::Produce, &header, body)?;
+        let map_version = self.client.node.map.load().version;
         let topics = self.resolve_produce_targets(&request).await;
         let (client, fork_deadline) = (&self.client, self.client.get_fork_deadline());
         let fork_timeout = fork_deadline - Instant::now();
@@ -236,7 +237,17 @@ impl Connection {
             self.produce_state.forget_targets();
         }
         let (node, principal_key) = (self.client.node.clone(), self.client.principal.key);
+        let refused_principal = (is_response_expected
+            && partitions.iter().any(|append| append.breaks_topic_config(&topics)))
+        .then(|| Box::new(self.client.principal.clone()));
         Ok(Box::pin(async move {
+            if let Some(principal) = refused_principal
+                && let Err(error) = Box::pin(node.confirm_configs(&principal, map_version)).await
+            {
+                let refused =
+                    partitions.iter_mut().filter(|append| append.breaks_topic_config(&topics));
+                refused.for_each(|append| append.result = Err(error.clone()));
+            }
             for (class, shard_id, partition_indexes, proposal) in proposals {
                 let results = async { timeout_at(deadline, proposal?).await? }.await;
                 if let Err(error) = &results {
@@ -274,6 +285,15 @@ impl Connection {
                 partitions,
             })
         }))
+    }
+}
+
+impl PartitionAppend {
+    /// Whether a config in the cluster map has refused the batch. A fork's configs never change.
+    fn breaks_topic_config(&self, topics: &[(TopicName, Result<Target>)]) -> bool {
+        self.result.as_ref().is_err_and(|error| {
+            error.is(ResponseError::MessageTooLarge) || error.is(ResponseError::PolicyViolation)
+        }) && matches!(topics[self.topic_index].1, Ok(Target::Topic(_)))
     }
 }
 

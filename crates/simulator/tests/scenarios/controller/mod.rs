@@ -1,5 +1,7 @@
 //! The fork catalog when its voters stop or lose their disks.
 
+mod stale_maps;
+
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
