@@ -269,3 +269,42 @@ fn split_ignores_partial_last_batch() {
     let errors: Vec<_> = split_batches(vec![0; 200].into()).collect();
     assert_eq!(errors, [Err(BatchError::UnsupportedMagic(0))]);
 }
+
+#[test]
+fn digest_covers_keys_values_headers_and_order_but_neither_timestamps_nor_the_codec() {
+    type Fields<'a> = (Option<&'a [u8]>, Option<&'a [u8]>, &'a [RecordHeader<'a>]);
+    let compute_digest = |records: &[Fields], timestamp, compression| {
+        let mut builder = BatchBuilder::new();
+        for (key, value, headers) in records {
+            builder.append_record(timestamp, *key, *value, headers);
+        }
+        let stamp = ProducerStamp { producer_id: 1, producer_epoch: 0, base_sequence: 0 };
+        validate_produced_batch(builder.finish(compression, stamp)).unwrap().2.unwrap().digest
+    };
+    let variants: [Fields; 7] = [
+        (None, None, &[]),
+        (None, Some(b""), &[]),
+        (None, Some(b"ab"), &[]),
+        (Some(b"ab"), None, &[]),
+        (Some(b"a"), Some(b"b"), &[]),
+        (None, None, &[RecordHeader { key: b"a", value: None }]),
+        (None, None, &[RecordHeader { key: b"a", value: Some(b"b") }]),
+    ];
+    let mut digests = std::collections::BTreeSet::new();
+    for records in variants.iter().flat_map(|first| variants.map(|second| [*first, second])) {
+        let digest = compute_digest(&records, 1, Compression::None);
+        assert!(digests.insert(digest.records), "{records:?}");
+        let restamped = compute_digest(&records, 2, Compression::Gzip);
+        assert_eq!(
+            (restamped.records, restamped.first_record),
+            (digest.records, digest.first_record)
+        );
+        assert_ne!(restamped.last_fingerprint, digest.last_fingerprint);
+    }
+    // Checkpoints hold digests, so their definition must not change.
+    let digest = compute_digest(&variants, 1, Compression::None);
+    assert_eq!(
+        (digest.records.get(), digest.first_record, digest.last_fingerprint),
+        (8959627834768726854, [175, 161, 247, 255], [238, 222, 23, 76])
+    );
+}

@@ -171,3 +171,30 @@ fn fetch_size_limit_cuts_only_a_suffix_and_keeps_the_first_batch() {
         Ok(())
     });
 }
+
+#[test]
+fn producer_that_was_idle_for_a_day_continues_without_a_refusal() {
+    run_scenario(async |scenario| {
+        let (partition, producer) =
+            (get_partition(TOPIC), scenario.client.init_producer_id().await?);
+        let batches = [0, 10, 20].map(|id| create_batch(producer, id as i32, id..id + 10));
+        for batch in &batches[..2] {
+            scenario.append_batch(&partition, batch).await?;
+        }
+        scenario
+            .cluster
+            .nodes
+            .iter()
+            .for_each(|node| node.host.set_clock_offset_ms(26 * 3_600_000));
+        sleep(Duration::from_secs(30)).await;
+        scenario.restart_cluster().await?;
+
+        let connection = scenario.connect(scenario.get_roles().await?.0).await?;
+        // Only the last batch is still known.
+        assert!(connection.produce(&partition, batches[0].clone()).await.is_err());
+        let connection = scenario.connect(scenario.get_roles().await?.0).await?;
+        assert_eq!(connection.produce(&partition, batches[1].clone()).await?, 10);
+        assert_eq!(connection.produce(&partition, batches[2].clone()).await?, 20);
+        Ok(())
+    });
+}
