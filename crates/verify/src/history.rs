@@ -172,6 +172,8 @@ pub enum Setting {
     LeaseMs,
     /// The quota of [`Request::CreateUser`], or -1 without that user.
     UserQuota,
+    /// 1 if the fork is shared with that user, and otherwise -1.
+    Sharing,
 }
 
 /// The `fork.*` configs of a creation.

@@ -22,7 +22,7 @@ pub enum LongFault {
 }
 
 impl LongFault {
-    pub const ALL: [Self; 1] = [Self::LongLinkCut];
+    pub const ALL: [Self; 2] = [Self::LongLinkCut, Self::ErasedInitialNodes];
 }
 
 fn list_hosts(nodes: &[&Node]) -> Vec<Host> {

@@ -115,6 +115,13 @@ fn convert_request(
         Request::DescribeSetting { setting: Setting::UserQuota } => {
             AdminRequest::DescribeUser { name: Some(name) }
         }
+        Request::AlterSetting { setting: Setting::Sharing, value } => {
+            let (added_users, removed_users) = [name.clone()].into_iter().partition(|_| value > 0);
+            AdminRequest::ShareFork { name, added_users, removed_users }
+        }
+        Request::DescribeSetting { setting: Setting::Sharing } => {
+            AdminRequest::DescribeFork { name }
+        }
         Request::DropUser => AdminRequest::DropUser { name },
         _ => return None,
     })
@@ -128,7 +135,7 @@ fn convert_records(records: &[Record]) -> anyhow::Result<Vec<RecordRun>> {
     Ok(runs)
 }
 
-fn convert_response(response: AdminResponse) -> Reply {
+fn convert_response(request: &Request, response: AdminResponse) -> Reply {
     Ok(match response {
         // An equal request created the fork, which can be this one.
         AdminResponse::CreateFork(fork) if !fork.is_new => {
@@ -149,7 +156,11 @@ fn convert_response(response: AdminResponse) -> Reply {
             (record, _) => Response::Offset(record.map_or(-1, |record| record.offset)),
         },
         AdminResponse::DescribeTopic(topic) => Response::Offset(topic.partition_count.into()),
-        AdminResponse::DescribeFork(fork) => Response::Offset(fork.summary.lease_ms),
+        AdminResponse::DescribeFork(fork) => Response::Offset(match request {
+            Request::DescribeSetting { setting: Setting::LeaseMs } => fork.summary.lease_ms,
+            _ if fork.summary.shared_with.is_empty() => -1,
+            _ => 1,
+        }),
         AdminResponse::DescribeBranch(branch) => Response::Offset(branch.lease_ms),
         AdminResponse::DescribeUser(user) => {
             Response::Offset(user.settings.quotas.tails.unwrap_or_default() as i64)
@@ -171,7 +182,7 @@ impl NodeConnection {
                 {
                     Ok(Response::Offset(-1))
                 }
-                reply => convert_response(reply?),
+                reply => convert_response(request, reply?),
             }
         };
         let node = self.clone().with_context(RequestContext { is_admin: true, ..self.context });

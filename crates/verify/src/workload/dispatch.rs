@@ -15,14 +15,17 @@ use crate::history::{Outcome, Request, RequestContext, Setting};
 const ABSENCE_RETRY_COUNT: usize = 5;
 
 /// Whether the Kafka protocol has no message for `request`.
-fn needs_admin_api(topic: &Topic, request: &Request) -> bool {
+pub fn needs_admin_api(topic: &Topic, request: &Request) -> bool {
     match request {
         Request::CreateFork(_) | Request::Drop => topic.name.contains(BRANCH_SEPARATOR),
         Request::AlterSetting { setting, .. } => {
-            matches!(setting, Setting::LeaseMs | Setting::UserQuota)
+            !matches!(setting, Setting::PartitionCount | Setting::RetentionMs)
         }
         Request::DescribeSetting { setting } => *setting != Setting::RetentionMs,
-        Request::Search { .. } | Request::CreateUser { .. } | Request::DropUser => true,
+        Request::Promote { .. }
+        | Request::Search { .. }
+        | Request::CreateUser { .. }
+        | Request::DropUser => true,
         _ => false,
     }
 }

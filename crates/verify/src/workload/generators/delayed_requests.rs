@@ -28,6 +28,8 @@ enum Mutation {
     CreateUser,
     AlterUser,
     DropUser,
+    Share,
+    Unshare,
 }
 
 /// Each mutation, with the kinds of log that have it. Repeated rows have more interfaces.
@@ -49,6 +51,7 @@ const MUTATIONS: &[(Mutation, &[LogKind])] = &[
     (Mutation::CreateUser, &[LogKind::Topic]),
     (Mutation::AlterUser, &[LogKind::Topic]),
     (Mutation::DropUser, &[LogKind::Topic]),
+    (Mutation::Share, &[LogKind::Fork]),
 ];
 
 impl Mutation {
@@ -65,6 +68,8 @@ pub async fn run_episodes(mut client: Client) {
         if mutation.is_for_user() {
             let description = Request::DescribeSetting { setting: Setting::UserQuota };
             episode.complete_request(&description).await;
+        }
+        if mutation.is_for_user() || mutation == Mutation::Share {
             episode.apply_mutation(Mutation::DropUser).await;
         }
         episode.finish().await;
@@ -99,6 +104,8 @@ impl Episode<'_> {
             Mutation::CreateUser => Request::CreateUser { quota: unique_value as i64 },
             Mutation::AlterUser => alter(Setting::UserQuota, unique_value),
             Mutation::DropUser => Request::DropUser,
+            Mutation::Share => alter(Setting::Sharing, 1),
+            Mutation::Unshare => Request::AlterSetting { setting: Setting::Sharing, value: -1 },
         }
     }
 
@@ -130,6 +137,9 @@ impl Episode<'_> {
     async fn delay_mutation(&mut self, mutation: Mutation) -> Option<()> {
         if mutation != Mutation::Create {
             self.create_log().await?;
+        }
+        if mutation == Mutation::Share {
+            self.apply_mutation(Mutation::CreateUser).await;
         }
         // Without state, the retry has nothing to promote, delete or drop.
         let is_creation = matches!(mutation, Mutation::Create | Mutation::CreateUser);
@@ -172,6 +182,7 @@ impl Episode<'_> {
             Mutation::AlterConfig | Mutation::Renew | Mutation::AlterUser if !reuses_name => {
                 self.apply_mutation(mutation).await;
             }
+            Mutation::Share if !reuses_name => self.apply_mutation(Mutation::Unshare).await,
             Mutation::AlterUser | Mutation::DropUser => {
                 self.apply_mutation(Mutation::DropUser).await;
                 self.add_state(mutation).await;

@@ -11,6 +11,7 @@ use rand::seq::IndexedRandom;
 use crate::history::{Batch, ForkSpecification, Outcome, Request, RequestContext, Setting};
 use crate::workload::administrator::LONG_RETENTION_MS;
 use crate::workload::client::Client;
+use crate::workload::dispatch::needs_admin_api;
 use crate::workload::shared::Topic;
 
 /// A topic starts with one partition, and can get a second.
@@ -101,15 +102,11 @@ impl<'a> Episode<'a> {
     pub fn choose_context(&mut self, request: &Request) -> RequestContext {
         let [prefers_admin, prefers_id] = self.client.random.random::<[bool; 2]>();
         let (is_admin, has_id) = match request {
+            _ if needs_admin_api(&self.log, request) => (true, true),
             Request::CreateTopic { .. } | Request::CreateFork(_) | Request::Drop => {
-                (self.kind == LogKind::Branch || (self.log.is_fork && prefers_admin), prefers_id)
+                (self.log.is_fork && prefers_admin, prefers_id)
             }
             Request::Append { .. } | Request::Read { .. } => (prefers_admin, false),
-            Request::Promote { .. }
-            | Request::Search { .. }
-            | Request::AlterSetting { setting: Setting::LeaseMs | Setting::UserQuota, .. }
-            | Request::CreateUser { .. }
-            | Request::DropUser => (true, true),
             _ => (false, false),
         };
         let has_id = (is_admin || has_id) && request.is_write();
@@ -190,7 +187,7 @@ impl<'a> Episode<'a> {
     pub async fn inspect_log(&mut self) -> Option<()> {
         let settings = match self.kind {
             LogKind::Topic => &[Setting::PartitionCount, Setting::RetentionMs][..],
-            _ => &[Setting::LeaseMs],
+            _ => &[Setting::LeaseMs, Setting::Sharing],
         };
         for &setting in settings {
             self.require_success(&Request::DescribeSetting { setting }).await?;
