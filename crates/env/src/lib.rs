@@ -16,6 +16,7 @@ pub mod system;
 
 use std::future::Future;
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::{BoxFuture, RemoteHandle};
@@ -63,6 +64,9 @@ pub trait Runtime: Send + Sync {
     fn spawn(&self, pool: Pool, task: BoxFuture<'static, ()>);
     /// Milliseconds since the Unix epoch. It can jump in both directions.
     fn get_wall_time_ms(&self) -> i64;
+    /// A monotonic clock that, unlike `Instant`, also counts the time for which the machine was
+    /// suspended. A lease must expire by it.
+    fn get_time_since_boot(&self) -> Duration;
     fn generate_random_u64(&self) -> u64;
     /// Stops the node after an error that it must not survive, such as a failed sync. In the
     /// simulator the call returns, and no task of the node is polled again.
@@ -102,6 +106,10 @@ impl Environment {
 
     pub fn get_wall_time_ms(&self) -> i64 {
         self.runtime.get_wall_time_ms()
+    }
+
+    pub fn get_time_since_boot(&self) -> Duration {
+        self.runtime.get_time_since_boot()
     }
 
     pub fn generate_random_u64(&self) -> u64 {

@@ -128,7 +128,6 @@ impl From<CatalogError> for RequestError {
     fn from(error: CatalogError) -> Self {
         let code = match error {
             CatalogError::AlreadyExists
-            | CatalogError::BeingDeleted
             | CatalogError::BranchExists
             | CatalogError::UserExists
             | CatalogError::RequestClosed { outcome: Err(AdminErrorKind::AlreadyExists) } => {
@@ -148,7 +147,9 @@ impl From<CatalogError> for RequestError {
             | CatalogError::NameReserved
             | CatalogError::UserChanged
             | CatalogError::RequestClosed { .. } => ResponseError::PolicyViolation,
-            CatalogError::Conflict | CatalogError::Superseded => ResponseError::NotLeaderOrFollower,
+            CatalogError::BeingDeleted | CatalogError::Conflict | CatalogError::Superseded => {
+                ResponseError::NotLeaderOrFollower
+            }
         };
         Self::new(code, error)
     }

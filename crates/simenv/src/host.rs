@@ -1,6 +1,7 @@
 //! A machine: a disk, a wall clock, a network address and at most one process.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use forklog_env::{Environment, MemoryUsage, Pool, Runtime};
 use futures::future::BoxFuture;
@@ -19,6 +20,11 @@ struct HostState {
     process: Option<Arc<Process>>,
     scheduling_profile: SchedulingProfile,
     clock_offset_ms: i64,
+    /// The time since boot at `boot_clock_start`.
+    boot_clock_base: Duration,
+    /// A virtual time.
+    boot_clock_start: Duration,
+    is_frozen: bool,
     stop_reason: Option<String>,
     memory_usage: Option<MemoryUsage>,
 }
@@ -94,6 +100,28 @@ impl Host {
         }
     }
 
+    /// Like a hypervisor that pauses a virtual machine and hides that: the process is paused, and
+    /// the time since boot stops.
+    pub fn set_frozen(&self, is_frozen: bool) {
+        self.set_paused(is_frozen);
+        let time_since_boot = self.get_time_since_boot();
+        let mut state = self.state.lock();
+        state.boot_clock_base = time_since_boot;
+        (state.boot_clock_start, state.is_frozen) = (self.context.get_elapsed_time(), is_frozen);
+    }
+
+    /// A suspend as the process sees it: the time since boot jumps by `duration`, but `Instant`
+    /// and timers do not.
+    pub fn add_suspended_time(&self, duration: Duration) {
+        self.state.lock().boot_clock_base += duration;
+    }
+
+    fn get_time_since_boot(&self) -> Duration {
+        let state = self.state.lock();
+        let elapsed_time = self.context.get_elapsed_time() - state.boot_clock_start;
+        state.boot_clock_base + if state.is_frozen { Duration::ZERO } else { elapsed_time }
+    }
+
     /// Like SIGKILL: connections close, and unsynced data stays readable and unsynced.
     pub fn kill_process(&self) {
         let Some(process) = self.state.lock().process.take() else { return };
@@ -144,6 +172,10 @@ impl Runtime for ProcessRuntime {
 
     fn get_wall_time_ms(&self) -> i64 {
         self.host.get_wall_time_ms()
+    }
+
+    fn get_time_since_boot(&self) -> Duration {
+        self.host.get_time_since_boot()
     }
 
     fn generate_random_u64(&self) -> u64 {

@@ -412,6 +412,10 @@ impl Runtime for FakeCluster {
         0
     }
 
+    fn get_time_since_boot(&self) -> std::time::Duration {
+        unreachable!("only a Raft leader reads this clock")
+    }
+
     fn generate_random_u64(&self) -> u64 {
         self.random.lock().random()
     }

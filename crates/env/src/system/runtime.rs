@@ -2,7 +2,7 @@
 
 use std::cell::Cell;
 use std::io;
-use std::time::{SystemTime, UNIX_EPOCH};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use futures::future::BoxFuture;
 use tokio::runtime::{Builder, Handle};
@@ -100,6 +100,14 @@ impl Runtime for SystemRuntime {
 
     fn get_wall_time_ms(&self) -> i64 {
         SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as i64
+    }
+
+    fn get_time_since_boot(&self) -> Duration {
+        let mut time = libc::timespec { tv_sec: 0, tv_nsec: 0 };
+        // SAFETY: `time` outlives the call.
+        let status = unsafe { libc::clock_gettime(libc::CLOCK_BOOTTIME, &mut time) };
+        assert_eq!(status, 0, "cannot read CLOCK_BOOTTIME");
+        Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
     }
 
     fn generate_random_u64(&self) -> u64 {

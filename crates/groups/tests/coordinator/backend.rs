@@ -101,6 +101,10 @@ impl Runtime for FakeBackend {
         self.start.elapsed().as_millis() as i64
     }
 
+    fn get_time_since_boot(&self) -> std::time::Duration {
+        unreachable!("only a Raft leader reads this clock")
+    }
+
     fn generate_random_u64(&self) -> u64 {
         self.nonce.fetch_add(1, Ordering::Relaxed)
     }

@@ -117,6 +117,11 @@ impl<M: StateMachine> Replicas<M> {
         self.replicas.get_mut(&group_id).ok_or(ReplicaError::NotLeader)
     }
 
+    /// The argument of [`crate::Lease::is_valid`].
+    pub fn get_time_since_boot(&self) -> Duration {
+        self.context.environment.get_time_since_boot()
+    }
+
     /// The share of the memory budget that entries take which no durable checkpoint covers.
     fn get_unflushed_percent(&self) -> u64 {
         self.unflushed_bytes * 100 / self.host.0.options.memory_bytes

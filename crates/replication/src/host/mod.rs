@@ -19,7 +19,6 @@ use forklog_core::membership::Configuration;
 use forklog_env::Pool;
 use forklog_storage::{BlobStore, SyncMonitor};
 use tokio::sync::{Notify, mpsc, oneshot};
-use tokio::time::Instant;
 
 pub use self::driver::Replicas;
 use crate::transport::{LinkEvent, serve_inbound_link};
@@ -179,8 +178,9 @@ impl<M: StateMachine> Host<M> {
     ) -> impl Future<Output = Result<T, ReplicaError>> + use<T, F, M> {
         let (reply, result) = oneshot::channel();
         self.run(priority, move |replicas| {
+            let now = replicas.get_time_since_boot();
             let Ok(replica) = replicas.get_mut(group_id) else { return };
-            let has_lease = replica.get_lease().is_some_and(|lease| lease.is_valid(Instant::now()));
+            let has_lease = replica.get_lease().is_some_and(|lease| lease.is_valid(now));
             match has_lease.then(|| read(replica.get_machine_mut(), false)).flatten() {
                 None => {
                     replica.read_confirmed(move |machine, _| drop(reply.send(read(machine, true))))

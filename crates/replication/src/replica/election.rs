@@ -122,8 +122,9 @@ impl<M: StateMachine> Replica<M> {
         }
         if let Some(term) = leader_term {
             tracing::debug!(group_id = self.group_id, term, "became leader");
+            let environment = context.environment.clone();
             let mut leadership =
-                Leadership::new(term, self.options.node_id, self.get_lease_duration());
+                Leadership::new(term, self.options.node_id, self.get_lease_duration(), environment);
             leadership
                 .set_configuration(self.membership.get_latest(), self.get_last_position().index);
             self.leadership = Some(leadership);

@@ -21,7 +21,7 @@ impl<M: StateMachine> Replica<M> {
                 raft.prs().get(node_id.into()).map_or(0, |progress| progress.matched);
             let is_in_sync = follower.is_healthy
                 && matched_index >= required_index
-                && leadership.is_stamp_younger_than(follower.echoed_stamp, now, timeout);
+                && leadership.is_stamp_younger_than(follower.echoed_stamp, timeout);
             let follower = leadership.followers.entry(node_id).or_default();
             if is_in_sync != follower.in_sync_since.is_some() {
                 follower.in_sync_since = is_in_sync.then_some(now);
@@ -76,7 +76,7 @@ impl<M: StateMachine> Replica<M> {
         let (Some(leadership), Ok(stamp)) = (leadership, stamp) else { return true };
         let node_id = message.from as NodeId;
         leadership.record_echo(node_id, stamp, !message.reject);
-        let round_trip = leadership.get_stamp_age(stamp, context.now);
+        let round_trip = leadership.get_stamp_age(stamp);
         context.catch_up_limits.record_round_trip(node_id, round_trip);
         if let Some(progress) = self.raft.raft.mut_prs().get_mut(message.from) {
             progress.recent_active = true;

@@ -1,7 +1,8 @@
 //! What a leader tracks during one term: pending proposals, quorum rounds and its lease.
 //!
 //! Each heartbeat carries its send time, and followers echo it. The time that a majority has echoed
-//! both confirms the reads that arrived before it and starts the lease.
+//! both confirms the reads that arrived before it and starts the lease. These times are those of
+//! `Environment::get_time_since_boot`, since `Instant` stops during a suspend.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -9,6 +10,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use forklog_core::membership::Configuration;
+use forklog_env::Environment;
 use tokio::sync::oneshot;
 use tokio::time::Instant;
 
@@ -36,15 +38,15 @@ pub(super) struct Follower {
 
 /// One term's lease, which other threads can check without a call to the host.
 pub struct Lease {
-    start_time: Instant,
+    start_time: Duration,
     /// Nanoseconds after `start_time`. It is 0 before the leader is established and after its term.
     expiry_stamp: AtomicU64,
 }
 
 impl Lease {
-    /// Whether no other replica can be leader at `now`, so that this one's state is current.
-    pub fn is_valid(&self, now: Instant) -> bool {
-        (now.saturating_duration_since(self.start_time).as_nanos() as u64)
+    /// Whether no other replica can be leader at `time_since_boot`, so that this one's state is current.
+    pub fn is_valid(&self, time_since_boot: Duration) -> bool {
+        (time_since_boot.saturating_sub(self.start_time).as_nanos() as u64)
             < self.expiry_stamp.load(Ordering::SeqCst)
     }
 }
@@ -56,6 +58,7 @@ impl<M: StateMachine> Drop for Leadership<M> {
 }
 
 pub(super) struct Leadership<M: StateMachine> {
+    environment: Environment,
     pub lease: Arc<Lease>,
     lease_duration: Duration,
     pub term: u64,
@@ -83,14 +86,21 @@ pub(super) struct Leadership<M: StateMachine> {
 
 impl<M: StateMachine> Leadership<M> {
     /// Call [`Self::set_configuration`] next.
-    pub fn new(term: u64, node_id: NodeId, lease_duration: Duration) -> Self {
+    pub fn new(
+        term: u64,
+        node_id: NodeId,
+        lease_duration: Duration,
+        environment: Environment,
+    ) -> Self {
+        let start_time = environment.get_time_since_boot();
         Self {
+            environment,
             term,
             node_id,
             configuration: Configuration::default(),
             configuration_index: 0,
             configuration_time: Instant::now(),
-            lease: Arc::new(Lease { start_time: Instant::now(), expiry_stamp: AtomicU64::new(0) }),
+            lease: Arc::new(Lease { start_time, expiry_stamp: AtomicU64::new(0) }),
             lease_duration,
             last_stamp: 0,
             quorum_stamp: 0,
@@ -119,10 +129,14 @@ impl<M: StateMachine> Leadership<M> {
         self.configuration.has_quorum(|voter| voter == self.node_id)
     }
 
+    fn get_time_since_election(&self) -> Duration {
+        self.environment.get_time_since_boot() - self.lease.start_time
+    }
+
     /// Returns the nanoseconds since the election, strictly increasing.
-    pub fn create_stamp(&mut self, now: Instant) -> u64 {
+    pub fn create_stamp(&mut self) -> u64 {
         self.last_stamp =
-            ((now - self.lease.start_time).as_nanos() as u64).max(self.last_stamp + 1);
+            (self.get_time_since_election().as_nanos() as u64).max(self.last_stamp + 1);
         if self.is_sole_voter() {
             self.quorum_stamp = self.last_stamp;
             self.extend_lease();
@@ -130,12 +144,12 @@ impl<M: StateMachine> Leadership<M> {
         self.last_stamp
     }
 
-    pub fn is_stamp_younger_than(&self, stamp: u64, now: Instant, age: Duration) -> bool {
-        stamp > 0 && self.get_stamp_age(stamp, now) < age
+    pub fn is_stamp_younger_than(&self, stamp: u64, age: Duration) -> bool {
+        stamp > 0 && self.get_stamp_age(stamp) < age
     }
 
-    pub fn get_stamp_age(&self, stamp: u64, now: Instant) -> Duration {
-        (now - self.lease.start_time).saturating_sub(Duration::from_nanos(stamp))
+    pub fn get_stamp_age(&self, stamp: u64) -> Duration {
+        self.get_time_since_election().saturating_sub(Duration::from_nanos(stamp))
     }
 
     pub fn record_sent_entries(&mut self, node_id: NodeId) {

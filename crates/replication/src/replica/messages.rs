@@ -110,8 +110,7 @@ impl<M: StateMachine> Replica<M> {
                     if let Some(leadership) =
                         self.leadership.as_mut().filter(|l| l.term == message.term)
                     {
-                        let stamp =
-                            stamp.get_or_insert_with(|| leadership.create_stamp(context.now));
+                        let stamp = stamp.get_or_insert_with(|| leadership.create_stamp());
                         message.context = Bytes::copy_from_slice(&stamp.to_le_bytes());
                     }
                 }

@@ -338,7 +338,7 @@ impl<M: StateMachine> Replica<M> {
         self.update_leadership(context);
         loop {
             self.submit_proposals();
-            self.run_confirmed_reads(context);
+            self.run_confirmed_reads();
             self.handle_ready(context);
             self.apply_committed_entries(context);
             if self.staged_proposals.is_empty() {
@@ -372,10 +372,10 @@ impl<M: StateMachine> Replica<M> {
         raft.bcast_append();
     }
 
-    fn run_confirmed_reads(&mut self, context: &Context) {
+    fn run_confirmed_reads(&mut self) {
         let Some(leadership) = &mut self.leadership else { return };
         if leadership.is_sole_voter() {
-            leadership.create_stamp(context.now);
+            leadership.create_stamp();
         }
         // The leader applies an entry before anyone learns of its commit, so there is no read
         // index to wait for.

@@ -271,16 +271,13 @@ impl<M: StateMachine> Replica<M> {
             return false;
         };
         leadership.followers.iter().any(|(&node_id, follower)| {
-            leadership.is_stamp_younger_than(
-                follower.echoed_stamp,
-                Instant::now(),
-                self.options.election_timeout,
-            ) && self
-                .raft
-                .raft
-                .prs()
-                .get(node_id.into())
-                .is_some_and(|progress| progress.matched < position.index)
+            leadership.is_stamp_younger_than(follower.echoed_stamp, self.options.election_timeout)
+                && self
+                    .raft
+                    .raft
+                    .prs()
+                    .get(node_id.into())
+                    .is_some_and(|progress| progress.matched < position.index)
         })
     }
 

@@ -117,6 +117,39 @@ fn resumed_leader_gives_no_stale_end_offset_range_error_or_fork_point() {
 }
 
 #[test]
+fn suspended_time_ends_the_lease() {
+    run_scenario(async |scenario| {
+        let (leader, _) = scenario.get_roles().await?;
+        let (partition, connection) = (get_partition(TOPIC), scenario.connect(leader).await?);
+        let options = FetchOptions { max_wait: Duration::ZERO, ..FetchOptions::default() };
+        scenario.cluster.isolate_node(leader);
+        assert_eq!(connection.fetch(&partition, 0, options).await?.next_offset, 0);
+        leader.host.add_suspended_time(Duration::from_secs(1));
+        assert!(connection.fetch(&partition, 0, options).await.unwrap_err().is_retriable());
+        Ok(())
+    });
+}
+
+#[test]
+fn leader_whose_clocks_were_frozen_gives_no_stale_empty_long_poll() {
+    run_scenario(async |scenario| {
+        let (leader, _) = scenario.get_roles().await?;
+        let (partition, batch) = (get_partition(TOPIC), scenario.prepare_batch(0..10).await?);
+        let connection = scenario.connect(leader).await?;
+        leader.host.set_frozen(true);
+        scenario.cluster.isolate_node(leader);
+        let successor = scenario.connect(scenario.wait_for_successor(leader).await?).await?;
+        assert_eq!(successor.produce(&partition, batch).await?, 0);
+        leader.host.set_frozen(false);
+
+        // The default of the Java client and of librdkafka.
+        let options = FetchOptions { max_wait: Duration::from_millis(500), ..Default::default() };
+        assert!(connection.fetch(&partition, 0, options).await.unwrap_err().is_retriable());
+        Ok(())
+    });
+}
+
+#[test]
 fn leader_that_misses_the_result_of_its_handover_gives_no_stale_empty_fetch() {
     run_scenario(async |scenario| {
         let (leader, followers) = scenario.get_roles().await?;

@@ -119,10 +119,10 @@ impl Connection {
                 .clamp(FORK_RESPONSE_BYTES.0, FORK_RESPONSE_BYTES.1),
         });
 
-        self.fetch_session.check_leases();
+        self.fetch_session.check_leases(&self.client.node.environment);
         self.fetch_session.check_change_flags();
         let mut pass = self.read_dirty_slots(max_bytes).await;
-        let mut may_miss_drop = false;
+        let mut has_waited = false;
         while pass.byte_count < min_bytes.min(max_bytes.max(1)) && !pass.has_failure_or_surplus {
             if pass.byte_count > 0 {
                 if Instant::now() >= deadline {
@@ -130,14 +130,17 @@ impl Connection {
                 }
                 sleep_until(deadline.min(Instant::now() + MIN_BYTES_POLL_INTERVAL)).await;
             } else if self.fetch_session.dirty_slots.is_empty() {
-                may_miss_drop |= self.client.has_fork_traffic && Instant::now() < deadline;
+                has_waited |= Instant::now() < deadline;
                 match timeout_at(deadline, self.fetch_session.changes.recv()).await {
                     Ok(Some(change)) => self.fetch_session.accept_change(change),
-                    // A fork's drop ends no wait, and the next fetch may go to its successor's leader.
-                    _ if std::mem::take(&mut may_miss_drop)
-                        && self.fetch_session.needs_fork_fence() =>
-                    {
-                        self.resolve_session_topics().await
+                    _ if std::mem::take(&mut has_waited) => {
+                        // After a wait that is longer than a lease, a valid lease shows a quorum
+                        // round since the request, even if this machine's clocks were frozen before.
+                        self.fetch_session.check_leases(&self.client.node.environment);
+                        // A fork's drop ends no wait, and the next fetch may go to its successor's leader.
+                        if self.client.has_fork_traffic && self.fetch_session.needs_fork_fence() {
+                            self.resolve_session_topics().await
+                        }
                     }
                     _ => break,
                 }

@@ -16,7 +16,6 @@ use forklog_kafka::records::StoredBatch;
 use forklog_kafka::wire::MAX_REQUEST_ELEMENTS;
 use forklog_replication::Lease;
 use tokio::sync::mpsc;
-use tokio::time::Instant;
 use uuid::Uuid;
 
 use super::positions::{Position, RetiredPositions};
@@ -308,8 +307,8 @@ impl FetchSession {
 
     /// Afterwards, every append that was acknowledged before this call shows in a dirty slot: it was
     /// sent before its acknowledgement, and no other node can acknowledge one under the lease.
-    pub(super) fn check_leases(&mut self) {
-        let now = Instant::now();
+    pub(super) fn check_leases(&mut self, environment: &forklog_env::Environment) {
+        let now = environment.get_time_since_boot();
         let lapsed: Vec<_> = self
             .leases
             .extract_if(.., |_, lease| !lease.is_valid(now))

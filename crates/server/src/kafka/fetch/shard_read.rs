@@ -2,13 +2,12 @@
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use forklog_core::ShardId;
 use forklog_core::shard::LogSource;
 use forklog_kafka::protocol::ResponseError;
 use forklog_replication::{Lease, Replica, ReplicaError, Replicas};
-
-use tokio::time::Instant;
 
 use crate::error::{RequestError, Result};
 use crate::node::{Node, TrafficClass};
@@ -107,7 +106,7 @@ impl Visit {
         &mut self,
         replicas: &mut Replicas<ShardMachine>,
         read: &SlotRead,
-        now: Instant,
+        now: Duration,
     ) -> Option<Result<(Range<i64>, SlotState)>> {
         let Ok(replica) = replicas.get_mut(read.shard_id) else {
             return Some(Err(ReplicaError::NotLeader.into()));
@@ -130,7 +129,7 @@ impl Visit {
     ) -> Vec<SlotResult> {
         let mut visit = self.clone();
         let read_all = move |replicas: &mut Replicas<ShardMachine>| {
-            let now = Instant::now();
+            let now = replicas.get_time_since_boot();
             let (mut results, mut unconfirmed) = (Vec::with_capacity(reads.len()), Vec::new());
             for read in reads {
                 match visit.read_under_lease(replicas, &read, now) {

@@ -199,3 +199,15 @@ fn erased_node_reports_no_empty_list_of_topics() {
         Ok(())
     });
 }
+
+#[test]
+fn topic_that_is_being_deleted_is_not_reported_as_existing() {
+    run_scenario_with(&create_split_settings(), async |scenario| {
+        move_topic_off_the_voters(scenario).await?;
+        scenario.cluster.isolate_nodes(&scenario.cluster.nodes[..3]);
+        let connection = scenario.connect(&scenario.cluster.nodes[0]).await?;
+        check_retriable(connection.delete_topic(TOPIC).await);
+        check_retriable(connection.create_topic(TOPIC, 1, &[]).await);
+        Ok(())
+    });
+}
