@@ -7,7 +7,7 @@ use forklog_api::AuditEvent;
 use serde::{Deserialize, Serialize};
 
 use super::checkpoint::Key;
-use super::{Catalog, CatalogError, CatalogResult, NewFork, TailUsage, UserReference};
+use super::{Catalog, CatalogError, CatalogResult, NewFork, Subject, TailUsage, UserReference};
 use crate::fork::{FollowedSource, ForkDescriptor, PrefixTable};
 use crate::{Placement, TopicId};
 
@@ -328,13 +328,21 @@ impl Catalog {
         self.fork_ids.remove_entry(&descriptor.name).expect("a fork has its name").0
     }
 
-    pub(super) fn advance_clock(&mut self, elapsed_ms: u64, reported_ms: u64, time_ms: i64) {
+    /// Returns the names that have expired.
+    pub(super) fn advance_clock(
+        &mut self,
+        elapsed_ms: u64,
+        reported_ms: u64,
+        time_ms: i64,
+    ) -> Vec<Subject> {
         self.counters.clock_ms += elapsed_ms.min(MAX_TICK_MS);
         let expired = self
             .expirations
             .iter()
             .take_while(|(expiry_ms, _)| *expiry_ms <= self.counters.clock_ms.min(reported_ms));
-        for id in expired.take(MAX_EXPIRATIONS_PER_TICK).map(|(_, id)| *id).collect::<Vec<_>>() {
+        let ids = Vec::from_iter(expired.take(MAX_EXPIRATIONS_PER_TICK).map(|(_, id)| *id));
+        let names = ids.iter().filter_map(|&id| self.find_name(id)).collect();
+        for id in ids {
             let (action, resource) = match self.branches.get(&id) {
                 Some(entry) => {
                     let name = entry.branch.name.clone();
@@ -355,6 +363,7 @@ impl Catalog {
                 ..AuditEvent::default()
             });
         }
+        names
     }
 }
 

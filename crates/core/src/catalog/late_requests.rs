@@ -11,10 +11,12 @@ use super::{Catalog, CatalogCommand, CatalogError, CatalogResult};
 use crate::TopicId;
 use crate::membership::TopologyCommand;
 
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct RequestGuard {
     /// Absent if the request cannot be late.
     pub origin: Option<RequestOrigin>,
+    /// The sender gave the ID of its target, so a reuse of the name does not matter.
+    pub is_bound_to_id: bool,
     /// The same for all attempts of a request with an ID.
     pub request_digest: Option<u64>,
     /// The cluster's time at which the command was built.
@@ -54,6 +56,11 @@ impl Catalog {
         self.dirty_keys.extend(evicted_key.into_iter().chain([key]).map(Key::RequestHistory));
     }
 
+    /// The entry outlives the name's holder, and makes the next creation a reuse.
+    pub(super) fn record_name(&mut self, guard: &RequestGuard, name: &Subject) {
+        self.update_history(guard, name, |_, _| {});
+    }
+
     fn is_name_taken(&self, subject: &Subject) -> bool {
         match subject {
             Subject::LogName(name) => {
@@ -66,7 +73,7 @@ impl Catalog {
     }
 
     /// `id` is that of a topic, fork or branch.
-    fn find_name(&self, id: TopicId) -> Option<Subject> {
+    pub(super) fn find_name(&self, id: TopicId) -> Option<Subject> {
         let fork_name = self.forks.get(&id).map(|fork| &fork.descriptor.name);
         match fork_name.or(self.map.get_topic_by_id(id).map(|topic| &topic.name)) {
             Some(name) => Some(Subject::LogName(name.clone())),
@@ -147,7 +154,11 @@ impl Catalog {
         (effect, subject): &(Effect, Subject),
     ) -> Result<(), CatalogError> {
         let is_superseded = self.find_history(subject).is_some_and(|entry| match effect {
-            Effect::Use => entry.reuse.supersedes(origin),
+            // A drop was committed first, so a reuse in the same millisecond preceded the request.
+            Effect::Use => {
+                entry.reuse.supersedes(origin)
+                    && entry.reuse.time.time_ms != origin.min_send_time.time_ms
+            }
             // The command itself refuses a name that is taken.
             Effect::Create { is_name_free } => *is_name_free && entry.change.supersedes(origin),
             Effect::Change => entry.change.supersedes(origin),
@@ -182,13 +193,18 @@ impl Catalog {
         self.check_request_open(&guard)?;
         let effects = self.list_effects(&command);
         if let Some(origin) = &guard.origin {
-            effects.iter().try_for_each(|effect| self.check_effect(origin, effect))?;
+            let is_checked = |(effect, _): &&(Effect, _)| {
+                !(guard.is_bound_to_id && matches!(effect, Effect::Use))
+            };
+            effects
+                .iter()
+                .filter(is_checked)
+                .try_for_each(|effect| self.check_effect(origin, effect))?;
         }
         let result = self.apply(raft_index, command);
         for (effect, subject) in effects {
             match effect {
-                // The entry outlives the name's holder, and makes the next creation a reuse.
-                Effect::Use => self.update_history(&guard, &subject, |_, _| {}),
+                Effect::Use => self.record_name(&guard, &subject),
                 // Also after "already exists", so that no earlier attempt follows a drop.
                 Effect::Create { is_name_free } if self.is_name_taken(&subject) => {
                     let is_reuse = is_name_free && self.find_history(&subject).is_some();

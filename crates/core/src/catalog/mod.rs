@@ -162,10 +162,12 @@ impl Catalog {
                 fork_ids.into_iter().for_each(|fork_id| self.renew_fork(fork_id, lease_ms));
             }
             CatalogCommand::Tick { elapsed_ms, time_ms } => {
-                self.advance_clock(elapsed_ms, u64::MAX, time_ms)
+                self.advance_clock(elapsed_ms, u64::MAX, time_ms);
             }
             CatalogCommand::AdvanceClock { elapsed_ms, reported_ms, time_ms } => {
-                self.advance_clock(elapsed_ms, reported_ms, time_ms)
+                for name in self.advance_clock(elapsed_ms, reported_ms, time_ms) {
+                    self.record_name(&RequestGuard::default(), &name);
+                }
             }
             CatalogCommand::StopForks => self.stop_forks(),
             CatalogCommand::FinishStop { stop_id } => self.finish_stop(stop_id),

@@ -10,8 +10,8 @@ use crate::{LogId, NodeId, TopicId, compute_digest};
 /// For fork work and for the rest, so that a burst of forks cannot evict the entry of a topic.
 const MAX_ENTRY_COUNT: usize = 65_536;
 
-/// A point in time on two clocks. A node's index can lag, and wall clocks differ, so one time is
-/// after another only if both clocks agree.
+/// A point in time on two clocks. A node's index can lag, and wall clocks differ, so one time
+/// precedes another if either clock says so.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct CatalogTime {
     pub index: u64,
@@ -60,7 +60,7 @@ impl Event {
     pub fn supersedes(&self, origin: &RequestOrigin) -> bool {
         self.connection_id != origin.connection_id
             && self.time.index > origin.min_send_time.index
-            && self.time.time_ms > origin.min_send_time.time_ms
+            && self.time.time_ms >= origin.min_send_time.time_ms
     }
 }
 

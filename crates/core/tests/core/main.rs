@@ -6,6 +6,7 @@ mod configurations;
 mod continuous_forks;
 mod encodings;
 mod idempotency_keys;
+mod late_requests;
 mod leases;
 mod model;
 mod placement;

@@ -58,6 +58,8 @@ pub(crate) struct ShardView {
     pub in_sync_replicas: Vec<NodeId>,
     /// When the last known leader was lost.
     pub leaderless_since: Option<Instant>,
+    /// When this node learned of `term`, and of the term before it.
+    pub term_starts: [Option<Instant>; 2],
 }
 
 pub(crate) struct ClusterView {
@@ -90,6 +92,7 @@ impl ClusterView {
         let now = Instant::now();
         let remove_leader = |shard: &ShardView| ShardView {
             term: shard.term,
+            term_starts: shard.term_starts,
             leaderless_since: shard.leaderless_since.or(Some(now)),
             ..ShardView::default()
         };
@@ -99,7 +102,15 @@ impl ClusterView {
             for LedShard { shard_id, term, in_sync_replicas } in report.led_shards.iter().cloned() {
                 shards.resize(shards.len().max(shard_id as usize + 1), ShardView::default());
                 if term >= shards[shard_id as usize].term {
+                    let known = &shards[shard_id as usize];
+                    let term_starts = match term - known.term {
+                        0 => known.term_starts,
+                        _ if known.term == 0 => [None; 2],
+                        1 => [Some(now), known.term_starts[0]],
+                        _ => [Some(now); 2],
+                    };
                     shards[shard_id as usize] = ShardView {
+                        term_starts,
                         leader: Some(node_id),
                         term,
                         in_sync_replicas,
@@ -135,6 +146,7 @@ impl ClusterView {
             term: 0,
             in_sync_replicas: Vec::new(),
             leaderless_since: None,
+            term_starts: [None; 2],
         };
         self.shards.get(shard_id as usize).unwrap_or(&UNKNOWN)
     }

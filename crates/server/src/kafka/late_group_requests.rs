@@ -13,6 +13,7 @@ use forklog_kafka::protocol::messages::{
 use tokio::time::Instant;
 
 use super::connection::Connection;
+use super::find_group_shard;
 
 /// For each of the two generations of a history.
 const MAX_ENTRY_COUNT: usize = 16_384;
@@ -81,7 +82,7 @@ fn compute_hash(value: impl Hash) -> u64 {
 impl Connection {
     /// Returns false if the sender of `request` may have given up. Otherwise it records the request.
     pub(super) fn admit_group_mutation(&self, request: &impl GroupMutation) -> bool {
-        let principal = &self.client.principal;
+        let (node, principal) = (&self.client.node, &self.client.principal);
         let connection_id = self.origin_tracker.get_origin().connection_id;
         let min_send_instant = self.origin_tracker.get_min_send_instant();
         let history = &self.broker.group_histories[usize::from(principal.is_agent())];
@@ -92,13 +93,18 @@ impl Connection {
                 namespace: principal.get_group_namespace(),
                 group_id: group_id.to_string(),
             };
+            // Another node can have been the coordinator in between, and has taken the retry.
+            let find_term_start = |id| node.gossip.get_view().get_shard(id).term_starts[1];
+            if find_group_shard(node, &key).and_then(find_term_start) > Some(min_send_instant) {
+                return false;
+            }
             hashes.push(compute_hash((key, change)));
         }
         let mut history = history.lock().expect("no holder panics");
         let is_superseded = |hash: &u64| {
             history
                 .find_entry(*hash)
-                .is_some_and(|(id, time)| id != connection_id && time > min_send_instant)
+                .is_some_and(|(id, time)| id != connection_id && time >= min_send_instant)
         };
         // A prompt answer to a refusal passes, so that a busier connection cannot starve this one.
         let refusal_hash = compute_hash((&hashes, connection_id));

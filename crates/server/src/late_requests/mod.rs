@@ -62,8 +62,9 @@ impl Node {
     fn create_guard(&self, principal: &Principal, class: TrafficClass) -> RequestGuard {
         RequestGuard {
             origin: principal.attempt.origin,
+            is_bound_to_id: principal.attempt.expected_id.is_some(),
             request_digest: principal.attempt.digest,
-            time_ms: self.gossip.get_view().clock.get_append_time_ms(),
+            time_ms: self.get_change_time_ms(),
             is_production: class == TrafficClass::Production,
         }
     }

@@ -20,15 +20,26 @@ const BACKLOG_CHECK_INTERVAL: Duration = Duration::from_millis(50);
 const MAX_BACKLOG_AGE: Duration = Duration::from_millis(250);
 
 impl Node {
+    fn read_own_clock_near(&self, cluster_time_ms: i64) -> Option<i64> {
+        let time_ms = self.environment.get_wall_time_ms();
+        (0..=MAX_REPORT_LAG_MS).contains(&(time_ms - cluster_time_ms)).then_some(time_ms)
+    }
+
+    /// A time that is not too early.
+    pub(super) fn get_change_time_ms(&self) -> i64 {
+        let clock = self.gossip.get_view().clock;
+        let own_time_ms = self.read_own_clock_near(clock.get_time_ms());
+        own_time_ms.unwrap_or_else(|| clock.get_append_time_ms() + MAX_REPORT_LAG_MS)
+    }
+
     /// A time that is not too late.
     pub(crate) fn get_catalog_time(&self) -> CatalogTime {
         let view = self.gossip.get_view();
-        let (own_ms, cluster_ms) = (self.environment.get_wall_time_ms(), view.clock.get_time_ms());
-        let is_own_better = (0..=MAX_REPORT_LAG_MS).contains(&(own_ms - cluster_ms));
+        let cluster_ms = view.clock.get_time_ms();
         let own_index = self.gossip.request_catalog_index.load(Ordering::Relaxed);
         CatalogTime {
             index: own_index.max(view.highest_catalog_index).max(self.map.load().version),
-            time_ms: if is_own_better { own_ms } else { cluster_ms },
+            time_ms: self.read_own_clock_near(cluster_ms).unwrap_or(cluster_ms),
         }
     }
 

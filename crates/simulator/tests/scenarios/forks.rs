@@ -2,7 +2,8 @@ use std::pin::pin;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
-use forklog_client::{ForkOptions, OffsetQuery, PartitionMetadata, ResponseError, TopicPartition};
+use forklog_client::protocol::messages::ApiVersionsRequest;
+use forklog_client::{ForkOptions, PartitionMetadata, ResponseError, TopicPartition};
 use forklog_simenv::FrameFaults;
 use forklog_simulator::ClusterSettings;
 use futures::future::{join, join3};
@@ -32,7 +33,7 @@ fn append_after_a_name_is_reused_never_reaches_the_old_fork() {
             let batch = scenario.prepare_batch(record_id..record_id + 1).await?;
             admin.create_topic(FORK, -1, &configs).await?;
             // It shows that the append is not late, and refreshes no cached fork.
-            data.list_offset(&get_partition(TOPIC), OffsetQuery::Latest).await?;
+            data.send(&ApiVersionsRequest::default()).await?;
             assert_eq!(data.produce(&get_partition(FORK), batch).await?, 0);
             scenario.check_records(FORK, [record_id]).await?;
             admin.delete_topic(FORK).await?;

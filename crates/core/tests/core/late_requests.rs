@@ -1,0 +1,48 @@
+//! The catalog's history of names, beyond its capacity.
+
+use forklog_core::catalog::{
+    CatalogCommand, CatalogError, CatalogTime, MAX_TICK_MS, NewFork, RequestGuard, RequestOrigin,
+    Subject,
+};
+
+use crate::cluster::{Cluster, describe_fork};
+
+#[test]
+fn reuse_is_detected_after_a_burst_of_fork_requests_and_by_either_clock() {
+    let (mut cluster, topic_id) = Cluster::with_chunks(0);
+    let guard = RequestGuard { time_ms: 1000, ..RequestGuard::default() };
+    let create_fork = |name| {
+        let fork = NewFork { lease_ms: 1000, ..describe_fork(name, topic_id, &[]) };
+        CatalogCommand::Guarded {
+            guard,
+            command: Box::new(CatalogCommand::CreateFork(Box::new(fork))),
+        }
+    };
+    let record_name = |name: String, is_production| CatalogCommand::CloseRequest {
+        guard: RequestGuard { is_production, ..guard },
+        subject: Some(Subject::LogName(name)),
+        outcome: Err(forklog_api::AdminErrorKind::NotFound),
+    };
+    let mut commands = vec![create_fork("expired"), record_name("deleted-topic".into(), true)];
+    commands.extend((0..70_000).map(|index| record_name(format!("fork-{index}"), false)));
+    let tick =
+        CatalogCommand::AdvanceClock { elapsed_ms: MAX_TICK_MS, reported_ms: u64::MAX, time_ms: 0 };
+    commands.extend(vec![tick; 10]);
+    commands.extend(["expired", "deleted-topic", "fork-0"].map(create_fork));
+    for command in commands {
+        cluster.commit(command).unwrap();
+    }
+    cluster.restart_catalog();
+
+    let check_name = |name: &str, index, time_ms| {
+        let origin =
+            RequestOrigin { connection_id: 1, min_send_time: CatalogTime { index, time_ms } };
+        cluster.catalog.check_name_not_reused(&origin, name.into())
+    };
+    for name in ["expired", "deleted-topic"] {
+        assert_eq!(check_name(name, 0, 0), Err(CatalogError::Superseded));
+        assert_eq!(check_name(name, cluster.catalog.get_index(), 0), Ok(()));
+        assert_eq!(check_name(name, 0, 1001), Ok(()));
+    }
+    assert_eq!(check_name("fork-0", 0, 0), Ok(()), "the history is bounded");
+}
