@@ -156,6 +156,36 @@ def test_most_pinned_ranks_all_forks(
     expect(page.locator(".rows .row").first).to_contain_text("largestof z-large")
 
 
+@pytest.mark.parametrize(
+    ("action", "confirmation"), [("Promote", "Promote"), ("Drop", "Drop fork")]
+)
+def test_dialog_does_not_act_on_a_recreated_fork(
+    page: Page,
+    confluent: ConfluentClient,
+    api: HttpClient,
+    name: str,
+    fork: str,
+    action: str,
+    confirmation: str,
+) -> None:
+    confluent.create_topic(name, 1, {"fork.promote.enable": "true"})
+    api.create_fork(fork, name)
+    api.append_values(fork, ["reviewed"])
+    page.goto(f"/#/forks?name={fork}")
+    dialog, details = page.get_by_role("dialog"), page.locator("aside")
+    expect(details).to_contain_text("reviewed")
+    details.get_by_role("button", name=action).click()
+    button = dialog.get_by_role("button", name=confirmation)
+    expect(button).to_be_enabled()
+
+    api.fetch_json("DELETE", f"/v1/forks/{fork}")
+    api.create_fork(fork, name)
+    api.append_values(fork, ["unreviewed"])
+    button.click()
+    expect(dialog.get_by_role("alert")).to_contain_text("the name now has the ID")
+    assert (api.read_values(name), api.read_values(fork)) == ([], ["unreviewed"])
+
+
 def test_keeps_few_elements_for_many_forks(
     page: Page, cluster: Cluster, api: HttpClient, topic: str
 ) -> None:

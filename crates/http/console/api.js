@@ -18,12 +18,16 @@ export function setToken(token) {
   else sessionStorage.removeItem(TOKEN_KEY);
 }
 
-/** `path` is a list of segments under /v1. Empty values of `query` are left out. */
-export async function callApi(path, { method = "GET", query = {}, body, signal } = {}) {
+/**
+ * `path` is a list of segments under /v1. Empty values of `query` are left out. With
+ * `expectedId`, the request does not reach a newer fork of the same name.
+ */
+export async function callApi(path, { method = "GET", query = {}, body, signal, expectedId } = {}) {
   const pairs = Object.entries(query).filter(([, value]) => value != null && value !== "");
   const url = `v1/${path.map(encodeURIComponent).join("/")}?${new URLSearchParams(pairs)}`;
   const headers = { "X-Client-Id": "console" };
   if (getToken()) headers.Authorization = `Bearer ${getToken()}`;
+  if (expectedId !== undefined) headers["Forklog-Expected-Id"] = expectedId;
   const response = await fetch(url, { method, headers, body: JSON.stringify(body), signal });
   if (response.status === 204) return null;
   const content = await response.json();

@@ -89,12 +89,16 @@ function createDiff(diff) {
 /** `actions` has the callbacks `close()`, `createChild()` and `reload(selectedName)`. */
 export function showForkDetails(container, name, signal, actions) {
   const [facts, diff] = [html("div.stack"), html("div.stack")];
+  const description = callApi(["forks", name], { signal });
+  // Each request means the fork that is shown, even if its name is reused meanwhile.
+  const callFork = async (path, options) =>
+    callApi(["forks", name, ...path], { ...options, expectedId: (await description).id });
   const fillWith = (element, promise) =>
     promise.catch(createErrorNotice).then((content) => setChildren(element, content));
   const renewFork = () =>
     fillWith(
       facts,
-      callApi(["forks", name, "renew"], { method: "POST" }).then(() => actions.reload(name)),
+      callFork(["renew"], { method: "POST" }).then(() => actions.reload(name)),
     );
   const confirmDrop = () => {
     const text = html(
@@ -103,7 +107,7 @@ export function showForkDetails(container, name, signal, actions) {
       "Its own records are deleted permanently. Its parent and its children stay whole.",
     );
     showDialog(`Drop ${name}?`, text, html("button.danger", {}, "Drop fork"), async () => {
-      await callApi(["forks", name], { method: "DELETE" });
+      await callFork([], { method: "DELETE" });
       actions.reload(null);
     });
   };
@@ -123,7 +127,7 @@ export function showForkDetails(container, name, signal, actions) {
       html("button", { onclick: renewFork }, "Renew"),
       html(
         "button",
-        { onclick: () => showPromotionDialog(name, () => actions.reload(name)) },
+        { onclick: () => showPromotionDialog(name, callFork, () => actions.reload(name)) },
         "Promote",
       ),
       html("button.danger", { onclick: confirmDrop }, "Drop"),
@@ -132,6 +136,6 @@ export function showForkDetails(container, name, signal, actions) {
     html("h2", {}, "Changes"),
     diff,
   );
-  fillWith(facts, callApi(["forks", name], { signal }).then(createProperties));
-  fillWith(diff, callApi(["forks", name, "diff"], { query: DIFF_QUERY, signal }).then(createDiff));
+  fillWith(facts, description.then(createProperties));
+  fillWith(diff, callFork(["diff"], { query: DIFF_QUERY, signal }).then(createDiff));
 }

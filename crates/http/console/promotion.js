@@ -1,6 +1,5 @@
 // Promotes a fork, after a dry run whose result the user has seen.
 
-import { callApi } from "./api.js";
 import { createPreview } from "./blob.js";
 import { createErrorNotice, html, setChildren, showDialog } from "./dom.js";
 import { formatCount, formatQuantity } from "./format.js";
@@ -20,8 +19,8 @@ function createReport({ status, message, partitions }) {
   return [html(`div.notice.${STATUS_TONES[status]}`, {}, message), conflicts.map(createConflict)];
 }
 
-export async function showPromotionDialog(name, onPromotion) {
-  const promoteFork = (body) => callApi(["forks", name, "promote"], { method: "POST", body });
+export async function showPromotionDialog(name, callFork, onPromotion) {
+  const promoteFork = (body) => callFork(["promote"], { method: "POST", body });
   const content = html("div.stack", {}, html("p.muted", {}, "Checking for conflicts…"));
   const button = html("button.primary", { disabled: "" }, "Promote");
   let reviewedCount;
