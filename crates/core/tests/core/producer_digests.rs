@@ -134,6 +134,20 @@ fn late_batch_of_another_session_is_no_evidence_of_a_rewind() {
 }
 
 #[test]
+fn late_attempt_of_a_forgotten_batch_is_not_stored_after_a_rewind() {
+    let mut producer = Producer::with_batches(&["a", "b", "c", "d", "e"]);
+    for sequence in 0..3 {
+        assert_eq!(producer.send_text(0, sequence, "x"), Ok(5 + i64::from(sequence)));
+    }
+    producer.send_text(0, 3, "yyy").unwrap();
+    producer.send_text(0, 1, "z").unwrap();
+    producer.send_text(0, 2, "z").unwrap();
+    producer.send_text(0, 3, "z").unwrap();
+    producer.start_session();
+    assert_eq!(producer.send_text(0, 1, "x"), refuse_sequence(4));
+}
+
+#[test]
 fn last_batches_of_an_earlier_session_are_recognized_for_ten_minutes() {
     let mut producer = Producer::with_batches(&["a", "b", "c", "d", "e"]);
     producer.start_session();

@@ -6,6 +6,8 @@
 mod sequence_only;
 mod table;
 
+use std::ops::Range;
+
 use forklog_kafka::records::{BatchContent, BatchDigest, BatchHeader, Fingerprint};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -123,6 +125,8 @@ pub(super) struct Producer {
     last_append_time_ms: i64,
     /// In the log's order. The last [`WINDOW_SIZE`] are the producer's latest, without omissions.
     batches: SmallVec<[RecentBatch; 1]>,
+    /// The highest epoch and base sequence of the batches that were removed from `batches`.
+    max_forgotten: Option<(i16, i32)>,
     /// When the batches before the window are removed.
     older_batch_expiry_ms: i64,
     /// The latest batch that was refused because its records may be stored.
@@ -183,22 +187,45 @@ impl Producer {
         is_accepted.then_some(None).ok_or(AppendError::OutOfOrderSequence { expected_sequence })
     }
 
+    fn can_be_forgotten(&self, batch: &RecentBatch) -> bool {
+        self.max_forgotten.is_some_and(|(epoch, sequence)| {
+            batch.epoch < epoch
+                || (batch.epoch == epoch && !is_sequence_after(batch.base_sequence, sequence))
+        })
+    }
+
+    fn forget_batches(&mut self, indexes: Range<usize>) {
+        for index in indexes.rev() {
+            let batch = self.batches.remove(index);
+            if !self.can_be_forgotten(&batch) {
+                self.max_forgotten = Some((batch.epoch, batch.base_sequence));
+            }
+        }
+    }
+
     /// Returns whether to append `batch`, which has the current epoch and is no known retry.
     fn check_sequence(&mut self, batch: RecentBatch, may_skip_sequences: bool) -> bool {
-        let window = &self.batches[self.get_window_start()..];
-        if window.iter().any(|stored| stored.has_sequence_of(&batch)) {
+        let (window, last_batch) =
+            (&self.batches[self.get_window_start()..], self.get_last_batch());
+        let precedes_batch = |stored: &RecentBatch| {
+            (stored.epoch, stored.get_end_sequence()) == (batch.epoch, batch.base_sequence)
+        };
+        let is_new = if window.iter().any(|stored| stored.has_sequence_of(&batch)) {
             // kafkajs gives a failed batch's sequence to other records. sarama splits and merges
             // the records that it retries, and those must not be appended again.
-            let mut rivals = self.batches.iter().filter(|stored| stored.has_sequence_of(&batch));
-            if rivals.all(|stored| stored.contradicts(&batch)) {
-                return true;
-            }
-        } else if (window.iter()).any(|stored| {
-            (stored.epoch, stored.get_end_sequence()) == (batch.epoch, batch.base_sequence)
-        }) {
-            return true;
-        } else if is_sequence_after(batch.base_sequence, self.get_last_batch().get_end_sequence()) {
+            self.batches
+                .iter()
+                .all(|stored| !stored.has_sequence_of(&batch) || stored.contradicts(&batch))
+        } else if window.iter().any(precedes_batch) {
+            true
+        } else if is_sequence_after(batch.base_sequence, last_batch.get_end_sequence()) {
             return may_skip_sequences;
+        } else {
+            false
+        };
+        // After a rewind, a request that was delayed on an earlier connection can repeat a forgotten batch.
+        if is_new && (batch.session_id == last_batch.session_id || !self.can_be_forgotten(&batch)) {
+            return true;
         }
         // No digest tells whether the records are stored. A client that has now sent two different
         // batches with this sequence reuses sequences, and would never get past a refusal.
@@ -241,19 +268,19 @@ impl Producer {
 
     fn record_batch(&mut self, batch: RecentBatch, append_time_ms: i64) {
         if append_time_ms > self.older_batch_expiry_ms {
-            self.batches.drain(..self.get_window_start());
+            self.forget_batches(0..self.get_window_start());
         }
         if let Some(index) = self.batches.len().checked_sub(WINDOW_SIZE) {
             let oldest = &self.batches[index];
             if oldest.session_id == batch.session_id && !oldest.has_sequence_of(&batch) {
-                self.batches.remove(index);
+                self.forget_batches(index..index + 1);
             } else {
                 // The Java client goes on with a new leader while the old one's responses are due.
                 self.older_batch_expiry_ms = append_time_ms.saturating_add(OLDER_BATCH_LIFETIME_MS);
             }
         }
         if self.batches.len() == MAX_BATCH_COUNT {
-            self.batches.remove(0);
+            self.forget_batches(0..1);
         }
         self.batches.push(batch);
         (self.refused_batch, self.is_compacted) = (None, false);

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use forklog_kafka::records::BatchHeader;
-use smallvec::{SmallVec, smallvec};
+use smallvec::SmallVec;
 
 use super::{BatchEvidence, Producer, RecentBatch};
 use crate::LogId;
@@ -200,7 +200,8 @@ impl ProducerTable {
         let mut compacted_count = 0;
         for producer in self.producers.iter_mut().filter(is_idle).take(max_count) {
             producer.is_converted |= producer.sequence_only_count.take().is_some();
-            producer.batches = smallvec![producer.get_last_batch()];
+            producer.forget_batches(0..producer.batches.len() - 1);
+            producer.batches.shrink_to_fit();
             (producer.refused_batch, producer.is_compacted) = (None, true);
             producer.mark_dirty(&mut self.dirty_ids);
             compacted_count += 1;
