@@ -44,6 +44,8 @@ pub trait Disk: Send + Sync {
     /// Returns the wall time of the file's last change, which a tool that restores it cannot set.
     async fn get_change_time_ms(&self, path: &Path) -> io::Result<i64>;
     async fn get_space(&self, path: &Path) -> io::Result<DiskSpace>;
+    /// Returns the allocated bytes of all files below a directory. It visits each of them.
+    async fn measure_directory(&self, path: &Path) -> io::Result<u64>;
     /// Whether [`File::write_durably`] runs without a thread that waits for it.
     fn has_asynchronous_writes(&self) -> bool {
         false

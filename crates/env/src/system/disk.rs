@@ -60,6 +60,23 @@ fn create_directory_durably(
     sync_directory(parent)
 }
 
+/// A file that is removed meanwhile counts as empty.
+fn count_allocated_bytes(path: &Path) -> io::Result<u64> {
+    let count_entry = |entry: io::Result<fs::DirEntry>| {
+        let entry = entry?;
+        let result = entry.metadata().and_then(|metadata| match metadata.is_dir() {
+            true => count_allocated_bytes(&entry.path()),
+            false => Ok(metadata.blocks() * 512),
+        });
+        result.or_else(|error| match error.kind() {
+            // The root of a volume has `lost+found`, which only root can list.
+            io::ErrorKind::NotFound | io::ErrorKind::PermissionDenied => Ok(0),
+            _ => Err(error),
+        })
+    };
+    fs::read_dir(path)?.map(count_entry).sum()
+}
+
 pub(super) struct SystemDisk;
 
 #[async_trait]
@@ -120,6 +137,10 @@ impl Disk for SystemDisk {
             total_bytes: status.f_blocks * status.f_frsize,
             available_bytes: status.f_bavail * status.f_frsize,
         })
+    }
+
+    async fn measure_directory(&self, path: &Path) -> io::Result<u64> {
+        run_on_path(path, count_allocated_bytes).await
     }
 
     fn has_asynchronous_writes(&self) -> bool {

@@ -124,6 +124,10 @@ impl Disk for ProcessDisk {
         .await
     }
 
+    async fn measure_directory(&self, path: &Path) -> io::Result<u64> {
+        self.run_operation(|state| Ok(state.file_system.get_used_bytes(Some(path)))).await
+    }
+
     async fn lock_directory(&self, path: &Path) -> io::Result<Box<dyn Any + Send + Sync>> {
         self.run_operation(|state| {
             state.file_system.find_directory(path)?;
