@@ -1,17 +1,18 @@
 //! The fork descriptors that a node has fetched from the controller, within a memory budget.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use forklog_core::TopicId;
 use forklog_core::fork::ForkDescriptor;
 use forklog_env::HashMap;
-use tokio::time::Instant;
 
 use crate::controller::TopicKey;
 
 pub(super) struct CachedFork {
     pub descriptor: Arc<ForkDescriptor>,
-    pub covered_until: Option<Instant>,
+    /// A time since boot, which also advances while the machine is suspended.
+    pub covered_until: Option<Duration>,
     was_used: bool,
 }
 
@@ -49,7 +50,7 @@ impl DescriptorCache {
         Some(fork)
     }
 
-    pub fn insert(&mut self, descriptor: Arc<ForkDescriptor>, covered_until: Option<Instant>) {
+    pub fn insert(&mut self, descriptor: Arc<ForkDescriptor>, covered_until: Option<Duration>) {
         let fork_id = descriptor.id;
         self.remove(fork_id);
         self.ids.insert(descriptor.name.clone(), fork_id);

@@ -152,7 +152,7 @@ impl Node {
 }
 
 impl CachedFork {
-    fn needs_renewal(&self, query: &Query, now: Instant) -> bool {
+    fn needs_renewal(&self, query: &Query, now: Duration) -> bool {
         self.covered_until.is_some_and(|time| time <= now)
             && query.use_scope.as_ref().is_some_and(|scope| scope.contains_fork(&self.descriptor))
     }
@@ -168,7 +168,7 @@ impl ForkCache {
         &mut self,
         key: &TopicKey,
         lookup: Lookup,
-        request_time: Instant,
+        request_time: Duration,
     ) -> Result<Target> {
         match lookup {
             Lookup::Topic(topic) => Ok(Target::Topic(topic)),
@@ -191,7 +191,7 @@ impl ForkCache {
     /// Answers `queries`, except those whose cached fork this round invalidates, and those that
     /// are found to need a renewal.
     async fn run_round(&mut self, node: &Arc<Node>, queries: Vec<Query>) -> Vec<Query> {
-        let request_time = Instant::now();
+        let request_time = node.environment.get_time_since_boot();
         let mut keys = BTreeMap::<TopicKey, bool>::new();
         for query in &queries {
             let is_use = match self.descriptors.find(&query.key) {
