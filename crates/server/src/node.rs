@@ -66,6 +66,7 @@ pub(crate) struct Node {
     pub resolver: Arc<Resolver>,
     pub admission: ForkAdmission,
     pub scan_permits: crate::records::ScanPermits,
+    pub lost_positions: crate::cluster::LostPositions,
     pub memory: Memory,
     pub promotions: crate::promotion::PromotionResources,
     pub follower_relay: FollowerRelay,

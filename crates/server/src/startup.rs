@@ -184,6 +184,7 @@ async fn open_node(
         follower_relay: shards::FollowerRelay::spawn(&environment),
         admission: ForkAdmission::new(&budget, work_pacer),
         scan_permits: Default::default(),
+        lost_positions: Default::default(),
         memory: Memory::new(budget),
         metrics,
         environment,

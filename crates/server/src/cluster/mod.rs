@@ -4,6 +4,7 @@ mod clock;
 mod gossip;
 mod handover;
 mod liveness;
+mod lost_positions;
 mod map;
 mod peers;
 mod probes;
@@ -17,6 +18,7 @@ use std::sync::Arc;
 use forklog_env::Pool;
 
 pub(crate) use self::gossip::Gossip;
+pub(crate) use self::lost_positions::{LostPositions, PositionChanges, PositionKey};
 pub(crate) use self::map::{
     check_directory_owner, load_map, publish_map, store_map, wait_for_map, wait_for_map_everywhere,
 };

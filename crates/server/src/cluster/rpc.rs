@@ -56,6 +56,8 @@ pub(crate) enum Request {
         channel: Channel,
         request: Bytes,
     },
+    /// Returns `()`. Since protocol version 4.
+    ChangeLostPositions(crate::cluster::PositionChanges),
 }
 
 impl Node {
@@ -152,6 +154,10 @@ impl RpcHandler for Node {
             Request::Relay { receiver, channel, .. } => {
                 let response = self.peers.call_encoded(receiver, channel, request).await;
                 response.unwrap_or_else(|error| encode(&Result::<()>::Err(error)))
+            }
+            Request::ChangeLostPositions(changes) => {
+                self.lost_positions.apply_changes(changes).await;
+                encode(&Result::<_>::Ok(()))
             }
             Request::GetMap => encode(&Result::<_>::Ok(self.map.load_full())),
             Request::Controller(request) => controller::handle_request(&self, request).await,

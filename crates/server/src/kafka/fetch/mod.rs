@@ -1,5 +1,6 @@
 //! Fetch: long polling over a connection's session.
 
+mod announcer;
 mod positions;
 mod response;
 mod session;
@@ -138,7 +139,9 @@ impl Connection {
                         // round since the request, even if this machine's clocks were frozen before.
                         self.fetch_session.check_leases(&self.client.node.environment);
                         // A fork's drop ends no wait, and the next fetch may go to its successor's leader.
-                        if self.client.has_fork_traffic && self.fetch_session.needs_fork_fence() {
+                        if self.client.has_fork_traffic
+                            && self.fetch_session.has_exposed_fork_position()
+                        {
                             self.resolve_session_topics().await
                         }
                     }
@@ -158,6 +161,9 @@ impl Connection {
             pass.contents.append(&mut unchanged);
         }
         self.read_planned_batches(&mut pass, max_bytes).await;
+        if pass.has_failure_or_surplus {
+            Box::pin(self.announce_lost_positions(&pass)).await;
+        }
         self.fetch_session.sent_bytes += pass.byte_count;
         self.requeue_slots(&pass.contents);
         self.encode_fetch(correlation_id, version, is_full, pass.contents);

@@ -5,16 +5,13 @@
 
 use forklog_core::TopicId;
 use forklog_env::HashMap;
-use forklog_kafka::protocol::ResponseError;
-
-use crate::error::{RequestError, Result};
 
 const MAX_RETIRED_POSITIONS: usize = 16_384;
 
 /// Where the last response left the client in one partition.
 #[derive(Clone, Copy)]
 pub(super) struct Position {
-    log_id: TopicId,
+    pub log_id: TopicId,
     offset: i64,
     /// It reached `offset` through a batch, whose epoch it has.
     has_epoch: bool,
@@ -33,23 +30,10 @@ impl Position {
         Self { log_id, offset, has_epoch }
     }
 
-    pub fn get_log_id(self) -> TopicId {
-        self.log_id
-    }
-
     /// Whether a client that fetches at `offset` would not notice another log there. Any other offset
     /// than the position's is a deliberate seek.
-    pub fn needs_fence(self, offset: i64, is_fetched_by_id: bool) -> bool {
+    pub fn is_exposed(self, offset: i64, is_fetched_by_id: bool) -> bool {
         offset > 0 && offset == self.offset && !(is_fetched_by_id && self.has_epoch)
-    }
-
-    /// Call it when the position's log is gone.
-    pub fn check_continuation(self, offset: i64, is_fetched_by_id: bool) -> Result<()> {
-        if self.needs_fence(offset, is_fetched_by_id) {
-            let message = "the offset belongs to a topic or fork that was dropped";
-            return Err(RequestError::new(ResponseError::OffsetOutOfRange, message));
-        }
-        Ok(())
     }
 }
 

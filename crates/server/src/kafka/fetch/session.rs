@@ -2,12 +2,11 @@
 //! changed. A client without fetch sessions gets the same saving from one request to the next.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::hash::BuildHasher;
 use std::ops::Range;
 use std::sync::Arc;
 
 use forklog_core::shard::LogSource;
-use forklog_core::{ShardId, TopicId};
+use forklog_core::{ShardId, TopicId, compute_digest};
 use forklog_env::HashMap;
 use forklog_kafka::protocol::ResponseError;
 use forklog_kafka::protocol::messages::fetch_request::FetchPartition;
@@ -18,6 +17,7 @@ use forklog_replication::Lease;
 use tokio::sync::mpsc;
 use uuid::Uuid;
 
+use super::announcer::Announcer;
 use super::positions::{Position, RetiredPositions};
 use crate::error::{RequestError, Result};
 use crate::forks::Target;
@@ -36,7 +36,7 @@ pub(super) struct SessionTopic {
     pub target: Result<Target>,
     pub member_count: usize,
     /// Of the name under which the client knows it. An ID has it once it is resolved.
-    name_hash: u64,
+    pub name_hash: u64,
     slot_indexes: HashMap<i32, u32>,
 }
 
@@ -47,7 +47,7 @@ pub(super) struct Slot {
     pub fetch_offset: i64,
     /// From the client's metadata, or -1.
     pub leader_epoch: i32,
-    position: Option<Position>,
+    pub position: Option<Position>,
     pub max_bytes: usize,
     /// The client currently fetches it.
     pub is_member: bool,
@@ -68,7 +68,7 @@ pub(super) struct Slot {
 }
 
 fn hash_name(name: &str) -> u64 {
-    HashMap::<(), ()>::default().hasher().hash_one(name)
+    u64::from_le_bytes(compute_digest(&name))
 }
 
 impl Slot {
@@ -120,6 +120,7 @@ pub(crate) struct FetchSession {
     named_topic_indexes: HashMap<u64, usize>,
     pub(super) slots: Vec<Slot>,
     retired_positions: RetiredPositions,
+    pub(super) announcer: Option<Announcer>,
     /// The members, in the order of the last full request.
     pub(super) full_request: Vec<u32>,
     pub(super) dirty_slots: VecDeque<u32>,
@@ -144,6 +145,7 @@ impl Default for FetchSession {
             named_topic_indexes: HashMap::default(),
             slots,
             retired_positions: RetiredPositions::default(),
+            announcer: None,
             full_request,
             dirty_slots,
             leases,
@@ -168,7 +170,8 @@ impl FetchSession {
             if self.slots.len() + self.topics.len() > 4 * partition_count + MAX_SURPLUS_SLOTS {
                 (0..self.topics.len()).for_each(|topic_index| self.retire_positions(topic_index));
                 let retired_positions = std::mem::take(&mut self.retired_positions);
-                *self = Self { retired_positions, ..Self::default() };
+                *self =
+                    Self { retired_positions, announcer: self.announcer.take(), ..Self::default() };
             }
             // After an incremental request, `full_request` no longer lists the members.
             self.slots
@@ -347,32 +350,26 @@ impl FetchSession {
         }
     }
 
-    /// Fails once if the slot's offset continues a position in another log than `log_id`, which is
-    /// `None` if the slot has no log.
-    pub(super) fn check_position(
-        &mut self,
-        slot_index: u32,
-        log_id: Option<TopicId>,
-    ) -> Result<()> {
+    pub(super) fn find_position(&mut self, slot_index: u32) -> Option<Position> {
         let slot = &mut self.slots[slot_index as usize];
-        let topic = &self.topics[slot.topic_index];
-        let key = (topic.name_hash, slot.partition);
+        let key = (self.topics[slot.topic_index].name_hash, slot.partition);
         slot.position = slot.position.or_else(|| self.retired_positions.take_position(key));
-        let lost_position = slot.position.take_if(|position| Some(position.get_log_id()) != log_id);
-        lost_position.map_or(Ok(()), |position| {
-            position.check_continuation(slot.fetch_offset, !topic.uuid.is_nil())
-        })
+        slot.position
     }
 
-    /// Whether the client has a position in a fork that only this session can invalidate.
-    pub(super) fn needs_fork_fence(&self) -> bool {
-        self.slots.iter().any(|slot| {
-            let topic = &self.topics[slot.topic_index];
-            let needs_fence =
-                |position: Position| position.needs_fence(slot.fetch_offset, !topic.uuid.is_nil());
+    /// The log of the position that the slot continues, unless the client would notice another log.
+    pub(super) fn find_exposed_log_id(&mut self, slot_index: u32) -> Option<TopicId> {
+        let (position, slot) = (self.find_position(slot_index)?, &self.slots[slot_index as usize]);
+        let is_fetched_by_id = !self.topics[slot.topic_index].uuid.is_nil();
+        position.is_exposed(slot.fetch_offset, is_fetched_by_id).then_some(position.log_id)
+    }
+
+    pub(super) fn has_exposed_fork_position(&mut self) -> bool {
+        (0..self.slots.len()).any(|slot_index| {
+            let slot = &self.slots[slot_index];
             slot.is_member
-                && topic.target.as_ref().is_ok_and(Target::is_fork)
-                && slot.position.is_some_and(needs_fence)
+                && self.topics[slot.topic_index].target.as_ref().is_ok_and(Target::is_fork)
+                && self.find_exposed_log_id(slot_index as u32).is_some()
         })
     }
 

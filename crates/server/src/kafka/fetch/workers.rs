@@ -65,17 +65,22 @@ impl Connection {
 
     /// Fails if the client may mean an earlier log of the slot's name.
     fn build_source(&mut self, slot_index: u32) -> Result<(ShardId, Arc<LogSource>)> {
-        let (session, node) = (&mut self.fetch_session, &self.client.node);
+        let (session, node) = (&self.fetch_session, &self.client.node);
         let slot = &session.slots[slot_index as usize];
         let target = session.topics[slot.topic_index].target.as_ref().map_err(Clone::clone)?;
         let partition = target.check_partition(slot.partition)?;
         let (shard_id, source) =
             (target.get_placement().get_shard_id(partition), target.get_source(partition));
+        if !target.may_have_predecessor() {
+            return Ok((shard_id, Arc::new(source)));
+        }
         let term = node.gossip.get_view().get_shard(shard_id).term;
-        let has_old_metadata = target.may_have_predecessor()
-            && LogEpoch::identifies_log(slot.leader_epoch)
+        let has_old_metadata = LogEpoch::identifies_log(slot.leader_epoch)
             && slot.leader_epoch < target.get_leader_epoch(&node.map.load(), term);
-        session.check_position(slot_index, Some(source.log_id.owner_id))?;
+        if self.take_lost_position(slot_index, source.log_id.owner_id)? {
+            let message = "the offset belongs to a topic or fork that was dropped";
+            return Err(RequestError::new(ResponseError::OffsetOutOfRange, message));
+        }
         if has_old_metadata {
             // The client then refreshes its metadata, and validates its position.
             return Err(RequestError::new(
