@@ -69,6 +69,7 @@ impl Connection {
                 )));
             }
         };
+        self.client.check_discovery(key, version)?;
         macro_rules! decode {
             () => {
                 decode_request(&mut body, version).map_err(create_protocol_error)?

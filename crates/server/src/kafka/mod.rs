@@ -3,6 +3,7 @@
 mod authorized_operations;
 mod configs;
 mod connection;
+mod discovery;
 mod dispatch;
 mod fetch;
 mod groups;
@@ -84,6 +85,9 @@ impl Broker {
             remote_address,
             has_production_traffic: false,
             has_fork_traffic: false,
+            is_forklog_client: false,
+            accept_time: Instant::now(),
+            reported_loss_time: self.node.gossip.get_view().silent_loss_time,
         };
         // The first request decides the pool, so that agents' connections never reach production.
         self.node.environment.spawn(
@@ -103,6 +107,11 @@ struct Client {
     remote_address: String,
     has_production_traffic: bool,
     has_fork_traffic: bool,
+    /// It began with ApiVersions 0, as `forklog-client` does, which finds silent nodes by itself.
+    is_forklog_client: bool,
+    accept_time: Instant,
+    /// The last silent loss of a node that needs no further error on this connection.
+    reported_loss_time: Option<Instant>,
 }
 
 impl Client {
@@ -207,7 +216,8 @@ impl Client {
         Some((leader as i32, target.get_leader_epoch(&self.node.map.load(), shard.term)))
     }
 
-    /// The live nodes: ID, host, port and rack.
+    /// The live nodes: ID, host, port and rack. A node without a majority may itself be cut off, so
+    /// it also lists the absent ones.
     fn list_brokers(&self) -> Vec<(i32, StrBytes, i32, Option<StrBytes>)> {
         let view = self.node.gossip.get_view();
         let describe = |(node_id, report): (&u32, &Arc<crate::cluster::NodeReport>)| {
@@ -220,7 +230,9 @@ impl Client {
                 report.rack.clone().map(Into::into),
             ))
         };
-        view.live_nodes.iter().filter_map(describe).collect()
+        let absent = view.absent_nodes.iter().filter(|_| !view.has_majority);
+        let absent = absent.map(|(node_id, absence)| (node_id, &absence.last_report));
+        view.live_nodes.iter().chain(absent).filter_map(describe).collect()
     }
 }
 

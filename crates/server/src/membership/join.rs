@@ -158,14 +158,15 @@ pub(super) async fn maintain_registration(node: Arc<Node>) {
     }
 }
 
-/// Sends a [`JoinRequest`] to the members that do not report, in turn. An erased one may know no
+/// Sends a [`JoinRequest`] to the members that report no map, in turn. An erased one may know no
 /// address of a node that has the map, and learns this node's.
 pub(super) async fn contact_absent_members(node: Arc<Node>) {
     for turn in node.config.node_id as usize.. {
         sleep(CHECK_INTERVAL).await;
         let (map, view) = (node.map.load_full(), node.gossip.get_view().clone());
         let member_ids = map.topology.iter_members().map(|(node_id, _)| node_id);
-        let absent_ids = Vec::from_iter(member_ids.filter(|id| !view.live_nodes.contains_key(id)));
+        let lacks_map = |id: &u32| view.live_nodes.get(id).is_none_or(|r| r.map_version == 0);
+        let absent_ids = Vec::from_iter(member_ids.filter(lacks_map));
         if let Some(index) = turn.checked_rem(absent_ids.len()) {
             let request = MembershipRequest::Join(JoinRequest::new(&node.config, &map));
             let call = call_node::<Option<ClusterMap>>(&node, absent_ids[index], request);

@@ -50,14 +50,19 @@ fn check_message<T>(result: Result<T, impl ToString>, expected: &str) {
 
 #[test]
 fn restarted_node_authenticates_and_authorizes_without_the_controller() {
-    run_scenario(async |scenario| {
+    let settings = ClusterSettings { node_count: 7, ..ClusterSettings::default() };
+    run_scenario_with(&settings, async |scenario| {
         scenario.client.create_topic("hidden", 1, &[]).await?;
         let service = create_service(scenario).await?;
         service.append_records(TOPIC, 0..10).await?;
         sleep(Duration::from_secs(1)).await;
-        scenario.cluster.nodes.iter().for_each(|node| node.host.cut_power());
-        let node = &scenario.cluster.nodes[0];
-        node.start_server()?;
+        let mut nodes = scenario.cluster.list_members();
+        let voters = nodes[0].get_cluster_status().await?.controller_replicas;
+        nodes.iter().for_each(|node| node.host.cut_power());
+        nodes.retain(|node| !voters.contains(&node.get_id()));
+        nodes.iter().try_for_each(|node| node.start_server())?;
+        sleep(Duration::from_secs(2)).await;
+        let node = nodes[0];
         let connection = wait_until(TIMEOUT, async || service.connect(node).await).await?;
         let request =
             forklog_client::protocol::messages::MetadataRequest::default().with_topics(None);

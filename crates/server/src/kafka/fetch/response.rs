@@ -63,6 +63,19 @@ impl Connection {
         partition
     }
 
+    /// Gives one partition the error that makes the client refresh its metadata, if that is due.
+    fn request_metadata_refresh(&mut self, contents: &mut Vec<(u32, Content)>) {
+        let Err(error) = self.client.check_metadata_age() else { return };
+        if contents.is_empty() {
+            let slot_index = self.fetch_session.slots.iter().position(|slot| slot.is_member);
+            contents.extend(slot_index.map(|slot_index| (slot_index as u32, Content::Empty)));
+        }
+        let mut contents = contents.iter_mut().map(|(_, content)| content);
+        if let Some(content) = contents.find(|content| !matches!(content, Content::Failed(_))) {
+            *content = Content::Failed(error);
+        }
+    }
+
     /// A full response lists every partition; an incremental one, those with news.
     pub(super) fn encode_fetch(
         &mut self,
@@ -71,6 +84,7 @@ impl Connection {
         is_full: bool,
         mut contents: Vec<(u32, Content)>,
     ) {
+        self.request_metadata_refresh(&mut contents);
         if is_full {
             let mut by_slot: forklog_env::HashMap<_, _> = contents.drain(..).collect();
             let members = self.fetch_session.full_request.iter();

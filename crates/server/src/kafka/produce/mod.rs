@@ -150,6 +150,8 @@ impl Connection {
         let request: ProduceRequest = decode_supported(ApiKey::Produce, &header, body)?;
         let map_version = self.client.node.map.load().version;
         let topics = self.resolve_produce_targets(&request).await;
+        // Without a response, a refusal would lose the records.
+        let mut metadata_check = (request.acks != 0).then(|| self.client.check_metadata_age());
         let (client, fork_deadline) = (&self.client, self.client.get_fork_deadline());
         let fork_timeout = fork_deadline - Instant::now();
         // The appends need the other half of the time, or each retry would only repeat the reads.
@@ -188,6 +190,10 @@ impl Connection {
                 };
                 let preparation = async {
                     check_request(request.acks, request.transactional_id.is_some())?;
+                    // Only an idempotent producer keeps its order across a retry.
+                    if header.is_some_and(|header| header.producer_id >= 0) {
+                        metadata_check.take().transpose()?;
+                    }
                     let target = &topics[topic_index].1;
                     let (key, item, batch, content) = client
                         .prepare_batch((target, partition), records, history, &sources, has_digests)

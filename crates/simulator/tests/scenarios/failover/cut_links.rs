@@ -42,3 +42,31 @@ fn every_node_serves_forks_across_any_one_cut_link() {
         Ok(())
     });
 }
+
+#[test]
+fn node_that_is_cut_off_from_its_peers_closes_connections_instead_of_listing_only_itself() {
+    run_scenario(async |scenario| {
+        let (node, _) = scenario.get_roles().await?;
+        let connection = scenario.connect(node).await?;
+        scenario.cluster.isolate_node(node);
+        wait_until(TIMEOUT, async || {
+            let Ok(response) = connection.send(&MetadataRequest::default()).await else {
+                return Ok(());
+            };
+            assert_eq!(response.brokers.len(), 3);
+            anyhow::bail!("the node still responds")
+        })
+        .await?;
+        // After a restart it does not even know the other nodes' Kafka addresses.
+        node.host.kill_process();
+        node.start_server()?;
+        sleep(Duration::from_secs(5)).await;
+        let connection = scenario.connect(node).await?;
+        connection.execute_admin(&forklog_api::AdminRequest::ClusterStatus).await?;
+        assert!(connection.send(&MetadataRequest::default()).await.is_err());
+
+        scenario.cluster.get_network().heal_links(0.0);
+        scenario.cluster.wait_until_healthy().await?;
+        scenario.query_leader(node).await.map(drop)
+    });
+}

@@ -1,0 +1,66 @@
+"""Stock clients on their defaults, while a node's connections stay open and carry nothing."""
+
+import contextlib
+import os
+import signal
+from collections.abc import Iterator
+from pathlib import Path
+
+import confluent_kafka
+import pytest
+
+from support.clients import ConfluentClient
+from support.cluster import Cluster, run_cluster
+from support.waiting import wait_until
+
+PARTITION_COUNT = 48
+
+
+@pytest.fixture
+def cluster(tmp_path: Path) -> Iterator[Cluster]:
+    with run_cluster(tmp_path) as cluster:
+        yield cluster
+
+
+def test_librdkafka_leaves_a_silent_node_without_a_timeout(
+    cluster: Cluster, confluent: ConfluentClient, name: str
+) -> None:
+    confluent.create_topic(name, PARTITION_COUNT)
+    # Both are longer than the test, so only the live nodes can end the clients' wait.
+    config = {
+        "bootstrap.servers": cluster.bootstrap_servers,
+        "socket.timeout.ms": 300_000,
+        "topic.metadata.refresh.interval.ms": 300_000,
+    }
+    producer = confluent_kafka.Producer(config | {"enable.idempotence": True})
+    group_config = config | {"auto.offset.reset": "earliest", "session.timeout.ms": 300_000}
+    with contextlib.ExitStack() as cleanup:
+        # Some of the groups have the silent node as their coordinator.
+        values: dict[confluent_kafka.Consumer, list[bytes]] = {}
+        for index in range(6):
+            consumer = confluent_kafka.Consumer(group_config | {"group.id": f"group-{index}"})
+            cleanup.callback(consumer.close)
+            consumer.subscribe([name])
+            values[consumer] = []
+        expected: list[bytes] = []
+
+        def is_delivered(record_count: int) -> bool:
+            for partition in range(PARTITION_COUNT):
+                expected.append(b"%d" % len(expected))
+                producer.produce(name, expected[-1], partition=partition)
+            producer.poll(0)
+            for consumer, received in values.items():
+                received.extend(message.value() for message in consumer.consume(10_000, 0.02))
+            return all(
+                set(received) >= set(expected[:record_count]) for received in values.values()
+            )
+
+        wait_until(lambda: is_delivered(PARTITION_COUNT), "the first records")
+        os.kill(cluster.nodes[2].pid, signal.SIGSTOP)
+        cleanup.callback(os.kill, cluster.nodes[2].pid, signal.SIGCONT)
+        record_count = len(expected) + 10 * PARTITION_COUNT
+        wait_until(lambda: is_delivered(record_count), "the records that follow the pause")
+        for consumer, received in values.items():
+            assert len(set(received)) == len(received)
+            offsets = [confluent_kafka.TopicPartition(name, 0, 1)]
+            assert consumer.commit(offsets=offsets, asynchronous=False)[0].error is None
