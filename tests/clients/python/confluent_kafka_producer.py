@@ -1,0 +1,39 @@
+"""The fault matrix's driver for confluent-kafka."""
+
+import threading
+
+from confluent_kafka import KafkaError, KafkaException, Message, Producer
+from line_protocol import parse_arguments, read_records, report_event
+
+
+def report_delivery(error: KafkaError | None, message: Message) -> None:
+    if error:
+        report_event("failed", message.key().decode(), error.name())
+    else:
+        offset = -1 if message.offset() is None else message.offset()
+        report_event("acknowledged", message.key().decode(), message.partition(), offset)
+
+
+def report_fatal_error(error: KafkaError) -> None:
+    if error.fatal():
+        report_event("fatal", error.str())
+
+
+def send_records() -> None:
+    for partition, key, value in read_records():
+        try:
+            producer.produce(topic, value, key, partition, on_delivery=report_delivery)
+        except KafkaException as error:
+            report_event("failed", key.decode(), error)
+
+
+bootstrap_servers, topic, settings = parse_arguments()
+settings |= {"bootstrap.servers": bootstrap_servers, "error_cb": report_fatal_error}
+producer = Producer({"enable.idempotence": True, **settings})
+sender = threading.Thread(target=send_records)
+sender.start()
+while sender.is_alive():
+    try:
+        producer.poll(0.1)
+    except KafkaException as error:
+        report_fatal_error(error.args[0])

@@ -1,0 +1,102 @@
+"""Compares what one producer told its application with what its topic or fork stores."""
+
+from collections import defaultdict
+from collections.abc import Iterable
+from dataclasses import dataclass, field
+from typing import NamedTuple
+
+RECOVERY_TIMEOUT_S = 10.0
+
+
+class Send(NamedTuple):
+    time: float
+    partition: int
+    value: str
+
+
+class Acknowledgement(NamedTuple):
+    time: float
+    key: str
+    partition: int
+    # Negative if the client reported success without an offset.
+    offset: int
+
+
+class FatalError(NamedTuple):
+    time: float
+    message: str
+
+
+class FaultEnd(NamedTuple):
+    time: float
+    name: str
+
+
+class StoredRecord(NamedTuple):
+    partition: int
+    offset: int
+    key: str
+    value: str
+    producer_id: int
+    epoch: int
+    sequence: int
+
+
+@dataclass
+class History:
+    partition_count: int
+    # By key.
+    sends: dict[str, Send] = field(default_factory=dict)
+    # The error message, by key.
+    failures: dict[str, str] = field(default_factory=dict)
+    acknowledgements: list[Acknowledgement] = field(default_factory=list)
+    fatal_errors: list[FatalError] = field(default_factory=list)
+
+
+def find_stalled_partitions(history: History, start_time: float, timeout_s: float) -> set[int]:
+    """Returns the partitions with no record sent and acknowledged within `timeout_s`."""
+    deadline = start_time + timeout_s
+    partitions = set(range(history.partition_count))
+    for acknowledgement in reversed(history.acknowledgements):
+        if acknowledgement.time < start_time or not partitions:
+            break
+        is_new = history.sends[acknowledgement.key].time >= start_time
+        if is_new and acknowledgement.time <= deadline:
+            partitions.discard(acknowledgement.partition)
+    return partitions
+
+
+def find_anomalies(
+    history: History, stored_records: Iterable[StoredRecord], fault_ends: Iterable[FaultEnd]
+) -> dict[str, list[str]]:
+    """Returns a description of each anomaly, by kind. README.md defines the kinds."""
+    anomalies = defaultdict(list)
+    copies_by_key = defaultdict(list)
+    for record in stored_records:
+        copies_by_key[record.key].append(record)
+        send = history.sends.get(record.key)
+        if not send or (send.partition, send.value) != (record.partition, record.value):
+            anomalies["unsent"].append(f"{record}")
+
+    for copies in copies_by_key.values():
+        if len(copies) > 1:
+            sequences = {(c.producer_id, c.epoch, c.sequence) for c in copies if c.producer_id >= 0}
+            kind = "resequenced" if len(sequences) == len(copies) else "duplicated"
+            anomalies[kind].append(f"{copies}")
+
+    for acknowledgement in history.acknowledgements:
+        _, key, partition, offset = acknowledgement
+        positions = [(copy.partition, copy.offset) for copy in copies_by_key[key]]
+        if not positions:
+            anomalies["missing"].append(f"{acknowledgement}")
+        elif offset >= 0 and (partition, offset) not in positions:
+            anomalies["wrong_offset"].append(f"{acknowledgement} is stored at {positions}")
+
+    for end_time, name in fault_ends:
+        is_fatal = any(
+            0 <= error.time - end_time <= RECOVERY_TIMEOUT_S for error in history.fatal_errors
+        )
+        partitions = find_stalled_partitions(history, end_time, RECOVERY_TIMEOUT_S)
+        if partitions and not is_fatal:
+            anomalies["stalled"].append(f"partitions {partitions} after {name} at {end_time:.3f}")
+    return dict(anomalies)

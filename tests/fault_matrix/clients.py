@@ -1,0 +1,88 @@
+"""The clients of the matrix, and the commands that start their drivers."""
+
+import os
+import subprocess
+import sys
+from dataclasses import dataclass
+from pathlib import Path
+
+SOURCE_DIRECTORY = Path(__file__).parents[1] / "clients"
+DEBIAN_GOPATH = Path("/usr/share/gocode")
+
+
+@dataclass(frozen=True)
+class Client:
+    command: list[str]
+    # The driver's arguments for gzip, for a request or delivery timeout of about 2 s, and for a
+    # record size limit above a fork's.
+    gzip_arguments: list[str]
+    timeout_arguments: list[str]
+    size_arguments: list[str]
+    # Whether docs/kafka-clients.md says that it can store a record again under a new sequence.
+    can_resequence: bool = False
+
+
+def build_debian_sarama_driver(output_directory: Path) -> str:
+    """Debian's release of sarama has the import path of its former owner."""
+    source = (SOURCE_DIRECTORY / "sarama/producer.go").read_text()
+    (output_directory / "sarama.go").write_text(source.replace("IBM/sarama", "Shopify/sarama"))
+    variables = os.environ | {
+        "GO111MODULE": "off",
+        "GOPATH": str(DEBIAN_GOPATH),
+        "CGO_CFLAGS": "-w",
+    }
+    subprocess.run(["go", "build", "sarama.go"], cwd=output_directory, env=variables, check=True)
+    return str(output_directory / "sarama")
+
+
+def get_python_command(library: str) -> list[str]:
+    return [sys.executable, str(SOURCE_DIRECTORY / f"python/{library}_producer.py")]
+
+
+def find_clients(build_directory: Path) -> dict[str, Client]:
+    """Returns the installed clients, by name."""
+    clients = {
+        "librdkafka": Client(
+            get_python_command("confluent_kafka"),
+            ['{"compression.type": "gzip"}'],
+            ['{"delivery.timeout.ms": 2000}'],
+            ['{"message.max.bytes": 4000000}'],
+        ),
+        "kafka-python": Client(
+            get_python_command("kafka_python"),
+            ['{"compression_type": "gzip"}'],
+            ['{"delivery_timeout_ms": 2000, "request_timeout_ms": 1000}'],
+            ['{"max_request_size": 4000000}'],
+        ),
+        "aiokafka": Client(
+            get_python_command("aiokafka"),
+            ['{"compression_type": "gzip"}'],
+            ['{"request_timeout_ms": 2000}'],
+            ['{"max_request_size": 4000000}'],
+        ),
+    }
+    if (SOURCE_DIRECTORY / "kafkajs/node_modules").exists():
+        command = ["node", str(SOURCE_DIRECTORY / "kafkajs/producer.mjs")]
+        arguments = ["--gzip"], ["--request-timeout=2000"], []
+        clients["kafkajs"] = Client(command, *arguments, can_resequence=True)
+        mixed_command = [*command, "--mix-partitions"]
+        clients["kafkajs-mixed"] = Client(mixed_command, *arguments, can_resequence=True)
+        clients["kafkajs-safe"] = Client([*command, "--concurrent-sends=1"], *arguments)
+    if class_path := os.environ.get("KAFKA_CLASSPATH"):
+        clients["java"] = Client(
+            ["java", "-cp", class_path, str(SOURCE_DIRECTORY / "java/ProducerDriver.java")],
+            ["compression.type=gzip"],
+            ["delivery.timeout.ms=2000", "request.timeout.ms=1000"],
+            ["max.request.size=4000000"],
+        )
+
+    go_arguments = ["-gzip"], ["-timeout=2s"], ["-max-bytes=4000000"]
+    if (DEBIAN_GOPATH / "src/github.com/Shopify/sarama").exists():
+        driver = build_debian_sarama_driver(build_directory)
+        clients["sarama-debian"] = Client([driver], *go_arguments, can_resequence=True)
+    if driver := os.environ.get("SARAMA_DRIVER"):
+        clients["sarama"] = Client([driver], *go_arguments, can_resequence=True)
+        clients["sarama-safe"] = Client([driver, "-retries=1000"], *go_arguments)
+    if driver := os.environ.get("FRANZ_GO_DRIVER"):
+        clients["franz-go"] = Client([driver], *go_arguments)
+    return clients

@@ -1,0 +1,146 @@
+"""Runs one scenario on a new cluster. Each client produces to its own topic and to a fork of it."""
+
+import contextlib
+import random
+import time
+from collections.abc import Callable
+from concurrent.futures import Future, ThreadPoolExecutor
+from dataclasses import dataclass
+
+from fault_matrix.checker import (
+    RECOVERY_TIMEOUT_S,
+    FaultEnd,
+    History,
+    StoredRecord,
+    find_anomalies,
+    find_stalled_partitions,
+)
+from fault_matrix.clients import Client
+from fault_matrix.faults import Faults
+from fault_matrix.producer import FORK_SUFFIX, MAX_TOPIC_BATCH_BYTES, TOPIC_SUFFIX, Producer
+from fault_matrix.proxy import LossyProxy
+from fault_matrix.reader import read_partition
+from fault_matrix.scenarios import Scenario
+from support.clients import KafkaPythonClient
+from support.cluster import Cluster
+from support.waiting import TIMEOUT_S, wait_until
+
+FAULT_INTERVAL_S = 0.5
+
+
+@dataclass
+class Result:
+    client_name: str
+    topic: str
+    history: History
+    anomalies: dict[str, list[str]]
+    # The count and the first instance of each kind of anomaly that the client must not have.
+    violations: list[str]
+
+
+def run_scenario(
+    cluster: Cluster, scenario: Scenario, clients: dict[str, Client], seed: int
+) -> list[Result]:
+    """Writes the drivers' logs, and traces of producers with anomalies, to `cluster.directory`."""
+    with contextlib.ExitStack() as stack:
+        proxy = LossyProxy(cluster, stack)
+        faults = Faults(cluster, proxy, [], random.Random(seed))
+        servers = (proxy if scenario.uses_proxy else cluster).bootstrap_servers
+        for name, client in clients.items():
+            command = [
+                *client.command,
+                *(client.gzip_arguments if scenario.uses_gzip else []),
+                *(client.timeout_arguments if scenario.has_short_timeouts else []),
+            ]
+            topic, fork = create_topic_and_fork(cluster, scenario, name)
+            faults.producers += [
+                Producer(command + arguments, scenario.partition_count, scenario.records_per_s)
+                for arguments in ([servers, topic], [*client.size_arguments, servers, fork])
+            ]
+
+        executor = stack.enter_context(ThreadPoolExecutor(len(faults.producers)))
+        futures = []
+        for producer in faults.producers:
+            log_path = cluster.directory / f"{producer.topic}.log"
+            futures.append(executor.submit(producer.run_drivers, log_path))
+            stack.callback(producer.stop_driver)
+        fault_ends = inject_faults(scenario, faults, futures)
+
+    results = []
+    for producer in faults.producers:
+        name = producer.topic.rsplit(".", 1)[0]
+        records = read_own_records(faults, producer)
+        anomalies = find_anomalies(producer.history, records, fault_ends)
+        violations = [
+            f"{producer.topic}: {len(items)} {kind}, first: {items[0]}"
+            for kind, items in anomalies.items()
+            if not (kind == "resequenced" and clients[name].can_resequence)
+        ]
+        results.append(Result(name, producer.topic, producer.history, anomalies, violations))
+        if anomalies or producer.history.fatal_errors:
+            with (cluster.directory / f"{producer.topic}.trace").open("w") as trace:
+                trace.writelines(proxy.describe_batches(producer.topic))
+    return results
+
+
+def create_topic_and_fork(cluster: Cluster, scenario: Scenario, prefix: str) -> tuple[str, str]:
+    admin = KafkaPythonClient(cluster.bootstrap_servers)
+    topic, fork = prefix + TOPIC_SUFFIX, prefix + FORK_SUFFIX
+    configs = {"max.message.bytes": str(MAX_TOPIC_BATCH_BYTES)}
+    admin.create_topic(topic, scenario.partition_count, configs)
+    admin.create_fork(fork, topic, mode=scenario.fork_mode)
+    return topic, fork
+
+
+def inject_faults(
+    scenario: Scenario, faults: Faults, driver_futures: list[Future[None]]
+) -> list[FaultEnd]:
+    """Starts each fault once all producers have recovered from the previous one, or timed out."""
+
+    def wait_for_producers(is_done: Callable[[Producer], bool], timeout_s: float) -> None:
+        def are_all_done() -> bool:
+            for future in driver_futures:
+                if future.done():
+                    future.result()
+            return all(map(is_done, faults.producers))
+
+        # The checker reports a stalled producer.
+        with contextlib.suppress(TimeoutError):
+            wait_until(are_all_done, "the producers", timeout_s)
+
+    def wait_for_deliveries(timeout_s: float) -> None:
+        start_time = time.monotonic()
+        wait_for_producers(
+            lambda producer: not find_stalled_partitions(producer.history, start_time, timeout_s),
+            timeout_s,
+        )
+        time.sleep(FAULT_INTERVAL_S)
+
+    wait_for_deliveries(TIMEOUT_S)
+    fault_ends = []
+    for inject_fault in scenario.faults:
+        inject_fault(faults)
+        fault_ends.append(FaultEnd(time.monotonic(), inject_fault.__name__))
+        wait_for_deliveries(RECOVERY_TIMEOUT_S)
+    for producer in faults.producers:
+        producer.is_sending = False
+    wait_for_producers(lambda producer: not any(producer.pending_keys), RECOVERY_TIMEOUT_S)
+    return fault_ends
+
+
+def read_own_records(faults: Faults, producer: Producer) -> list[StoredRecord]:
+    """Includes deleted records. Leaves out what a fork inherited, which must match its parent."""
+
+    def read_from_zero(topic: str, partition: int) -> list[StoredRecord]:
+        deleted = faults.deleted_records[topic, partition]
+        return deleted + read_partition(faults.cluster, topic, partition, len(deleted))
+
+    parent = producer.topic.removesuffix(FORK_SUFFIX) + TOPIC_SUFFIX
+    own_records = []
+    for partition in range(producer.history.partition_count):
+        records = read_from_zero(producer.topic, partition)
+        own_records += [record for record in records if not record.key.startswith(parent)]
+        if inherited_keys := [record.key for record in records if record.key.startswith(parent)]:
+            expected = [record.key for record in read_from_zero(parent, partition)]
+            assert inherited_keys == expected, f"{producer.topic} differs from {parent}"
+    return own_records
