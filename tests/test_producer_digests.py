@@ -5,6 +5,7 @@ from pathlib import Path
 
 import confluent_kafka
 import pytest
+from kafka.protocol.metadata import ApiVersionsRequest
 
 from support.clients import ConfluentClient, ConfluentProducer, make_records, make_values
 from support.cluster import Cluster, run_cluster
@@ -50,7 +51,7 @@ def test_forgotten_sequence_is_no_success(raw: RawClient, topic: str, value: byt
     producer_id, connection = raw.allocate_producer_id(), raw.connect_leader(topic)
     for sequence in range(7):
         connection.produce_batch(topic, build_batch([b"stored"], producer_id, sequence))
-    result = produce_until_final(connection, topic, build_batch([value], producer_id))
+    result = produce_until_final(connection, topic, build_batch([value], producer_id, 1))
     assert result == (ErrorCode.OUT_OF_ORDER_SEQUENCE_NUMBER, -1)
 
 
@@ -61,6 +62,35 @@ def test_client_without_epochs_passes_a_gap_within_three_retries(raw: RawClient,
         requests = [build_produce(log, batch, version=OLD_PRODUCE_VERSION) for _ in range(4)]
         results = [connection.call(item).responses[0].partition_responses[0] for item in requests]
         assert [result.base_offset for result in results] == [-1, -1, -1, offset]
+
+
+def test_client_without_epochs_or_retries_passes_a_gap(raw: RawClient, topic: str) -> None:
+    producer_id, connection = raw.allocate_producer_id(), raw.connect_leader(topic)
+    batches = [build_batch([b"value"], producer_id, sequence) for sequence in range(1, 9)]
+    requests = [build_produce(topic, batch, version=OLD_PRODUCE_VERSION) for batch in batches]
+    results = [connection.call(item).responses[0].partition_responses[0] for item in requests]
+    assert [result.base_offset for result in results] == [-1] * 6 + [0, 1]
+
+
+def test_sarama_mixes_the_sequences_of_two_epochs_without_an_error(
+    raw: RawClient, topic: str
+) -> None:
+    producer_id, connection = raw.allocate_producer_id(), raw.connect_leader(topic)
+    connection.call(
+        ApiVersionsRequest(version=3, client_software_name="sarama", client_software_version="1")
+    )
+    stamps = [
+        *((0, sequence) for sequence in range(7)),
+        (0, 0),
+        (1, 1),
+        (2, 2),
+        (2, 0),
+        (2, 1),
+        (2, 2),
+    ]
+    for offset, (epoch, sequence) in enumerate(stamps):
+        batch = build_batch([b"%d" % offset], producer_id, sequence, epoch=epoch)
+        assert connection.produce_batch(topic, batch).base_offset == offset
 
 
 def test_client_that_keeps_its_epoch_after_a_reported_gap_goes_on(

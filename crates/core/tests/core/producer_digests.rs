@@ -148,6 +148,14 @@ fn late_attempt_of_a_forgotten_batch_is_not_stored_after_a_rewind() {
 }
 
 #[test]
+fn producer_restarts_at_zero_in_its_epoch_only_with_other_records() {
+    let mut producer = Producer::with_batches(&["a", "b", "c", "d", "e", "f", "g"]);
+    assert_eq!(producer.send_text(0, 0, "a"), refuse_sequence(7));
+    assert_eq!(producer.send_text(0, 0, "x"), Ok(7));
+    assert_eq!(producer.send_text(0, 1, "y"), Ok(8));
+}
+
+#[test]
 fn last_batches_of_an_earlier_session_are_recognized_for_ten_minutes() {
     let mut producer = Producer::with_batches(&["a", "b", "c", "d", "e"]);
     producer.start_session();

@@ -105,6 +105,7 @@ impl Connection {
             let (header, body) = self.read_request(stream).await?;
             match ApiKey::try_from(header.request_api_key) {
                 Ok(ApiKey::ApiVersions) => {
+                    self.record_client_software(&header, body.clone());
                     self.handle_request(header, body).await?;
                     self.origin_tracker.record_response(&self.client.node);
                     self.output.write_to(stream).await?;

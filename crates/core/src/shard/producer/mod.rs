@@ -77,6 +77,10 @@ impl RecentBatch {
         add_sequences(self.base_sequence, self.record_count)
     }
 
+    fn get_first_record(&self) -> Option<[u8; 4]> {
+        self.digest.map(|digest| digest.first_record)
+    }
+
     fn has_sequence_of(&self, other: &Self) -> bool {
         (self.epoch, self.base_sequence) == (other.epoch, other.base_sequence)
     }
@@ -127,6 +131,8 @@ pub(super) struct Producer {
     batches: SmallVec<[RecentBatch; 1]>,
     /// The highest epoch and base sequence of the batches that were removed from `batches`.
     max_forgotten: Option<(i16, i32)>,
+    /// The digest of the first record that the current epoch has stored with sequence 0.
+    epoch_first_record: Option<[u8; 4]>,
     /// When the batches before the window are removed.
     older_batch_expiry_ms: i64,
     /// The latest batch that was refused because its records may be stored.
@@ -160,7 +166,7 @@ impl Producer {
         batch: RecentBatch,
         evidence: &BatchEvidence,
     ) -> Result<Option<RecentBatch>, AppendError> {
-        self.is_converted |= self.sequence_only_count.take().is_some();
+        self.convert_from_sequence_only();
         if let Some(digest) = evidence.stored_digest
             && let Some(stored) = self.batches.iter_mut().find(|b| b.has_sequence_of(&batch))
         {
@@ -210,18 +216,24 @@ impl Producer {
         let precedes_batch = |stored: &RecentBatch| {
             (stored.epoch, stored.get_end_sequence()) == (batch.epoch, batch.base_sequence)
         };
-        let is_new = if window.iter().any(|stored| stored.has_sequence_of(&batch)) {
-            // kafkajs gives a failed batch's sequence to other records. sarama splits and merges
-            // the records that it retries, and those must not be appended again.
+        // kafkajs gives a failed batch's sequence to other records. sarama splits and merges the
+        // records that it retries, and those must not be appended again.
+        let contradicts_all = || {
             self.batches
                 .iter()
                 .all(|stored| !stored.has_sequence_of(&batch) || stored.contradicts(&batch))
+        };
+        let is_new = if window.iter().any(|stored| stored.has_sequence_of(&batch)) {
+            contradicts_all()
         } else if window.iter().any(precedes_batch) {
             true
         } else if is_sequence_after(batch.base_sequence, last_batch.get_end_sequence()) {
             return may_skip_sequences;
         } else {
-            false
+            // sarama sends the first record of its next epoch in the current one.
+            batch.base_sequence == 0
+                && batch.get_first_record() != self.epoch_first_record
+                && contradicts_all()
         };
         // After a rewind, a request that was delayed on an earlier connection can repeat a forgotten batch.
         if is_new && (batch.session_id == last_batch.session_id || !self.can_be_forgotten(&batch)) {
@@ -267,6 +279,12 @@ impl Producer {
     }
 
     fn record_batch(&mut self, batch: RecentBatch, append_time_ms: i64) {
+        if self.batches.last().is_some_and(|last_batch| last_batch.epoch != batch.epoch) {
+            self.epoch_first_record = None;
+        }
+        if batch.base_sequence == 0 {
+            self.epoch_first_record = self.epoch_first_record.or(batch.get_first_record());
+        }
         if append_time_ms > self.older_batch_expiry_ms {
             self.forget_batches(0..self.get_window_start());
         }

@@ -46,6 +46,14 @@ impl Producer {
         })
     }
 
+    pub(super) fn convert_from_sequence_only(&mut self) {
+        if self.sequence_only_count.take().is_some() {
+            let RecentBatch { epoch, base_sequence, .. } = self.batches[0];
+            self.max_forgotten = Some((epoch, add_sequences(base_sequence, -1)));
+            self.is_converted = true;
+        }
+    }
+
     /// Returns the original of a retry, or `None` for the next batch in sequence.
     pub(super) fn check_by_sequence(
         &self,

@@ -199,7 +199,7 @@ impl ProducerTable {
         };
         let mut compacted_count = 0;
         for producer in self.producers.iter_mut().filter(is_idle).take(max_count) {
-            producer.is_converted |= producer.sequence_only_count.take().is_some();
+            producer.convert_from_sequence_only();
             producer.forget_batches(0..producer.batches.len() - 1);
             producer.batches.shrink_to_fit();
             (producer.refused_batch, producer.is_compacted) = (None, true);

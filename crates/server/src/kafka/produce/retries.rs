@@ -9,16 +9,21 @@
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::time::Duration;
 
+use bytes::Bytes;
 use forklog_core::shard::{Appended, is_sequence_after};
 use forklog_env::HashMap;
 use forklog_kafka::protocol::ResponseError;
+use forklog_kafka::protocol::messages::{ApiKey, ApiVersionsRequest, RequestHeader};
 use forklog_kafka::records::{BatchDigest, BatchHeader};
 use tokio::time::Instant;
 
 use crate::error::{RequestError, Result};
+use crate::kafka::connection::{Connection, decode_supported};
 
 /// The refused rounds that confirm a gap. sarama retries 3 times by default.
 const CONFIRMATION_REFUSAL_COUNT: u8 = 3;
+/// With at most 5 batches in flight, a client that sends more in one round has given up on the first.
+const MAX_SUCCESSOR_COUNT: u8 = 4;
 /// Clients that send this Produce version start a new epoch when they give up on a batch. aiokafka,
 /// kafkajs and old releases of sarama do not, and would never get past the gap.
 const MIN_EPOCH_STARTING_VERSION: i16 = 9;
@@ -89,6 +94,7 @@ impl Gap {
 struct FailedRound {
     first_sequence: i32,
     last_sequence: i32,
+    successor_count: u8,
     /// What the round's later batches get instead of a sequence error.
     error_code: i16,
     last_refusal_time: Instant,
@@ -118,10 +124,20 @@ impl FailedRound {
         gap_error.message.push_str("; retry after the earlier batch");
     }
 
+    /// After an error, sarama 1.22 can have no retries left for the batches that follow.
+    fn is_abandoned(&self, successor: TrackedBatch) -> bool {
+        !successor.can_start_epoch() && self.successor_count > MAX_SUCCESSOR_COUNT
+    }
+
     /// Returns whether the round goes on.
-    fn add_successor(&mut self, arrival_time: Instant, result: &mut Result<Appended>) -> bool {
+    fn add_successor(&mut self, batch: TrackedBatch, result: &mut Result<Appended>) -> bool {
         match result {
-            Ok(_) if arrival_time > self.last_refusal_time + MAX_PIPELINE_DELAY => return false,
+            Ok(_)
+                if self.is_abandoned(batch)
+                    || batch.arrival_time > self.last_refusal_time + MAX_PIPELINE_DELAY =>
+            {
+                return false;
+            }
             // On a success, librdkafka reports the refused batches as delivered, without offsets.
             Ok(_) => *result = Err(RequestError::timed_out("retry after the earlier batch")),
             Err(error) if is_gap(error) => self.make_retriable(error),
@@ -129,6 +145,7 @@ impl FailedRound {
             Err(_) => {}
         }
         self.last_refusal_time = Instant::now();
+        self.successor_count = self.successor_count.saturating_add(1);
         true
     }
 }
@@ -137,34 +154,52 @@ impl FailedRound {
 pub(super) struct RetryTracker {
     rounds: HashMap<StreamKey, FailedRound>,
     last_expiry_time: Option<Instant>,
+    /// sarama before 1.61.1 numbers a record before it knows its batch's epoch, so any failed record
+    /// leaves gaps in later epochs. Each refusal would fail more records, and start another epoch.
+    is_sarama: bool,
+}
+
+impl Connection {
+    /// Call it with the connection's ApiVersions request.
+    pub(in crate::kafka) fn record_client_software(&mut self, header: &RequestHeader, body: Bytes) {
+        let request = decode_supported::<ApiVersionsRequest>(ApiKey::ApiVersions, header, body);
+        self.produce_state.retries.is_sarama =
+            request.is_ok_and(|request| &*request.client_software_name == "sarama");
+    }
 }
 
 impl RetryTracker {
     /// Call it for each batch, in order.
     pub fn record_arrival(&mut self, batch: TrackedBatch) -> RetryHistory {
+        let mut history = self.inspect_round(batch).unwrap_or_default();
+        history.may_skip_sequences |= self.is_sarama && batch.header.producer_epoch > 0;
+        history
+    }
+
+    fn inspect_round(&mut self, batch: TrackedBatch) -> Option<RetryHistory> {
         if self.rounds.is_empty() {
-            return RetryHistory::default();
+            return None;
         }
-        let Some(round) = self.rounds.get_mut(&batch.compute_key()) else {
-            return RetryHistory::default();
-        };
+        let round = self.rounds.get_mut(&batch.compute_key())?;
         let sequence = batch.header.base_sequence;
         if is_sequence_after(round.first_sequence, sequence) {
             round.gap = None;
         }
         if round.first_sequence != sequence {
-            return RetryHistory::default();
+            let may_skip_sequences =
+                round.is_abandoned(batch) && is_sequence_after(sequence, round.last_sequence);
+            return Some(RetryHistory { may_skip_sequences, ..RetryHistory::default() });
         }
         let gap = round.gap.filter(|gap| gap.is_confirmed(batch));
         // A client that goes on in its epoch after the gap was reported starts no epochs either.
         let keeps_epoch = |gap: Gap| {
             !batch.can_start_epoch() || gap.reported_sequence.is_some_and(|other| other != sequence)
         };
-        RetryHistory {
+        Some(RetryHistory {
             is_gap_confirmed: gap.is_some(),
             may_skip_sequences: gap.is_some_and(keeps_epoch),
             stored_digest: round.stored_digest,
-        }
+        })
     }
 
     /// Replaces a `result` that is unsafe to send with a retriable error. Call it for each batch,
@@ -183,7 +218,7 @@ impl RetryTracker {
         let round = match self.rounds.remove(&key) {
             Some(mut round) if is_sequence_after(sequence, round.last_sequence) => {
                 round.last_sequence = sequence;
-                round.add_successor(batch.arrival_time, result).then_some(round)
+                round.add_successor(batch, result).then_some(round)
             }
             previous => {
                 // A round that starts later has a wider gap: the client gave up on more batches.
@@ -224,6 +259,7 @@ fn start_round(
     let mut round = FailedRound {
         first_sequence: sequence,
         last_sequence: sequence,
+        successor_count: 0,
         error_code: select_successor_code(error),
         last_refusal_time: now,
         gap: previous.and_then(|round| round.gap),
