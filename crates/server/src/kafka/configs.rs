@@ -191,6 +191,9 @@ impl Client {
         request: DescribeConfigsRequest,
     ) -> DescribeConfigsResponse {
         let mut response = DescribeConfigsResponse::default();
+        let has_topic = request.resources.iter().any(|r| r.resource_type == TOPIC_RESOURCE);
+        let confirmation =
+            if has_topic { self.node.confirm_map(&self.principal).await } else { Ok(()) };
         for (index, resource) in request.resources.into_iter().enumerate() {
             let keys = resource.configuration_keys.unwrap_or_default();
             let result = match check_topic_resource(resource.resource_type) {
@@ -199,6 +202,7 @@ impl Client {
                         format!("a request describes at most {MAX_DESCRIBED_RESOURCES} resources");
                     Err(RequestError::new(ResponseError::InvalidRequest, message))
                 }
+                Ok(()) if confirmation.is_err() => confirmation.clone().map(|()| Vec::new()),
                 Ok(()) => {
                     let name = resource.resource_name.to_string();
                     let class = if self.node.map.load().get_topic(&name).is_some() {

@@ -172,11 +172,11 @@ fn isolated_node_refuses_nothing_for_an_old_config_or_grant() {
             .with_resource_type(2)
             .with_resource_name(TOPIC.into());
         let description = DescribeConfigsRequest::default().with_resources(vec![resource]);
-        let search = FindCoordinatorRequest::default().with_coordinator_keys(vec!["group".into()]);
+        let search = FindCoordinatorRequest::default().with_key("group".into());
         let heartbeat = HeartbeatRequest::default().with_group_id(GroupId("group".into()));
         let codes = [
             admin.send(&description).await?.results[0].error_code,
-            router.send(&search).await?.coordinators[0].error_code,
+            router.send(&search).await?.error_code,
             router.send(&heartbeat).await?.error_code,
         ];
         let errors = codes.map(ResponseError::try_from_code);
