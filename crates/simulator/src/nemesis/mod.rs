@@ -119,9 +119,11 @@ impl<'a> Nemesis<'a> {
             _ => Some(self.fault_lock.read().await),
         };
         let node = match fault {
-            Fault::Network(NetworkFault::IsolatedPause | NetworkFault::UnconfirmedHandover) => {
-                self.choose_leader().await
-            }
+            Fault::Network(
+                NetworkFault::IsolatedPause
+                | NetworkFault::IsolatedSuspend
+                | NetworkFault::UnconfirmedHandover,
+            ) => self.choose_leader().await,
             _ => self.choose_node(),
         };
         tracing::warn!(%fault, node_id = node.get_id(), "fault starts");

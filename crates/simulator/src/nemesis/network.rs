@@ -21,12 +21,14 @@ pub enum NetworkFault {
     RandomLinks,
     /// A leader is paused until it has a successor, and resumes while it is still isolated.
     IsolatedPause,
+    /// Likewise, but its machine is suspended, so its time since boot is ahead of its timers.
+    IsolatedSuspend,
     /// A leader hands over at shutdown, and does not hear that its successor was elected.
     UnconfirmedHandover,
 }
 
 impl NetworkFault {
-    pub const ALL: [Self; 8] = [
+    pub const ALL: [Self; 9] = [
         Self::MessageFaults,
         Self::ConnectionReset,
         Self::IsolatedNode,
@@ -34,6 +36,7 @@ impl NetworkFault {
         Self::SplitCluster,
         Self::RandomLinks,
         Self::IsolatedPause,
+        Self::IsolatedSuspend,
         Self::UnconfirmedHandover,
     ];
 }
@@ -71,13 +74,16 @@ impl Nemesis<'_> {
                 });
             }
             NetworkFault::RandomLinks => self.block_links(|_, _| choose_bool() && choose_bool()),
-            NetworkFault::IsolatedPause => {
+            NetworkFault::IsolatedPause | NetworkFault::IsolatedSuspend => {
                 node.host.set_paused(true);
                 self.cluster.isolate_node(node);
                 sleep(FAILOVER_DURATION).await;
                 self.wait_for_fault_duration().await;
                 // Otherwise a client's new request waits behind an old one that needs a quorum.
                 network.reset_connections(&node.host, self.choose_value(&[0.0, 1.0, 1.0]));
+                if fault == NetworkFault::IsolatedSuspend {
+                    node.host.add_suspended_time(FAILOVER_DURATION);
+                }
                 node.host.set_paused(false);
             }
             NetworkFault::UnconfirmedHandover => {
