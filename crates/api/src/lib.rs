@@ -4,6 +4,7 @@
 mod address;
 mod admin;
 mod cluster_file;
+mod json_only;
 mod node_config;
 mod record;
 mod time;

@@ -11,6 +11,7 @@ pub const FORK_LEASE_MS: &str = "fork.lease.ms";
 pub const FORK_MODE: &str = "fork.mode";
 /// Read-only: the end of the fork's lease, in epoch milliseconds.
 pub const FORK_EXPIRES_AT_MS: &str = "fork.expires.at.ms";
+pub const FORK_STOPPED: &str = "fork.stopped";
 /// Lets the forks of a topic or fork be promoted into it. It is off because a promotion appends to the
 /// parent irreversibly. Turn it on where writes are validated on a fork first. See
 /// `journal/promotion.md`.

@@ -9,6 +9,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::admin;
 use crate::controller::TopicKey;
+use crate::fork_uses::ForkUse;
 use crate::forks::{ForkWork, MemoryPermit, Principal, Target};
 use crate::node::{Node, TrafficClass};
 
@@ -69,6 +70,7 @@ impl NodeHandle {
 
     /// Waits until the principal may do `work`. Call it on the fork pool.
     pub async fn admit_fork_work(&self, principal: &Principal, work: ForkWork) {
+        let _use = self.0.resolver.uses.track_request(ForkUse::from_name(principal, None));
         self.0.admission.pacer.admit_work(principal.key, work).await;
     }
 
@@ -78,6 +80,7 @@ impl NodeHandle {
         principal: &Principal,
         byte_count: usize,
     ) -> MemoryPermit {
+        let _use = self.0.resolver.uses.track_request(ForkUse::from_name(principal, None));
         self.0.admission.admit_response(principal.key, byte_count).await
     }
 

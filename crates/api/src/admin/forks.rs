@@ -51,6 +51,9 @@ pub struct ForkSummary {
     /// The principal that created the fork.
     pub owner: String,
     pub mode: ForkMode,
+    /// Disk pressure has stopped this continuous fork. It receives no more records of its topic.
+    #[serde(default, with = "crate::json_only")]
+    pub is_stopped: bool,
     /// The users who can reach the fork like its owner.
     pub shared_with: Vec<String>,
     /// 1 for a fork of a topic.

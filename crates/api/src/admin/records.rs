@@ -74,6 +74,9 @@ pub struct RecordPage {
     pub start_offset: i64,
     /// The offset after the partition's last record.
     pub end_offset: i64,
+    /// Disk pressure has stopped this continuous fork. It receives no more records of its topic.
+    #[serde(default, with = "crate::json_only")]
+    pub is_stopped: bool,
     /// The ID of the topic or fork. A name that is dropped and created again gets another.
     pub topic_id: u64,
     /// The bytes of records that the node examined.

@@ -141,9 +141,7 @@ fn measure_inspection<T>(
 }
 
 fn measure_reads(replicas: &[Replica], chunk_record_count: i64) {
-    measure_inspection("disk budget scan", replicas, |_, _, log| {
-        [i64::MAX, FIRST_TIME_MS + DAY_MS / 2].map(|time_ms| log.count_retained_bytes(time_ms))
-    });
+    measure_inspection("disk budget scan", replicas, |_, _, log| log.count_retained_bytes());
     measure_inspection("retention inspection by time and size", replicas, |shard, _, log| {
         (shard.find_start_by_time(log, FIRST_TIME_MS + 2000), log.find_start_by_size(u64::MAX))
     });

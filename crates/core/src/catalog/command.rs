@@ -190,15 +190,6 @@ impl CatalogCommand {
             _ => &[],
         }
     }
-
-    /// Whether the command can keep data from being deleted for longer.
-    pub fn is_pinning(&self) -> bool {
-        match self {
-            Self::Audited { command, .. } | Self::Guarded { command, .. } => command.is_pinning(),
-            Self::RenewForks { .. } => true,
-            _ => !self.list_new_forks().is_empty(),
-        }
-    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]

@@ -49,15 +49,21 @@ impl Summary {
 #[derive(Clone)]
 struct Page {
     summary: Summary,
+    /// The bytes that were pushed before its first chunk, removed ones included.
+    position: u64,
     /// Shared with listings that other threads read.
     chunks: Arc<Vec<Chunk>>,
 }
 
 impl Page {
-    fn new(chunks: Vec<Chunk>) -> Option<Self> {
+    fn new(position: u64, chunks: Vec<Chunk>) -> Option<Self> {
         let mut summary = Summary::new(chunks.first()?);
         chunks[1..].iter().for_each(|chunk| summary.add_chunk(chunk));
-        Some(Self { summary, chunks: Arc::new(chunks) })
+        Some(Self { summary, position, chunks: Arc::new(chunks) })
+    }
+
+    fn get_end_position(&self) -> u64 {
+        self.position + self.summary.byte_count
     }
 
     fn get_chunks_from(&self, offset: i64) -> &[Chunk] {
@@ -65,10 +71,15 @@ impl Page {
     }
 }
 
+fn count_bytes(chunks: &[Chunk]) -> u64 {
+    chunks.iter().map(|chunk| u64::from(chunk.byte_count)).sum()
+}
+
 /// Sorted by offset. Below a topic's start, and in a dropped fork, there can be holes.
 #[derive(Clone, Default)]
 pub(super) struct ChunkList {
     pages: Vec<Page>,
+    pub byte_count: u64,
 }
 
 impl FromIterator<Chunk> for ChunkList {
@@ -81,14 +92,15 @@ impl FromIterator<Chunk> for ChunkList {
 
 impl ChunkList {
     pub fn push(&mut self, chunk: Chunk) {
+        self.byte_count += u64::from(chunk.byte_count);
         match self.pages.last_mut() {
-            Some(Page { summary, chunks })
+            Some(Page { summary, chunks, .. })
                 if summary.end_offset == chunk.base_offset && chunks.len() < MAX_PAGE_LENGTH =>
             {
                 summary.add_chunk(&chunk);
                 Arc::make_mut(chunks).push(chunk);
             }
-            _ => self.pages.extend(Page::new(vec![chunk])),
+            _ => self.pages.extend(Page::new(self.get_end_position(), vec![chunk])),
         }
     }
 
@@ -129,13 +141,16 @@ impl ChunkList {
         })
     }
 
-    /// The bytes of the chunks that end after `offset`, up to the first that `is_counted` refuses.
-    pub fn count_bytes(&self, offset: i64, is_counted: impl Fn(&Summary) -> bool) -> u64 {
-        let mut byte_count = 0;
-        self.skip_chunks(offset, |summary| {
-            is_counted(summary).then(|| byte_count += summary.byte_count).is_some()
-        });
-        byte_count
+    fn get_end_position(&self) -> u64 {
+        self.pages.last().map_or(0, Page::get_end_position)
+    }
+
+    /// The bytes of the chunks that end after `offset`, above which the list has no hole.
+    pub fn count_bytes_from(&self, offset: i64) -> u64 {
+        self.pages.get(self.find_page_index(offset)).map_or(0, |page| {
+            count_bytes(page.get_chunks_from(offset)) + self.get_end_position()
+                - page.get_end_position()
+        })
     }
 
     /// The first chunk that lies wholly within `offsets`.
@@ -154,15 +169,20 @@ impl ChunkList {
             && let Some(&Chunk { base_offset, .. }) = self.find_chunk_within(offsets)
         {
             let page_index = self.find_page_index(base_offset);
-            let mut chunks = std::mem::take(Arc::make_mut(&mut self.pages[page_index].chunks));
+            let page = &mut self.pages[page_index];
+            let positions = page.position..page.get_end_position();
+            let mut chunks = std::mem::take(Arc::make_mut(&mut page.chunks));
             let first_index = chunks.partition_point(|chunk| chunk.base_offset < base_offset);
             let count = chunks[first_index..].partition_point(|c| c.end_offset <= offsets.end);
             let later_chunks = chunks.split_off(first_index + count.min(max_count - removed.len()));
             removed.extend(chunks.drain(first_index..));
             chunks.shrink_to_fit();
-            let pages = [chunks, later_chunks].into_iter().filter_map(Page::new);
-            self.pages.splice(page_index..=page_index, pages);
+            let later_position = positions.end - count_bytes(&later_chunks);
+            let pages =
+                [Page::new(positions.start, chunks), Page::new(later_position, later_chunks)];
+            self.pages.splice(page_index..=page_index, pages.into_iter().flatten());
         }
+        self.byte_count -= count_bytes(&removed);
         removed
     }
 }
@@ -209,11 +229,12 @@ mod tests {
                 list.skip_chunks(offset, |summary| summary.max_timestamp < time),
                 later().find(|chunk| chunk.max_timestamp >= time)
             );
-            let older = later().take_while(|chunk| chunk.max_append_time_ms < time);
-            assert_eq!(
-                list.count_bytes(offset, |summary| summary.max_append_time_ms < time),
-                older.map(|chunk| u64::from(chunk.byte_count)).sum::<u64>()
-            );
+            assert_eq!(list.byte_count, count_bytes(&expected));
+            let last_run = expected.chunk_by(|a, b| a.end_offset == b.base_offset).next_back();
+            if let Some(last_run) = last_run {
+                let chunks = &last_run[offset as usize % last_run.len()..];
+                assert_eq!(list.count_bytes_from(chunks[0].end_offset - 1), count_bytes(chunks));
+            }
         }
     }
 }

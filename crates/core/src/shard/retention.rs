@@ -32,7 +32,7 @@ impl Log {
     /// Returns the highest start, at a chunk or an unsealed batch, that keeps `byte_count` bytes.
     pub fn find_start_by_size(&self, byte_count: u64) -> i64 {
         let state = self.get_state();
-        let sealed_bytes = state.chunks.count_bytes(self.start_offset, |_| true);
+        let sealed_bytes = state.chunks.count_bytes_from(self.start_offset);
         let mut kept_bytes = sealed_bytes + u64::from(state.open_chunk.byte_count);
         let mut try_skip =
             |size: u64| (kept_bytes - size >= byte_count).then(|| kept_bytes -= size).is_some();
@@ -44,15 +44,19 @@ impl Log {
         start_offset.unwrap_or(self.end_offset).max(self.start_offset)
     }
 
-    /// The bytes of the readable chunks whose last batch was appended before `time_ms`.
-    pub fn count_retained_bytes(&self, time_ms: i64) -> u64 {
-        self.get_state().chunks.count_bytes(self.start_offset, |s| s.max_append_time_ms < time_ms)
+    /// The bytes of the readable chunks.
+    pub fn count_retained_bytes(&self) -> u64 {
+        self.get_state().chunks.count_bytes_from(self.start_offset)
+    }
+
+    pub fn count_unsealed_bytes(&self) -> u64 {
+        self.get_state().open_chunk.byte_count.into()
     }
 
     /// The bytes of this log's own batches, sealed or not.
     pub fn count_bytes(&self) -> u64 {
         let state = self.get_state();
-        state.chunks.count_bytes(0, |_| true) + u64::from(state.open_chunk.byte_count)
+        state.chunks.byte_count + u64::from(state.open_chunk.byte_count)
     }
 
     pub fn has_deletable_chunks(&self, start_offset: i64, pins: &[Range<i64>]) -> bool {
@@ -115,7 +119,7 @@ impl Shard {
     /// A counter of the bytes appended to a topic. It starts again when the replica is restored.
     pub fn count_appended_bytes(&self, topic_id: TopicId) -> u64 {
         let logs = self.get_logs(topic_id).iter();
-        let open_bytes = logs.map(|(_, log)| u64::from(log.get_state().open_chunk.byte_count));
+        let open_bytes = logs.map(|(_, log)| log.count_unsealed_bytes());
         open_bytes.sum::<u64>() + self.owners.get(&topic_id).map_or(0, |owner| owner.sealed_bytes)
     }
 

@@ -30,7 +30,7 @@ fn retention_points_fall_in_evicted_cached_and_unsealed_batches() {
     assert_eq!(Vec::from_iter(boundaries), [0, 0, 2, 2]);
     let starts = Vec::from_iter((0..12).map(|count| log.find_start_by_size(count * size)));
     assert_eq!(starts, [10, 9, 8, 6, 6, 4, 4, 2, 2, 1, 1, 1]);
-    assert_eq!([0, 4, i64::MAX].map(|time| log.count_retained_bytes(time) / size), [0, 4, 8]);
+    assert_eq!(log.count_retained_bytes(), 8 * size);
     assert_eq!(log.count_bytes(), 10 * size);
 }
 

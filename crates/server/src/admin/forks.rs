@@ -31,15 +31,33 @@ pub(super) async fn list_forks(
         limit,
     };
     let mut page: ForkPage = call_controller(node, request).await?;
-    page.forks.iter_mut().for_each(|fork| rename_for_principal(principal, fork));
+    complete_summaries(node, principal, &mut page.forks).await?;
     page.next_name = page.next_name.map(|name| principal.strip_branch_name(&name).into());
     Ok(page)
 }
 
-fn rename_for_principal(principal: &Principal, fork: &mut ForkSummary) {
-    for name in [&mut fork.name, &mut fork.parent_name] {
-        *name = principal.strip_branch_name(name).into();
+/// Renames `forks` for `principal`, and sets `is_stopped`, which the peers' encoding lacks.
+async fn complete_summaries(
+    node: &Arc<Node>,
+    principal: &Principal,
+    forks: &mut [ForkSummary],
+) -> Result<()> {
+    let continuous_forks = forks.iter().filter(|fork| fork.mode == ForkMode::Continuous);
+    let fork_ids = Vec::from_iter(continuous_forks.map(|fork| fork.id));
+    let mut stopped_ids = std::collections::BTreeSet::<u64>::new();
+    if !fork_ids.is_empty()
+        && node.map.load().protocol_version >= crate::cluster::RELEASE_0_2_VERSION
+    {
+        stopped_ids =
+            call_controller(node, ControllerRequest::FindStoppedForks { fork_ids }).await?;
     }
+    for fork in forks {
+        fork.is_stopped = stopped_ids.contains(&fork.id);
+        for name in [&mut fork.name, &mut fork.parent_name] {
+            *name = principal.strip_branch_name(name).into();
+        }
+    }
+    Ok(())
 }
 
 pub(crate) async fn summarize_fork(
@@ -48,7 +66,7 @@ pub(crate) async fn summarize_fork(
     fork_id: u64,
 ) -> Result<ForkSummary> {
     let mut summary = call_controller(node, ControllerRequest::GetForkSummary { fork_id }).await?;
-    rename_for_principal(principal, &mut summary);
+    complete_summaries(node, principal, std::slice::from_mut(&mut summary)).await?;
     Ok(summary)
 }
 

@@ -22,6 +22,7 @@ pub(crate) use self::readiness::check_readiness;
 pub(crate) use self::users::check_patterns;
 use crate::controller::{CatalogQuery, ControllerRequest};
 use crate::error::{RequestError, Result};
+use crate::fork_uses::ForkUse;
 use crate::late_requests::{GuardedRequest, classify_request};
 use crate::map_confirmation::MapDependence;
 use crate::membership::{initialize_cluster, recover_groups};
@@ -95,11 +96,29 @@ fn is_open_to_all_roles(request: &AdminRequest) -> bool {
     )
 }
 
+/// The topic or fork whose lease the request renews.
+fn get_used_name(request: &AdminRequest) -> Option<&str> {
+    match request {
+        AdminRequest::ReadRecords(request) => Some(&request.name),
+        AdminRequest::WaitForRecords { name, .. } => Some(name),
+        AdminRequest::SearchRecords(request) => Some(&request.name),
+        AdminRequest::AppendRecords(request) => Some(&request.name),
+        AdminRequest::CreateFork(request) => Some(&request.parent),
+        AdminRequest::DiffFork(request) => Some(&request.name),
+        AdminRequest::PromoteFork(request) => Some(&request.name),
+        AdminRequest::RenewFork { name, .. } => Some(name),
+        _ => None,
+    }
+}
+
 pub(crate) async fn execute(
     node: &Arc<Node>,
     principal: &Principal,
     request: AdminRequest,
 ) -> Result<AdminResponse, AdminError> {
+    let track_use =
+        |name| node.resolver.uses.track_request(ForkUse::from_name(principal, Some(name)));
+    let _use = get_used_name(&request).map(track_use);
     if !is_open_to_all_roles(&request) {
         let check_role = || async { principal.require_admin() };
         node.run_on_confirmed_map(principal, MapDependence::Refusal, check_role).await?;

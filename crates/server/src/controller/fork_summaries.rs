@@ -17,6 +17,7 @@ pub(super) fn summarize_fork(catalog: &Catalog, entry: &ForkEntry, now_ms: i64) 
         root_topic: fork.root_name.clone(),
         owner: fork.owner.clone(),
         mode: crate::forks::get_mode(fork),
+        is_stopped: catalog.is_stopped(fork),
         shared_with: fork.shared_with.iter().map(|user| user.name.clone()).collect(),
         depth: fork.depth,
         partition_count: fork.placement.partition_count,

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use forklog_core::catalog::{Catalog, CatalogCommand, MAX_TICK_MS, PinTable};
+use forklog_core::catalog::{Catalog, CatalogCommand, PinTable};
 use forklog_core::membership::{NodeEntry, NodeState, Topology, assign_replicas};
 use tokio::time::{Instant, sleep};
 
@@ -83,30 +83,6 @@ async fn finish_deletion(node: &Arc<Node>, placement: forklog_core::Placement) -
         .commit(node, &CatalogCommand::FinishTopicDeletion { topic_id })
         .await
         .map(drop)
-}
-
-/// The clock advances by this leader's monotonic time, so neither a wall clock nor downtime can end
-/// a lease early.
-pub(super) async fn advance_lease_clock(node: Arc<Node>) {
-    let controller = get_controller(&node);
-    let (mut last_tick, mut was_counting) = (Instant::now(), false);
-    loop {
-        tokio::time::sleep_until(last_tick + Duration::from_millis(MAX_TICK_MS / 2)).await;
-        let term = controller.host.get_status().get(&super::GROUP_ID).map(|status| status.term);
-        let is_counting =
-            controller.is_leader() && controller.read_local(Catalog::has_leases).await;
-        let elapsed_ms =
-            std::mem::replace(&mut last_tick, Instant::now()).elapsed().as_millis() as u64;
-        if std::mem::replace(&mut was_counting, is_counting) && is_counting {
-            let time_ms = node.gossip.get_view().clock.get_time_ms();
-            let result =
-                controller.commit(&node, &CatalogCommand::Tick { elapsed_ms, time_ms }).await;
-            // Another leader may have counted the time since.
-            let current_term =
-                controller.host.get_status().get(&super::GROUP_ID).map(|status| status.term);
-            was_counting = result.is_ok() && current_term == term;
-        }
-    }
 }
 
 /// Rebuilds the table after drops and retention, in a tenth of one thread's time at most.

@@ -3,7 +3,9 @@
 
 mod catalog_queries;
 mod fork_summaries;
+mod lease_clock;
 mod maintenance;
+mod pin_budget;
 mod quotas;
 mod requests;
 mod resolution;
@@ -113,6 +115,8 @@ pub(crate) struct Controller {
     fork_proposals: Semaphore,
     quotas: quotas::ClusterQuotas,
     usage: Arc<usage::UsageCache>,
+    pin_budget: pin_budget::PinBudget,
+    use_reports: tokio::sync::mpsc::Sender<crate::fork_uses::UseReport>,
 }
 
 impl Controller {
@@ -248,15 +252,21 @@ pub(crate) async fn open_controller(node: &Arc<Node>) -> io::Result<&Controller>
     let mut options = node.membership.controller_options.clone();
     options.peer_addresses = list_peer_addresses(&node.config, &node.map.load().topology);
     let host = Host::open(options, Arc::new(CatalogFiles(node.peers.clone()))).await?;
+    let (use_reports, report_receiver) =
+        tokio::sync::mpsc::channel(lease_clock::MAX_QUEUED_REPORT_COUNT);
     let controller = node.controller.get_or_init(|| Controller {
         host,
         pin_table: ArcSwapOption::empty(),
         fork_proposals: Semaphore::new(MAX_FORK_PROPOSALS_IN_FLIGHT),
         quotas: Default::default(),
         usage: Default::default(),
+        pin_budget: Default::default(),
+        use_reports,
     });
     node.environment.spawn(Pool::Background, maintenance::maintain_catalog(node.clone()));
-    node.environment.spawn(Pool::Background, maintenance::advance_lease_clock(node.clone()));
+    node.environment
+        .spawn(Pool::Background, lease_clock::advance_lease_clock(node.clone(), report_receiver));
+    node.environment.spawn(Pool::Background, pin_budget::stop_continuous_forks(node.clone()));
     node.environment.spawn(Pool::Background, maintenance::maintain_pin_table(node.clone()));
     node.environment.spawn(Pool::Background, quotas::maintain_quotas(node.clone()));
     node.environment.spawn(Pool::Background, plan_placement(node.clone()));

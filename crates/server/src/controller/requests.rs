@@ -43,6 +43,14 @@ pub(crate) enum ControllerRequest {
     GetSnapshot,
     /// The catalog index and [`Committed`]. Since protocol version 4.
     CommitGuarded { command: CatalogCommand, is_fork_work: bool },
+    /// The time of the lease clock. Since protocol version 4.
+    ReportUses(crate::fork_uses::UseReport),
+    /// The IDs of the topics that have forks. Since protocol version 4.
+    ReportDisk { node_id: forklog_core::NodeId, forecast: crate::disk_forecast::DiskForecast },
+    /// [`Pins`] as for `GetPins`, and the shard's `StoppedPin`s. Since protocol version 4.
+    GetPinsAndStops { shard_id: ShardId, topic_logs: Vec<LogId>, owner_ids: Vec<TopicId> },
+    /// Those of the forks that are stopped. Since protocol version 4.
+    FindStoppedForks { fork_ids: Vec<TopicId> },
 }
 
 #[derive(Serialize, Deserialize)]
@@ -101,7 +109,33 @@ pub(crate) async fn handle_request(node: &Arc<Node>, request: ControllerRequest)
             encode(&get_pin_table().map(|table| table.catalog_index))
         }
         ControllerRequest::GetPins { shard_id, topic_logs, owner_ids } => {
-            encode(&get_pin_table().map(|table| Pins::new(&table, shard_id, topic_logs, owner_ids)))
+            encode(&get_pin_table().and_then(|table| {
+                if table.iter_stopped_pins(shard_id).next().is_some() {
+                    return Err(RequestError::timed_out("the sender's cluster map is outdated"));
+                }
+                Ok(Pins::new(&table, shard_id, topic_logs, owner_ids))
+            }))
+        }
+        ControllerRequest::GetPinsAndStops { shard_id, topic_logs, owner_ids } => {
+            encode(&get_pin_table().map(|table| {
+                let stopped_pins = Vec::from_iter(table.iter_stopped_pins(shard_id));
+                (Pins::new(&table, shard_id, topic_logs, owner_ids), stopped_pins)
+            }))
+        }
+        ControllerRequest::ReportUses(report) => {
+            encode(&super::lease_clock::accept_uses(node, controller, report).await)
+        }
+        ControllerRequest::ReportDisk { node_id, forecast } => {
+            encode(&super::pin_budget::accept_forecast(controller, node_id, forecast).await)
+        }
+        ControllerRequest::FindStoppedForks { mut fork_ids } => {
+            let find = move |catalog: &Catalog| {
+                let get_descriptor = |id| Some(&catalog.get_fork_by_id(id)?.descriptor);
+                fork_ids
+                    .retain(|&id| get_descriptor(id).is_some_and(|fork| catalog.is_stopped(fork)));
+                fork_ids
+            };
+            encode(&controller.read_confirmed(node, find).await)
         }
         ControllerRequest::ListForks { scope, root_topic, after_name, limit } => {
             let list = move |catalog: &Catalog| {
@@ -146,27 +180,15 @@ pub(crate) async fn handle_request(node: &Arc<Node>, request: ControllerRequest)
     }
 }
 
-pub(super) fn check_pin_budget(node: &Node) -> Result<()> {
-    let view = node.gossip.get_view();
-    match view.find_node_over_fork_budget(view.live_nodes.keys().copied()) {
-        Some(node_id) => {
-            Err(crate::forks::create_pin_budget_error(ResponseError::PolicyViolation, node_id))
-        }
-        None => Ok(()),
-    }
-}
-
 async fn commit(
     node: &Node,
     controller: &Controller,
     command: CatalogCommand,
     is_fork_work: bool,
 ) -> Result<Committed> {
-    if command.is_pinning() {
-        check_pin_budget(node)?;
-        controller.quotas.admit_creation(node, command.list_new_forks())?;
-    }
     if !command.list_new_forks().is_empty() {
+        controller.pin_budget.admit_forks(node, command.list_new_forks())?;
+        controller.quotas.admit_creation(node, command.list_new_forks())?;
         let view = node.gossip.get_view();
         check_fork_memory(&view, view.live_nodes.keys().copied(), ResponseError::PolicyViolation)?;
     }

@@ -3,18 +3,14 @@
 use std::sync::Arc;
 
 use forklog_core::TopicId;
-use forklog_core::catalog::{Catalog, CatalogCommand, Topic};
+use forklog_core::catalog::{Catalog, CatalogCommand, ForkEntry, Topic};
 use forklog_core::fork::ForkDescriptor;
 use forklog_kafka::protocol::ResponseError;
 use serde::{Deserialize, Serialize};
 
 use super::Controller;
-use super::requests::check_pin_budget;
 use crate::error::{RequestError, Result};
 use crate::node::Node;
-
-/// While renewals are refused, a node asks again after this long.
-const REFUSED_RENEWAL_COVERAGE_MS: u64 = 500;
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub(crate) enum TopicKey {
@@ -23,6 +19,13 @@ pub(crate) enum TopicKey {
 }
 
 impl TopicKey {
+    pub(super) fn find_fork<'a>(&self, catalog: &'a Catalog) -> Option<&'a ForkEntry> {
+        match self {
+            Self::Name(name) => catalog.get_fork(name),
+            Self::Id(id) => catalog.get_fork_by_id(*id),
+        }
+    }
+
     /// The error for a key that denotes nothing that the principal can see.
     pub fn create_missing_error(&self) -> RequestError {
         match self {
@@ -60,11 +63,11 @@ pub(crate) struct Resolution {
 }
 
 fn look_up(catalog: &Catalog, key: &TopicKey) -> Lookup {
-    let (topic, fork) = match key {
-        TopicKey::Name(name) => (catalog.get_map().get_topic(name), catalog.get_fork(name)),
-        TopicKey::Id(id) => (catalog.get_map().get_topic_by_id(*id), catalog.get_fork_by_id(*id)),
+    let topic = match key {
+        TopicKey::Name(name) => catalog.get_map().get_topic(name),
+        TopicKey::Id(id) => catalog.get_map().get_topic_by_id(*id),
     };
-    match (topic, fork) {
+    match (topic, key.find_fork(catalog)) {
         (Some(topic), _) => Lookup::Topic(topic.clone()),
         (_, Some(fork)) => Lookup::Fork {
             descriptor: fork.descriptor.clone(),
@@ -94,21 +97,11 @@ pub(super) async fn resolve_keys(
             owners_over_quota,
         })
     };
-    let mut resolution = read().await?;
-    let (is_within_budget, now_ms) =
-        (check_pin_budget(node).is_ok(), node.gossip.get_view().clock.get_time_ms());
+    let resolution = read().await?;
     let mut fork_ids = Vec::new();
-    for (lookup, (_, is_use)) in resolution.lookups.iter_mut().zip(keys.iter()) {
-        if let Lookup::Fork { descriptor, covered_ms: Some(covered_ms @ 0) } = lookup
-            && *is_use
-        {
-            *covered_ms = REFUSED_RENEWAL_COVERAGE_MS;
-            // Its creation reserved headroom for the longest lease.
-            if is_within_budget
-                || now_ms - descriptor.created_at_ms < node.config.max_fork_lease_ms / 2
-            {
-                fork_ids.push(descriptor.id);
-            }
+    for (lookup, (_, is_use)) in resolution.lookups.iter().zip(keys.iter()) {
+        if let (Lookup::Fork { descriptor, covered_ms: Some(0) }, true) = (lookup, is_use) {
+            fork_ids.push(descriptor.id);
         }
     }
     if fork_ids.is_empty() {

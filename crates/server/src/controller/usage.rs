@@ -8,11 +8,12 @@ use forklog_core::catalog::{Catalog, ForkBytes, ForkScope, ShardHoldings, UsageT
 use forklog_core::fork::ForkDescriptor;
 use forklog_core::{ShardId, TopicId};
 use forklog_env::Pool;
-use futures::{StreamExt, TryFutureExt, TryStreamExt};
+use futures::{StreamExt, TryStreamExt};
 use tokio::sync::Mutex;
 use tokio::time::Instant;
 
 use super::Controller;
+use crate::cluster::RELEASE_0_2_VERSION;
 use crate::error::Result;
 use crate::node::{Node, TrafficClass};
 use crate::shards::ShardRequest;
@@ -65,11 +66,17 @@ async fn measure_forks(
     shard_ids: Vec<ShardId>,
     fork_id: Option<TopicId>,
 ) -> Result<Vec<ForkBytes>> {
-    let get_holdings = |shard_id| {
+    let needs_stops = node.map.load().protocol_version >= RELEASE_0_2_VERSION
+        && forks.iter().any(|fork| fork.prefixes.is_continuous());
+    let get_holdings = |shard_id| async move {
         let request = ShardRequest::GetHoldings { shard_id, fork_id };
-        let holdings =
-            node.call_shard_leader::<ShardHoldings>(TrafficClass::Fork, shard_id, request);
-        holdings.map_ok(move |holdings| (shard_id, holdings))
+        let mut holdings: ShardHoldings =
+            node.call_shard_leader(TrafficClass::Fork, shard_id, request).await?;
+        if needs_stops {
+            let request = ShardRequest::GetStops { shard_id };
+            holdings.stops = node.call_shard_leader(TrafficClass::Fork, shard_id, request).await?;
+        }
+        Result::<_>::Ok((shard_id, holdings))
     };
     let mut shards =
         futures::stream::iter(shard_ids).map(get_holdings).buffered(CONCURRENT_HOLDING_QUERIES);

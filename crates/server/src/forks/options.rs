@@ -42,7 +42,7 @@ pub(crate) fn check_lease(
     let max_lease_ms = config.max_fork_lease_ms;
     if mode == ForkMode::Continuous && !(1..=max_lease_ms).contains(&lease_ms) {
         let message = format!(
-            "{FORK_LEASE_MS} of a continuous fork is at most {max_lease_ms}, but is {lease_ms}: it pins every new record, so it must expire if the pin budget runs out"
+            "{FORK_LEASE_MS} of a continuous fork is at most {max_lease_ms}, but is {lease_ms}: it pins every new record, so it must expire"
         );
         return Err(RequestError::refused(message));
     }

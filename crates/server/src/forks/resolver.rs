@@ -11,6 +11,7 @@ use std::time::Duration;
 use arc_swap::ArcSwap;
 use forklog_core::TopicId;
 use forklog_core::catalog::{ClusterMap, ForkScope, Topic};
+use forklog_env::Pool;
 use forklog_kafka::protocol::ResponseError;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, timeout};
@@ -19,6 +20,7 @@ use super::descriptor_cache::{CachedFork, DescriptorCache};
 use super::{Access, Principal, Target};
 use crate::controller::{ControllerRequest, Lookup, Resolution, TopicKey};
 use crate::error::{RequestError, Result};
+use crate::fork_uses::{ForkUse, UseGuard, UseReporter, UseTracker, UsedForks};
 use crate::memory::Component;
 use crate::node::{Node, TrafficClass};
 
@@ -30,20 +32,31 @@ struct Query {
     key: TopicKey,
     /// The query renews the lease of a fork that is in this scope.
     use_scope: Option<ForkScope>,
+    /// Reports the use unless the controller answers the query.
+    use_guard: Option<UseGuard>,
     reply: oneshot::Sender<Result<Target>>,
+}
+
+impl Query {
+    fn send_answer(self, answer: Result<Target>) {
+        self.use_guard.inspect(UseGuard::cancel_report);
+        let _ = self.reply.send(answer);
+    }
 }
 
 pub(crate) struct Resolver {
     pub map: Arc<ArcSwap<ClusterMap>>,
+    pub uses: UseTracker,
     queries: mpsc::UnboundedSender<Query>,
 }
 
-pub(crate) struct ResolverRequests(mpsc::UnboundedReceiver<Query>);
+pub(crate) struct ResolverRequests(mpsc::UnboundedReceiver<Query>, UseReporter);
 
 impl Resolver {
     pub fn new(map: Arc<ArcSwap<ClusterMap>>) -> (Arc<Self>, ResolverRequests) {
         let (queries, receiver) = mpsc::unbounded_channel();
-        (Arc::new(Self { map, queries }), ResolverRequests(receiver))
+        let (uses, reporter) = UseTracker::new();
+        (Arc::new(Self { map, uses, queries }), ResolverRequests(receiver, reporter))
     }
 
     fn find_topic(&self, key: &TopicKey) -> Option<Arc<Topic>> {
@@ -62,7 +75,9 @@ impl Resolver {
     ) -> impl Future<Output = Result<Target>> + use<> {
         let pending = self.find_topic(&key).ok_or_else(|| {
             let (reply, result) = oneshot::channel();
-            let _ = self.queries.send(Query { key, use_scope, reply });
+            let create_use = |scope| ForkUse { forks: UsedForks::One(key.clone()), scope };
+            let use_guard = use_scope.clone().map(|scope| self.uses.record_use(create_use(scope)));
+            let _ = self.queries.send(Query { key, use_scope, use_guard, reply });
             result
         });
         async move {
@@ -237,7 +252,7 @@ impl ForkCache {
                     .find(&query.key)
                     .is_some_and(|fork| fork.needs_renewal(&query, request_time));
             match result.filter(|_| !is_renewal_due) {
-                Some(result) => drop(query.reply.send(result)),
+                Some(result) => query.send_answer(result),
                 None => unanswered.push(query),
             }
         }
@@ -247,6 +262,7 @@ impl ForkCache {
 
 impl ResolverRequests {
     pub async fn serve(mut self, node: Arc<Node>) {
+        node.environment.spawn(Pool::Fork, self.1.send_reports(node.clone()));
         let descriptors = DescriptorCache::new(node.memory.budget.descriptor_cache);
         let mut cache = ForkCache { validated_index: 0, descriptors };
         let (mut queries, mut last_sweep) = (Vec::new(), Instant::now());

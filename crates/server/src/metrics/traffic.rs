@@ -152,7 +152,7 @@ pub(crate) async fn get_throttle_state(
     reasons.extend(view.find_node_over_fork_budget(view.live_nodes.keys().copied()).map(
         |node_id| {
             format!(
-                "the pin budget of node {node_id} is exhausted: appends and renewals are refused"
+                "the pin budget of node {node_id} is exhausted: appends and new forks are refused"
             )
         },
     ));

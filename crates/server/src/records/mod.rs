@@ -30,6 +30,8 @@ pub(crate) enum RecordRequest {
     Scan(scan::Scan),
     /// `()`, once the partition may have a record at `offset`, or after `wait_ms`.
     Wait { offset: i64, wait_ms: u32 },
+    /// The `RecordPage` and its `is_stopped`. Since protocol version 4.
+    ScanContinuous(scan::Scan),
 }
 
 pub(crate) type PartitionRequest = Box<(PartitionAddress, RecordRequest)>;
@@ -42,6 +44,10 @@ pub(crate) async fn handle_request(node: &Arc<Node>, request: PartitionRequest) 
         let node = &*task_node;
         match request {
             RecordRequest::Scan(scan) => encode(&scan::scan_partition(node, address, scan).await),
+            RecordRequest::ScanContinuous(scan) => {
+                let page = scan::scan_partition(node, address, scan).await;
+                encode(&page.as_ref().map(|page| (page, page.is_stopped)))
+            }
             RecordRequest::Wait { offset, wait_ms } => {
                 encode(&read::wait_on_leader(node, address, offset, wait_ms).await)
             }

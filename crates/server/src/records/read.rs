@@ -27,7 +27,16 @@ impl TargetReader<'_> {
             let deadline = tokio::time::Instant::now() + MAX_QUOTA_DELAY;
             self.node.admit_replay(self.principal, deadline).await?;
         }
-        let page: RecordPage = self.call_leader(partition, RecordRequest::Scan(scan)).await?;
+        let can_be_stopped = self.node.map.load().protocol_version
+            >= crate::cluster::RELEASE_0_2_VERSION
+            && self.target.get_source(partition).prefix.is_continuous;
+        let page: RecordPage = if can_be_stopped {
+            let (page, is_stopped) =
+                self.call_leader(partition, RecordRequest::ScanContinuous(scan)).await?;
+            RecordPage { is_stopped, ..page }
+        } else {
+            self.call_leader(partition, RecordRequest::Scan(scan)).await?
+        };
         if is_replay {
             self.node.charge_replay(self.principal, page.scanned_bytes);
         }
@@ -100,13 +109,17 @@ pub(super) async fn wait_on_leader(
     let watch = move |machine: &mut ShardMachine| {
         let offsets = machine.shard.get_offsets(&source, address.catalog_index);
         if offsets.is_ok_and(|offsets| offsets.end <= offset) {
+            if machine.shard.find_stop_offset(&source).is_some() {
+                return Err(crate::fork_stops::create_stopped_error());
+            }
             match source.prefix.is_continuous {
                 true => drop(machine.followers.add(&source, watcher, &relay)),
                 false => machine.watchers.add(source.log_id, watcher),
             }
         }
+        Ok(())
     };
-    node.access_shard(reader.class.get_priority(), reader.shard_id, watch).await?;
+    node.access_shard(reader.class.get_priority(), reader.shard_id, watch).await??;
     let _ = timeout(Duration::from_millis(wait_ms.into()), changes.recv()).await;
     Ok(())
 }

@@ -291,9 +291,12 @@ pub(super) async fn scan_partition(
     let (deadline, catalog_index) = (Instant::now() + MAX_SCAN_TIME, address.catalog_index);
     let reader = address.create_reader(node).await?;
     let (priority, source) = (reader.class.get_priority(), reader.source.clone());
-    let get_offsets =
-        move |machine: &mut ShardMachine, _| machine.shard.get_offsets(&source, catalog_index);
-    let readable = node.shards.read_confirmed(priority, reader.shard_id, get_offsets).await??;
+    let get_offsets = move |machine: &mut ShardMachine, _| {
+        let is_stopped = machine.shard.find_stop_offset(&source).is_some();
+        machine.shard.get_offsets(&source, catalog_index).map(|offsets| (offsets, is_stopped))
+    };
+    let (readable, is_stopped) =
+        node.shards.read_confirmed(priority, reader.shard_id, get_offsets).await??;
     let step_bytes = match scan.filter == Filter::ALL {
         true => (scan.limits.record_count << 10).min(scan.limits.byte_count) as usize,
         false => MAX_STEP_BYTES,
@@ -313,5 +316,9 @@ pub(super) async fn scan_partition(
         None => drop(scanner.examine_records(end_offset).await?),
     }
     scanner.builder.page.scanned_bytes += scanner.summarized_bytes;
-    Ok(RecordPage { next_offset: scanner.builder.offsets.start, ..scanner.builder.page })
+    Ok(RecordPage {
+        next_offset: scanner.builder.offsets.start,
+        is_stopped,
+        ..scanner.builder.page
+    })
 }

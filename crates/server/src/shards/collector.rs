@@ -5,12 +5,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use forklog_core::catalog::StoppedPin;
 use forklog_core::shard::{Shard, ShardCommand, ShardOutput};
 use forklog_core::{LogId, ShardId, TopicId};
 use forklog_replication::Priority;
 use tokio::time::sleep;
 
 use super::ShardMachine;
+use crate::cluster::RELEASE_0_2_VERSION;
 use crate::controller::{ControllerRequest, Pins};
 use crate::error::Result;
 use crate::node::{Node, TrafficClass};
@@ -102,6 +104,39 @@ async fn commit_deletion(node: &Arc<Node>, shard_id: ShardId, command: ShardComm
     Ok(())
 }
 
+/// The pins of stopped forks end where this shard has committed.
+async fn fetch_pins(
+    node: &Arc<Node>,
+    shard_id: ShardId,
+    topic_logs: Vec<LogId>,
+    owner_ids: Vec<TopicId>,
+) -> Result<Pins> {
+    if node.map.load().protocol_version < RELEASE_0_2_VERSION {
+        let request = ControllerRequest::GetPins { shard_id, topic_logs, owner_ids };
+        return node.call_controller(TrafficClass::Production, request).await;
+    }
+    let request = ControllerRequest::GetPinsAndStops { shard_id, topic_logs, owner_ids };
+    let (mut pins, stopped_pins): (Pins, Vec<StoppedPin>) =
+        node.call_controller(TrafficClass::Production, request).await?;
+    if stopped_pins.is_empty() {
+        return Ok(pins);
+    }
+    let stops = crate::fork_stops::get_stops(node, shard_id).await?;
+    let topic_ranges = pins.topic_logs.iter_mut().map(|(log_id, _, ranges)| (*log_id, ranges));
+    let mut log_ranges = BTreeMap::from_iter(topic_ranges);
+    for &mut (owner_id, ref mut partitions) in &mut pins.dropped_owners {
+        let get_log_id = |partition| LogId { owner_id, partition };
+        log_ranges
+            .extend(partitions.iter_mut().map(|(index, ranges)| (get_log_id(*index), ranges)));
+    }
+    for pin in stopped_pins {
+        if let Some(ranges) = log_ranges.get_mut(&pin.log_id) {
+            pin.add_to(ranges, &stops);
+        }
+    }
+    Ok(pins)
+}
+
 async fn collect_shard(node: &Arc<Node>, shard_id: ShardId) -> Result<()> {
     let map = node.map.load_full();
     let list_topic_logs = move |machine: &mut ShardMachine| {
@@ -117,9 +152,8 @@ async fn collect_shard(node: &Arc<Node>, shard_id: ShardId) -> Result<()> {
     };
     let topic_logs = node.access_shard(Priority::Low, shard_id, list_topic_logs).await?;
     let owner_ids = list_owners(node, shard_id).await?;
-    let request = ControllerRequest::GetPins { shard_id, topic_logs, owner_ids };
     let Pins { catalog_index, topic_logs, mut dropped_owners } =
-        node.call_controller(TrafficClass::Production, request).await?;
+        fetch_pins(node, shard_id, topic_logs, owner_ids).await?;
 
     for logs in topic_logs.chunks(LOGS_PER_ENTRY).map(<[_]>::to_vec) {
         let select_logs = move |machine: &mut ShardMachine| {

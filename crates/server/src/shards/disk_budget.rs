@@ -1,110 +1,174 @@
 //! Measures this node's disk, and decides when forks, and last of all production, must be refused.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use forklog_core::catalog::ClusterMap;
 use forklog_core::shard::Shard;
-use tokio::time::sleep;
+use forklog_core::{ShardId, TopicId};
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep, timeout};
 
-use crate::cluster::DiskReport;
-use crate::node::Node;
+use crate::cluster::{DiskReport, RELEASE_0_2_VERSION};
+use crate::controller::ControllerRequest;
+use crate::disk_forecast::{DiskForecast, TopicUsage};
+use crate::node::{Node, TrafficClass};
 
 const MEASUREMENT_INTERVAL: Duration = Duration::from_millis(500);
-/// Forks are refused below this share of the limit, after their headroom.
-const FORK_RESERVE_PERCENT: u64 = 10;
+const FORECAST_TIMEOUT: Duration = Duration::from_secs(2);
 /// The WAL and checkpoints need space to commit the deletions that end a shortage.
 const SYSTEM_RESERVE_PERCENT: u64 = 2;
 const MAX_SYSTEM_RESERVE_BYTES: u64 = 1 << 30;
 
-#[derive(Default)]
-struct Usage {
-    segment_bytes: u64,
-    /// Readable in topics.
+/// One topic in one shard.
+struct TopicSample {
+    topic_id: TopicId,
+    log_count: u64,
     retained_bytes: u64,
-    /// What retention would free within the longest lease. Pins can delay no more than this.
-    expiring_bytes: u64,
-    catalog_index: u64,
+    appended_bytes: u64,
 }
 
-impl Usage {
-    fn merge(self, other: Self) -> Self {
-        Self {
-            segment_bytes: self.segment_bytes + other.segment_bytes,
-            retained_bytes: self.retained_bytes + other.retained_bytes,
-            expiring_bytes: self.expiring_bytes + other.expiring_bytes,
-            catalog_index: self.catalog_index.max(other.catalog_index),
+struct ShardSample {
+    segment_bytes: u64,
+    /// The part that no topic retains.
+    held_bytes: u64,
+    catalog_index: u64,
+    topics: Vec<TopicSample>,
+}
+
+fn sample_shard(shard: &Shard, map: &ClusterMap) -> ShardSample {
+    let segment_bytes = shard.get_segment_bytes();
+    let (mut held_bytes, mut topics) = (segment_bytes, Vec::new());
+    for topic_id in map.iter_topics().map(|topic| topic.placement.root_id) {
+        let (logs, mut retained_bytes) = (shard.get_logs(topic_id), 0);
+        for (_, log) in logs {
+            let sealed_bytes = log.count_retained_bytes();
+            held_bytes -= sealed_bytes;
+            retained_bytes += sealed_bytes + log.count_unsealed_bytes();
+        }
+        if !logs.is_empty() {
+            let (log_count, appended_bytes) =
+                (logs.len() as u64, shard.count_appended_bytes(topic_id));
+            topics.push(TopicSample { topic_id, log_count, retained_bytes, appended_bytes });
         }
     }
+    ShardSample { segment_bytes, held_bytes, catalog_index: shard.get_min_catalog_index(), topics }
+}
 
-    fn measure_shard(shard: &Shard, map: &ClusterMap, horizon_ms: i64) -> Self {
-        let mut usage = Self {
-            segment_bytes: shard.get_segment_bytes(),
-            catalog_index: shard.get_min_catalog_index(),
-            ..Self::default()
-        };
-        for topic in map.iter_topics() {
-            let expiry_ms =
-                match (topic.config.get_retention_bytes(), topic.config.get_retention_ms()) {
-                    (Some(_), _) => i64::MAX,
-                    (None, Some(retention_ms)) => horizon_ms - retention_ms,
-                    (None, None) => i64::MIN,
-                };
-            for (_, log) in shard.get_logs(topic.placement.root_id) {
-                usage.retained_bytes += log.count_retained_bytes(i64::MAX);
-                usage.expiring_bytes += log.count_retained_bytes(expiry_ms);
+#[derive(Default)]
+struct DiskMeter {
+    topics: BTreeMap<TopicId, TopicUsage>,
+    /// The shards' counters at the previous measurement.
+    appended_bytes: BTreeMap<(ShardId, TopicId), u64>,
+}
+
+impl DiskMeter {
+    fn add_samples(&mut self, samples: &[(ShardId, ShardSample)]) {
+        let previous_counts = std::mem::take(&mut self.appended_bytes);
+        self.topics.values_mut().for_each(|usage| (usage.retained_bytes, usage.log_count) = (0, 0));
+        for (shard_id, sample) in samples {
+            for &TopicSample { topic_id, log_count, retained_bytes, appended_bytes } in
+                &sample.topics
+            {
+                let (key, usage) =
+                    ((*shard_id, topic_id), self.topics.entry(topic_id).or_default());
+                let previous_count = previous_counts.get(&key).copied().unwrap_or(0);
+                usage.appended_bytes += appended_bytes.saturating_sub(previous_count);
+                usage.retained_bytes += retained_bytes;
+                usage.log_count += log_count;
+                self.appended_bytes.insert(key, appended_bytes);
             }
         }
-        usage
+        self.topics.retain(|_, usage| usage.log_count > 0);
+    }
+
+    /// Also returns the used bytes.
+    async fn create_forecast(&mut self, node: &Node) -> Option<(DiskForecast, u64)> {
+        let map = node.map.load_full();
+        let sampled_map = map.clone();
+        let sample =
+            move |machine: &mut super::ShardMachine| sample_shard(&machine.shard, &sampled_map);
+        let samples = node.access_local_shards(sample).await;
+        self.add_samples(&samples);
+        let (statistics, now) = (node.shards.get_statistics(), Instant::now());
+        let (mut used_bytes, mut held_bytes) = (statistics.wal_bytes.load(Ordering::Relaxed), 0);
+        for (_, sample) in samples {
+            node.gossip.shard_catalog_index.fetch_max(sample.catalog_index, Ordering::Relaxed);
+            used_bytes += sample.segment_bytes;
+            held_bytes += sample.held_bytes;
+        }
+        let space = node.environment.disk.get_space(&node.config.data_dir).await.ok()?;
+        let limit_bytes = node.config.disk_limit_mb.map_or(u64::MAX, |limit_mb| limit_mb << 20);
+        let limit_bytes = limit_bytes.min(used_bytes + space.available_bytes);
+        let unflushed_bytes = statistics.unflushed_bytes.load(Ordering::Relaxed);
+        let free_bytes = limit_bytes.saturating_sub(used_bytes + unflushed_bytes);
+        let mut forecast =
+            DiskForecast { limit_bytes, free_bytes, held_bytes, ..Default::default() };
+        for (&topic_id, usage) in &mut self.topics {
+            let config = &map.get_topic_by_id(topic_id).expect("the topic was sampled").config;
+            if config.get_retention_ms().is_some() || config.get_retention_bytes().is_some() {
+                forecast.retained_bytes.insert(topic_id, usage.retained_bytes);
+                forecast.growth_bytes +=
+                    usage.estimate_full_bytes(config, limit_bytes, now) - usage.retained_bytes;
+            }
+        }
+        Some((forecast, used_bytes))
     }
 }
 
-async fn create_report(node: &Node) -> Option<DiskReport> {
-    let horizon_ms = node.gossip.get_view().clock.get_time_ms() + node.config.max_fork_lease_ms;
-    let map = node.map.load_full();
-    let measure_shard = move |machine: &mut super::ShardMachine| {
-        Usage::measure_shard(&machine.shard, &map, horizon_ms)
+fn publish_report(node: &Node, forecast: &DiskForecast, used_bytes: u64, forked_ids: &[TopicId]) {
+    let DiskForecast { limit_bytes, free_bytes, held_bytes: fork_held_bytes, .. } = *forecast;
+    let is_over_fork_budget = match node.map.load().protocol_version >= RELEASE_0_2_VERSION {
+        true => !forecast.can_pin(forked_ids.iter()),
+        false => !forecast.can_pin(forecast.retained_bytes.keys()),
     };
-    let usages = node.access_local_shards(measure_shard).await.into_iter();
-    let usage = usages.map(|(_, usage)| usage).fold(Usage::default(), Usage::merge);
-    node.gossip.shard_catalog_index.fetch_max(usage.catalog_index, Ordering::Relaxed);
-    let statistics = node.shards.get_statistics();
-    let used_bytes = usage.segment_bytes + statistics.wal_bytes.load(Ordering::Relaxed);
-    let available_bytes =
-        node.environment.disk.get_space(&node.config.data_dir).await.ok()?.available_bytes;
-    let limit_bytes = node
-        .config
-        .disk_limit_mb
-        .map_or(u64::MAX, |limit_mb| limit_mb << 20)
-        .min(used_bytes + available_bytes);
-    let free_bytes =
-        limit_bytes.saturating_sub(used_bytes + statistics.unflushed_bytes.load(Ordering::Relaxed));
-    Some(DiskReport {
-        used_bytes,
-        limit_bytes,
-        fork_held_bytes: usage.segment_bytes - usage.retained_bytes,
-        is_over_fork_budget: free_bytes
-            <= usage.expiring_bytes + limit_bytes / 100 * FORK_RESERVE_PERCENT,
-        is_full: free_bytes
-            <= (limit_bytes / 100 * SYSTEM_RESERVE_PERCENT).min(MAX_SYSTEM_RESERVE_BYTES),
-    })
+    let is_full =
+        free_bytes <= (limit_bytes / 100 * SYSTEM_RESERVE_PERCENT).min(MAX_SYSTEM_RESERVE_BYTES);
+    let report =
+        DiskReport { used_bytes, limit_bytes, fork_held_bytes, is_over_fork_budget, is_full };
+    let previous = node.gossip.disk.swap(Arc::new(report));
+    if (is_over_fork_budget, is_full) != (previous.is_over_fork_budget, previous.is_full) {
+        tracing::warn!(
+            are_forks_refused = is_over_fork_budget,
+            are_appends_refused = is_full,
+            "the disk budget changed state"
+        );
+        node.gossip.report_changed.notify_one();
+    }
+}
+
+/// Sends each forecast to the controller, which answers with the topics that have forks.
+async fn send_forecasts(
+    node: &Arc<Node>,
+    mut forecasts: watch::Receiver<DiskForecast>,
+    forked_ids: &watch::Sender<Vec<TopicId>>,
+) {
+    while forecasts.changed().await.is_ok() {
+        if node.map.load().protocol_version < RELEASE_0_2_VERSION {
+            continue;
+        }
+        let (node_id, forecast) = (node.config.node_id, forecasts.borrow().clone());
+        let request = ControllerRequest::ReportDisk { node_id, forecast };
+        let call = node.call_controller(TrafficClass::Production, request);
+        if let Ok(Ok(topic_ids)) = timeout(FORECAST_TIMEOUT, call).await {
+            forked_ids.send_replace(topic_ids);
+        }
+    }
 }
 
 pub(super) async fn measure_disk(node: Arc<Node>) {
-    loop {
-        if let Some(report) = create_report(&node).await {
-            let state = (report.is_over_fork_budget, report.is_full);
-            let previous = node.gossip.disk.swap(Arc::new(report));
-            if state != (previous.is_over_fork_budget, previous.is_full) {
-                tracing::warn!(
-                    are_forks_refused = state.0,
-                    are_appends_refused = state.1,
-                    "the disk budget changed state"
-                );
-                node.gossip.report_changed.notify_one();
+    let (forecasts, forked_ids) = (watch::Sender::default(), watch::Sender::new(Vec::new()));
+    let measure = async {
+        let mut meter = DiskMeter::default();
+        loop {
+            if let Some((forecast, used_bytes)) = meter.create_forecast(&node).await {
+                publish_report(&node, &forecast, used_bytes, &forked_ids.borrow());
+                forecasts.send_replace(forecast);
             }
+            sleep(MEASUREMENT_INTERVAL).await;
         }
-        sleep(MEASUREMENT_INTERVAL).await;
-    }
+    };
+    tokio::join!(measure, send_forecasts(&node, forecasts.subscribe(), &forked_ids));
 }

@@ -62,6 +62,10 @@ pub(crate) enum ShardRequest {
     Promote(PromotionQuery),
     /// The `AppendResult`.
     Append(DirectAppend),
+    /// `()`. Since protocol version 4.
+    StopForks { shard_id: ShardId, topic_id: TopicId, stop_ids: Vec<TopicId> },
+    /// The `StopTable`. Since protocol version 4.
+    GetStops { shard_id: ShardId },
 }
 
 pub(crate) async fn handle_request(node: &Arc<Node>, request: ShardRequest) -> Bytes {
@@ -89,6 +93,12 @@ pub(crate) async fn handle_request(node: &Arc<Node>, request: ShardRequest) -> B
         ),
         ShardRequest::GetGroupOffsets { shard_id, key } => {
             encode(&crate::lag::read_group_offsets(node, shard_id, key).await)
+        }
+        ShardRequest::StopForks { shard_id, topic_id, stop_ids } => {
+            encode(&crate::fork_stops::stop_forks(node, shard_id, topic_id, stop_ids).await)
+        }
+        ShardRequest::GetStops { shard_id } => {
+            encode(&crate::fork_stops::get_stops(node, shard_id).await)
         }
         ShardRequest::GetHoldings { shard_id, fork_id } => {
             encode(&get_holdings(node, shard_id, fork_id).await)

@@ -1,5 +1,7 @@
 //! The limits on a node's disk and memory use.
 
+mod disk_pressure;
+
 use std::time::Duration;
 
 use anyhow::{Context, ensure};

@@ -6,7 +6,6 @@ use std::time::Duration;
 use anyhow::Result;
 use forklog_api::{AdminRequest, ForkMode};
 use forklog_client::{FetchOptions, ForkOptions, OffsetQuery, ResponseError};
-use forklog_simulator::{ClusterSettings, wait_until};
 use futures::future::join;
 use tokio::time::{Instant, sleep};
 
@@ -176,33 +175,5 @@ fn past_fork_point_endless_lease_and_deep_chain_are_refused() {
             scenario.append_records(topic, record_id..record_id + 1).await?;
         }
         scenario.check_records(&parent, 0..3).await
-    });
-}
-
-#[test]
-fn fork_that_is_read_expires_once_it_exhausts_the_pin_budget() {
-    let mut settings = ClusterSettings::default();
-    settings.node_config.disk_limit_mb = Some(4);
-    settings.node_config.max_fork_lease_ms = 10_000;
-    run_scenario_with(&settings, async |scenario| {
-        scenario.set_topic_config("retention.bytes", 100_000).await?;
-        scenario.create_continuous_fork(FORK, TOPIC).await?;
-        let leader = scenario.get_roles().await?.0;
-        let (reader, writer) = (scenario.connect(leader).await?, scenario.connect(leader).await?);
-        let (producer, mut expiry_offset) = (scenario.client.init_producer_id().await?, None);
-        // 6 MB in all, which the disks hold only if the fork's pin goes.
-        for offset in (0..30_000).step_by(50) {
-            sleep(Duration::from_millis(500)).await;
-            let batch = create_batch(producer, offset as i32, offset..offset + 50);
-            writer.produce(&get_partition(TOPIC), batch).await?;
-            match reader.fetch(&get_partition(FORK), offset / 2, FetchOptions::default()).await {
-                Ok(records) => assert_eq!(parse_record_ids(&records)?[0], offset / 2),
-                Err(error) if error.is_unknown_topic() => _ = expiry_offset.get_or_insert(offset),
-                Err(error) => anyhow::bail!("the fetch at {offset} failed: {error}"),
-            }
-        }
-        assert!(expiry_offset > Some(5000), "the fork expired at {expiry_offset:?}");
-        wait_until(COLLECTION_TIMEOUT, async || scenario.create_continuous_fork(FORK, TOPIC).await)
-            .await
     });
 }

@@ -2,6 +2,7 @@
 
 use super::ShardAppend;
 use crate::error::{RequestError, Result};
+use crate::fork_uses::ForkUse;
 use crate::forks::create_pin_budget_error;
 use crate::memory::check_fork_memory;
 use crate::node::{Node, TrafficClass};
@@ -110,6 +111,10 @@ async fn admit_fork_append(
     principal_key: u64,
     mut append: ShardAppend,
 ) -> (ShardAppend, OwnedSemaphorePermit) {
+    let tails = append.items.iter().filter(|item| item.tail_origin.is_some());
+    let fork_ids = std::collections::BTreeSet::from_iter(tails.map(|item| item.log_id.owner_id));
+    let track_use = |fork_id| node.resolver.uses.track_request(ForkUse::from_id(fork_id));
+    let _uses = Vec::from_iter(fork_ids.into_iter().map(track_use));
     let get_collected_index = || node.gossip.shard_catalog_index.load(Ordering::Relaxed);
     let start_time = Instant::now();
     let staged =

@@ -1,5 +1,6 @@
 //! The fork catalog when its voters stop or lose their disks.
 
+mod leases;
 mod stale_maps;
 
 use std::time::Duration;

@@ -1,0 +1,140 @@
+//! Predicts the disk space that production needs, and so what forks may pin.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use forklog_core::TopicId;
+use forklog_core::catalog::TopicConfig;
+use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
+
+/// Forks leave this share of the limit free.
+const FORK_RESERVE_PERCENT: u64 = 10;
+/// Forks may hold this share whatever the forecast is. Topics' limits often add up to more than the
+/// disk, and would otherwise forbid the smallest fork.
+const FORK_ALLOWANCE_PERCENT: u64 = 8;
+/// From the end of a record's retention until its space is free.
+const DELETION_DELAY: Duration = Duration::from_secs(10);
+const WINDOW_COUNT: usize = 3;
+const MIN_WINDOW: Duration = Duration::from_secs(1);
+/// A new topic's rate is known once it has a tenth of its full size.
+const WINDOWS_PER_RETENTION: u32 = 32;
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct DiskForecast {
+    pub limit_bytes: u64,
+    pub free_bytes: u64,
+    /// What only pins and tails hold now.
+    pub held_bytes: u64,
+    /// What the topics lack of their full retention.
+    pub growth_bytes: u64,
+    /// For each topic that has a retention limit.
+    pub retained_bytes: BTreeMap<TopicId, u64>,
+}
+
+impl DiskForecast {
+    /// Whether production's full retention fits even if all that `topic_ids` now retain stays pinned.
+    pub fn can_pin<'a>(&self, topic_ids: impl Iterator<Item = &'a TopicId>) -> bool {
+        let prefix_bytes: u64 = topic_ids.filter_map(|id| self.retained_bytes.get(id)).sum();
+        let get_share = |percent| self.limit_bytes / 100 * percent;
+        let is_small = self.held_bytes + prefix_bytes <= get_share(FORK_ALLOWANCE_PERCENT);
+        let headroom_bytes = if is_small { 0 } else { prefix_bytes + self.growth_bytes };
+        self.free_bytes > headroom_bytes + get_share(FORK_RESERVE_PERCENT)
+    }
+}
+
+/// The times and values of a byte counter at the bounds of the last windows.
+#[derive(Default)]
+struct RateMeter(VecDeque<(Instant, u64)>);
+
+impl RateMeter {
+    /// Returns the bytes per second of the slowest window, so a burst within one window counts as 0.
+    fn measure_rate(&mut self, now: Instant, byte_count: u64, window: Duration) -> f64 {
+        if self.0.back().is_none_or(|(time, _)| now - *time >= window.max(MIN_WINDOW)) {
+            self.0.push_back((now, byte_count));
+        }
+        let Some(surplus_count) = self.0.len().checked_sub(WINDOW_COUNT + 1) else { return 0.0 };
+        self.0.drain(..surplus_count);
+        let windows = self.0.iter().zip(self.0.iter().skip(1));
+        let rates =
+            windows.map(|(start, end)| (end.1 - start.1) as f64 / (end.0 - start.0).as_secs_f64());
+        rates.fold(f64::INFINITY, f64::min)
+    }
+}
+
+/// One topic on this node.
+#[derive(Default)]
+pub(crate) struct TopicUsage {
+    pub retained_bytes: u64,
+    pub log_count: u64,
+    /// Since this node started.
+    pub appended_bytes: u64,
+    recent_rate: RateMeter,
+    sustained_rate: RateMeter,
+}
+
+impl TopicUsage {
+    /// What the topic will take once retention deletes as much as it receives. That is its present
+    /// size if it has neither a sustained rate nor a `retention.bytes` within `limit_bytes`.
+    pub fn estimate_full_bytes(
+        &mut self,
+        config: &TopicConfig,
+        limit_bytes: u64,
+        now: Instant,
+    ) -> u64 {
+        let recent_rate = self.recent_rate.measure_rate(now, self.appended_bytes, MIN_WINDOW);
+        let bytes_by_time = config.get_retention_ms().map(|retention_ms| {
+            let retention = Duration::from_millis(retention_ms as u64);
+            let window = retention / WINDOWS_PER_RETENTION;
+            let rate = self.sustained_rate.measure_rate(now, self.appended_bytes, window);
+            (rate * retention.as_secs_f64()) as u64
+        });
+        let bytes_by_size =
+            config.get_retention_bytes().map(|bytes| bytes.saturating_mul(self.log_count));
+        let limits = [
+            bytes_by_time.filter(|&bytes| bytes > 0),
+            bytes_by_size.filter(|&bytes| bytes <= limit_bytes),
+        ];
+        limits.into_iter().flatten().min().map_or(self.retained_bytes, |bytes| {
+            let undeleted_bytes = (recent_rate * DELETION_DELAY.as_secs_f64()) as u64;
+            (bytes.min(limit_bytes) + undeleted_bytes).max(self.retained_bytes)
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The estimate after `duration_s` seconds, of which the first `load_s` have 10 bytes each.
+    fn estimate_after(config: &TopicConfig, load_s: u64, duration_s: u64) -> u64 {
+        let (mut usage, start_time) =
+            (TopicUsage { log_count: 2, ..Default::default() }, Instant::now());
+        let mut full_bytes = 0;
+        for second in 0..=duration_s {
+            usage.appended_bytes = 10 * second.min(load_s);
+            usage.retained_bytes = usage.appended_bytes;
+            let now = start_time + Duration::from_secs(second);
+            full_bytes = usage.estimate_full_bytes(config, 100_000, now);
+        }
+        full_bytes
+    }
+
+    #[test]
+    fn extrapolates_a_sustained_rate_but_not_a_burst() {
+        let config = TopicConfig { retention_ms: Some(3_200_000), ..Default::default() };
+        assert_eq!(estimate_after(&config, 300, 300), 32_100);
+        for duration_s in 90..500 {
+            assert_eq!(estimate_after(&config, 90, duration_s), 900);
+        }
+    }
+
+    #[test]
+    fn counts_a_size_limit_in_full_unless_it_exceeds_the_disk() {
+        let create_config =
+            |bytes| TopicConfig { retention_bytes: Some(bytes), ..Default::default() };
+        assert_eq!(estimate_after(&create_config(20_000), 5, 60), 40_000);
+        assert_eq!(estimate_after(&create_config(20_000), 60, 60), 40_100);
+        assert_eq!(estimate_after(&create_config(i64::MAX), 5, 60), 50);
+    }
+}

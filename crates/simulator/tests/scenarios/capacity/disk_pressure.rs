@@ -1,0 +1,209 @@
+//! No fork takes the disk space that production's retention needs, and none expires for it.
+
+use std::cell::Cell;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use forklog_api::{AdminErrorKind, AdminRequest, FORK_PROMOTE_ENABLE, PageLimits, ReadRequest};
+use forklog_client::{
+    BatchBuilder, Compression, FetchOptions, ForkOptions, OffsetQuery, ResponseError,
+};
+use forklog_simulator::{ClusterSettings, wait_until};
+use serde_json::{Value, json};
+use tokio::time::sleep;
+
+use crate::scenario::*;
+
+const LIMIT_MB: u64 = 4;
+
+/// The limit holds 50 s of [`run_under_load`]'s records.
+fn run_with_disk_limit(test: impl AsyncFn(&Scenario) -> Result<()>) {
+    let mut settings = ClusterSettings::default();
+    settings.node_config.disk_limit_mb = Some(LIMIT_MB);
+    settings.node_config.scrub_interval_ms = 3_600_000;
+    run_scenario_with(&settings, test);
+}
+
+/// Appends 80 kB/s to [`TOPIC`] for `duration_s`, without retries, and calls `act` once a second.
+async fn run_under_load(
+    scenario: &Scenario,
+    duration_s: i64,
+    act: impl AsyncFn(i64) -> Result<()>,
+) -> Result<()> {
+    let writer = scenario.connect(scenario.get_roles().await?.0).await?;
+    let producer = scenario.client.init_producer_id().await?;
+    let produce = async {
+        for offset in (0..duration_s * 400).step_by(100) {
+            let batch = create_batch(producer, offset as i32, offset..offset + 100);
+            let append = writer.produce(&get_partition(TOPIC), batch);
+            let (result, ()) = tokio::join!(append, sleep(Duration::from_millis(250)));
+            result.with_context(|| format!("production's append at offset {offset} failed"))?;
+        }
+        Ok(())
+    };
+    let repeat_action = async {
+        for index in 0.. {
+            sleep(Duration::from_secs(1)).await;
+            act(index).await?;
+        }
+        Ok(())
+    };
+    tokio::select! { biased; result = produce => result, result = repeat_action => result }
+}
+
+async fn describe_fork(scenario: &Scenario, name: &str) -> Result<Value> {
+    scenario.execute_json(json!({"describe_fork": {"name": name}})).await
+}
+
+/// Returns the records of the stopped fork `name`, after checking what each interface says of it.
+async fn read_stopped_fork(scenario: &Scenario, name: &str) -> Result<Vec<i64>> {
+    assert_eq!(describe_fork(scenario, name).await?["summary"]["is_stopped"], true);
+    let limits = PageLimits { record_count: 1, byte_count: 1, max_value_bytes: None };
+    let request = AdminRequest::ReadRecords(ReadRequest::new(name.into(), 0, limits));
+    let page = scenario.execute_json(json!(request)).await?;
+    assert_eq!(page["is_stopped"], true);
+    let end_offset = page["end_offset"].as_i64().context("no end_offset")?;
+
+    let wait = json!({"name": name, "partition": 0, "offset": end_offset, "wait_ms": 100});
+    let error = scenario.execute_json(json!({"wait_for_records": wait})).await.unwrap_err();
+    assert_eq!(get_error_kind(&error), Some(AdminErrorKind::Refused));
+    let reader = scenario.connect(scenario.get_roles().await?.0).await?;
+    let fetch = |offset| reader.fetch(&get_partition(name), offset, FetchOptions::default());
+    assert_eq!(fetch(end_offset).await?.high_watermark, end_offset);
+    let error = fetch(end_offset).await.err().context("the second fetch has succeeded")?;
+    assert_eq!(error.get_code(), Some(ResponseError::PolicyViolation));
+    assert_eq!(fetch(end_offset - 1).await?.next_offset, end_offset);
+    scenario.read_records(name).await
+}
+
+#[test]
+fn continuous_forks_stop_before_production_lacks_space_and_keep_their_records() {
+    run_with_disk_limit(async |scenario| {
+        scenario.set_topic_config("retention.ms", 5000).await?;
+        let change = (FORK_PROMOTE_ENABLE.into(), Some("true".into()));
+        scenario.client.alter_configs(TOPIC, &[change]).await?;
+        for (name, parent) in [(FORK, TOPIC), ("unused", TOPIC), ("nested", FORK)] {
+            scenario.create_continuous_fork(name, parent).await?;
+        }
+        let reader = scenario.connect(scenario.get_roles().await?.0).await?;
+        run_under_load(scenario, 80, async |_| {
+            let options = FetchOptions { partition_max_bytes: 1, ..FetchOptions::default() };
+            Ok(reader.fetch(&get_partition(FORK), 0, options).await.map(drop)?)
+        })
+        .await?;
+
+        let record_ids = read_stopped_fork(scenario, FORK).await?;
+        let end_offset = record_ids.len() as i64;
+        assert!(end_offset * 200 > (LIMIT_MB << 20) as i64 / 4, "stopped at {end_offset}");
+        assert_eq!(record_ids, Vec::from_iter(0..end_offset));
+        let pinned_bytes = describe_fork(scenario, FORK).await?["usage"]["pinned_bytes"].as_i64();
+        assert!(pinned_bytes < Some((end_offset + 100) * 220), "{pinned_bytes:?} bytes are pinned");
+        scenario.restart_cluster().await?;
+        for name in ["unused", "nested"] {
+            assert_eq!(read_stopped_fork(scenario, name).await?, record_ids);
+        }
+
+        // The topic is idle, so its retention has freed the budget.
+        let mut builder = BatchBuilder::new();
+        builder.append_record(0, Some(b"key"), Some(create_value(7).as_bytes()), &[]);
+        let stamp = scenario.client.init_producer_id().await?.create_stamp(0);
+        let batch = builder.finish(Compression::None, stamp);
+        assert_eq!(scenario.append_batch(&get_partition(FORK), &batch).await?, end_offset);
+        scenario.create_continuous_fork("late-child", FORK).await?;
+        scenario.create_continuous_fork("new", TOPIC).await?;
+        let promote =
+            |check| scenario.execute_json(json!({"promote_fork": {"name": FORK, "check": check}}));
+        let report = promote("keys").await?;
+        assert!(report.to_string().contains("the keys cannot be checked"), "{report}");
+        assert_eq!(promote("none").await?["status"], "promoted");
+        for name in [FORK, "nested", "late-child"] {
+            scenario.check_records(name, (0..end_offset).chain([7])).await?;
+        }
+        scenario.check_records("unused", 0..end_offset).await?;
+        scenario.check_records("new", [7]).await?;
+        for (name, is_stopped) in [("late-child", true), ("new", false)] {
+            assert_eq!(describe_fork(scenario, name).await?["summary"]["is_stopped"], is_stopped);
+        }
+        Ok(())
+    });
+}
+
+/// Creates a fork each second, none of which expires.
+fn check_stream_of_severed_forks(config_name: &str, config_value: i64) {
+    run_with_disk_limit(async |scenario| {
+        scenario.set_topic_config(config_name, config_value).await?;
+        let connection = scenario.connect(scenario.get_roles().await?.0).await?;
+        let configs = ForkOptions { lease_ms: Some(-1), ..ForkOptions::new(TOPIC) }.to_configs();
+        let (last_index, refusal_count) = (Cell::new(0), Cell::new(0));
+        run_under_load(scenario, 70, async |index| {
+            match connection.create_topic(&format!("fork-{index}"), -1, &configs).await {
+                Err(error) if error.to_string().contains("pin budget") => {
+                    refusal_count.update(|count| count + 1)
+                }
+                result => result.map(|_| last_index.set(index))?,
+            }
+            Ok(())
+        })
+        .await?;
+        assert!(last_index.get() >= 2 && refusal_count.get() > 0);
+        let name = format!("fork-{}", last_index.get());
+        let get_offset = async |query| connection.list_offset(&get_partition(&name), query).await;
+        let start_offset = get_offset(OffsetQuery::Earliest).await?.offset;
+        scenario
+            .check_records(&name, start_offset..get_offset(OffsetQuery::Latest).await?.offset)
+            .await
+    });
+}
+
+#[test]
+fn stream_of_severed_forks_leaves_space_for_a_short_retention() {
+    check_stream_of_severed_forks("retention.ms", 5000);
+}
+
+#[test]
+fn stream_of_severed_forks_leaves_space_for_a_topic_that_still_grows() {
+    check_stream_of_severed_forks("retention.ms", 28_000);
+    check_stream_of_severed_forks("retention.bytes", 2_400_000);
+}
+
+#[test]
+fn only_topics_that_have_forks_need_space_for_their_prefixes() {
+    run_with_disk_limit(async |scenario| {
+        scenario.client.create_topic("small", 1, &[]).await?;
+        run_under_load(scenario, 28, async |_| Ok(())).await?;
+        let error = scenario.create_fork(FORK, TOPIC).await.unwrap_err();
+        assert!(error.to_string().contains("pin budget"), "{error}");
+        let branch = json!({"create_branch": {"name": "storm", "topics": ["small", TOPIC]}});
+        let error = scenario.execute_json(branch).await.unwrap_err();
+        assert!(error.to_string().contains("pin budget"), "{error}");
+        scenario.create_fork(FORK, "small").await
+    });
+}
+
+#[test]
+fn fork_in_use_outlives_an_exhausted_pin_budget() {
+    let mut settings = ClusterSettings::default();
+    settings.node_config.disk_limit_mb = Some(2);
+    settings.node_config.max_fork_lease_ms = 10_000;
+    run_scenario_with(&settings, async |scenario| {
+        scenario.set_topic_config("retention.bytes", 1_000_000).await?;
+        let reader = scenario.connect(scenario.get_roles().await?.0).await?;
+        scenario.create_fork(FORK, TOPIC).await?;
+        let use_fork = async |_| {
+            Ok(reader.list_offset(&get_partition(FORK), OffsetQuery::Latest).await.map(drop)?)
+        };
+        run_under_load(scenario, 12, use_fork).await?;
+        for index in 0..30 {
+            sleep(Duration::from_secs(1)).await;
+            use_fork(index).await?;
+        }
+        let error = scenario.create_fork("second", TOPIC).await.unwrap_err();
+        assert!(error.to_string().contains("pin budget"), "{error}");
+        scenario.execute_json(json!({"renew_fork": {"name": FORK}})).await?;
+        wait_until(Duration::from_secs(20), async || {
+            ensure!(describe_fork(scenario, FORK).await.is_err(), "the unused fork exists");
+            Ok(())
+        })
+        .await
+    });
+}

@@ -1,0 +1,155 @@
+//! A fork expires only after a whole lease in which no node has seen a use of it.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use forklog_api::{AdminRequest, PageLimits, ReadRequest};
+use forklog_client::{FetchOptions, ForkOptions, OffsetQuery, TopicPartition};
+use forklog_simulator::{ClusterSettings, Node, wait_until};
+use futures::future::{join, join_all};
+use serde_json::json;
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::scenario::*;
+
+const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(2);
+
+impl Scenario {
+    async fn create_leased_fork(&self, name: &str, parent: &str, lease_s: i64) -> Result<()> {
+        let options = ForkOptions { lease_ms: Some(lease_s * 1000), ..ForkOptions::new(parent) };
+        Ok(self.client.create_fork(name, &options).await.map(drop)?)
+    }
+
+    /// Renews no lease.
+    async fn list_live_forks(&self) -> Result<Vec<String>> {
+        let page = self.execute_json(json!({"list_forks": {"limit": 100}})).await?;
+        let forks = page["forks"].as_array().context("no forks")?;
+        Ok(forks.iter().filter_map(|fork| Some(fork["name"].as_str()?.into())).collect())
+    }
+
+    async fn wait_for_expiry(&self, name: &str, max_wait: Duration) -> Result<()> {
+        wait_until(max_wait, async || {
+            ensure!(!self.list_live_forks().await?.contains(&name.into()), "{name} exists");
+            Ok(())
+        })
+        .await
+    }
+
+    async fn find_lease_clock_node(&self) -> Result<&Node> {
+        let status = self.get_roles().await?.0.get_cluster_status().await?;
+        Ok(self.cluster.get_node(status.controller_leader.context("no controller")?))
+    }
+}
+
+#[test]
+fn fork_under_a_producer_and_a_consumer_outlives_a_cut_link_to_the_controller() {
+    let mut settings = ClusterSettings::default();
+    settings.node_config.initial_shard_count = Some(3);
+    run_scenario_with(&settings, async |scenario| {
+        scenario.client.create_topic("wide", 3, &[]).await?;
+        let controller = scenario.find_lease_clock_node().await?;
+        scenario.create_leased_fork(FORK, "wide", 30).await?;
+        let metadata = scenario.client.get_topic_metadata(FORK).await?;
+        let mut leaders =
+            (0..3).filter_map(|index| Some((index, metadata.get_leader(index).ok()?)));
+        let (index, leader_id) =
+            leaders.find(|(_, id)| *id as u32 != controller.get_id()).context("one leader")?;
+        let (partition, leader) =
+            (&TopicPartition::new(FORK, index), scenario.cluster.get_node(leader_id as u32));
+        let (writer, reader) = (scenario.connect(leader).await?, scenario.connect(leader).await?);
+        let (producer, network) =
+            (scenario.client.init_producer_id().await?, scenario.cluster.get_network());
+
+        network.block_link(&leader.host, &controller.host);
+        network.block_link(&controller.host, &leader.host);
+        // Longer than the lease plus the time after which a silent node counts as dead.
+        let (deadline, mut end_offset) = (Instant::now() + Duration::from_secs(120), 0);
+        let create_next = |offset: i64| create_batch(producer, offset as i32, offset..offset + 1);
+        while Instant::now() < deadline {
+            let append = writer.produce(partition, create_next(end_offset));
+            let fetch = reader.fetch(partition, end_offset, FetchOptions::default());
+            end_offset += i64::from(join(append, fetch).await.0.is_ok());
+            sleep(Duration::from_secs(1)).await;
+        }
+        network.heal_links(1.0);
+
+        assert_eq!(scenario.list_live_forks().await?, [FORK]);
+        assert_eq!(scenario.append_batch(partition, &create_next(end_offset)).await?, end_offset);
+        scenario.wait_for_expiry(FORK, Duration::from_secs(45)).await
+    });
+}
+
+#[test]
+fn attempt_on_a_node_that_cannot_reach_the_controller_renews_the_lease() {
+    const USES: [&str; 7] = ["child", "diff", "fetch", "offsets", "produce", "promotion", "read"];
+    run_scenario(async |scenario| {
+        let node = scenario.cluster.list_other_nodes(scenario.find_lease_clock_node().await?)[0];
+        let batch = scenario.prepare_batch(0..1).await?;
+        for name in USES.into_iter().chain(["unused"]) {
+            scenario.create_leased_fork(name, TOPIC, 20).await?;
+        }
+        sleep(Duration::from_secs(19)).await;
+
+        scenario.cluster.isolate_node(node);
+        let use_fork = async |name: &str| -> Result<bool> {
+            let (connection, partition) = (scenario.connect(node).await?, &get_partition(name));
+            let limits = PageLimits { record_count: 1, byte_count: 1, max_value_bytes: None };
+            let request = match name {
+                "produce" => return Ok(connection.produce(partition, batch.clone()).await.is_ok()),
+                "fetch" => {
+                    return Ok(connection.fetch(partition, 0, Default::default()).await.is_ok());
+                }
+                "offsets" => {
+                    return Ok(connection
+                        .list_offset(partition, OffsetQuery::Latest)
+                        .await
+                        .is_ok());
+                }
+                "child" => json!({"create_fork": {"name": "new", "parent": name}}),
+                "promotion" => json!({"promote_fork": {"name": name}}),
+                "diff" => json!({"diff_fork": {
+                    "name": name, "first_partition": 0, "partition_limit": 1,
+                    "record_limit": 1, "max_bytes": 1,
+                }}),
+                _ => json!(AdminRequest::ReadRecords(ReadRequest::new(name.into(), 0, limits))),
+            };
+            Ok(node.execute_admin(serde_json::from_value(request)?).await.is_ok())
+        };
+        for result in join_all(USES.map(|name| timeout(ATTEMPT_TIMEOUT, use_fork(name)))).await {
+            assert!(!result.unwrap_or(Ok(false))?, "an isolated node has served a fork");
+        }
+        sleep(Duration::from_secs(40)).await;
+        scenario.cluster.get_network().heal_links(1.0);
+
+        scenario.wait_for_expiry("unused", Duration::from_secs(15)).await?;
+        let mut names = scenario.list_live_forks().await?;
+        names.retain(|name| name != "new");
+        assert_eq!(names, USES);
+        Ok(())
+    });
+}
+
+#[test]
+fn fetch_that_waits_for_longer_than_the_lease_keeps_its_fork() {
+    run_scenario(async |scenario| {
+        let connection = scenario.connect(scenario.get_roles().await?.0).await?;
+        scenario.create_leased_fork(FORK, TOPIC, 1).await?;
+        let options = FetchOptions { max_wait: Duration::from_secs(10), ..FetchOptions::default() };
+        connection.fetch(&get_partition(FORK), 0, options).await?;
+        assert_eq!(scenario.list_live_forks().await?, [FORK]);
+        scenario.wait_for_expiry(FORK, Duration::from_secs(6)).await
+    });
+}
+
+#[test]
+fn dead_node_delays_expiry_by_a_bounded_time() {
+    run_scenario(async |scenario| {
+        let node = scenario.cluster.list_other_nodes(scenario.find_lease_clock_node().await?)[0];
+        scenario.create_leased_fork(FORK, TOPIC, 3).await?;
+        node.host.kill_process();
+        // Until then, a default librdkafka client can still be waiting for that node.
+        sleep(Duration::from_secs(65)).await;
+        assert_eq!(scenario.list_live_forks().await?, [FORK]);
+        scenario.wait_for_expiry(FORK, Duration::from_secs(25)).await
+    });
+}
