@@ -6,6 +6,7 @@ from pathlib import Path
 import confluent_kafka
 import pytest
 from kafka.protocol.metadata import ApiVersionsRequest
+from kafka.protocol.producer import ProduceRequest
 
 from support.clients import ConfluentClient, ConfluentProducer, make_records, make_values
 from support.cluster import Cluster, run_cluster
@@ -53,6 +54,12 @@ def test_forgotten_sequence_is_no_success(raw: RawClient, topic: str, value: byt
         connection.produce_batch(topic, build_batch([b"stored"], producer_id, sequence))
     result = produce_until_final(connection, topic, build_batch([value], producer_id, 1))
     assert result == (ErrorCode.OUT_OF_ORDER_SEQUENCE_NUMBER, -1)
+
+
+def test_request_without_records_is_no_success(raw: RawClient) -> None:
+    connection = raw.connect_node()
+    connection.send_requests(ProduceRequest(version=OLD_PRODUCE_VERSION, acks=-1, topic_data=[]))
+    assert connection.receive_frame() is None
 
 
 def test_client_without_epochs_passes_a_gap_within_three_retries(raw: RawClient, log: str) -> None:
