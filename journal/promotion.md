@@ -105,3 +105,18 @@ most. Its cost is not measured, and forks with the parent's partitioner pay it t
 It is not atomic with the appends, which are in other shards, so it misses a record that arrives later in the request. It also misses
 explicit and custom partitions, empty keys, and trimmed records of a partition from which the fork inherited nothing.
 [The manual](../docs/continuous-forks.md#different-partitioners) has the exact conditions.
+
+### A conflict in another partition during the request
+
+A sweep of the conflicting write over the request, in steps of 1 ms, reproduced the miss: the write was acknowledged, a later read did not show the fork's record
+yet, and the report said `promoted`.
+
+| Option | Assessment |
+| --- | --- |
+| Make the search atomic with the appends | They are in different shards. The other shard would have to hold back a write, or this one its readers, until the outcome is known. Production would then wait for fork work. |
+| Refuse whenever the parent's keys show another partitioner | Atomic, but the Python package could never promote beside a librdkafka producer on its defaults, even without a shared key. Not measured. |
+| Append each record where the parent's partitioner puts its key | Atomic, but it needs to know that partitioner, and the record of a promotion is in the tail's shard. Not built. |
+| Search again before each round of appends, and once after them | Chosen. |
+
+Each repetition resumes where the last one ended. A write that precedes the last round refuses the appends. A later one cannot, and the final search
+makes the status `refused` with those partitions `promoted`. That search cannot tell whether the write preceded the append, so it reports both cases.

@@ -227,3 +227,20 @@ def test_examples_run_from_the_wheel(
     assert agent.get_topic("shipments").get_offsets() == offsets
     assert list(agent.list_forks(topic="shipments")) == []
     confluent.delete_topic("shipments")
+
+
+def test_handle_neither_promotes_nor_drops_a_newer_fork_of_its_name(
+    cluster: Cluster, confluent: ConfluentClient, api: HttpClient, name: str, fork: str
+) -> None:
+    confluent.create_topic(name, 1, {"fork.promote.enable": "true"})
+    with forklog.Client(cluster.bootstrap_servers, client_id="service") as client:
+        created, reviewed = client.fork(name, name=fork), client.get_fork(fork)
+        reviewed.promote_records(dry_run=True)
+        confluent.delete_topic(fork)
+        api.create_fork(fork, name)
+        api.append_values(fork, ["unreviewed"])
+        for handle in created, reviewed:
+            with pytest.raises(forklog.NotFoundError):
+                handle.promote_records()
+        created.drop()
+    assert (api.read_values(name), api.read_values(fork)) == ([], ["unreviewed"])

@@ -58,13 +58,24 @@ class HttpApi:
                 self._idle_connections.pop().close()
 
     def send_request(
-        self, method: str, path: str, body: Mapping[str, Any] | None = None, **query: Any
+        self,
+        method: str,
+        path: str,
+        body: Mapping[str, Any] | None = None,
+        *,
+        expected_id: int | None = None,
+        **query: Any,
     ) -> Any:
-        """Returns the response's JSON. Fields and parameters that are `None` are left out."""
+        """Returns the response's JSON. Fields and parameters that are `None` are left out.
+
+        With `expected_id`, a fork or branch with another ID counts as not found.
+        """
         if parameters := _remove_absent(query):
             path = f"{path}?{urlencode(parameters, doseq=True)}"
         content = None if body is None else json.dumps(_remove_absent(body)).encode()
         headers = {**self._headers, "Forklog-Request-Id": uuid.uuid4().hex}
+        if expected_id is not None:
+            headers["Forklog-Expected-Id"] = str(expected_id)
         deadline = time.monotonic() + self._settings.timeout_s
         for attempt in itertools.count():
             try:

@@ -22,6 +22,7 @@ class Branch(Resource):
 
     def __init__(self, settings: Settings, api: HttpApi, created: Mapping[str, Any]) -> None:
         self.name = created["name"]
+        self._id: int = created["id"]
         self.token: str = created["token"]
         self.kafka_config: dict[str, str] = created["kafka_config"]
         self._owner_api = api
@@ -39,7 +40,9 @@ class Branch(Resource):
     def renew_lease(self, lease: Duration | None = None) -> None:
         """Restarts the lease, as every read and append does. `lease` also changes its length."""
         body = {"lease_ms": encode_duration_ms(lease)}
-        self._owner_api.send_request("POST", build_path("branches", self.name, "/renew"), body)
+        self._owner_api.send_request(
+            "POST", build_path("branches", self.name, "/renew"), body, expected_id=self._id
+        )
 
     def drop(self) -> None:
         """Drops the branch if it still exists, which revokes its credential."""
@@ -47,7 +50,9 @@ class Branch(Resource):
             topic._stop_appender()
         self._api.close()
         with contextlib.suppress(NotFoundError):
-            self._owner_api.send_request("DELETE", build_path("branches", self.name))
+            self._owner_api.send_request(
+                "DELETE", build_path("branches", self.name), expected_id=self._id
+            )
 
     def _exit_block(self, has_failed: bool) -> None:
         try:

@@ -110,7 +110,8 @@ class Client:
             "lease_ms": encode_duration_ms(lease),
             "mode": mode,
         }
-        return self.get_fork(self._api.send_request("POST", "/v1/forks", body)["name"])
+        created = self._api.send_request("POST", "/v1/forks", body)
+        return Fork(self._settings, self._api, created["name"], created["id"])
 
     def branch(
         self,

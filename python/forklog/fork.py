@@ -3,8 +3,11 @@
 import contextlib
 import time
 import uuid
+from collections.abc import Mapping
+from typing import Any
 
-from forklog._http import build_path
+from forklog._http import HttpApi, build_path
+from forklog._settings import Settings
 from forklog._values import (
     Duration,
     decode_model,
@@ -26,8 +29,15 @@ def generate_name(prefix: str) -> str:
 class Fork(Topic):
     """Leaving a `with` block drops the fork. Otherwise it exists until `drop` or its lease ends."""
 
+    def __init__(
+        self, settings: Settings, api: HttpApi, name: str, fork_id: int | None = None
+    ) -> None:
+        super().__init__(settings, api, name)
+        self._id = fork_id
+        self._reviewed_id: int | None = None
+
     def get_summary(self) -> ForkSummary:
-        return decode_model(ForkSummary, self._api.send_request("GET", self._build_path()))
+        return decode_model(ForkSummary, self._send_request("GET"))
 
     def get_diff(self, *, record_limit: int = 10) -> ForkDiff:
         """Compares the fork with its parent, with up to `record_limit` records of each side of
@@ -35,9 +45,9 @@ class Fork(Topic):
         self.flush()
         partitions, next_partition = [], 0
         while next_partition is not None:
-            page = self._api.send_request(
+            page = self._send_request(
                 "GET",
-                self._build_path("/diff"),
+                "/diff",
                 first_partition=next_partition,
                 partition_limit=_DIFF_PAGE_PARTITION_COUNT,
                 record_limit=record_limit,
@@ -68,7 +78,10 @@ class Fork(Topic):
         body = {"check": check, "dry_run": dry_run, "expected_record_count": expected_record_count}
         deadline = time.monotonic() + self._settings.timeout_s
         while True:
-            result = self._api.send_request("POST", self._build_path("/promote"), body)
+            expected_id = None if dry_run else self._reviewed_id
+            result = self._send_request("POST", "/promote", body, expected_id=expected_id)
+            if dry_run:
+                self._reviewed_id = result.get("fork_id")
             report = decode_model(PromotionReport, result)
             if report.status == "incomplete" and time.monotonic() < deadline:
                 time.sleep(_PROMOTION_RETRY_DELAY_S)
@@ -80,17 +93,28 @@ class Fork(Topic):
     def renew_lease(self, lease: Duration | None = None) -> ForkSummary:
         """Restarts the lease, as every read and append does. `lease` also changes its length."""
         body = {"lease_ms": encode_duration_ms(lease)}
-        result = self._api.send_request("POST", self._build_path("/renew"), body)
+        result = self._send_request("POST", "/renew", body)
         return decode_model(ForkSummary, result)
 
     def drop(self) -> None:
         """Drops the fork if it still exists. Its children stay whole."""
         self._stop_appender()
         with contextlib.suppress(NotFoundError):
-            self._api.send_request("DELETE", self._build_path())
+            self._send_request("DELETE")
 
-    def _build_path(self, suffix: str = "") -> str:
-        return build_path("forks", self.name, suffix)
+    def _send_request(
+        self,
+        method: str,
+        suffix: str = "",
+        body: Mapping[str, Any] | None = None,
+        *,
+        expected_id: int | None = None,
+        **query: Any,
+    ) -> Any:
+        path = build_path("forks", self.name, suffix)
+        return self._api.send_request(
+            method, path, body, expected_id=self._id or expected_id, **query
+        )
 
     def _exit_block(self, has_failed: bool) -> None:
         try:

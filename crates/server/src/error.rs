@@ -118,7 +118,9 @@ impl From<AppendError> for RequestError {
             AppendError::AlreadyPromoted
             | AppendError::KeyFenced
             | AppendError::StagedBatchesDiscarded => ResponseError::NotLeaderOrFollower,
-            AppendError::TooManyPromotions => ResponseError::PolicyViolation,
+            AppendError::TooManyPromotions | AppendError::PromotionFenced => {
+                ResponseError::PolicyViolation
+            }
         };
         Self::new(code, error)
     }

@@ -60,6 +60,9 @@ pub enum PromotionStatus {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct PromotionReport {
     pub name: String,
+    /// For the header `Forklog-Expected-Id` of the promotion that follows a dry run.
+    #[serde(default)]
+    pub fork_id: u64,
     pub parent_name: String,
     pub status: PromotionStatus,
     /// One sentence on the outcome.

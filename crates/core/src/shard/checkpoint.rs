@@ -34,6 +34,7 @@ pub(super) enum Key<'a> {
     Promotions(LogId),
     Producer(LogId, i64),
     Stops(TopicId),
+    PromotionFence(LogId),
 }
 
 type LogEntries = BTreeMap<LogId, (LogHeader, Vec<Chunk>, Vec<Producer>)>;
@@ -126,6 +127,9 @@ impl Shard {
                 }
                 Key::Stops(topic_id) => shard.stops.0.extend([(topic_id, decode(&value)?)]),
                 Key::Promotions(log_id) => shard.promotions.extend([(log_id, decode(&value)?)]),
+                Key::PromotionFence(log_id) => {
+                    shard.promotion_fences.extend([(log_id, decode(&value)?)])
+                }
                 Key::Group(key) => {
                     shard.groups.restore_entry(key, value).map_err(io::Error::other)?
                 }

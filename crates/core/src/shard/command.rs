@@ -132,6 +132,17 @@ pub enum ShardCommand {
         topic_id: TopicId,
         stop_ids: Vec<TopicId>,
     },
+    /// Like `Promote`, for an attempt that started at the catalog index `start_index`. This and the
+    /// next exist since protocol version 4.
+    PromoteUnlessFenced {
+        start_index: u64,
+        command: Box<PromotionCommand>,
+    },
+    /// Refuses the promotions of these tails that started at or before `catalog_index`.
+    FencePromotions {
+        catalog_index: u64,
+        fork_log_ids: Vec<LogId>,
+    },
 }
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -224,6 +235,8 @@ pub enum AppendError {
         "the batch starts producer epoch {epoch} with records that an earlier epoch has stored"
     )]
     ResentInNewEpoch { epoch: i16 },
+    #[error("another promotion of the fork was refused meanwhile")]
+    PromotionFenced,
 }
 
 pub type AppendResult = Result<Appended, AppendError>;

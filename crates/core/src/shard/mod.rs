@@ -102,6 +102,8 @@ pub struct Shard {
     staged: promotion::StagedBatches,
     /// By the fork's log, oldest first.
     promotions: BTreeMap<LogId, Vec<Promotion>>,
+    /// By the fork's log: the catalog index after which a promotion must have started.
+    promotion_fences: BTreeMap<LogId, u64>,
     /// The live chunk ordinals of each segment, sorted, by seal index.
     segments: BTreeMap<u64, SmallVec<[u32; 4]>>,
     segment_bytes: u64,
@@ -161,7 +163,17 @@ impl Shard {
                 self.stage_batch(attempt_id, entry.slice_ref(rest));
                 return ShardOutput::Appended(SmallVec::new());
             }
-            ShardCommand::Promote(command) => {
+            ShardCommand::FencePromotions { catalog_index, fork_log_ids } => {
+                self.fence_promotions(catalog_index, fork_log_ids)
+            }
+            ShardCommand::PromoteUnlessFenced { start_index, command }
+                if self.promotion_fences.get(&command.fork_log_id) >= Some(&start_index) =>
+            {
+                return ShardOutput::Appended(
+                    [Err(AppendError::PromotionFenced)].into_iter().collect(),
+                );
+            }
+            ShardCommand::Promote(command) | ShardCommand::PromoteUnlessFenced { command, .. } => {
                 let result = self.promote(&command, term, entry.slice_ref(rest), &mut on_change);
                 return ShardOutput::Appended([result].into_iter().collect());
             }

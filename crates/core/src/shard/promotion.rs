@@ -72,11 +72,15 @@ pub fn list_appended_batches(
         ShardCommand::AppendAt { item, .. } => {
             Vec::from_iter(is_selected(item.log_id).then_some(bytes))
         }
-        ShardCommand::Promote(command) if is_selected(command.parent.log_id) => {
+        ShardCommand::Promote(command) | ShardCommand::PromoteUnlessFenced { command, .. }
+            if is_selected(command.parent.log_id) =>
+        {
             command.staged.is_none().then(|| iter_batches(bytes).collect())?
         }
         // A new command that appends must be handled above, or promotions would miss conflicts.
         ShardCommand::Promote(_)
+        | ShardCommand::PromoteUnlessFenced { .. }
+        | ShardCommand::FencePromotions { .. }
         | ShardCommand::StageBatch { .. }
         | ShardCommand::AllocateProducerId { .. }
         | ShardCommand::Group { .. }
@@ -104,6 +108,18 @@ impl Shard {
     pub(super) fn remove_promotions(&mut self, fork_log_id: LogId) {
         if self.promotions.remove(&fork_log_id).is_some() {
             self.changes.remove(&Key::Promotions(fork_log_id));
+        }
+        if self.promotion_fences.remove(&fork_log_id).is_some() {
+            self.changes.remove(&Key::PromotionFence(fork_log_id));
+        }
+    }
+
+    pub(super) fn fence_promotions(&mut self, catalog_index: u64, mut fork_log_ids: Vec<LogId>) {
+        fork_log_ids.retain(|log_id| self.get_log(*log_id).is_some());
+        for log_id in fork_log_ids {
+            let fence = self.promotion_fences.entry(log_id).or_default();
+            *fence = catalog_index.max(*fence);
+            self.changes.set(&Key::PromotionFence(log_id), fence);
         }
     }
 

@@ -20,6 +20,7 @@ use crate::controller::ControllerRequest;
 use crate::error::{RequestError, Result};
 use crate::membership::MembershipRequest;
 use crate::node::{Node, TrafficClass};
+use crate::promotion::{Fencing, PromotionQuery, answer_promotion_query};
 use crate::shards::ShardRequest;
 use crate::{controller, membership, shards};
 
@@ -58,6 +59,8 @@ pub(crate) enum Request {
     },
     /// Returns `()`. Since protocol version 4.
     ChangeLostPositions(crate::cluster::PositionChanges),
+    /// Like [`ShardRequest::Promote`]. Since protocol version 4.
+    PromoteWithFencing(PromotionQuery, Fencing),
 }
 
 impl Node {
@@ -161,6 +164,10 @@ impl RpcHandler for Node {
             }
             Request::GetMap => encode(&Result::<_>::Ok(self.map.load_full())),
             Request::Controller(request) => controller::handle_request(&self, request).await,
+            Request::PromoteWithFencing(mut query, fencing) => {
+                query.fencing = Some(fencing);
+                encode(&answer_promotion_query(&self, query).await)
+            }
             Request::Shard(request) => shards::handle_request(&self, request).await,
             Request::Membership(request) => membership::handle_request(&self, peer, request).await,
         })

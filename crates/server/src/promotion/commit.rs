@@ -10,6 +10,7 @@ use forklog_core::shard::{
 };
 use tokio::time::{Instant, timeout_at};
 
+use super::Fencing;
 use super::scan::ParentScan;
 use crate::error::{RequestError, Result};
 use crate::kafka::{PendingOutput, check_replica_capacity, propose_entry, wait_for_results};
@@ -24,6 +25,7 @@ pub(super) struct Committer<'a> {
     pub shard_id: ShardId,
     pub principal_key: u64,
     pub deadline: Instant,
+    pub fencing: Option<Fencing>,
 }
 
 impl Committer<'_> {
@@ -94,7 +96,13 @@ impl Committer<'_> {
         batches: &[Bytes],
         scan: Option<&mut ParentScan<'_>>,
     ) -> Result<Option<AppendResult>> {
-        let entry = encode_with_batches(&ShardCommand::Promote(Box::new(command.clone())), batches);
+        let promotion = match (self.fencing, Box::new(command.clone())) {
+            (Some(Fencing::Check { start_index }), command) => {
+                ShardCommand::PromoteUnlessFenced { start_index, command }
+            }
+            (_, command) => ShardCommand::Promote(command),
+        };
+        let entry = encode_with_batches(&promotion, batches);
         let Some(_permit) = self.admit_entry(&entry).await? else { return Ok(None) };
         let output = match scan {
             Some(scan) => scan.propose_checked(&entry).await?,

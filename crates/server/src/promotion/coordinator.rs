@@ -5,45 +5,54 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use forklog_api::{
-    ConflictCheck, FORK_PROMOTE_ENABLE, PartitionState, PromotionReport, PromotionRequest,
+    FORK_PROMOTE_ENABLE, PartitionState, PromotionReport, PromotionRequest, PromotionStatus,
 };
-use forklog_core::catalog::CatalogCommand;
+use forklog_core::catalog::CatalogError;
 use forklog_core::{NodeId, ShardId};
 use forklog_env::Pool;
 use forklog_kafka::protocol::ResponseError;
 use futures::future::join_all;
 use tokio::time::{Instant, sleep, timeout_at};
 
-use super::leader::{KeySearch, PartitionAnswer, PartitionResult, PartitionTask, PromotionQuery};
+use super::leader::{
+    Fencing, KeySearch, PartitionAnswer, PartitionResult, PartitionTask, PromotionQuery,
+};
 use super::partitioners::{KeyList, PartitionCounts, plan_key_searches};
 use super::report::{create_report, find_refusal};
 use crate::admin::resolve_fork;
 use crate::cluster::Request;
-use crate::controller::commit_command;
 use crate::error::{RequestError, Result};
 use crate::forks::{Access, Principal, Target};
 use crate::node::{Node, TrafficClass};
-use crate::security::AuditedAction;
 use crate::shards::ShardRequest;
 
 /// Leaders start no step after this time. With the next, it is below the clients' timeouts.
 const WORK_TIMEOUT: Duration = Duration::from_secs(6);
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(2);
+/// The steps after the appends have at least this long.
+const FINAL_STEPS_TIMEOUT: Duration = Duration::from_secs(1);
+/// A superseded request waits this long for the other one to promote the same records.
+const CONCURRENT_REQUEST_TIMEOUT: Duration = Duration::from_secs(1);
 const RETRY_DELAY: Duration = Duration::from_millis(25);
 
 /// The partitions to ask about. With an own offset, the records below it are promoted.
 type Selection = Vec<(u32, Option<i64>)>;
 
-struct Coordinator<'a> {
-    node: &'a Arc<Node>,
-    principal: &'a Principal,
-    fork: Target,
-    parent: Target,
-    check: ConflictCheck,
+pub(super) struct Coordinator<'a> {
+    pub node: &'a Arc<Node>,
+    pub principal: &'a Principal,
+    request: &'a PromotionRequest,
+    pub fork: Target,
+    pub parent: Target,
     deadline: Instant,
+    /// Whether the catalog has admitted this attempt's appends.
+    pub has_started: bool,
+    pub fencing: Option<Fencing>,
     /// The partitions in which the fork has own records, or whose search has not passed.
-    results: BTreeMap<u32, PartitionResult>,
-    /// The unanswered searches, by partition.
+    pub results: BTreeMap<u32, PartitionResult>,
+    /// By partition.
+    planned_searches: BTreeMap<u32, KeyList>,
+    /// Those of them that the current search has no answer for.
     searches: BTreeMap<u32, KeyList>,
 }
 
@@ -94,53 +103,105 @@ pub(crate) async fn promote_fork(
         let node = &task_node;
         let fork = resolve_fork(node, &principal, &request.name, Access::Use).await?;
         let parent = resolve_parent(node, &principal, &fork).await?;
-        let action = AuditedAction::new("fork.promote", fork.get_name())
-            .with_detail(format!("parent={}", parent.get_name()));
-        let audit_command = node.audit_command(&principal, action, CatalogCommand::NoChange);
-        let (principal, check, results) = (&principal, request.check, BTreeMap::new());
-        Coordinator {
+        let coordinator = Coordinator {
             node,
-            principal,
+            principal: &principal,
+            request: &request,
             fork,
             parent,
-            check,
             deadline,
-            results,
+            has_started: false,
+            fencing: None,
+            results: BTreeMap::new(),
+            planned_searches: BTreeMap::new(),
             searches: BTreeMap::new(),
-        }
-        .run(request, audit_command)
-        .await
+        };
+        coordinator.run().await
     };
     node.environment.spawn_with_handle(Pool::Fork, promote).await
 }
 
 impl Coordinator<'_> {
-    async fn run(
-        mut self,
-        request: PromotionRequest,
-        audit_command: CatalogCommand,
-    ) -> Result<PromotionReport> {
+    /// Returns what forbids the promotion although no single partition does.
+    async fn check_partitions(&mut self) -> Result<Option<String>> {
+        self.results.clear();
         let partitions = 0..self.fork.get_placement().partition_count;
         self.query_with_retries(partitions.map(|partition| (partition, None)).collect()).await?;
-        let refusal = find_refusal(&request, &self.results);
-        let is_stopped = |result: &PartitionResult| {
-            !matches!(result.report.state, PartitionState::Ready | PartitionState::Promoted)
-        };
-        if refusal.is_none() && !self.results.values().any(is_stopped) {
+        let refusal = find_refusal(self.request, &self.results);
+        if refusal.is_none() && !self.is_stopped() {
+            let own_keys =
+                self.results.iter().map(|(partition, r)| (*partition, r.keys.decode_keys()));
+            self.planned_searches =
+                plan_key_searches(own_keys.collect(), self.get_partition_counts()).await;
             self.search_other_partitions().await?;
         }
-        let mut interruption = None;
-        if !request.is_dry_run && refusal.is_none() && !self.results.values().any(is_stopped) {
-            let ready = self.results.values().filter(|r| r.report.state == PartitionState::Ready);
-            let selection = ready.map(|result| (result.report.partition, Some(result.own_end)));
-            let selection: Selection = selection.collect();
-            if !selection.is_empty() {
-                commit_command(self.node, TrafficClass::Fork, audit_command).await?;
+        Ok(refusal)
+    }
+
+    async fn run(mut self) -> Result<PromotionReport> {
+        let wait_deadline = Instant::now() + CONCURRENT_REQUEST_TIMEOUT;
+        loop {
+            let refusal = self.check_partitions().await?;
+            if self.request.is_dry_run {
+                return Ok(self.create_report(refusal, None));
             }
-            interruption = self.promote_partitions(selection).await.err();
+            let ready = self.results.values().filter(|r| r.report.state == PartitionState::Ready);
+            let selection: Selection =
+                ready.map(|r| (r.report.partition, Some(r.own_end))).collect();
+            if refusal.is_some() || self.is_stopped() || selection.is_empty() {
+                return self.finish_request(refusal, None).await;
+            }
+            match self.start_promotion().await? {
+                Err(CatalogError::RequestClosed { outcome }) => {
+                    return self.repeat_answer(outcome).await;
+                }
+                Err(CatalogError::Superseded) if Instant::now() < wait_deadline => {
+                    sleep(4 * RETRY_DELAY).await
+                }
+                Err(error) => return Err(error.into()),
+                Ok(_) => return self.append_and_finish(selection).await,
+            }
         }
+    }
+
+    async fn append_and_finish(mut self, selection: Selection) -> Result<PromotionReport> {
+        self.has_started = true;
+        let interruption = self.promote_partitions(selection).await.err();
+        // No entry can be atomic with another shard, so this finds what the last search has missed.
+        self.deadline = self.deadline.max(Instant::now() + FINAL_STEPS_TIMEOUT);
+        let is_verified = self.search_other_partitions().await.is_ok();
+        let result = self.finish_request(None, interruption).await;
+        let mut report = result.unwrap_or_else(|error| PromotionReport {
+            status: PromotionStatus::Incomplete,
+            message: format!("the outcome is not recorded; repeat the request: {}", error.message),
+            ..self.create_report(None, None)
+        });
+        if !is_verified {
+            report.message += "; other partitions could not be searched again after the appends";
+        }
+        Ok(report)
+    }
+
+    fn is_stopped(&self) -> bool {
+        self.results.values().any(|PartitionResult { report, .. }| {
+            report.reason.is_some() || report.state == PartitionState::Unchecked
+        })
+    }
+
+    pub(super) fn create_report(
+        &self,
+        refusal: Option<String>,
+        interruption: Option<RequestError>,
+    ) -> PromotionReport {
         let parent_name = self.principal.get_visible_name(&self.parent).to_owned();
-        Ok(create_report(request, parent_name, self.results, refusal, interruption))
+        create_report(
+            self.request,
+            self.fork.get_id(),
+            parent_name,
+            &self.results,
+            refusal,
+            interruption,
+        )
     }
 
     fn get_partition_counts(&self) -> PartitionCounts {
@@ -150,48 +211,62 @@ impl Coordinator<'_> {
         }
     }
 
-    /// Searches for the fork's keys in the partitions that other default partitioners select.
+    /// Searches for the fork's keys in the partitions that other default partitioners select. A
+    /// repetition reads only the records since the last search.
     async fn search_other_partitions(&mut self) -> Result<()> {
-        let own_keys = BTreeMap::from_iter(
-            self.results.iter().map(|(partition, result)| (*partition, result.keys.decode_keys())),
-        );
-        self.searches = plan_key_searches(own_keys, self.get_partition_counts()).await;
+        self.searches = self.planned_searches.clone();
         let selection = self.searches.keys().map(|partition| (*partition, None)).collect();
-        self.query_with_retries(selection).await
+        let result = self.query_with_retries(selection).await;
+        self.searches.clear();
+        result
     }
 
     /// The first partition goes alone, so that of two promotions of the same keys one gets none.
     async fn promote_partitions(&mut self, mut selection: Selection) -> Result<()> {
-        let Some(&(first_partition, _)) = selection.first() else { return Ok(()) };
-        let others = selection.split_off(1);
-        self.query_with_retries(selection).await?;
+        let (others, first_partition) = (selection.split_off(1), selection[0].0);
+        self.promote_selection(selection).await?;
         if self.results[&first_partition].report.state == PartitionState::Promoted {
-            self.query_with_retries(others).await?;
+            self.promote_selection(others).await?;
+        }
+        Ok(())
+    }
+
+    async fn promote_selection(&mut self, mut selection: Selection) -> Result<()> {
+        while !selection.is_empty() {
+            self.search_other_partitions().await?;
+            if self.is_stopped() {
+                break;
+            }
+            if let Some(error) = self.query_leaders(&mut selection).await {
+                self.prepare_retry(error).await?;
+            }
         }
         Ok(())
     }
 
     /// Returns an error if a selected partition has no answer by the deadline.
-    async fn query_with_retries(&mut self, mut selection: Selection) -> Result<()> {
+    pub(super) async fn query_with_retries(&mut self, mut selection: Selection) -> Result<()> {
         while let Some(error) = self.query_leaders(&mut selection).await {
-            if !error.is_retriable() || error.is_not_found() || Instant::now() >= self.deadline {
-                return Err(error);
-            }
-            sleep(RETRY_DELAY).await;
-            // A shard refuses a fork that was validated before its last collection.
-            for target in [&mut self.fork, &mut self.parent] {
-                match timeout_at(self.deadline, self.node.revalidate(target.get_id())).await {
-                    Ok(Ok(validated)) => *target = validated,
-                    Ok(Err(error)) if error.is_not_found() => {
-                        let message =
-                            format!("{} was dropped", self.principal.get_visible_name(target));
-                        return Err(RequestError::new(
-                            ResponseError::UnknownTopicOrPartition,
-                            message,
-                        ));
-                    }
-                    _ => {}
+            self.prepare_retry(error).await?;
+        }
+        Ok(())
+    }
+
+    async fn prepare_retry(&mut self, error: RequestError) -> Result<()> {
+        if !error.is_retriable() || error.is_not_found() || Instant::now() >= self.deadline {
+            return Err(error);
+        }
+        sleep(RETRY_DELAY).await;
+        // A shard refuses a fork that was validated before its last collection.
+        for target in [&mut self.fork, &mut self.parent] {
+            match timeout_at(self.deadline, self.node.revalidate(target.get_id())).await {
+                Ok(Ok(validated)) => *target = validated,
+                Ok(Err(error)) if error.is_not_found() => {
+                    let message =
+                        format!("{} was dropped", self.principal.get_visible_name(target));
+                    return Err(RequestError::new(ResponseError::UnknownTopicOrPartition, message));
                 }
+                _ => {}
             }
         }
         Ok(())
@@ -245,20 +320,32 @@ impl Coordinator<'_> {
             fork_catalog_index: self.fork.get_catalog_index(),
             parent_catalog_index: self.parent.get_catalog_index(),
             principal_key: self.principal.key,
-            check: self.check,
+            check: self.request.check,
             timeout: self.deadline.saturating_duration_since(Instant::now()),
+            fencing: self.fencing,
             shards: shards.iter().map(create_tasks).collect(),
         };
-        let request = Request::Shard(ShardRequest::Promote(query));
+        let request = match self.fencing {
+            Some(fencing) => Request::PromoteWithFencing(query, fencing),
+            None => Request::Shard(ShardRequest::Promote(query)),
+        };
         let call = self.node.call(leader, TrafficClass::Fork, &request);
         timeout_at(self.deadline + ANSWER_TIMEOUT, call).await?
     }
 
     fn accept_answer(&mut self, partition: u32, answer: PartitionAnswer) -> Result<()> {
+        if let Some(Fencing::Raise { .. }) = self.fencing {
+            return answer.map(|result| self.accept_fenced_result(result));
+        }
         if self.searches.contains_key(&partition) {
             if let Some(search) = answer?.filter(|s| s.report.state != PartitionState::Ready) {
+                if self.has_started && search.report.state == PartitionState::Unchecked {
+                    return Err(RequestError::timed_out("a search for keys did not finish"));
+                }
                 let report = &mut self.results.entry(partition).or_insert(search.clone()).report;
-                (report.state, report.reason) = (search.report.state, search.report.reason);
+                let may_have_appended = self.has_started && report.state != PartitionState::Ready;
+                report.state = if may_have_appended { report.state } else { search.report.state };
+                report.reason = search.report.reason;
                 report.conflict_count = search.report.conflict_count;
             }
             self.searches.remove(&partition);

@@ -11,11 +11,13 @@ use forklog_api::{
     ConflictCheck, MAX_PROMOTED_BYTES, OffsetRange, PartitionPromotion, PartitionState,
 };
 use forklog_core::fork::Prefix;
-use forklog_core::shard::{AppendError, AppendItem, LogSource, Promotion, PromotionCommand, Shard};
+use forklog_core::shard::{
+    AppendError, AppendItem, LogSource, Promotion, PromotionCommand, Shard, ShardCommand,
+};
 use forklog_core::{LogId, ShardId, TopicId};
 use forklog_env::HashMap;
 use forklog_kafka::protocol::ResponseError;
-use futures::future::join_all;
+use futures::future::{join_all, try_join_all};
 use serde::{Deserialize, Serialize};
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, timeout_at};
@@ -102,7 +104,19 @@ pub(crate) struct PromotionQuery {
     pub(super) principal_key: u64,
     pub(super) check: ConflictCheck,
     pub(super) timeout: Duration,
+    /// [`Request::PromoteWithFencing`](crate::cluster::Request::PromoteWithFencing) carries it.
+    #[serde(skip)]
+    pub fencing: Option<Fencing>,
     pub(super) shards: Vec<(ShardId, Vec<PartitionTask>)>,
+}
+
+/// Keeps a delayed query from promoting after its request was refused.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) enum Fencing {
+    /// The attempt started at this catalog index.
+    Check { start_index: u64 },
+    /// Before the tasks run, the attempts that started up to this catalog index are fenced.
+    Raise { catalog_index: u64 },
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -152,11 +166,28 @@ fn convert_offsets(offsets: &Range<i64>) -> OffsetRange {
     OffsetRange { start_offset: offsets.start, end_offset: offsets.end }
 }
 
+async fn fence_promotions(
+    node: &Arc<Node>,
+    query: &PromotionQuery,
+    catalog_index: u64,
+) -> Result<()> {
+    let get_log_id = |task: &PartitionTask| get_own_source(query.fork_id, &task.parent).log_id;
+    let commits = query.shards.iter().map(|(shard_id, tasks)| async move {
+        let fork_log_ids = tasks.iter().map(get_log_id).collect();
+        let command = ShardCommand::FencePromotions { catalog_index, fork_log_ids };
+        node.commit_to_shard(TrafficClass::Fork.get_priority(), *shard_id, &command).await
+    });
+    try_join_all(Vec::from_iter(commits)).await.map(drop)
+}
+
 pub(crate) async fn answer_promotion_query(
     node: &Arc<Node>,
     query: PromotionQuery,
 ) -> Result<Vec<PartitionAnswer>> {
     let (query, deadline) = (&query, Instant::now() + query.timeout);
+    if let Some(Fencing::Raise { catalog_index }) = query.fencing {
+        fence_promotions(node, query, catalog_index).await?;
+    }
     let answer_shard = |(shard_id, tasks): (ShardId, &'_ Vec<PartitionTask>)| {
         let sources =
             Vec::from_iter(tasks.iter().map(|task| get_own_source(query.fork_id, &task.parent)));
@@ -429,9 +460,14 @@ impl<'a> PartitionWork<'a> {
         if self.task.own_end.is_none() {
             return Ok(PartitionState::Ready);
         }
-        let Self { node, shard_id, deadline, .. } = *self;
-        let committer =
-            Committer { node, shard_id, principal_key: self.query.principal_key, deadline };
+        let Self { node, shard_id, deadline, query: &PromotionQuery { fencing, .. }, .. } = *self;
+        let committer = Committer {
+            node,
+            shard_id,
+            principal_key: self.query.principal_key,
+            deadline,
+            fencing,
+        };
         let Some(result) =
             committer.commit_promotion(command, &records.take_batches(), scan).await?
         else {

@@ -4,6 +4,7 @@
 //! shard remembers what was promoted, so the coordinator keeps no state and a request can be
 //! repeated. All of it is fork work. See `journal/promotion.md`.
 
+mod closure;
 mod commit;
 mod conflicts;
 mod coordinator;
@@ -14,4 +15,6 @@ mod report;
 mod scan;
 
 pub(crate) use self::coordinator::promote_fork;
-pub(crate) use self::leader::{PromotionQuery, PromotionResources, answer_promotion_query};
+pub(crate) use self::leader::{
+    Fencing, PromotionQuery, PromotionResources, answer_promotion_query,
+};

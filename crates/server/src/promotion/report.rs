@@ -41,13 +41,14 @@ pub(super) fn truncate_conflicts<'a>(partitions: impl Iterator<Item = &'a mut Pa
 
 /// `interruption` is why some partition has no answer to the order to promote it.
 pub(super) fn create_report(
-    request: PromotionRequest,
+    request: &PromotionRequest,
+    fork_id: u64,
     parent_name: String,
-    results: BTreeMap<u32, PartitionResult>,
+    results: &BTreeMap<u32, PartitionResult>,
     refusal: Option<String>,
     interruption: Option<RequestError>,
 ) -> PromotionReport {
-    let mut partitions = Vec::from_iter(results.into_values().map(|result| result.report));
+    let mut partitions = Vec::from_iter(results.values().map(|result| result.report.clone()));
     truncate_conflicts(partitions.iter_mut());
     let count_partitions = |state| partitions.iter().filter(|p| p.state == state).count();
     let (done_count, total_count) = (count_partitions(PartitionState::Promoted), partitions.len());
@@ -74,7 +75,8 @@ pub(super) fn create_report(
         }
     };
     PromotionReport {
-        name: request.name,
+        name: request.name.clone(),
+        fork_id,
         parent_name,
         status,
         message,

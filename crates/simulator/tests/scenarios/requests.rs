@@ -1,5 +1,7 @@
 //! The order of requests on one connection, and the limits on one request.
 
+mod late;
+
 use std::time::Duration;
 
 use anyhow::Context;

@@ -1,0 +1,134 @@
+//! Promotions that are delayed before and while they run.
+
+use std::time::Duration;
+
+use forklog_api::{
+    AdminRequest, AdminResponse, PromotionReport, PromotionRequest, PromotionStatus,
+};
+use forklog_client::{Connection, OffsetQuery, TopicPartition};
+use futures::future::join;
+use tokio::time::sleep;
+
+use super::Sender;
+use crate::promotion::{WIDE_PARTITION_COUNT, create_keyed_batch, select_default_partitions};
+use crate::scenario::*;
+
+/// A promotion takes less, so the delays up to this fall between all of its steps.
+const MAX_DELAY_MS: u64 = 40;
+
+async fn promote_fork(
+    connection: &Connection,
+    name: &str,
+    expected_record_count: Option<i64>,
+) -> forklog_client::Result<PromotionReport> {
+    let request =
+        PromotionRequest { name: name.into(), expected_record_count, ..Default::default() };
+    match connection.execute_admin(&AdminRequest::PromoteFork(request)).await? {
+        AdminResponse::PromoteFork(report) => Ok(report),
+        response => panic!("unexpected response {response:?}"),
+    }
+}
+
+#[test]
+fn late_promotion_appends_no_record_that_followed_its_retry() {
+    run_scenario(async |scenario| {
+        scenario.enable_promotion(TOPIC).await?;
+        for (name, record_count) in [("empty", 0), ("reviewed", 1)] {
+            scenario.create_fork(name, TOPIC).await?;
+            scenario.append_records(name, 0..record_count).await?;
+            let sender = Sender::connect(scenario, &scenario.cluster.nodes[0]).await?;
+            let later_steps = async {
+                let retry = scenario.connect(&scenario.cluster.nodes[1]).await?;
+                assert_eq!(
+                    promote_fork(&retry, name, None).await?.status,
+                    PromotionStatus::Promoted
+                );
+                scenario.append_records(name, 1..2).await
+            };
+            let send = async |connection: &_| promote_fork(connection, name, None).await.map(drop);
+            sender.expect_one_refusal(send, later_steps).await?;
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn attempt_of_a_finished_promotion_repeats_its_status_and_appends_nothing() {
+    run_scenario(async |scenario| {
+        scenario.enable_promotion(TOPIC).await?;
+        scenario.create_fork(FORK, TOPIC).await?;
+        for record_id in 0..2 {
+            scenario.append_records(FORK, record_id..record_id + 1).await?;
+            let connection = scenario.connect(&scenario.cluster.nodes[0]).await?.with_request_id(1);
+            let report = promote_fork(&connection, FORK, None).await?;
+            assert_eq!(
+                (report.status, report.pending_record_count),
+                (PromotionStatus::Promoted, record_id)
+            );
+        }
+        scenario.check_records(TOPIC, [0]).await
+    });
+}
+
+#[test]
+fn promotion_that_is_delayed_between_nodes_appends_nothing_after_its_retry_was_refused() {
+    run_scenario(async |scenario| {
+        scenario.enable_promotion(TOPIC).await?;
+        let (leader, [coordinator, other_node]) = scenario.get_roles().await?;
+        let (network, mut expected_count) = (scenario.cluster.get_network(), 0);
+        for delay_ms in 0..MAX_DELAY_MS {
+            let name = &format!("{FORK}-{delay_ms}");
+            scenario.create_fork(name, TOPIC).await?;
+            scenario.append_records(name, 0..1).await?;
+            let sender = Sender::connect(scenario, coordinator).await?;
+            let refuse_retry = async {
+                sleep(Duration::from_millis(delay_ms)).await;
+                network.block_link(&coordinator.host, &leader.host);
+                let report = forklog_simulator::wait_until(TIMEOUT, async || {
+                    Ok(promote_fork(&scenario.connect(other_node).await?, name, Some(0)).await?)
+                });
+                let report = report.await;
+                network.heal_links(0.0);
+                report
+            };
+            let report = join(promote_fork(&sender.connection, name, None), refuse_retry).await.1?;
+            assert_eq!(report.status, PromotionStatus::Refused);
+            expected_count += report.promoted_record_count as usize;
+            scenario.check_records(TOPIC, vec![0; expected_count]).await?;
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn promotion_reports_each_conflict_in_another_partition_that_precedes_its_append() {
+    let [murmur2, crc32] =
+        select_default_partitions().map(|index| TopicPartition::new("wide", index));
+    run_scenario(async |scenario| {
+        scenario.create_wide_forks(WIDE_PARTITION_COUNT as i32, &[]).await?;
+        let (client, node) = (&scenario.client, scenario.get_roles().await?.0);
+        let read_end =
+            async || anyhow::Ok(client.list_offset(&murmur2, OffsetQuery::Latest).await?.offset);
+        for delay_ms in 0..MAX_DELAY_MS {
+            let name = &format!("{FORK}-{delay_ms}");
+            scenario.create_fork(name, "wide").await?;
+            let fork_partition = TopicPartition::new(name, murmur2.partition);
+            scenario.append_keyed_to(&fork_partition, &[("truck-1", 0)]).await?;
+            let batch = create_keyed_batch(client.init_producer_id().await?, 0, &[("truck-1", 1)]);
+            let (end_offset, connection) = (read_end().await?, scenario.connect(node).await?);
+            let write_conflict = async {
+                sleep(Duration::from_millis(delay_ms)).await;
+                scenario.append_batch(&crc32, &batch).await?;
+                read_end().await
+            };
+            let (report, later_end_offset) =
+                join(promote_fork(&connection, name, None), write_conflict).await;
+            let report = report?;
+            if later_end_offset? == end_offset {
+                assert_eq!((report.status, report.conflict_count), (PromotionStatus::Refused, 1));
+            }
+            assert_eq!(read_end().await?, end_offset + report.promoted_record_count);
+        }
+        Ok(())
+    });
+}

@@ -1,0 +1,124 @@
+"""Requests that a link or a paused node holds until after their sender has given up."""
+
+import contextlib
+import http.client
+import os
+import signal
+import threading
+from collections.abc import Iterator
+
+import confluent_kafka
+import kafka
+import pytest
+
+from support.clients import ConfluentClient
+from support.cluster import Cluster, Node, run_cluster
+from support.http import HttpClient
+from support.proxy import run_proxy
+from support.raw import Connection, build_metadata
+from support.waiting import TIMEOUT_S, wait_until
+
+DELETE_TOPICS_API_KEY = 20
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Cluster]:
+    with run_cluster(tmp_path_factory.mktemp("late")) as cluster:
+        yield cluster
+
+
+@contextlib.contextmanager
+def pause_node(cluster: Cluster, node: Node) -> Iterator[Node]:
+    """Yields another node."""
+    os.kill(node.pid, signal.SIGSTOP)
+    try:
+        yield next(other for other in cluster.nodes.values() if other is not node)
+    finally:
+        os.kill(node.pid, signal.SIGCONT)
+    wait_until(node.is_ready, "the resumed node to be ready")
+
+
+def connect_after_failover(node: Node) -> ConfluentClient:
+    """Waits until `node` knows that a peer is absent, and reaches a controller."""
+    api = HttpClient(node.http_address)
+    with contextlib.closing(Connection(node.kafka_address)) as connection:
+        wait_until(lambda: len(connection.call(build_metadata("none")).brokers) == 2, "2 brokers")
+    wait_until(lambda: api.send_request("GET", "/v1/forks").status == 200, "a controller")
+    return ConfluentClient(node.kafka_address)
+
+
+def test_deletion_that_timed_out_spares_the_recreated_topic(
+    cluster: Cluster, confluent: ConfluentClient, api: HttpClient, topic: str
+) -> None:
+    is_link_restored = threading.Event()
+
+    def delay_deletion(request: bytes) -> None:
+        if int.from_bytes(request[:2], "big") == DELETE_TOPICS_API_KEY:
+            is_link_restored.wait(TIMEOUT_S)
+
+    with run_proxy(cluster, lambda request, forward: forward(request), delay_deletion) as address:
+        admin = ConfluentClient(address).admin
+        controller_id = admin.list_topics(timeout=TIMEOUT_S).controller_id
+        with pytest.raises(confluent_kafka.KafkaException):
+            admin.delete_topics([topic], request_timeout=1)[topic].result()
+        confluent.delete_topic(topic)
+        confluent.create_topic(topic)
+        api.append_values(topic, ["acknowledged"])
+        is_link_restored.set()
+        # A connection's requests are answered in order.
+        resource = confluent_kafka.admin.ConfigResource("broker", str(controller_id))
+        admin.describe_configs([resource])[resource].result(TIMEOUT_S)
+    assert api.read_values(topic) == ["acknowledged"]
+
+
+def test_idle_administrators_can_delete_a_recreated_topic(
+    cluster: Cluster, confluent: ConfluentClient, topic: str
+) -> None:
+    with kafka.KafkaAdminClient(bootstrap_servers=cluster.bootstrap_servers) as admin:
+        admin.delete_topics([topic])
+        confluent.create_topic(topic)
+        # kafka-python repeats the request after NOT_CONTROLLER, and librdkafka does not.
+        admin.delete_topics([topic])
+        admin.create_topics({topic: {"num_partitions": 1}})
+    with pytest.raises(confluent_kafka.KafkaException, match="NOT_CONTROLLER"):
+        confluent.delete_topic(topic)
+    confluent.delete_topic(topic)
+
+
+@pytest.mark.parametrize("headers", [{}, {"Forklog-Request-Id": "1"}], ids=["plain", "with-id"])
+def test_http_requests_in_the_backlog_do_not_run_after_their_retries(
+    cluster: Cluster,
+    confluent: ConfluentClient,
+    api: HttpClient,
+    name: str,
+    fork: str,
+    headers: dict[str, str],
+) -> None:
+    confluent.create_topic(name, 1, {"fork.promote.enable": "true"})
+    api.create_fork(fork, name)
+    api.append_values(fork, ["reviewed"])
+    requests = [("POST", f"/v1/forks/{fork}/promote", 200), ("DELETE", f"/v1/forks/{fork}-2", 404)]
+    node, connections = cluster.nodes[1], []
+    with pause_node(cluster, node) as other_node:
+        connect_after_failover(other_node)
+        api = HttpClient(other_node.http_address)
+        for method, path, expected_status in requests:
+            connections.append(http.client.HTTPConnection(node.http_address, timeout=TIMEOUT_S))
+            connections[-1].request(method, path, headers=headers)
+            assert api.send_request(method, path, None, headers).status == expected_status
+        api.append_values(fork, ["unreviewed"])
+        api.create_fork(f"{fork}-2", name)
+    for connection in connections:
+        with contextlib.closing(connection):
+            connection.getresponse()
+    assert api.read_values(name) == api.read_values(f"{fork}-2") == ["reviewed"]
+
+
+def test_new_connections_reuse_a_name_without_any_refusal(
+    cluster: Cluster, topic: str, fork: str
+) -> None:
+    apis = [HttpClient(node.http_address) for node in cluster.nodes.values()]
+    for _ in range(50):
+        apis[0].create_fork(fork, topic)
+        apis[1].append_values(fork, ["value"])
+        apis[2].fetch_json("DELETE", f"/v1/forks/{fork}")
