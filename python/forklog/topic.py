@@ -42,9 +42,7 @@ class Topic(Resource):
 
     def get_offsets(self) -> dict[int, range]:
         """Returns the readable offsets of each partition."""
-        self.flush()
-        entries = self._api.send_request("GET", build_path("topics", self.name))["partitions"]
-        return {e["partition"]: range(e["start_offset"], e["end_offset"]) for e in entries}
+        return self._describe_log()[1]
 
     def replay_records(
         self,
@@ -60,7 +58,7 @@ class Topic(Resource):
             offsets: Where partitions start. The others start at their first record.
             follow: Also yields later records, and never ends.
         """
-        ranges = self.get_offsets()
+        topic_id, ranges = self._describe_log()
         selected = list(ranges if partitions is None else partitions)
         for index in [*selected, *(offsets or {})]:
             if index not in ranges:
@@ -74,7 +72,13 @@ class Topic(Resource):
                 )
             ranges[index] = range(offset, end)
         ranges = {index: ranges[index] for index in selected}
-        return replay_ranges(self._settings, self.name, ranges, follow, self.get_offsets)
+
+        def check_existence() -> None:
+            # Unlike a description, an empty read needs only one partition's leader.
+            path = build_path("topics", self.name, f"/partitions/{selected[0]}/records")
+            self._api.send_request("GET", path, end_offset=0, topic_id=topic_id)
+
+        return replay_ranges(self._settings, self.name, ranges, follow, check_existence)
 
     def search_records(
         self,
@@ -138,6 +142,14 @@ class Topic(Resource):
         """Waits until every queued record is acknowledged, or raises `DeliveryError`."""
         if appender := self._appender:
             appender.flush()
+
+    def _describe_log(self) -> tuple[int | None, dict[int, range]]:
+        """Returns the ID, which a node of release 0.1 omits, and the readable offsets."""
+        self.flush()
+        description = self._api.send_request("GET", build_path("topics", self.name))
+        entries = description["partitions"]
+        ranges = {e["partition"]: range(e["start_offset"], e["end_offset"]) for e in entries}
+        return description.get("topic_id"), ranges
 
     def _start_appender(self) -> Appender:
         with self._appender_lock:

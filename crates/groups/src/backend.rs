@@ -27,6 +27,8 @@ pub struct ResolvedLog {
     pub topic: TopicReference,
     /// `None` while a node of the cluster may still send batches without it.
     pub epoch: Option<LogEpoch>,
+    /// False if the sender sees it in Metadata, but may not read it.
+    pub is_readable: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -111,6 +113,9 @@ pub trait GroupBackend: Send + Sync + 'static {
     /// Changes whenever a production topic does.
     fn get_topics_version(&self) -> u64;
 
+    /// Renews the lease of `name` if that is a fork.
+    fn record_use(&self, _principal: &Self::Principal, _name: &str) {}
+
     /// The ID of the production topic `name`.
     fn find_topic_id(&self, name: &str) -> Option<u64>;
 
@@ -137,8 +142,8 @@ pub trait GroupBackend: Send + Sync + 'static {
         true
     }
 
-    /// The topics that a pattern can match instead of production's, if the sender is on a branch.
-    async fn list_branch_topics(
+    /// The forks in the sender's all-topic Metadata, which a pattern can match.
+    async fn list_fork_names(
         &self,
         _principal: &Self::Principal,
     ) -> Result<Vec<String>, BackendError> {

@@ -61,6 +61,7 @@ pub struct MemberRecord {
     pub instance_id: Option<String>,
     pub client_id: String,
     pub client_host: String,
+    /// Only what remains of it, for a member that left or fell silent before a rebalance ended.
     pub session_timeout_ms: u32,
     pub rebalance_timeout_ms: u32,
     /// In the member's order of preference.

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeSet;
 
-use bytes::Buf;
+use bytes::{Buf, Bytes};
 
 use crate::Protocol;
 
@@ -27,18 +27,39 @@ pub fn parse_subscription(protocol_type: &str, protocols: &[Protocol]) -> Option
     )
 }
 
-/// Whether `assignment` is valid and assigns at least one partition.
-pub fn has_assigned_partition(mut assignment: &[u8]) -> bool {
-    let mut find_partition = || {
-        for _ in 0..read_topic_count(&mut assignment)? {
-            read_string(&mut assignment)?;
-            if assignment.try_get_i32().ok()? > 0 {
-                return Some(());
-            }
-        }
-        None
-    };
-    find_partition().is_some()
+/// An assignment, split into its topics.
+pub struct Assignment<'a> {
+    version: &'a [u8],
+    /// Each name, its partition count, and the bytes of its whole entry.
+    topics: Vec<(&'a str, usize, &'a [u8])>,
+    later_fields: &'a [u8],
+}
+
+impl<'a> Assignment<'a> {
+    pub fn parse(mut input: &'a [u8]) -> Option<Self> {
+        let version = input.get(..size_of::<i16>())?;
+        let topics = (0..read_topic_count(&mut input)?).map(|_| {
+            let entry = input;
+            let name = read_string(&mut input)?;
+            let partition_count = usize::try_from(input.try_get_i32().ok()?).ok()?;
+            input.split_off(..partition_count * size_of::<i32>())?;
+            Some((name, partition_count, &entry[..entry.len() - input.len()]))
+        });
+        Some(Self { version, topics: topics.collect::<Option<_>>()?, later_fields: input })
+    }
+
+    /// The topics of which it assigns a partition.
+    pub fn into_names(self) -> impl Iterator<Item = &'a str> {
+        self.topics.into_iter().filter(|(_, count, _)| *count > 0).map(|(name, ..)| name)
+    }
+
+    pub fn encode_without(mut self, names: &BTreeSet<String>) -> Bytes {
+        self.topics.retain(|(name, ..)| !names.contains(*name));
+        let mut output = [self.version, &(self.topics.len() as i32).to_be_bytes()].concat();
+        self.topics.iter().for_each(|(.., entry)| output.extend(*entry));
+        output.extend(self.later_fields);
+        output.into()
+    }
 }
 
 fn parse_topic_names(mut metadata: &[u8]) -> Option<Subscription> {

@@ -54,7 +54,7 @@ pub fn select_scope(
         .any(|(_, resolution)| matches!(resolution, Ok(Some(topic)) if !topic.is_fork));
     // An agent's namespace has no production group, so its subscriptions may mix both kinds.
     if has_production_topic && (key.is_production() || fork_ids.is_empty()) {
-        check_primary_subscription(key, scopes, member_id, topics).map(|()| Scope::Primary)
+        check_primary_subscription(scopes, topics).map(|()| Scope::Primary)
     } else if topics.iter().any(|(_, resolution)| resolution.is_err()) {
         Err(ResponseError::CoordinatorLoadInProgress)
     } else if fork_ids.is_empty() {
@@ -64,22 +64,16 @@ pub fn select_scope(
     }
 }
 
-/// Refuses a subscription that would bring a fork, or a name that may be one, into the primary
+/// Refuses a subscription that would bring a fork, or an unconfirmed name, into the primary
 /// scope. Names that the scope already subscribes to are part of the production application.
 fn check_primary_subscription(
-    key: &GroupKey,
     scopes: GroupScopes<'_>,
-    member_id: &str,
     topics: &[(&str, Resolution)],
 ) -> KafkaResult<()> {
     let primary = scopes.get_active(Scope::Primary);
-    let is_non_member = primary.is_some_and(|group| !group.has_member(member_id));
     for (name, resolution) in topics {
         let error = match resolution {
             Ok(Some(topic)) if topic.is_fork => ResponseError::InconsistentGroupProtocol,
-            Ok(None) if is_non_member && key.is_production() => {
-                ResponseError::UnknownTopicOrPartition
-            }
             Err(_) if primary.is_some() => ResponseError::CoordinatorLoadInProgress,
             _ => continue,
         };

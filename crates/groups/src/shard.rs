@@ -110,7 +110,10 @@ impl<B: GroupBackend> Shard<B> {
         let mut guard = self.table.lock();
         let table = guard.as_mut().ok_or(ResponseError::NotCoordinator)?;
         let previous_deadline = table.get_next_deadline();
-        let result = access(table, Instant::now());
+        // After a pause, a queued request must not renew a session before its timer runs.
+        let now = Instant::now();
+        table.handle_timeouts(now);
+        let result = access(table, now);
         for (write, command) in table.take_writes() {
             self.start_write(write, command);
         }
@@ -156,10 +159,7 @@ impl<B: GroupBackend> Shard<B> {
     }
 
     async fn run_group_timers(self: &Arc<Self>) {
-        while let Ok(next_deadline) = self.lock_table(|table, now| {
-            table.handle_timeouts(now);
-            Ok(table.get_next_deadline())
-        }) {
+        while let Ok(next_deadline) = self.lock_table(|table, _| Ok(table.get_next_deadline())) {
             let deadline_advanced = self.deadline_advanced.notified();
             match next_deadline {
                 Some(deadline) => _ = timeout_at(deadline, deadline_advanced).await,

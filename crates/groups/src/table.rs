@@ -1,7 +1,6 @@
 //! The volatile groups of one shard in one term, with an index of their deadlines.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
 
 use kafka_protocol::ResponseError;
 use tokio::time::Instant;
@@ -120,7 +119,7 @@ impl GroupTable {
         if entry.group.classic.start_write() {
             self.latest_write_id += 1;
             entry.latest_write_id = self.latest_write_id;
-            let membership = entry.group.classic.get_membership().map(Arc::new);
+            let membership = entry.group.classic.build_membership();
             let command = GroupCommand::StoreMembership { key: key.clone(), scope, membership };
             self.writes.push((create_write(Some(self.latest_write_id)), command));
         }

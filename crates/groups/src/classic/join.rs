@@ -1,5 +1,6 @@
 //! JoinGroup: admits a member and decides whether that requires a rebalance.
 
+use std::sync::Weak;
 use std::time::Duration;
 
 use kafka_protocol::ResponseError;
@@ -9,9 +10,13 @@ use tokio::time::Instant;
 use super::{ClassicGroup, Member, MemberIdentity, State, WriteState};
 use crate::consumer_protocol::Subscription;
 use crate::limits::{MAX_MEMBERS_PER_SCOPE, MAX_SCOPE_BYTES};
-use crate::{HeldReply, KafkaResult, MemberRecord};
+use crate::{ConnectionLogs, HeldReply, KafkaResult, MemberRecord};
+
+/// A client that will use its new member ID sends it within one round trip.
+const PENDING_MEMBER_WAIT: Duration = Duration::from_secs(1);
 
 pub struct JoinParameters {
+    pub connection: Weak<ConnectionLogs>,
     /// `member_id` is the request's or, if `is_first_join`, a newly generated one.
     pub record: MemberRecord,
     /// Whether the request had no member ID.
@@ -30,12 +35,19 @@ impl ClassicGroup {
         join: JoinParameters,
         now: Instant,
     ) -> KafkaResult<HeldReply<JoinGroupResponse>> {
+        if join.is_first_join && join.record.instance_id.is_none() {
+            // The client has given up the member ID for which it still committed.
+            self.evict_members(now, |member| {
+                member.is_unconfirmed && member.commit_connection.ptr_eq(&join.connection)
+            });
+        }
         let previous_id = self.identify_joining_member(&join)?;
         self.check_admission(&join, previous_id.as_deref())?;
         let record = &join.record;
         if join.is_first_join && join.supports_member_id_required && record.instance_id.is_none() {
             let timeout = Duration::from_millis(record.session_timeout_ms.into());
             self.pending_member_ids.insert(record.member_id.clone(), now + timeout);
+            self.pending_wait_end = Some(now + PENDING_MEMBER_WAIT);
             return Err(ResponseError::MemberIdRequired);
         }
         self.pending_member_ids.remove(&record.member_id);

@@ -1,6 +1,7 @@
 //! One member: its replicated record, its session and its held replies.
 
 use std::collections::BTreeMap;
+use std::sync::Weak;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -10,7 +11,7 @@ use tokio::sync::oneshot;
 use tokio::time::Instant;
 
 use crate::consumer_protocol::Subscription;
-use crate::{HeldReply, KafkaResult, MemberRecord};
+use crate::{ConnectionLogs, HeldReply, KafkaResult, MemberRecord};
 
 /// No topic or fork has this ID.
 const NO_LOG_ID: u64 = 0;
@@ -50,8 +51,10 @@ pub struct Member {
     pub(super) deferred_join_response: Option<JoinGroupResponse>,
     /// Whether the member still has to send SyncGroup in the current generation.
     pub(super) is_sync_pending: bool,
-    /// Whether the member was restored from the store and has sent no request since.
+    /// Whether the member was restored from the store and has only committed offsets since.
     pub(super) is_unconfirmed: bool,
+    /// The connection of those commits.
+    pub(super) commit_connection: Weak<ConnectionLogs>,
 }
 
 impl Member {
@@ -74,6 +77,7 @@ impl Member {
             deferred_join_response: None,
             is_sync_pending: false,
             is_unconfirmed: false,
+            commit_connection: Weak::new(),
         }
     }
 

@@ -13,6 +13,7 @@ mod rebalance;
 mod sync;
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use kafka_protocol::ResponseError;
@@ -22,7 +23,7 @@ pub use join::JoinParameters;
 pub use member::Member;
 
 use crate::consumer_protocol::parse_subscription;
-use crate::{KafkaResult, Membership};
+use crate::{ConnectionLogs, KafkaResult, Membership};
 
 const WRITE_RETRY_DELAY: Duration = Duration::from_secs(1);
 
@@ -67,14 +68,18 @@ pub struct ClassicGroup {
     members: BTreeMap<String, Member>,
     /// The IDs returned with MEMBER_ID_REQUIRED that have not been used yet, with their deadlines.
     pending_member_ids: BTreeMap<String, Instant>,
+    /// A rebalance waits for `pending_member_ids` until then.
+    pending_wait_end: Option<Instant>,
     /// Members that have not sent SyncGroup by then are removed.
     sync_deadline: Option<Instant>,
     write_state: WriteState,
+    /// What a new coordinator would restore.
+    stored_membership: Option<Arc<Membership>>,
 }
 
 impl ClassicGroup {
     /// Resumes a stored generation. Every session starts at `now`.
-    pub fn restore(membership: &Membership, now: Instant) -> Self {
+    pub fn restore(membership: &Arc<Membership>, now: Instant) -> Self {
         let members = membership.members.iter().map(|record| {
             let subscription = parse_subscription(&membership.protocol_type, &record.protocols);
             let mut member = Member::new(record.clone(), subscription, now);
@@ -88,19 +93,24 @@ impl ClassicGroup {
             protocol_name: membership.protocol_name.clone(),
             leader_id: membership.leader_id.clone(),
             members: members.collect(),
+            stored_membership: Some(membership.clone()),
             ..Self::default()
         }
     }
 
-    /// `None` if there is no member.
-    pub fn get_membership(&self) -> Option<Membership> {
-        self.has_members().then(|| Membership {
-            generation: self.generation,
-            protocol_type: self.protocol_type.clone(),
-            protocol_name: self.protocol_name.clone(),
-            leader_id: self.leader_id.clone(),
-            members: self.list_members().map(|member| member.record.clone()).collect(),
-        })
+    /// `None` if there is no member. While members are collected, it is the previous generation.
+    pub fn build_membership(&mut self) -> Option<Arc<Membership>> {
+        if !matches!(self.state, State::PreparingRebalance { .. }) {
+            let membership = self.has_members().then(|| Membership {
+                generation: self.generation,
+                protocol_type: self.protocol_type.clone(),
+                protocol_name: self.protocol_name.clone(),
+                leader_id: self.leader_id.clone(),
+                members: self.list_members().map(|member| member.record.clone()).collect(),
+            });
+            self.stored_membership = membership.map(Arc::new);
+        }
+        self.stored_membership.clone()
     }
 
     pub fn get_state_name(&self) -> &'static str {
@@ -156,7 +166,7 @@ impl ClassicGroup {
         generation: i32,
         now: Instant,
     ) -> KafkaResult<()> {
-        self.renew_session(identity, generation, now)?;
+        self.authenticate_member(identity, generation)?.renew_session(now);
         match self.state {
             State::PreparingRebalance { .. } => Err(ResponseError::RebalanceInProgress),
             _ => Ok(()),
@@ -167,11 +177,17 @@ impl ClassicGroup {
     /// when consumers commit the partitions that they are about to lose.
     pub fn handle_commit(
         &mut self,
+        connection: &Arc<ConnectionLogs>,
         identity: MemberIdentity<'_>,
         generation: i32,
         now: Instant,
     ) -> KafkaResult<()> {
-        self.renew_session(identity, generation, now)?;
+        let member = self.authenticate_member(identity, generation)?;
+        // librdkafka retries its commits under a member ID that it has given up.
+        match member.is_unconfirmed {
+            true => member.commit_connection = Arc::downgrade(connection),
+            false => member.renew_session(now),
+        }
         match self.state {
             State::CompletingRebalance => Err(ResponseError::RebalanceInProgress),
             _ => Ok(()),
@@ -210,7 +226,11 @@ impl ClassicGroup {
         };
         (self.list_members().filter_map(Member::get_session_deadline))
             .chain(self.pending_member_ids.values().copied())
-            .chain([join_deadline, self.sync_deadline, retry_deadline].into_iter().flatten())
+            .chain(
+                [join_deadline, self.pending_wait_end, self.sync_deadline, retry_deadline]
+                    .into_iter()
+                    .flatten(),
+            )
             .min()
     }
 
@@ -218,7 +238,9 @@ impl ClassicGroup {
     pub fn handle_timeouts(&mut self, now: Instant) {
         if matches!(self.write_state, WriteState::RetryAt(deadline) if deadline <= now) {
             self.write_state = WriteState::Requested;
+            self.shorten_stored_sessions(now);
         }
+        self.pending_wait_end.take_if(|end| *end <= now);
         self.pending_member_ids.retain(|_, deadline| *deadline > now);
         let is_sync_expired = self.sync_deadline.take_if(|deadline| *deadline <= now).is_some();
         self.evict_members(now, |member| {
@@ -228,7 +250,7 @@ impl ClassicGroup {
         self.try_complete_join(now);
     }
 
-    /// Returns whether the caller must replicate [`Self::get_membership`] and report the result of
+    /// Returns whether the caller must replicate [`Self::build_membership`] and report the result of
     /// the latest such write to [`Self::finish_write`].
     pub fn start_write(&mut self) -> bool {
         let is_requested = self.write_state == WriteState::Requested;
@@ -267,19 +289,16 @@ impl ClassicGroup {
         }
     }
 
-    /// Authenticates a member of the current generation.
-    fn renew_session(
+    /// Returns a member of the current generation.
+    fn authenticate_member(
         &mut self,
         identity: MemberIdentity<'_>,
         generation: i32,
-        now: Instant,
     ) -> KafkaResult<&mut Member> {
         self.check_identity(identity)?;
         if generation != self.generation {
             return Err(ResponseError::IllegalGeneration);
         }
-        let member = self.members.get_mut(identity.member_id).expect("the identity was checked");
-        member.renew_session(now);
-        Ok(member)
+        Ok(self.members.get_mut(identity.member_id).expect("the identity was checked"))
     }
 }

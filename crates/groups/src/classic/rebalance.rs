@@ -1,6 +1,7 @@
 //! The first phase of a rebalance: collects the members of the next generation.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use kafka_protocol::ResponseError;
@@ -13,6 +14,8 @@ use super::{ClassicGroup, Member, State, WriteState};
 /// How long the first rebalance waits after each new member, so that members that start together
 /// share a generation.
 const INITIAL_REBALANCE_DELAY: Duration = Duration::from_millis(100);
+/// Lets members that leave together share one write.
+const SESSION_WRITE_DELAY: Duration = Duration::from_millis(50);
 
 impl ClassicGroup {
     /// Does nothing if members are already being collected.
@@ -30,6 +33,27 @@ impl ClassicGroup {
             deadline: now + self.get_rebalance_timeout(),
             initial_delay_end: (self.state == State::Empty).then(|| now + INITIAL_REBALANCE_DELAY),
         };
+        if self.list_members().any(|member| member.is_unconfirmed) {
+            self.schedule_session_write(now);
+        }
+    }
+
+    fn schedule_session_write(&mut self, now: Instant) {
+        if self.stored_membership.is_some() && !matches!(self.write_state, WriteState::RetryAt(_)) {
+            self.write_state = WriteState::RetryAt(now + SESSION_WRITE_DELAY);
+        }
+    }
+
+    /// Keeps a failover during this rebalance from giving absent members another whole session.
+    pub(super) fn shorten_stored_sessions(&mut self, now: Instant) {
+        let membership = self.stored_membership.as_mut().map(Arc::make_mut);
+        for record in membership.into_iter().flat_map(|membership| &mut membership.members) {
+            let member = self.members.get(&record.member_id);
+            if member.is_none_or(|member| member.is_unconfirmed) {
+                let deadline = member.and_then(Member::get_session_deadline).unwrap_or(now);
+                record.session_timeout_ms = (deadline - now).as_millis() as u32;
+            }
+        }
     }
 
     pub(super) fn extend_initial_delay(&mut self, now: Instant) {
@@ -42,6 +66,7 @@ impl ClassicGroup {
     pub(super) fn evict_members(&mut self, now: Instant, is_evicted: impl Fn(&Member) -> bool) {
         if self.remove_members(is_evicted) {
             self.start_rebalance(now);
+            self.schedule_session_write(now);
             self.try_complete_join(now);
         }
     }
@@ -53,7 +78,7 @@ impl ClassicGroup {
         };
         initial_delay_end.take_if(|end| *end <= now);
         let is_complete = initial_delay_end.is_none()
-            && self.pending_member_ids.is_empty()
+            && (self.pending_member_ids.is_empty() || self.pending_wait_end.is_none())
             && self.members.values().all(|member| member.join_slot.is_held());
         if *deadline <= now {
             // A static member is removed only when its session expires.
@@ -129,6 +154,7 @@ impl ClassicGroup {
         self.generation = self.generation % i32::MAX + 1;
         self.protocol_name = self.select_protocol();
         self.state = State::CompletingRebalance;
+        self.write_state = WriteState::Idle;
         self.sync_deadline = Some(now + self.get_rebalance_timeout());
         for member in self.members.values_mut() {
             member.is_sync_pending = true;

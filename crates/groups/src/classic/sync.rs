@@ -27,7 +27,8 @@ impl ClassicGroup {
                 && request.protocol_name.as_deref().is_none_or(|name| name == self.protocol_name);
         let state = self.state;
         let response = self.build_sync_response();
-        let member = self.renew_session(identity, request.generation_id, now)?;
+        let member = self.authenticate_member(identity, request.generation_id)?;
+        member.renew_session(now);
         if !is_protocol_consistent {
             return Err(ResponseError::InconsistentGroupProtocol);
         }

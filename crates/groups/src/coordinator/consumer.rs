@@ -41,7 +41,13 @@ impl<B: GroupBackend> Coordinator<B> {
         context: &RequestContext<B::Principal>,
         request: ConsumerGroupHeartbeatRequest,
     ) -> ConsumerGroupHeartbeatResponse {
-        self.try_heartbeat_consumer(context, &request).await.unwrap_or_else(|rejection| {
+        let mut result = self.try_heartbeat_consumer(context, &request).await;
+        if let Err(Rejection { error, .. }) = &mut result {
+            let confirmed =
+                self.confirm_fencing::<()>(context, &request.group_id, Err(*error)).await;
+            *error = confirmed.expect_err("an error stays an error");
+        }
+        result.unwrap_or_else(|rejection| {
             let Rejection { error, message } = rejection;
             let (group_id, client_id) = (request.group_id.as_str(), &context.client_id);
             tracing::debug!(group_id, client_id, %error, "ConsumerGroupHeartbeat failed");

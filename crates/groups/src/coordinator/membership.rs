@@ -1,5 +1,6 @@
 //! JoinGroup, SyncGroup, Heartbeat and LeaveGroup.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -13,7 +14,7 @@ use tokio::time::Instant;
 
 use super::{Coordinator, get_error_code, wait_for_reply};
 use crate::classic::{JoinParameters, MemberIdentity};
-use crate::consumer_protocol::{has_assigned_partition, parse_subscription};
+use crate::consumer_protocol::{Assignment, PROTOCOL_TYPE, parse_subscription};
 use crate::limits::{
     MAX_IDENTIFIER_BYTES, MAX_MEMBER_METADATA_BYTES, MAX_MEMBERS_PER_SCOPE,
     MAX_PROTOCOLS_PER_MEMBER, MAX_REBALANCE_TIMEOUT_MS, SESSION_TIMEOUT_RANGE_MS,
@@ -31,6 +32,7 @@ impl<B: GroupBackend> Coordinator<B> {
     ) -> JoinGroupResponse {
         let mut generated_id = None;
         let result = self.try_join_group(context, &request, &mut generated_id).await;
+        let result = self.confirm_fencing(context, &request.group_id, result).await;
         result.unwrap_or_else(|error| {
             let (group_id, client_id) = (request.group_id.as_str(), &context.client_id);
             tracing::debug!(group_id, client_id, %error, "JoinGroup failed");
@@ -45,17 +47,17 @@ impl<B: GroupBackend> Coordinator<B> {
     pub async fn sync_group(
         &self,
         context: &RequestContext<B::Principal>,
-        request: SyncGroupRequest,
+        mut request: SyncGroupRequest,
     ) -> SyncGroupResponse {
         let result = async {
             let (key, shard) = self.locate_joinable_group(context, &request.group_id).await?;
             let scope = Scope::from_member_id(&request.member_id);
             // A name was created after JoinGroup. Its consumers must rejoin to find their scope.
-            let is_assignment_stale = scope == Scope::Unresolved
-                && request
-                    .assignments
-                    .iter()
-                    .any(|entry| has_assigned_partition(&entry.assignment));
+            let is_assignment_stale =
+                scope == Scope::Unresolved && !list_assigned_names(&request).is_empty();
+            if scope == Scope::Primary && key.is_production() {
+                self.remove_assigned_forks(context, &mut request).await;
+            }
             let reply = shard.lock_table(|table, now| {
                 table.update_group(&key, scope, |group| {
                     group.classic.handle_sync(&request, is_assignment_stale, now)
@@ -64,7 +66,30 @@ impl<B: GroupBackend> Coordinator<B> {
             wait_for_reply(reply).await
         };
         let result = result.await;
+        let result = self.confirm_fencing(context, &request.group_id, result).await;
         result.unwrap_or_else(|error| SyncGroupResponse::default().with_error_code(error.code()))
+    }
+
+    /// A fork can take a missing name that production subscribes to, and the leader then assigns it.
+    async fn remove_assigned_forks(
+        &self,
+        context: &RequestContext<B::Principal>,
+        request: &mut SyncGroupRequest,
+    ) {
+        let mut names = Vec::from_iter(list_assigned_names(request));
+        names.retain(|name| self.dependencies.backend.find_topic_id(name).is_none());
+        let mut fork_names = BTreeSet::new();
+        for (name, log) in names.iter().zip(self.resolve_logs(context, &names).await) {
+            // Production does not depend on the controller, so an unconfirmed name stays.
+            if log.is_ok_and(|log| log.is_some_and(|log| log.topic.is_fork)) {
+                fork_names.insert((*name).to_owned());
+            }
+        }
+        for entry in request.assignments.iter_mut().filter(|_| !fork_names.is_empty()) {
+            if let Some(assignment) = Assignment::parse(&entry.assignment) {
+                entry.assignment = assignment.encode_without(&fork_names);
+            }
+        }
     }
 
     pub async fn heartbeat(
@@ -78,11 +103,19 @@ impl<B: GroupBackend> Coordinator<B> {
         let location = self.locate_joinable_group(context, &request.group_id).await;
         let result = location.and_then(|(key, shard)| {
             shard.lock_table(|table, now| {
-                table.update_group(&key, Scope::from_member_id(member_id), |group| {
-                    group.classic.handle_heartbeat(identity, request.generation_id, now)
+                let scope = Scope::from_member_id(member_id);
+                table.update_group(&key, scope, |group| {
+                    group.classic.handle_heartbeat(identity, request.generation_id, now)?;
+                    let may_have_forks = scope != Scope::Primary || !key.is_production();
+                    let member = group.classic.get_member(member_id).filter(|_| may_have_forks);
+                    for name in member.iter().flat_map(|member| &member.subscription).flatten() {
+                        self.dependencies.backend.record_use(&context.principal, name);
+                    }
+                    Ok(())
                 })
             })
         });
+        let result = self.confirm_fencing(context, &request.group_id, result).await;
         HeartbeatResponse::default().with_error_code(get_error_code(&result))
     }
 
@@ -197,6 +230,15 @@ impl<B: GroupBackend> Coordinator<B> {
     }
 }
 
+fn list_assigned_names(request: &SyncGroupRequest) -> BTreeSet<&str> {
+    let is_consumer = request.protocol_type.as_deref().is_none_or(|name| name == PROTOCOL_TYPE);
+    let entries = request.assignments.iter().filter(|_| is_consumer);
+    entries
+        .filter_map(|entry| Assignment::parse(&entry.assignment))
+        .flat_map(Assignment::into_names)
+        .collect()
+}
+
 /// Validates the request and copies it out of the connection's receive buffer.
 fn parse_join_request(
     context: &RequestContext<impl Sized>,
@@ -241,6 +283,7 @@ fn parse_join_request(
         ..MemberRecord::default()
     };
     Ok(JoinParameters {
+        connection: Arc::downgrade(&context.connection_logs),
         is_first_join: request.member_id.is_empty(),
         protocol_type: request.protocol_type.to_string(),
         subscription: parse_subscription(&request.protocol_type, &record.protocols),

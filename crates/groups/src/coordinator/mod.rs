@@ -131,6 +131,29 @@ impl<B: GroupBackend> Coordinator<B> {
         Ok((key, shard))
     }
 
+    /// Returns `result`, or NOT_COORDINATOR if it would make a client change its member ID and this node
+    /// turns out to be deposed. The real coordinator would wait for the abandoned ID.
+    async fn confirm_fencing<T>(
+        &self,
+        context: &RequestContext<B::Principal>,
+        group_id: &str,
+        result: KafkaResult<T>,
+    ) -> KafkaResult<T> {
+        use ResponseError::*;
+        let fencing_errors = [
+            UnknownMemberId,
+            IllegalGeneration,
+            MemberIdRequired,
+            FencedInstanceId,
+            FencedMemberEpoch,
+            UnreleasedInstanceId,
+        ];
+        if result.as_ref().is_err_and(|error| fencing_errors.contains(error)) {
+            self.locate_group(context, group_id).await?.1.read_store(|_| ()).await?;
+        }
+        result
+    }
+
     fn generate_nonce(&self) -> u128 {
         let generate_half = || u128::from(self.dependencies.environment.generate_random_u64());
         generate_half() << 64 | generate_half()
@@ -142,7 +165,10 @@ impl<B: GroupBackend> Coordinator<B> {
         names: &[&str],
     ) -> Vec<Resolution> {
         let logs = self.resolve_logs(context, names).await;
-        logs.into_iter().map(|log| Ok(log?.map(|log| log.topic))).collect()
+        // Anyone can share a fork under a name that a production application subscribes to.
+        let has_topic = logs.iter().flatten().flatten().any(|log| !log.topic.is_fork);
+        let is_meant = |log: &ResolvedLog| log.is_readable || !log.topic.is_fork || !has_topic;
+        logs.into_iter().map(|log| Ok(log?.filter(is_meant).map(|log| log.topic))).collect()
     }
 
     /// One result for each name. Production topics resolve even if other names fail.

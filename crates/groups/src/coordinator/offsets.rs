@@ -30,7 +30,7 @@ use crate::scope::check_commit_topic;
 use crate::shard::Shard;
 use crate::{
     BackendError, CommittedOffset, GroupBackend, GroupCommand, GroupKey, KafkaResult, LogEpoch,
-    PartitionId, RequestContext, Scope, TopicReference,
+    PartitionId, RequestContext, ResolvedLog, Scope, TopicReference,
 };
 
 /// Clients retry this error on the same connection, at the top level and for a partition.
@@ -52,6 +52,7 @@ impl<B: GroupBackend> Coordinator<B> {
         request: OffsetCommitRequest,
     ) -> OffsetCommitResponse {
         let results = self.try_commit_offsets(context, &request).await;
+        let results = self.confirm_fencing(context, &request.group_id, results).await;
         let mut error_codes = results.iter().flatten().map(get_error_code);
         let topics = request.topics.into_iter().map(|topic| {
             let partitions = topic.partitions.iter().map(|partition| {
@@ -131,13 +132,18 @@ impl<B: GroupBackend> Coordinator<B> {
             if !is_simple_commit {
                 table.update_group(&key, scope, |group| match consumer_scope {
                     Some(_) => group.consumer.check_commit_epoch(member_id, generation),
-                    None => group.classic.handle_commit(identity, generation, now),
+                    None => group.classic.handle_commit(
+                        &context.connection_logs,
+                        identity,
+                        generation,
+                        now,
+                    ),
                 })?;
             }
             let (mut offsets, mut is_evicted) = (BTreeMap::new(), false);
             for (requested_topic, resolution) in request.topics.iter().zip(resolutions) {
                 let (name, partitions) = (&requested_topic.name, &requested_topic.partitions);
-                let log = self.require_topic(context, name, resolution).and_then(|log| {
+                let log = self.require_log(context, name, resolution).and_then(|log| {
                     let scopes = table.get_scopes(&key);
                     check_commit_topic(&key, scopes, scope, is_simple_commit, log.topic)?;
                     Ok(log)
@@ -202,8 +208,11 @@ impl<B: GroupBackend> Coordinator<B> {
         for (name, log) in names.iter().zip(&logs).filter_map(|(name, log)| Some((name, (*log)?))) {
             context.connection_logs.set_log_id(group_id, name, log.topic.id);
         }
+        let grants =
+            names.iter().zip(&logs).map(|(name, log)| self.check_grant(context, name, *log));
+        let grants = Vec::from_iter(grants);
+        let logs = logs.into_iter().map(|log| log.filter(|log| log.is_readable));
         let topics = requested.clone().into_iter().zip(logs);
-        let grants = Vec::from_iter(names.iter().map(|name| self.check_grant(context, name)));
         let initial_offsets = self.get_initial_offsets(context, group_id).await?;
         let read = shard.read_store(move |store| {
             let group = store.get_group(&key);
@@ -275,7 +284,7 @@ impl<B: GroupBackend> Coordinator<B> {
     ) -> KafkaResult<Vec<OffsetDeleteResponseTopic>> {
         let (key, shard) = self.locate_group(context, &request.group_id).await?;
         let names: Vec<_> = request.topics.iter().map(|topic| topic.name.as_str()).collect();
-        let resolutions = self.resolve_topics(context, &names).await;
+        let resolutions = self.resolve_logs(context, &names).await;
         if resolutions.iter().any(Result::is_err) {
             return Err(CATALOG_ERROR);
         }
@@ -291,12 +300,13 @@ impl<B: GroupBackend> Coordinator<B> {
             let mut partitions = BTreeSet::new();
             let mut topics = Vec::new();
             for (requested_topic, resolution) in request.topics.iter().zip(resolutions) {
-                let topic = self
-                    .require_topic(context, &requested_topic.name, resolution)
-                    .and_then(|topic| {
+                let topic =
+                    self.require_log(context, &requested_topic.name, resolution).and_then(|log| {
                         let is_consumed =
                             list_groups().any(|g| g.may_consume(&requested_topic.name));
-                        (!is_consumed).then_some(topic).ok_or(ResponseError::GroupSubscribedToTopic)
+                        (!is_consumed)
+                            .then_some(log.topic)
+                            .ok_or(ResponseError::GroupSubscribedToTopic)
                     });
                 let responses = requested_topic.partitions.iter().map(|partition| {
                     let index = partition.partition_index;
@@ -318,25 +328,29 @@ impl<B: GroupBackend> Coordinator<B> {
         commit.await.map(|()| topics)
     }
 
-    fn check_grant(&self, context: &RequestContext<B::Principal>, name: &str) -> KafkaResult<()> {
-        match self.dependencies.backend.is_topic_forbidden(&context.principal, name) {
-            true => Err(ResponseError::TopicAuthorizationFailed),
-            false => Ok(()),
-        }
-    }
-
-    fn require_topic<T>(
+    /// Refuses the offsets of a log exactly if Fetch refuses its records.
+    fn check_grant(
         &self,
         context: &RequestContext<B::Principal>,
         name: &str,
-        resolution: Result<Option<T>, BackendError>,
-    ) -> KafkaResult<T> {
-        match resolution.map_err(|_| CATALOG_ERROR)? {
-            Some(topic) => Ok(topic),
-            None => {
-                self.check_grant(context, name).and(Err(ResponseError::UnknownTopicOrPartition))
-            }
-        }
+        log: Option<ResolvedLog>,
+    ) -> KafkaResult<()> {
+        let is_allowed = match log {
+            Some(log) => log.is_readable,
+            None => !self.dependencies.backend.is_topic_forbidden(&context.principal, name),
+        };
+        is_allowed.then_some(()).ok_or(ResponseError::TopicAuthorizationFailed)
+    }
+
+    fn require_log(
+        &self,
+        context: &RequestContext<B::Principal>,
+        name: &str,
+        resolution: Result<Option<ResolvedLog>, BackendError>,
+    ) -> KafkaResult<ResolvedLog> {
+        let log = resolution.map_err(|_| CATALOG_ERROR)?;
+        self.check_grant(context, name, log)?;
+        log.ok_or(ResponseError::UnknownTopicOrPartition)
     }
 }
 

@@ -37,8 +37,8 @@ impl ResolvedSubscription {
 }
 
 impl<B: GroupBackend> Coordinator<B> {
-    /// A pattern matches only the names of production topics, or of a branch's. With `is_production_only`, other
-    /// names are left out too, so that the controller is not needed.
+    /// A pattern matches the names in the sender's all-topic Metadata, as under the classic protocol.
+    /// With `is_production_only`, only production topics count, so that the controller is not needed.
     pub(super) async fn resolve_subscription(
         &self,
         context: &RequestContext<B::Principal>,
@@ -59,17 +59,23 @@ impl<B: GroupBackend> Coordinator<B> {
             }));
         }
         if let Some(pattern) = &pattern {
-            let branch_topics = backend.list_branch_topics(&context.principal).await;
-            let branch_topics =
-                branch_topics.map_err(|_| ResponseError::CoordinatorLoadInProgress)?;
-            names.extend(branch_topics.into_iter().filter(|name| pattern.is_match(name)));
+            let forks = backend.list_fork_names(&context.principal).await;
+            let forks = forks.map_err(|_| ResponseError::CoordinatorLoadInProgress)?;
+            names.extend(forks.into_iter().filter(|name| pattern.is_match(name)));
+            // A match that the sender may not read is not part of its subscription.
+            let matches = &names - &profile.topic_names;
+            let borrowed_matches = Vec::from_iter(matches.iter().map(String::as_str));
+            for (name, log) in
+                matches.iter().zip(self.resolve_logs(context, &borrowed_matches).await)
+            {
+                if log.is_ok_and(|log| log.is_none_or(|log| !log.is_readable)) {
+                    names.remove(name);
+                }
+            }
         }
         let borrowed_names = Vec::from_iter(names.iter().map(String::as_str));
         let resolutions = self.resolve_topics(context, &borrowed_names).await;
-        let resolutions = (names.into_iter().zip(resolutions))
-            // A match that the sender may not read is not part of its subscription.
-            .filter(|(name, topic)| *topic != Ok(None) || profile.topic_names.contains(name))
-            .collect();
+        let resolutions = names.into_iter().zip(resolutions).collect();
         Ok(ResolvedSubscription { profile, topics_version, resolutions })
     }
 }

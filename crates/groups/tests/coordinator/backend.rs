@@ -197,8 +197,11 @@ impl GroupBackend for FakeBackend {
         {
             std::future::pending::<()>().await;
         }
-        let to_log =
-            |topic: TopicReference| ResolvedLog { topic, epoch: Some(create_log_epoch(topic.id)) };
+        let to_log = |topic: TopicReference| ResolvedLog {
+            topic,
+            epoch: Some(create_log_epoch(topic.id)),
+            is_readable: true,
+        };
         Ok(topics.into_iter().map(|topic| topic.map(to_log)).collect())
     }
 

@@ -22,11 +22,8 @@ async fn fork_consumer_with_the_production_identity_is_isolated() {
         Err(TopicAuthorizationFailed)
     );
     rebalance_clients(&mut [&mut client.create_peer(&["fork-b"])]).await;
-    for (topics, expected) in
-        [(["orders", "fork-a"], InvalidRequest), (["orders", "later"], UnknownTopicOrPartition)]
-    {
-        assert_eq!(Consumer::new(&client, "mixed", &topics).send_heartbeat().await, Err(expected));
-    }
+    let mut mixed = Consumer::new(&client, "mixed", &["orders", "fork-a"]);
+    assert_eq!(mixed.send_heartbeat().await, Err(InvalidRequest));
 
     assert_eq!(production.send_request().await.unwrap().assignment, None);
     assert_eq!(production.describe_group().await, description);
@@ -91,4 +88,15 @@ async fn agent_may_mix_topics_and_forks() {
     assert_eq!(consumer.send_heartbeat().await, Ok(4));
     client.backend.create_topic("later", 9, true);
     assert_eq!(reconcile_consumers(&mut [&mut consumer]).await, [8]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn production_member_may_subscribe_to_a_topic_that_is_created_later() {
+    let client = Client::start_production();
+    let mut first = Consumer::new(&client, "first", &["orders"]);
+    let mut second = Consumer::new(&client, "second", &["orders", "later"]);
+    assert_eq!(reconcile_consumers(&mut [&mut first, &mut second]).await, [2, 2]);
+    client.backend.create_topic("later", 9, false);
+    reconcile_consumers(&mut [&mut first, &mut second]).await;
+    assert!(second.list_owned().contains(&(9, 0)));
 }

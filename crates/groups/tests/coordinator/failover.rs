@@ -117,3 +117,41 @@ async fn one_check_expires_more_groups_than_one_command_deletes() {
     sleep_ms(7 * DAY_MS + 601_000).await;
     assert!(client.backend.state.lock().store.list_topic_ids().is_empty());
 }
+
+/// Joins a new member, and returns how long that took.
+async fn measure_join(client: &Client) -> std::time::Duration {
+    let start = tokio::time::Instant::now();
+    Client { joined: Default::default(), ..client.clone() }.join_group().await.unwrap();
+    start.elapsed()
+}
+
+#[tokio::test(start_paused = true)]
+async fn join_does_not_wait_for_the_member_id_that_its_connection_gave_up() {
+    let mut member = Client::start_production();
+    rebalance_clients(&mut [&mut member]).await;
+    member.backend.set_term(Some(2));
+    member.commit_offset("orders", 1).await.unwrap();
+    assert_eq!(measure_join(&member).await.as_secs(), 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn neither_a_commit_nor_a_second_failover_extends_the_session_of_an_absent_member() {
+    let (silent, leaving) = start_stable_pair().await;
+    silent.backend.set_term(Some(2));
+    tokio::time::sleep(std::time::Duration::from_millis(SESSION_TIMEOUT_MS - 900)).await;
+    silent.commit_offset("orders", 1).await.unwrap();
+    leaving.send_heartbeat().await.unwrap();
+    leaving.leave_group().await.unwrap();
+    tokio::time::sleep(std::time::Duration::from_millis(100)).await;
+    silent.backend.set_term(Some(3));
+    assert_eq!(measure_join(&silent.create_peer(&["orders"])).await.as_secs(), 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn deposed_coordinator_makes_no_member_give_up_its_id() {
+    let (member, _) = start_stable_pair().await;
+    member.backend.state.lock().is_quorum_lost = true;
+    tokio::time::sleep(std::time::Duration::from_millis(SESSION_TIMEOUT_MS + 1)).await;
+    assert_eq!(member.send_heartbeat().await, Err(CoordinatorNotAvailable));
+    assert_eq!(member.commit_offset("orders", 1).await, Err(CoordinatorNotAvailable));
+}

@@ -12,6 +12,15 @@ async fn start_production_member(topics: &[&'static str]) -> Client {
     member
 }
 
+fn encode_assignment(names: &[&'static str]) -> bytes::Bytes {
+    let topics = names.iter().map(|&name| {
+        TopicPartition::default().with_topic(TopicName(name.into())).with_partitions(vec![0])
+    });
+    encode_payload(
+        &ConsumerProtocolAssignment::default().with_assigned_partitions(topics.collect()),
+    )
+}
+
 async fn assert_undisturbed(production: &Client) {
     assert_eq!(production.send_heartbeat().await, Ok(()));
     assert_eq!(production.fetch_offset("orders").await, Ok(7));
@@ -61,10 +70,6 @@ async fn mixed_subscription_is_refused_in_production_only() {
         production.create_peer(&mixed_topics).join_group().await,
         Err(InconsistentGroupProtocol)
     );
-    assert_eq!(
-        production.create_peer(&["orders", "later"]).join_group().await,
-        Err(UnknownTopicOrPartition)
-    );
     let mut agent = production.create_peer(&["fork-a"]);
     rebalance_clients(&mut [&mut agent]).await;
     agent.topics.push("orders");
@@ -97,12 +102,8 @@ async fn topic_created_between_join_and_sync_is_assigned_only_in_the_primary_sco
     let mut client = Client::start_production().create_peer(&["later"]);
     client.join_group().await.unwrap();
     client.backend.create_topic("later", 9, false);
-    let partitions =
-        TopicPartition::default().with_topic(TopicName("later".into())).with_partitions(vec![0]);
     let mut request = client.create_sync_request();
-    request.assignments[0].assignment = encode_payload(
-        &ConsumerProtocolAssignment::default().with_assigned_partitions(vec![partitions]),
-    );
+    request.assignments[0].assignment = encode_assignment(&["later"]);
     assert_eq!(client.send_sync(request).await, Err(RebalanceInProgress));
     assert_eq!(client.join_group().await, Err(UnknownMemberId));
     rebalance_clients(&mut [&mut client]).await;
@@ -153,4 +154,17 @@ async fn simple_commit_checks_the_scope_of_each_topic() {
     rebalance_clients(&mut [&mut production.create_peer(&["fork-a"])]).await;
     assert_eq!(standalone.commit_offset("fork-a", 2).await, Err(UnknownMemberId));
     assert_undisturbed(&production).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn production_member_may_add_a_missing_name_and_is_not_assigned_a_fork_under_it() {
+    let mut production = start_production_member(&["orders"]).await;
+    let mut added = production.create_peer(&["orders", "later"]);
+    join_clients(&mut [&mut added, &mut production]).await;
+    production.backend.create_topic("later", 9, true);
+    let mut request = production.create_sync_request();
+    for entry in &mut request.assignments {
+        entry.assignment = encode_assignment(&["later", "orders"]);
+    }
+    assert_eq!(production.send_sync(request).await, Ok(encode_assignment(&["orders"])));
 }

@@ -32,12 +32,13 @@ async fn member_id_is_required_since_version_4() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn unused_member_id_delays_a_rebalance_until_it_expires() {
+async fn unused_member_id_delays_a_rebalance_by_one_second() {
     let mut client = Client::start_production();
     let unused_id = client.send_join(client.create_join_request()).await.member_id;
     let start = tokio::time::Instant::now();
     rebalance_clients(&mut [&mut client]).await;
-    assert_eq!(start.elapsed().as_millis(), SESSION_TIMEOUT_MS.into());
+    assert_eq!(start.elapsed().as_millis(), 1000);
+    tokio::time::sleep(std::time::Duration::from_millis(SESSION_TIMEOUT_MS - 1000)).await;
     let response = client.send_join(client.create_join_request().with_member_id(unused_id)).await;
     assert_eq!(check_code(response.error_code), Err(UnknownMemberId));
 }

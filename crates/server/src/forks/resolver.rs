@@ -141,8 +141,13 @@ impl Node {
         topics.filter(|topic| principal.authorize(Access::Inspect, topic).is_ok()).collect()
     }
 
-    /// A branch's forks, or those outside branches that the principal owns or that are shared with it.
+    /// The forks that all-topic Metadata lists, and that patterns match under both group protocols: a
+    /// branch's, or those outside branches that an agent owns or has accepted. Sharing needs no consent,
+    /// so it alone must not feed a subscription.
     pub async fn list_own_forks(self: &Arc<Self>, principal: &Principal) -> Result<Vec<Target>> {
+        if !principal.is_agent() {
+            return Ok(Vec::new());
+        }
         let request = ControllerRequest::ListForksOf {
             owner: principal.name.to_string(),
             scope: principal.get_fork_scope(),
@@ -152,7 +157,10 @@ impl Node {
         let results = futures::future::join_all(fork_ids.into_iter().map(resolve)).await;
         results
             .into_iter()
-            .filter(|result| !result.as_ref().is_err_and(RequestError::is_not_found))
+            .filter(|result| match result {
+                Ok(Target::Fork { descriptor, .. }) => principal.has_accepted(descriptor),
+                result => !result.as_ref().is_err_and(RequestError::is_not_found),
+            })
             .collect()
     }
 

@@ -23,6 +23,8 @@ use uuid::Uuid;
 use super::Client;
 use crate::branches::get_initial_offsets;
 use crate::controller::TopicKey;
+use crate::error::RequestError;
+use crate::fork_uses::ForkUse;
 use crate::forks::{Access, Principal, Target};
 use crate::node::{Node, TrafficClass};
 
@@ -74,28 +76,28 @@ pub(crate) fn find_group_shard(node: &Node, key: &GroupKey) -> Option<ShardId> {
 }
 
 impl Backend {
+    /// Returns each target that the principal can see, and whether it has `access` to it.
     async fn resolve_keys(
         &self,
         principal: &Principal,
         keys: impl Iterator<Item = TopicKey>,
         access: Access,
-    ) -> Result<Vec<Option<Target>>, BackendError> {
+    ) -> Result<Vec<Option<(Target, bool)>>, BackendError> {
+        let is_forbidden = |error: &RequestError| error.is(ResponseError::TopicAuthorizationFailed);
         let resolutions: Vec<_> =
-            keys.map(|key| self.node.resolve(principal, key, access)).collect();
+            keys.map(|key| (self.node.resolve(principal, key.clone(), access), key)).collect();
         let (mut targets, mut has_refusal) = (Vec::new(), false);
-        for resolution in resolutions {
-            targets.push(match resolution.await {
-                Ok(target) => Some(target),
-                Err(error)
-                    if error.is(ResponseError::UnknownTopicOrPartition)
-                        || error.is(ResponseError::UnknownTopicId) =>
-                {
-                    None
-                }
-                Err(error) if error.is(ResponseError::TopicAuthorizationFailed) => {
+        for (resolution, key) in resolutions {
+            let (result, has_access) = match resolution.await {
+                Err(error) if is_forbidden(&error) => {
                     has_refusal = true;
-                    None
+                    (self.node.resolve(principal, key, Access::Inspect).await, false)
                 }
+                result => (result, true),
+            };
+            targets.push(match result {
+                Ok(target) => Some((target, has_access)),
+                Err(error) if error.is_not_found() || is_forbidden(&error) => None,
                 Err(_) => return Err(BackendError::Unavailable),
             });
         }
@@ -174,6 +176,12 @@ impl GroupBackend for Backend {
         self.node.map.load().version
     }
 
+    fn record_use(&self, principal: &Principal, name: &str) {
+        if self.find_topic_id(&principal.get_stored_name(name.into())).is_none() {
+            self.node.resolver.uses.record_use(ForkUse::from_name(principal, Some(name)));
+        }
+    }
+
     fn find_topic_id(&self, name: &str) -> Option<u64> {
         Some(self.node.map.load().get_topic(name)?.placement.root_id)
     }
@@ -205,10 +213,7 @@ impl GroupBackend for Backend {
         matches!(principal.get_fork_scope(), ForkScope::All)
     }
 
-    async fn list_branch_topics(&self, principal: &Principal) -> Result<Vec<String>, BackendError> {
-        if principal.get_branch().is_none() {
-            return Ok(Vec::new());
-        }
+    async fn list_fork_names(&self, principal: &Principal) -> Result<Vec<String>, BackendError> {
         let forks =
             self.node.list_own_forks(principal).await.map_err(|_| BackendError::Unavailable)?;
         Ok(forks.iter().map(|fork| principal.get_visible_name(fork).into()).collect())
@@ -242,12 +247,13 @@ impl GroupBackend for Backend {
             partition_count: target.get_placement().partition_count,
         };
         let targets = self.resolve_keys(principal, keys.into_iter(), Access::Use).await?;
-        for target in targets.iter().flatten() {
+        for (target, _) in targets.iter().flatten() {
             let result = self.node.check_name_not_reused(principal, target).await;
             result.map_err(|_| BackendError::Unavailable)?;
         }
         let map = self.node.map.load();
-        let to_log = |target: Target| ResolvedLog {
+        let to_log = |(target, is_readable): (Target, bool)| ResolvedLog {
+            is_readable,
             topic: to_reference(&target),
             epoch: target.get_log_epoch(&map),
         };
@@ -264,7 +270,7 @@ impl GroupBackend for Backend {
             .await?;
         Ok(targets
             .into_iter()
-            .map(|target| Some(principal.get_visible_name(&target?).to_owned()))
+            .map(|target| Some(principal.get_visible_name(&target?.0).to_owned()))
             .collect())
     }
 }

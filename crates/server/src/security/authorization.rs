@@ -45,23 +45,24 @@ impl Principal {
         }
     }
 
+    /// Whether the principal can mean `fork` by its name.
+    pub(crate) fn has_accepted(&self, fork: &ForkDescriptor) -> bool {
+        let Identity::User(user) = &self.identity else { return true };
+        fork.is_created_by_admin
+            || fork.accepting_user_ids.contains(&user.id)
+            || user.get_reference().is_owner(&fork.owner, fork.id)
+    }
+
     /// Any user can give a fork the name under which a client expects a topic or an earlier fork.
     /// That must neither divert the client's appends, nor supply a service's input.
     fn check_acceptance(&self, access: Access, fork: &ForkDescriptor) -> Result<()> {
-        let (Identity::User(user), ForkDescriptor { name, owner, .. }) = (&self.identity, fork)
-        else {
-            return Ok(());
-        };
+        let ForkDescriptor { name, owner, .. } = fork;
         let needs_acceptance = match access {
             Access::Write => true,
             Access::Use => self.role == Role::Service && self.authorize_topic(access, name).is_ok(),
             Access::Inspect | Access::Manage => false,
         };
-        if !needs_acceptance
-            || fork.is_created_by_admin
-            || fork.accepting_user_ids.contains(&user.id)
-            || user.get_reference().is_owner(owner, fork.id)
-        {
+        if !needs_acceptance || self.has_accepted(fork) {
             return Ok(());
         }
         let message = format!(

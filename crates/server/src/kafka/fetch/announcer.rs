@@ -6,13 +6,15 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use forklog_core::{TopicId, compute_digest};
+use forklog_core::{ShardId, TopicId, compute_digest};
+use forklog_replication::ReplicaError;
 use futures::future::{RemoteHandle, join_all};
 use tokio::time::{Instant, timeout_at};
 
 use super::{Content, Pass};
 use crate::cluster::{PositionChanges, PositionKey, RELEASE_0_2_VERSION, Request};
 use crate::error::Result;
+use crate::forks::Target;
 use crate::kafka::connection::Connection;
 use crate::node::{Node, TrafficClass};
 
@@ -85,11 +87,21 @@ impl Connection {
 
     /// Returns whether the slot's offset continues a position that the client had in a log before
     /// `log_id`, on this connection or an announcing one. The position is then forgotten.
-    pub(super) fn take_lost_position(&mut self, slot_index: u32, log_id: TopicId) -> Result<bool> {
+    pub(super) fn take_lost_position(
+        &mut self,
+        slot_index: u32,
+        shard_id: ShardId,
+        log_id: TopicId,
+    ) -> Result<bool> {
         let session = &mut self.fetch_session;
         let position_log_id = session.find_position(slot_index).map(|position| position.log_id);
         if position_log_id == Some(log_id) || session.slots[slot_index as usize].fetch_offset <= 0 {
             return Ok(false);
+        }
+        // After an out-of-range error, aiokafka keeps asking the same node for an offset.
+        let statuses = self.client.node.shards.get_status();
+        if !statuses.get(&shard_id).is_some_and(|status| status.is_established_leader) {
+            return Err(ReplicaError::NotLeader.into());
         }
         if session.find_exposed_log_id(slot_index).is_some() {
             session.slots[slot_index as usize].position = None;
@@ -108,8 +120,12 @@ impl Connection {
     /// Call it before the response tells the client that a log is gone.
     pub(super) async fn announce_lost_positions(&mut self, pass: &Pass) {
         for (slot_index, content) in &pass.contents {
-            if matches!(content, Content::Failed(error) if error.is_not_found())
-                && let Some(log_id) = self.fetch_session.find_exposed_log_id(*slot_index)
+            let Content::Failed(error) = content else { continue };
+            let session = &mut self.fetch_session;
+            let target = &session.topics[session.slots[*slot_index as usize].topic_index].target;
+            let current_id = target.as_ref().ok().map(Target::get_id);
+            if let Some(log_id) = session.find_exposed_log_id(*slot_index)
+                && (error.is_not_found() || current_id > Some(log_id))
             {
                 let digest = self.compute_position_digest(*slot_index);
                 let announcer = self.open_announcer();

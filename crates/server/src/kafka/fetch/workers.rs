@@ -77,7 +77,7 @@ impl Connection {
         let term = node.gossip.get_view().get_shard(shard_id).term;
         let has_old_metadata = LogEpoch::identifies_log(slot.leader_epoch)
             && slot.leader_epoch < target.get_leader_epoch(&node.map.load(), term);
-        if self.take_lost_position(slot_index, source.log_id.owner_id)? {
+        if self.take_lost_position(slot_index, shard_id, source.log_id.owner_id)? {
             let message = "the offset belongs to a topic or fork that was dropped";
             return Err(RequestError::new(ResponseError::OffsetOutOfRange, message));
         }

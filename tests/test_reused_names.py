@@ -1,0 +1,137 @@
+"""A stock consumer's position in a dropped topic or fork never reaches the next one of that name.
+
+A program in clients/ takes BOOTSTRAP_SERVERS NAME MODE RESET_POLICY. It consumes the 3 partitions
+of NAME in the group NAME, and prints each value. MODE is a group protocol, or `assign`.
+"""
+
+import contextlib
+import signal
+import subprocess
+import sys
+import threading
+import time
+import uuid
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import confluent_kafka
+import pytest
+
+from support.clients import ConfluentClient
+from support.cluster import Cluster
+from support.raw import RawClient
+from support.waiting import TIMEOUT_S, wait_until
+
+PARTITIONS = range(3)
+OLD_RECORD_COUNT = 5
+NEW_RECORD_COUNT = 6
+# Every client fetches at least once in this time, except kafkajs.
+GAP_S = 2
+PYTHON = [sys.executable, "python/follow_log.py"]
+CONSUMERS = [
+    *(([*PYTHON, "confluent-kafka"], mode) for mode in ["classic", "consumer", "assign"]),
+    *(([*PYTHON, "kafka-python"], mode) for mode in ["classic", "assign"]),
+    *(([*PYTHON, "aiokafka"], mode) for mode in ["classic", "assign"]),
+    (["node", "kafkajs/follow_log.mjs"], "classic"),
+]
+
+
+def list_values(prefix: str, partition: int, count: int) -> list[str]:
+    return [f"{prefix} {partition} {offset}" for offset in range(count)]
+
+
+class ReusedName:
+    def __init__(self, cluster: Cluster, is_fork: bool) -> None:
+        self.cluster = cluster
+        self.is_fork = is_fork
+        self.admin = ConfluentClient(cluster.bootstrap_servers)
+        self.name = f"reused-{uuid.uuid4().hex[:12]}"
+        self.lines: list[str] = []
+
+    def create_log(self, prefix: str, record_count: int) -> None:
+        """Each fork has another parent, so that its leaders can differ too."""
+        topic = f"{self.name}-{prefix}" if self.is_fork else self.name
+        self.admin.create_topic(f"{topic}-{prefix}-shifts-the-leaders")
+        self.admin.create_topic(topic, len(PARTITIONS))
+        with contextlib.closing(RawClient(self.cluster)) as raw:
+            for index in PARTITIONS:
+                values = [value.encode() for value in list_values(prefix, index, record_count)]
+                raw.append_values(topic, values, partition=index)
+        if self.is_fork:
+            self.admin.create_fork(self.name, topic)
+
+    @contextlib.contextmanager
+    def run_consumer(
+        self, command: list[str], mode: str, reset_policy: str = "earliest"
+    ) -> Iterator[subprocess.Popen[str]]:
+        with subprocess.Popen(
+            [*command, self.cluster.bootstrap_servers, self.name, mode, reset_policy],
+            cwd=Path(__file__).parent / "clients",
+            stdin=subprocess.PIPE,
+            stdout=subprocess.PIPE,
+            text=True,
+        ) as process:
+
+            def read_lines() -> None:
+                for line in process.stdout:
+                    self.lines.append(line.strip())
+
+            reader = threading.Thread(target=read_lines)
+            reader.start()
+            try:
+                yield process
+                process.stdin.close()
+                process.wait(TIMEOUT_S)
+            except TimeoutError as error:
+                raise AssertionError(f"{command} {mode} printed {self.lines}") from error
+            finally:
+                process.kill()
+                reader.join()
+
+    def wait_for_values(self, prefix: str, count: int) -> None:
+        expected = {value for index in PARTITIONS for value in list_values(prefix, index, count)}
+        wait_until(lambda: expected <= set(self.lines), f"all {prefix} records")
+
+    def check_committed_offsets(self) -> None:
+        config = {"bootstrap.servers": self.cluster.bootstrap_servers, "group.id": self.name}
+        partitions = [confluent_kafka.TopicPartition(self.name, index) for index in PARTITIONS]
+        with contextlib.closing(confluent_kafka.Consumer(config)) as consumer:
+            for entry in consumer.committed(partitions, TIMEOUT_S):
+                assert entry.offset != OLD_RECORD_COUNT
+                assert set(list_values("new", entry.partition, entry.offset)) <= set(self.lines)
+
+    def check_consumer(self, command: list[str], mode: str, timing: str) -> None:
+        self.create_log("old", OLD_RECORD_COUNT)
+        with self.run_consumer(command, mode) as process:
+            self.wait_for_values("old", OLD_RECORD_COUNT)
+            if timing != "sees the drop":
+                process.send_signal(signal.SIGSTOP)
+            self.admin.delete_topic(self.name)
+            if timing == "sees the drop":
+                time.sleep(GAP_S)
+                # The new log must pass the consumer's position before the next fetch.
+                process.send_signal(signal.SIGSTOP)
+            self.create_log("new", NEW_RECORD_COUNT)
+            if timing == "closes":
+                process.stdin.close()
+            process.send_signal(signal.SIGCONT)
+            if timing != "closes":
+                self.wait_for_values("new", NEW_RECORD_COUNT)
+        self.check_committed_offsets()
+
+
+@pytest.mark.parametrize(
+    ("is_fork", "timing"),
+    [(True, "closes"), (True, "sees the drop"), (False, "misses the drop")],
+)
+def test_consumer_skips_no_record_of_the_next_log(
+    cluster: Cluster, is_fork: bool, timing: str
+) -> None:
+    with ThreadPoolExecutor(len(CONSUMERS)) as executor:
+        checks = [
+            executor.submit(ReusedName(cluster, is_fork).check_consumer, command, mode, timing)
+            for command, mode in CONSUMERS
+        ]
+    for check in checks:
+        check.result()
