@@ -6,12 +6,13 @@
 use std::collections::BTreeMap;
 
 use super::Group;
-use super::layout::{Layout, Load, NodeLayout};
-use super::planner::MAX_OPTIONAL_INCOMING_REPLICAS;
+use super::layout::{Layout, Load, MoveLimits, NodeLayout};
 use crate::NodeId;
 
 /// After a move, its source still exceeds what its destination had by this share of the mean load.
 const MARGIN: f64 = 0.1;
+/// While a node is down, only a survivor with this multiple of the mean load gives up leaderships.
+const OVERLOAD_LEVEL: f64 = 1.2;
 /// Lower means count as these, so that the differences of a nearly idle cluster move nothing.
 const MIN_MEAN_BYTES_PER_SECOND: f64 = 1e6;
 const MIN_MEAN_DISK_SHARE: f64 = 0.05;
@@ -59,19 +60,29 @@ impl Scale {
         self.get_levels(node).iter().sum()
     }
 
-    /// Returns by how much more than the margin the potential falls if `load` moves, if it does.
-    /// Unless `has_full_rate_window`, the shard counts alone must also call for the move.
+    /// Returns by how much more than `margin` the potential of each dimension falls if `load` moves.
+    fn compute_gains(
+        &self,
+        load: Load,
+        [source, destination]: [&NodeLayout; 2],
+        margin: f64,
+    ) -> Load {
+        let (from, to) = (self.get_levels(source), self.get_levels(destination));
+        let (removed, added) = (self.normalize(load, source), self.normalize(load, destination));
+        std::array::from_fn(|i| {
+            load[i] / self.mean[i] * (from[i] - to[i] - (removed[i] + added[i]) / 2.0 - margin)
+        })
+    }
+
+    /// Returns the total gain of a move, if it is positive. Unless `has_full_rate_window`, the shard
+    /// counts alone must also call for the move.
     fn compute_gain(
         &self,
         load: Load,
         has_full_rate_window: bool,
-        [source, destination]: [&NodeLayout; 2],
+        nodes: [&NodeLayout; 2],
     ) -> Option<f64> {
-        let (from, to) = (self.get_levels(source), self.get_levels(destination));
-        let (removed, added) = (self.normalize(load, source), self.normalize(load, destination));
-        let gains: Load = std::array::from_fn(|i| {
-            load[i] / self.mean[i] * (from[i] - to[i] - (removed[i] + added[i]) / 2.0 - MARGIN)
-        });
+        let gains = self.compute_gains(load, nodes, MARGIN);
         Some(gains.iter().sum())
             .filter(|&gain| gain > 0.0 && (has_full_rate_window || gains[0] > 0.0))
     }
@@ -87,7 +98,8 @@ fn list_movable_shards(layout: &Layout) -> Vec<Group> {
 pub(super) fn balance_replicas(layout: &mut Layout) {
     let scale = Scale::for_replicas(layout);
     let mut groups_by_node = BTreeMap::<NodeId, Vec<Group>>::new();
-    for group in list_movable_shards(layout) {
+    let is_redundant = |group: &Group| layout.targets[group].iter().all(|&id| layout.is_up(id));
+    for group in list_movable_shards(layout).into_iter().filter(is_redundant) {
         layout.targets[&group]
             .iter()
             .for_each(|&id| groups_by_node.entry(id).or_default().push(group));
@@ -97,7 +109,7 @@ pub(super) fn balance_replicas(layout: &mut Layout) {
         candidates.map(|(id, node)| (scale.get_level(node), *id)).collect();
     destinations.sort_by(|left, right| left.0.total_cmp(&right.0));
     for (_, to) in destinations {
-        while layout.nodes[&to].incoming_count < MAX_OPTIONAL_INCOMING_REPLICAS
+        while layout.nodes[&to].incoming_count < MoveLimits::OPTIONAL.max_incoming_count
             && let Some((group, from)) = find_replica_move(layout, &scale, &groups_by_node, to)
         {
             layout.replace_voter(group, from, to);
@@ -128,7 +140,7 @@ fn find_replica_move(
                 has_full_rate_window,
                 [source, destination],
             ) && best.is_none_or(|(best_gain, _)| gain >= best_gain)
-                && layout.can_hold(group, to)
+                && layout.can_hold(group, to, MoveLimits::OPTIONAL)
                 && count_rack_peers(to) <= count_rack_peers(from)
             {
                 best = Some((gain, (group, from)));
@@ -138,23 +150,57 @@ fn find_replica_move(
     best.map(|(_, best)| best)
 }
 
+/// Cancels each move away from a voter that has returned with its data, or whose drain has ended.
+/// That voter lacks only the recent records, and balancing would otherwise refill its whole disk.
+pub(super) fn cancel_needless_moves(layout: &mut Layout, groups: &[Group]) {
+    let scale = Scale::for_replicas(layout);
+    for &group in groups {
+        if let Some((source, destination)) = find_needless_move(layout, &scale, group) {
+            layout.replace_voter(group, destination, source);
+        }
+    }
+}
+
+fn find_needless_move(layout: &Layout, scale: &Scale, group: Group) -> Option<(NodeId, NodeId)> {
+    let (shard_id, target) = (group.get_shard_id()?, &layout.targets[&group]);
+    let to = *target.iter().find(|&&voter| layout.is_copy_required(group, voter))?;
+    let from = *layout.get_current_voters(group)?.iter().find(|voter| {
+        !target.contains(voter) && layout.nodes.get(voter).is_some_and(NodeLayout::is_available)
+    })?;
+    let get_bytes = |id| layout.observation.replica_bytes.get(&(shard_id, id)).map_or(0, |n| *n);
+    let has_data =
+        get_bytes(from) >= get_bytes(to).max(layout.get_observation(group).disk_bytes / 2);
+    let count_rack_peers = |node_id| layout.count_rack_peers(group, node_id, Some(to));
+    // A move that balancing has started gains more than the margin, so it is not undone.
+    let nodes = [&layout.nodes[&to], &layout.nodes[&from]];
+    let gain: f64 = scale.compute_gains(layout.get_load(group), nodes, 0.0).iter().sum();
+    (has_data && gain > 0.0 && count_rack_peers(from) <= count_rack_peers(to)).then_some((from, to))
+}
+
 /// Each node gives up at most one leadership in a plan, since clients notice each transfer.
-pub(super) fn balance_leaders(layout: &mut Layout) {
+pub(super) fn balance_leaders(layout: &mut Layout, are_all_nodes_up: bool) {
     let scale = Scale::new(layout, |node| node.leader_load);
-    let mut groups = list_movable_shards(layout);
-    groups.sort_by_key(|group| layout.targets[group][0]);
-    let chunks = groups.chunk_by(|left, right| layout.targets[left][0] == layout.targets[right][0]);
-    for led_groups in chunks.collect::<Vec<_>>() {
+    let mut groups_by_leader = BTreeMap::<NodeId, Vec<Group>>::new();
+    for group in list_movable_shards(layout) {
+        if let Some(leader) = layout.iter_running_voters(group).next() {
+            groups_by_leader.entry(leader).or_default().push(group);
+        }
+    }
+    for (from, groups) in groups_by_leader {
+        let levels = scale.get_levels(&layout.nodes[&from]);
+        if !are_all_nodes_up && levels.iter().all(|&level| level < OVERLOAD_LEVEL) {
+            continue;
+        }
         let evaluate_move = |(group, to): (Group, NodeId)| {
             let [shard_count, rate, _] = layout.get_load(group);
             let has_full_rate_window = layout.get_observation(group).has_full_rate_window;
-            let nodes = [&layout.nodes[&layout.targets[&group][0]], &layout.nodes[&to]];
+            let nodes = [&layout.nodes[&from], &layout.nodes[&to]];
             let gain = scale.compute_gain([shard_count, rate, 0.0], has_full_rate_window, nodes)?;
             nodes[1].can_lead().then_some((gain, group, to))
         };
-        let moves = led_groups
-            .iter()
-            .flat_map(|group| layout.targets[group][1..].iter().map(|&to| (*group, to)));
+        let list_moves =
+            |group| layout.iter_running_voters(group).skip(1).map(move |to| (group, to));
+        let moves = groups.into_iter().flat_map(list_moves);
         let best = moves.filter_map(evaluate_move).max_by(|left, right| left.0.total_cmp(&right.0));
         if let Some((_, group, to)) = best {
             layout.set_preferred_leader(group, to);

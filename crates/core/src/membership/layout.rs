@@ -2,12 +2,26 @@
 
 use std::collections::BTreeMap;
 
-use super::planner::{Health, NodeObservation, Observation, ShardObservation};
+use super::planner::{
+    Health, MAX_INCOMING_REPLICAS, NodeObservation, Observation, ShardObservation,
+};
 use super::{Group, NodeState, Plan, Topology};
 use crate::NodeId;
 
-/// No replica moves to a node whose disk it would fill beyond this.
-const MAX_DISK_PERCENT: u64 = 85;
+/// What a move may take of its destination.
+#[derive(Clone, Copy)]
+pub(super) struct MoveLimits {
+    pub max_incoming_count: usize,
+    max_disk_percent: u64,
+}
+
+impl MoveLimits {
+    /// For a move that restores a replica or empties a node.
+    pub const REQUIRED: Self =
+        Self { max_incoming_count: MAX_INCOMING_REPLICAS, max_disk_percent: 93 };
+    /// Moves that only improve the placement leave capacity for the required ones.
+    pub const OPTIONAL: Self = Self { max_incoming_count: 2, max_disk_percent: 85 };
+}
 
 /// A shard count, appended bytes a second, and bytes on disk.
 pub(super) type Load = [f64; 3];
@@ -17,7 +31,7 @@ pub(super) struct NodeLayout<'a> {
     pub observation: NodeObservation,
     rack: Option<&'a str>,
     pub replica_load: Load,
-    /// Of the shards that prefer it as their leader. Leadership takes no disk.
+    /// Of the shards whose first running voter it is. Leadership takes no disk.
     pub leader_load: Load,
     /// The replicas that it has yet to copy.
     pub incoming_count: usize,
@@ -95,12 +109,13 @@ impl<'a> Layout<'a> {
         let previous = self.targets.insert(group, voters.clone()).unwrap_or_default();
         let (load, disk_bytes) = (self.get_load(group), self.get_observation(group).disk_bytes);
         for (voters, sign) in [(previous, -1), (voters, 1)] {
-            for (rank, node_id) in voters.into_iter().enumerate() {
+            let leader = voters.iter().copied().find(|&voter| self.is_up(voter));
+            for node_id in voters {
                 let is_incoming = self.is_copy_required(group, node_id);
                 let node = self.nodes.get_mut(&node_id).expect("a target has known nodes");
                 for (dimension, value) in load.into_iter().enumerate() {
                     node.replica_load[dimension] += sign as f64 * value;
-                    if rank == 0 && dimension < 2 {
+                    if Some(node_id) == leader && dimension < 2 {
                         node.leader_load[dimension] += sign as f64 * value;
                     }
                 }
@@ -119,9 +134,22 @@ impl<'a> Layout<'a> {
         self.set_target(group, voters.collect());
     }
 
+    pub fn is_up(&self, node_id: NodeId) -> bool {
+        self.nodes[&node_id].observation.health == Health::Up
+    }
+
+    /// In their order of preference, so the first one leads.
+    pub fn iter_running_voters(&self, group: Group) -> impl Iterator<Item = NodeId> {
+        self.targets[&group].iter().copied().filter(|&voter| self.is_up(voter))
+    }
+
+    /// A node that is down keeps its rank, since elections pass it over and it may return.
     pub fn set_preferred_leader(&mut self, group: Group, leader: NodeId) {
+        let mut running = Vec::from_iter(self.iter_running_voters(group));
+        running.sort_by_key(|&voter| voter != leader);
         let mut voters = self.targets[&group].clone();
-        voters.sort_by_key(|&voter| voter != leader);
+        let ranks = voters.iter_mut().filter(|voter| self.is_up(**voter));
+        ranks.zip(running).for_each(|(rank, voter)| *rank = voter);
         self.set_target(group, voters);
     }
 
@@ -134,7 +162,7 @@ impl<'a> Layout<'a> {
     }
 
     /// Whether `node_id` could take a replica of `group`, once it has few enough incoming ones.
-    pub fn can_hold(&self, group: Group, node_id: NodeId) -> bool {
+    pub fn can_hold(&self, group: Group, node_id: NodeId, limits: MoveLimits) -> bool {
         let node = &self.nodes[&node_id];
         let NodeObservation { disk_used_bytes, disk_capacity_bytes, .. } = node.observation;
         let projected_bytes =
@@ -142,7 +170,7 @@ impl<'a> Layout<'a> {
         node.is_available()
             && self.targets.get(&group).is_none_or(|voters| !voters.contains(&node_id))
             && (!self.is_copy_required(group, node_id)
-                || projected_bytes <= disk_capacity_bytes / 100 * MAX_DISK_PERCENT)
+                || projected_bytes <= disk_capacity_bytes / 100 * limits.max_disk_percent)
     }
 
     /// Counts the voters of `group`, other than `excluded`, that share the rack of `node_id`.

@@ -3,15 +3,13 @@
 
 use std::collections::BTreeMap;
 
-use super::balancing::{Scale, balance_leaders, balance_replicas};
-use super::layout::Layout;
+use super::balancing::{Scale, balance_leaders, balance_replicas, cancel_needless_moves};
+use super::layout::{Layout, MoveLimits};
 use super::{Group, NodeState, Plan, REPLICATION_FACTOR, Topology, get_controller_size};
-use crate::NodeId;
+use crate::{NodeId, ShardId};
 
 /// The replicas that one node copies at a time.
 pub const MAX_INCOMING_REPLICAS: usize = 4;
-/// Moves that only improve the placement leave capacity for repairs.
-pub(super) const MAX_OPTIONAL_INCOMING_REPLICAS: usize = 2;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Health {
@@ -33,6 +31,7 @@ pub struct NodeObservation {
 #[derive(Clone, Copy, Debug, Default)]
 pub struct ShardObservation {
     pub has_leader: bool,
+    /// Of the voters that are up.
     pub is_fully_in_sync: bool,
     pub disk_bytes: u64,
     pub append_bytes_per_second: u64,
@@ -42,9 +41,12 @@ pub struct ShardObservation {
 
 #[derive(Clone, Debug, Default)]
 pub struct Observation {
+    pub controller_leader: Option<NodeId>,
     pub nodes: BTreeMap<NodeId, NodeObservation>,
     /// By shard ID.
     pub shards: Vec<ShardObservation>,
+    /// The disk bytes of each replica on a node that is up.
+    pub replica_bytes: BTreeMap<(ShardId, NodeId), u64>,
 }
 
 /// Returns the default plan if nothing is to change. Without `is_balancing`, replicas move only to
@@ -55,6 +57,7 @@ pub fn create_plan(topology: &Topology, observation: &Observation, is_balancing:
     // A group without a leader cannot change its members.
     let led_groups = groups.into_iter().filter(|&group| layout.get_observation(group).has_leader);
     let led_groups: Vec<_> = led_groups.collect();
+    cancel_needless_moves(&mut layout, &led_groups);
     // Groups that lack a replica get the nodes' capacity first.
     for is_urgent in [true, false] {
         for &group in &led_groups {
@@ -71,10 +74,13 @@ pub fn create_plan(topology: &Topology, observation: &Observation, is_balancing:
         add_shards(&mut layout);
         led_groups.iter().for_each(|&group| spread_over_racks(&mut layout, group));
     }
+    keep_controller_leader(&mut layout);
     led_groups.iter().for_each(|&group| replace_ineligible_leader(&mut layout, group));
     if are_all_nodes_up && is_balancing {
         balance_replicas(&mut layout);
-        balance_leaders(&mut layout);
+    }
+    if is_balancing {
+        balance_leaders(&mut layout, are_all_nodes_up);
     }
     let inactive_shards = observation.shards.iter().skip(topology.active_shard_count as usize);
     let formed_count = inactive_shards.take_while(|shard| shard.has_leader).count() as u32;
@@ -96,10 +102,11 @@ fn find_destination(
     group: Group,
     departing: Option<NodeId>,
     max_rack_peers: usize,
-    max_incoming_count: usize,
+    limits: MoveLimits,
 ) -> Destination {
     let count_rack_peers = |node_id| layout.count_rack_peers(group, node_id, departing);
-    let candidates = || layout.nodes.keys().copied().filter(|&id| layout.can_hold(group, id));
+    let candidates =
+        || layout.nodes.keys().copied().filter(|&id| layout.can_hold(group, id, limits));
     let Some(rack_peer_count) =
         candidates().map(count_rack_peers).min().filter(|&count| count <= max_rack_peers)
     else {
@@ -114,7 +121,7 @@ fn find_destination(
         .filter(|&node_id| count_rack_peers(node_id) == rack_peer_count)
         .filter(|&node_id| {
             !layout.is_copy_required(group, node_id)
-                || layout.nodes[&node_id].incoming_count < max_incoming_count
+                || layout.nodes[&node_id].incoming_count < limits.max_incoming_count
         })
         .min_by(|&left, &right| get_cost(left).partial_cmp(&get_cost(right)).expect("no NaN"))
         .map_or(Destination::Busy, Destination::Node)
@@ -134,7 +141,7 @@ fn replace_departing_voters(layout: &mut Layout, group: Group, is_urgent: bool) 
             NodeState::Active => layout.count_rack_peers(group, voter, Some(voter)),
             _ => usize::MAX,
         };
-        match find_destination(layout, group, Some(voter), max_rack_peers, MAX_INCOMING_REPLICAS) {
+        match find_destination(layout, group, Some(voter), max_rack_peers, MoveLimits::REQUIRED) {
             Destination::Node(node_id) => layout.replace_voter(group, voter, node_id),
             Destination::Busy => {}
             Destination::None => abandon_voter(layout, group, voter),
@@ -186,7 +193,7 @@ fn add_voters(layout: &mut Layout, group: Group, size: usize) {
     let mut voters = layout.targets.get(&group).cloned().unwrap_or_default();
     while voters.len() < size
         && let Destination::Node(node_id) =
-            find_destination(layout, group, None, usize::MAX, MAX_INCOMING_REPLICAS)
+            find_destination(layout, group, None, usize::MAX, MoveLimits::REQUIRED)
     {
         voters.push(node_id);
         layout.set_target(group, voters.clone());
@@ -208,32 +215,37 @@ fn spread_over_racks(layout: &mut Layout, group: Group) {
         if layout.is_stable(group)
             && let Some(max_rack_peers) =
                 layout.count_rack_peers(group, voter, Some(voter)).checked_sub(1)
-            && let Destination::Node(node_id) = find_destination(
-                layout,
-                group,
-                Some(voter),
-                max_rack_peers,
-                MAX_OPTIONAL_INCOMING_REPLICAS,
-            )
+            && let Destination::Node(node_id) =
+                find_destination(layout, group, Some(voter), max_rack_peers, MoveLimits::OPTIONAL)
         {
             layout.replace_voter(group, voter, node_id);
         }
     }
 }
 
-/// A node that is down keeps its rank, since elections pass it over and it may return.
+/// A new leader of the controller starts its observations anew, so a node that keeps losing that
+/// role and getting it back would never be found slow.
+fn keep_controller_leader(layout: &mut Layout) {
+    if let Some(leader) = layout.observation.controller_leader
+        && layout.targets[&Group::Controller].contains(&leader)
+        && layout.nodes[&leader].can_lead()
+    {
+        layout.set_preferred_leader(Group::Controller, leader);
+    }
+}
+
 fn replace_ineligible_leader(layout: &mut Layout, group: Group) {
-    let leader = layout.targets[&group].first().map(|leader| &layout.nodes[leader]);
-    if leader.is_some_and(|node| node.observation.health == Health::Up && !node.can_lead()) {
+    let leader = layout.iter_running_voters(group).next();
+    if leader.is_some_and(|leader| !layout.nodes[&leader].can_lead()) {
         choose_leader(layout, group);
     }
 }
 
 fn choose_leader(layout: &mut Layout, group: Group) {
-    let voters = &layout.targets[&group];
+    let (voters, leader) = (&layout.targets[&group], layout.iter_running_voters(group).next());
     let get_led_count = |voter: &&NodeId| {
         layout.nodes[*voter].leader_load[0] as u64
-            - u64::from(group != Group::Controller && **voter == voters[0])
+            - u64::from(group != Group::Controller && Some(**voter) == leader)
     };
     let candidates = voters.iter().filter(|voter| layout.nodes[voter].can_lead());
     if let Some(&leader) = candidates.min_by_key(get_led_count) {

@@ -19,6 +19,7 @@ struct Model {
     topology: Topology,
     health: BTreeMap<NodeId, Health>,
     slow_ids: BTreeSet<NodeId>,
+    erased_ids: BTreeSet<NodeId>,
     /// (disk bytes, bytes a second) of the initial shards.
     loads: Vec<(u64, u64)>,
     /// The relative error of each observed load.
@@ -41,13 +42,14 @@ impl Model {
             racks.into_iter().map(|(id, rack)| (id, NodeEntry { rack, ..NodeEntry::default() }));
         let controller = Vec::from_iter(1..=get_controller_size(node_count as usize) as u32);
         let topology = Topology::new(nodes.collect(), controller, shards);
-        let (health, slow_ids) = Default::default();
+        let (health, slow_ids, erased_ids) = Default::default();
         Self {
             random,
             rack_count,
             topology,
             health,
             slow_ids,
+            erased_ids,
             loads,
             noise: 0.0,
             has_full_rate_window: true,
@@ -98,19 +100,21 @@ impl Model {
             (node_id, NodeObservation { health, is_slow, disk_used_bytes, disk_capacity_bytes })
         };
         let nodes = self.sum_by_node(3, |load| load.0).into_iter().map(observe_node).collect();
-        let mut shards = Vec::new();
+        let (mut shards, mut replica_bytes) = (Vec::new(), BTreeMap::new());
         for (index, Assignment { configuration, .. }) in self.topology.shards.iter().enumerate() {
             let (disk_bytes, rate) = self.loads.get(index).copied().unwrap_or_default();
             let factor = 1.0 + self.noise * self.random.random_range(-1.0..1.0);
+            let holders = configuration.voters.iter().filter(|id| !self.erased_ids.contains(id));
+            replica_bytes.extend(holders.map(|&id| ((index as u32, id), disk_bytes)));
             shards.push(ShardObservation {
                 has_leader: configuration.has_quorum(|id| self.is_up(id)),
-                is_fully_in_sync: configuration.voters.iter().all(|&id| self.is_up(id)),
+                is_fully_in_sync: true,
                 disk_bytes,
                 append_bytes_per_second: (rate as f64 * factor) as u64,
                 has_full_rate_window: self.has_full_rate_window,
             });
         }
-        Observation { nodes, shards }
+        Observation { controller_leader: None, nodes, shards, replica_bytes }
     }
 
     fn count_racks(&self, voters: &[NodeId]) -> usize {
@@ -268,13 +272,17 @@ fn rates_of_a_short_time_move_nothing() {
 }
 
 #[test]
-fn node_that_is_down_stops_balancing_and_a_lost_one_is_rebuilt_on_many() {
+fn node_that_is_down_stops_replica_moves_and_a_lost_one_is_rebuilt_on_many() {
     let mut model = Model::new(1, 60, 3);
     model.has_full_rate_window = false;
     model.converge();
     model.health.insert(7, Health::Down);
     model.has_full_rate_window = true;
-    assert_eq!(model.converge(), 0);
+    let list_epochs =
+        |model: &Model| Vec::from_iter(model.topology.iter_groups().map(|(_, a)| a.target.epoch));
+    let epochs = list_epochs(&model);
+    model.converge();
+    assert_eq!(list_epochs(&model), epochs, "no replica moves");
 
     model.health.insert(7, Health::Lost);
     let observation = model.observe();
@@ -315,7 +323,63 @@ fn rebuild_fills_no_disk() {
     model.converge();
     assert!(!model.is_vacant(1));
     let used_bytes = model.sum_by_node(3, |load| load.0).into_values().max().unwrap();
-    assert_eq!(used_bytes, DISK_CAPACITY_BYTES / 30 * 25, "25 shards fit in 85% of a disk");
+    assert_eq!(used_bytes, DISK_CAPACITY_BYTES / 30 * 27, "27 shards fit in 93% of a disk");
+}
+
+/// Sixty nodes whose 24 replicas of 275 GB each fill 82.5% of 8 TB, after the loss of node 7.
+fn start_rebuild_at_full_scale() -> Model {
+    let mut model = Model::new(1, 60, 3);
+    model.loads.fill((DISK_CAPACITY_BYTES / 8000 * 275, 3_125_000));
+    model.converge();
+    model.health.insert(7, Health::Lost);
+    let observation = model.observe();
+    model.apply_plan(create_plan(&model.topology, &observation, true));
+    assert!(model.topology.shards.iter().all(|shard| !shard.target.voters.contains(&7)));
+    model
+}
+
+#[test]
+fn rebuild_fits_the_documented_disks() {
+    let mut model = start_rebuild_at_full_scale();
+    model.converge();
+    assert!(model.is_vacant(7));
+}
+
+#[test]
+fn node_that_returns_with_its_data_cancels_the_rebuild() {
+    for (is_erased, expected_count) in [(false, 24), (true, 0)] {
+        let mut model = start_rebuild_at_full_scale();
+        model.health.clear();
+        model.erased_ids.extend(is_erased.then_some(7));
+        let observation = model.observe();
+        model.apply_plan(create_plan(&model.topology, &observation, false));
+        let kept = model.topology.shards.iter().filter(|shard| shard.target.voters.contains(&7));
+        assert_eq!(kept.count(), expected_count);
+    }
+}
+
+#[test]
+fn survivors_of_a_zone_share_its_leaderships_until_it_returns() {
+    let mut model = Model::new(1, 9, 3);
+    model.loads.fill((1 << 30, 3_000_000));
+    model.converge();
+    // Every successor is in one zone.
+    for shard in &mut model.topology.shards {
+        shard.target.voters[1..].sort_by_key(|voter| voter % 3 != 1);
+    }
+    let count_most_leaderships = |model: &Model| {
+        let find_leader =
+            |shard: &Assignment| shard.target.voters.iter().copied().find(|&id| model.is_up(id));
+        let leaders = Vec::from_iter(model.topology.shards.iter().filter_map(find_leader));
+        (1..=9).map(|id| leaders.iter().filter(|&&leader| leader == id).count()).max().unwrap()
+    };
+    model.health.extend([3, 6, 9].map(|node_id| (node_id, Health::Down)));
+    assert!(count_most_leaderships(&model) >= 16);
+    model.converge();
+    assert!(count_most_leaderships(&model) <= 14, "the mean is 12");
+    model.health.clear();
+    model.converge();
+    assert!(count_most_leaderships(&model) <= 9, "the mean is 8");
 }
 
 #[test]

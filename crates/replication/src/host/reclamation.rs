@@ -2,8 +2,10 @@
 
 use std::sync::atomic::Ordering;
 
+use tokio::time::Instant;
+
 use super::{HostOptions, Replicas};
-use crate::{Replica, StateMachine};
+use crate::{GroupId, Replica, StateMachine};
 
 const MAX_CHEAP_COPY_BYTES: u64 = 32 << 10;
 
@@ -12,6 +14,31 @@ const MAX_CHECKPOINT_BYTES: u64 = 64 << 20;
 const MIN_SHARE_COUNT: usize = 4;
 
 const MIN_CATCH_UP_BYTES: u64 = 4 << 20;
+
+/// The flushed entries that one replica has in memory.
+#[derive(Clone)]
+struct EvictableEntries {
+    /// A follower that catches up, or installs a snapshot, needs them next.
+    is_awaited: bool,
+    oldest_time: Instant,
+    group_id: GroupId,
+    byte_count: u64,
+}
+
+/// Awaited entries count only against `total_limit`, so they evict nothing that readers use.
+fn select_eviction(
+    usages: impl Iterator<Item = EvictableEntries> + Clone,
+    memory_bytes: u64,
+    [cache_limit, total_limit]: [u64; 2],
+) -> Option<GroupId> {
+    let awaited_bytes: u64 = usages.clone().filter(|u| u.is_awaited).map(|u| u.byte_count).sum();
+    let is_over_limit = |usage: &EvictableEntries| match usage.is_awaited {
+        true => memory_bytes > total_limit,
+        false => memory_bytes - awaited_bytes > cache_limit,
+    };
+    let oldest = usages.filter(is_over_limit).min_by_key(|u| (u.is_awaited, u.oldest_time));
+    oldest.map(|usage| usage.group_id)
+}
 
 impl HostOptions {
     /// Copying this much forward costs less than keeping a WAL file for it.
@@ -34,26 +61,27 @@ impl<M: StateMachine> Replicas<M> {
     /// Evicts flushed entries, oldest first, until all replicas fit the budget.
     pub(super) fn reclaim_memory(&mut self) {
         let shared = &self.host.0;
-        // A follower that installs a snapshot needs the entries that arrive meanwhile.
-        let get_limit = |replica: &Replica<M>| {
-            let budget = shared.options.memory_bytes;
-            if replica.is_follower_behind_checkpoint() {
-                budget + (budget / 2).max(MIN_CATCH_UP_BYTES)
-            } else {
-                budget.saturating_sub(shared.statistics.withheld_bytes.load(Ordering::Relaxed))
-            }
-        };
+        let budget = shared.options.memory_bytes;
+        let cache_limit =
+            budget.saturating_sub(shared.statistics.withheld_bytes.load(Ordering::Relaxed));
+        let total_limit = budget + (budget / 2).max(MIN_CATCH_UP_BYTES);
         let memory_bytes = loop {
-            let memory_bytes = self.replicas.values().map(Replica::get_memory_bytes).sum();
-            let evictable =
-                self.replicas.values_mut().filter(|r| r.get_oldest_evictable_time().is_some());
-            match evictable
-                .min_by_key(|r| (r.is_follower_behind_checkpoint(), r.get_oldest_evictable_time()))
-            {
-                Some(replica) if memory_bytes > get_limit(replica) => {
-                    replica.evict_oldest_entries(&self.context.environment)
-                }
-                _ => break memory_bytes,
+            let memory_bytes: u64 = self.replicas.values().map(Replica::get_memory_bytes).sum();
+            if memory_bytes <= cache_limit {
+                break memory_bytes;
+            }
+            let usages = self.replicas.iter().filter_map(|(&group_id, replica)| {
+                Some(EvictableEntries {
+                    is_awaited: replica.is_follower_behind_checkpoint(),
+                    oldest_time: replica.get_oldest_evictable_time()?,
+                    group_id,
+                    byte_count: replica.get_memory_bytes() - replica.get_unflushed_bytes(),
+                })
+            });
+            match select_eviction(usages, memory_bytes, [cache_limit, total_limit]) {
+                Some(group_id) => (self.replicas.get_mut(&group_id).expect("it was just listed"))
+                    .evict_oldest_entries(&self.context.environment),
+                None => break memory_bytes,
             }
         };
         self.unflushed_bytes = self.replicas.values().map(Replica::get_unflushed_bytes).sum();
@@ -113,5 +141,29 @@ impl<M: StateMachine> Replicas<M> {
             // The records that replace the released ones may not be durable yet.
             self.pending_release = Some((context.last_appended_sequence, oldest));
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn entries_that_a_follower_awaits_evict_no_other_group() {
+        let select = |cached_bytes, awaited_bytes| {
+            let usages = [(1, false, cached_bytes), (2, true, awaited_bytes)].map(
+                |(group_id, is_awaited, byte_count)| EvictableEntries {
+                    is_awaited,
+                    oldest_time: Instant::now(),
+                    group_id,
+                    byte_count,
+                },
+            );
+            select_eviction(usages.into_iter(), cached_bytes + awaited_bytes, [100, 150])
+        };
+        assert_eq!(select(100, 50), None);
+        assert_eq!(select(100, 51), Some(2));
+        assert_eq!(select(101, 49), Some(1));
+        assert_eq!(select(10, 140), None);
     }
 }

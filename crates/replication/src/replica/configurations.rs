@@ -95,9 +95,13 @@ impl Membership {
     }
 
     /// A leader keeps its role during a joint configuration, which it may have to undo.
-    pub fn get_preferred_leader(&self) -> Option<NodeId> {
+    pub fn iter_preferred_leaders(&self) -> impl Iterator<Item = NodeId> + '_ {
         let has_preference = !self.get_preferences().is_empty() && !self.get_latest().is_joint();
-        self.iter_candidates().next().filter(|_| has_preference)
+        self.iter_candidates().filter(move |_| has_preference)
+    }
+
+    pub fn get_preferred_leader(&self) -> Option<NodeId> {
+        self.iter_preferred_leaders().next()
     }
 }
 

@@ -12,7 +12,7 @@ use crate::{NodeId, StateMachine};
 
 /// The lease at the default election timeout. Nodes with longer timeouts can therefore differ.
 const MAX_LEASE_DURATION: Duration = Duration::from_millis(405);
-/// Election timeouts for which the preferred leader must be in sync before it takes over.
+/// Election timeouts for which a voter that ranks above the leader must be in sync before it takes over.
 pub(super) const PREFERRED_LEADER_DELAY: u32 = 5;
 
 impl<M: StateMachine> Replica<M> {
@@ -156,7 +156,10 @@ impl<M: StateMachine> Replica<M> {
         }
         let successor = if is_fit {
             let delay = self.options.election_timeout * PREFERRED_LEADER_DELAY;
-            self.find_successor(context, self.membership.get_preferred_leader(), delay)
+            let node_id = self.options.node_id;
+            let preferred =
+                self.membership.iter_preferred_leaders().take_while(|&id| id != node_id);
+            self.find_successor(context, preferred, delay)
         } else {
             // A follower that has acknowledged every entry takes over without another round trip.
             let raft = &self.raft.raft;

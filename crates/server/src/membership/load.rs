@@ -8,7 +8,7 @@ use std::time::Duration;
 use forklog_core::ShardId;
 use forklog_replication::Priority;
 use serde::{Deserialize, Serialize};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep_until};
 
 use crate::node::Node;
 use crate::shards::ShardMachine;
@@ -26,6 +26,7 @@ pub(super) struct ShardLoad {
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct LoadReport {
     pub(super) shards: BTreeMap<ShardId, ShardLoad>,
+    /// Includes the mean wait for the process to run.
     pub(super) sync_latency: Duration,
     pub(super) disk_used_bytes: u64,
     pub(super) disk_capacity_bytes: u64,
@@ -44,6 +45,19 @@ pub(super) async fn create_report(node: &Node) -> LoadReport {
     }
 }
 
+/// Takes one sample interval, and returns the mean time that a request in it would have waited for
+/// the process to run. A caller's one round trip can fall between the pauses every time.
+async fn measure_stall_delay() -> Duration {
+    const STEP: Duration = Duration::from_millis(100);
+    let (start_time, mut wait_area_s2) = (Instant::now(), 0.0);
+    while start_time.elapsed() < SAMPLE_INTERVAL {
+        let due_time = Instant::now() + STEP;
+        sleep_until(due_time).await;
+        wait_area_s2 += due_time.elapsed().min(SAMPLE_INTERVAL).as_secs_f64().powi(2) / 2.0;
+    }
+    Duration::from_secs_f64(wait_area_s2 / SAMPLE_INTERVAL.as_secs_f64())
+}
+
 pub(super) async fn measure_load(node: Arc<Node>) {
     let window = Duration::from_millis(node.config.load_window_ms);
     let (mut previous, monitor) =
@@ -52,7 +66,7 @@ pub(super) async fn measure_load(node: Arc<Node>) {
         let start_time = Instant::now();
         let (start_sync_count, start_latency) =
             (monitor.get_sync_count(), monitor.get_total_latency());
-        sleep(SAMPLE_INTERVAL).await;
+        let stall_delay = measure_stall_delay().await;
         let mut shards = BTreeMap::new();
         let take_sample = |machine: &mut ShardMachine| {
             (std::mem::take(&mut machine.applied_bytes), machine.shard.get_segment_bytes())
@@ -74,7 +88,8 @@ pub(super) async fn measure_load(node: Arc<Node>) {
         }
         let sync_count = (monitor.get_sync_count() - start_sync_count).max(1) as u32;
         let mut report = node.membership.load.lock();
-        report.sync_latency = (monitor.get_total_latency() - start_latency) / sync_count;
+        report.sync_latency =
+            (monitor.get_total_latency() - start_latency) / sync_count + stall_delay;
         report.shards = shards.clone();
         previous = shards;
     }

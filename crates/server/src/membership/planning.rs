@@ -56,7 +56,8 @@ impl Observer {
     fn observe(&mut self, node: &Node, topology: &Topology) -> Observation {
         let (view, now) = (node.gossip.get_view(), Instant::now());
         let rebuild_timeout = Duration::from_millis(node.config.rebuild_timeout_ms);
-        let mut observation = Observation::default();
+        let controller_leader = Some(node.config.node_id);
+        let mut observation = Observation { controller_leader, ..Observation::default() };
         for (node_id, _) in topology.iter_members() {
             let up_time = self.up_times.entry(node_id).or_insert(now);
             let report = self.reports.get(&node_id).filter(|report| {
@@ -68,6 +69,9 @@ impl Observer {
             let observed = match report {
                 Some(report) => {
                     *up_time = now;
+                    let sizes =
+                        report.shards.iter().map(|(&id, load)| ((id, node_id), load.disk_bytes));
+                    observation.replica_bytes.extend(sizes);
                     NodeObservation {
                         health: Health::Up,
                         is_slow: node.config.balancing_enabled && self.slowness.is_slow(node_id),
@@ -89,9 +93,13 @@ impl Observer {
                 || voters.iter().filter_map(|id| self.reports.get(id)?.shards.get(&shard_id));
             let load: ShardLoad =
                 loads().max_by_key(|load| load.measured_time).copied().unwrap_or_default();
+            let is_lagging = |voter| {
+                observation.nodes.get(voter).is_some_and(|node| node.health == Health::Up)
+                    && !shard.in_sync_replicas.contains(voter)
+            };
             observation.shards.push(ShardObservation {
                 has_leader: shard.leader.is_some(),
-                is_fully_in_sync: voters.iter().all(|voter| shard.in_sync_replicas.contains(voter)),
+                is_fully_in_sync: !voters.iter().any(is_lagging),
                 disk_bytes: loads().map(|load| load.disk_bytes).max().unwrap_or(0),
                 append_bytes_per_second: load.append_bytes_per_second as u64,
                 has_full_rate_window: load.measured_time >= window,

@@ -123,6 +123,32 @@ fn leadership_leaves_a_slow_node_and_returns_when_it_has_recovered() {
 }
 
 #[test]
+fn leadership_leaves_a_node_whose_pauses_are_too_short_for_an_election() {
+    for is_controller_leader in [false, true] {
+        run_scenario_with(&create_settings(3, 0, 6), async |scenario| {
+            scenario.get_roles().await?;
+            let nodes = &scenario.cluster.nodes;
+            let controller_id = nodes[0].get_cluster_status().await?.controller_leader;
+            let is_selected =
+                |node: &&Node| (Some(node.get_id()) == controller_id) == is_controller_leader;
+            let paused = nodes.iter().find(is_selected).expect("the controller has a leader");
+            for _ in 0..60 {
+                paused.host.set_paused(true);
+                sleep(Duration::from_millis(400)).await;
+                paused.host.set_paused(false);
+                sleep(Duration::from_millis(100)).await;
+            }
+            let status = scenario.cluster.list_other_nodes(paused)[0].get_cluster_status().await?;
+            let leaders = status.shards.iter().map(|shard| shard.leader);
+            for leader in leaders.chain([status.controller_leader]) {
+                assert!(leader.is_some_and(|leader| leader != paused.get_id()), "{status:?}");
+            }
+            Ok(())
+        });
+    }
+}
+
+#[test]
 fn cluster_of_one_node_grows_to_three_replicas() {
     run_scenario_with(&create_settings(1, 2, 2), async |scenario| {
         scenario.append_records(TOPIC, 0..500).await?;
