@@ -41,7 +41,8 @@ pub trait Disk: Send + Sync {
     async fn remove_file(&self, path: &Path) -> io::Result<()>;
     /// Returns a value that a copy of the file or directory does not share with the original.
     async fn get_file_identity(&self, path: &Path) -> io::Result<u64>;
-    /// Returns the wall time of the file's last change, which a tool that restores it cannot set.
+    /// Returns the wall time of a file's or directory's last change, which a tool that restores it
+    /// cannot set. A new hard link overwrites that time, so a file with several has its creation time.
     async fn get_change_time_ms(&self, path: &Path) -> io::Result<i64>;
     async fn get_space(&self, path: &Path) -> io::Result<DiskSpace>;
     /// Returns the allocated bytes of all files below a directory. It visits each of them.
@@ -72,9 +73,14 @@ pub trait File: Send + Sync {
     fn try_lock(&self) -> io::Result<bool> {
         Ok(true)
     }
+    /// Whether the file has a name other than the one that opened it, as in a backup by `cp -al`.
+    /// Such a file must be replaced, not written.
+    async fn has_other_links(&self) -> io::Result<bool> {
+        Ok(false)
+    }
     async fn get_length(&self) -> io::Result<u64>;
     async fn set_length(&self, length: u64) -> io::Result<()>;
-    /// Frees a range, which then reads as zeros.
+    /// Frees a range, which then reads as zeros. It does nothing to a file that has other links.
     async fn punch_hole(&self, position: u64, length: u64) -> io::Result<()>;
 }
 

@@ -15,17 +15,28 @@ use serde::{Deserialize, Serialize};
 const MAX_REMEMBERED_BOOTS: usize = 256;
 /// A running node writes the time to its WAL every second.
 const MAX_UNRECORDED_MS: i64 = 2000;
+const FILE_NAME: &str = "identity";
 
-/// Returns when a file in `directory` last changed. A restore in place keeps the files' identities,
-/// but changes them long after the last record that they then hold.
+/// Returns when the WAL or the identity file beside it last changed. A restore in place keeps the
+/// files' identities, but changes them long after the last record that they then hold.
 pub(crate) async fn find_last_change_time(
     environment: &Environment,
     directory: &Path,
 ) -> io::Result<i64> {
     environment.disk.create_directory(directory).await?;
     let mut time_ms = 0;
-    for name in environment.disk.list_directory(directory).await? {
-        let change_time_ms = environment.disk.get_change_time_ms(&directory.join(name)).await?;
+    let paths = environment
+        .disk
+        .list_directory(directory)
+        .await?
+        .into_iter()
+        .map(|name| directory.join(name));
+    // Where hard links hide the files' times, these two still show a replaced file or a later start.
+    for path in paths.chain([directory.to_owned(), directory.with_file_name(FILE_NAME)]) {
+        let change_time_ms = match environment.disk.get_change_time_ms(&path).await {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => continue,
+            result => result?,
+        };
         // A time in the future is of a clock that was wrong, and proves nothing.
         if change_time_ms <= environment.get_wall_time_ms() {
             time_ms = time_ms.max(change_time_ms);
@@ -95,7 +106,7 @@ impl DiskIdentity {
     ) -> io::Result<Self> {
         let incarnations = contents.groups.values().map(|group| group.state.trusted_incarnation);
         let highest_incarnation = incarnations.max().unwrap_or(0);
-        let path = directory.join("identity");
+        let path = directory.join(FILE_NAME);
         let stored = match read_checked_file(environment, &path).await {
             Err(error) if error.kind() == io::ErrorKind::InvalidData => None,
             result => result?.and_then(|bytes| postcard::from_bytes::<BootHistory>(&bytes).ok()),

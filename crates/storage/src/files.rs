@@ -85,6 +85,26 @@ pub(crate) async fn write_in_pieces(
     Ok(())
 }
 
+/// Gives `path` a copy of `file`, whose length is whole pages, so that its other links never change.
+pub(crate) async fn replace_with_copy(
+    environment: &Environment,
+    file: &dyn File,
+    path: &Path,
+) -> io::Result<()> {
+    let temporary = TemporaryFile::create(environment, path, CREATE_DIRECT).await?;
+    let result = async {
+        for position in (0..file.get_length().await?).step_by(BULK_WRITE_SIZE) {
+            temporary
+                .file
+                .write_at(position, file.read_at(position, BULK_WRITE_SIZE).await?)
+                .await?;
+        }
+        Ok(())
+    }
+    .await;
+    temporary.finish(environment, path, result).await
+}
+
 /// A file that takes its final name only when it is complete and durable.
 pub(crate) struct TemporaryFile {
     pub file: Arc<dyn File>,

@@ -2,9 +2,9 @@
 
 use std::any::Any;
 use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
-use std::time::UNIX_EPOCH;
+use std::time::{Duration, UNIX_EPOCH};
 use std::{fs, io};
 
 use async_trait::async_trait;
@@ -77,6 +77,18 @@ fn count_allocated_bytes(path: &Path) -> io::Result<u64> {
     fs::read_dir(path)?.map(count_entry).sum()
 }
 
+/// Returns the time since the Unix epoch, if the file system records it.
+fn get_birth_time(metadata: &fs::Metadata) -> Option<Duration> {
+    metadata.created().ok()?.duration_since(UNIX_EPOCH).ok()
+}
+
+/// The link count is read first, so that a concurrent removal of `path` can only give `true`.
+fn has_other_links(file: &fs::File, path: &Path) -> io::Result<bool> {
+    let metadata = file.metadata()?;
+    let has_own_link = fs::metadata(path).is_ok_and(|named| named.ino() == metadata.ino());
+    Ok(metadata.nlink() > u64::from(has_own_link))
+}
+
 pub(super) struct SystemDisk;
 
 #[async_trait]
@@ -85,8 +97,14 @@ impl Disk for SystemDisk {
         let mut options = fs::OpenOptions::new();
         options.read(true).write(true).create(mode.create).truncate(mode.create).mode(0o600);
         options.custom_flags(if mode.direct { libc::O_DIRECT } else { 0 });
-        let file = run_on_path(path, move |path| options.open(path)).await?;
-        Ok(Arc::new(SystemFile { file: Arc::new(file), idle_ring: Mutex::default() }))
+        let open = move |path: &Path| {
+            if mode.create && fs::metadata(path).is_ok_and(|metadata| metadata.nlink() > 1) {
+                fs::remove_file(path)?;
+            }
+            options.open(path)
+        };
+        let file = Arc::new(run_on_path(path, open).await?);
+        Ok(Arc::new(SystemFile { file, path: path.into(), idle_ring: Mutex::default() }))
     }
 
     async fn create_directory(&self, path: &Path) -> io::Result<()> {
@@ -121,13 +139,15 @@ impl Disk for SystemDisk {
     async fn get_file_identity(&self, path: &Path) -> io::Result<u64> {
         let metadata = run_on_path(path, |path| fs::metadata(path)).await?;
         // File systems reuse inode numbers; the birth time tells such files apart.
-        let birth_time =
-            metadata.created().ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok());
-        Ok(metadata.ino().rotate_left(32) ^ birth_time.unwrap_or_default().as_nanos() as u64)
+        Ok(metadata.ino().rotate_left(32)
+            ^ get_birth_time(&metadata).unwrap_or_default().as_nanos() as u64)
     }
 
     async fn get_change_time_ms(&self, path: &Path) -> io::Result<i64> {
         let metadata = run_on_path(path, |path| fs::metadata(path)).await?;
+        if metadata.is_file() && metadata.nlink() > 1 {
+            return Ok(get_birth_time(&metadata).unwrap_or_default().as_millis() as i64);
+        }
         Ok(metadata.ctime() * 1000 + metadata.ctime_nsec() / 1_000_000)
     }
 
@@ -156,6 +176,7 @@ impl Disk for SystemDisk {
 
 struct SystemFile {
     file: Arc<fs::File>,
+    path: PathBuf,
     idle_ring: Mutex<Option<Ring>>,
 }
 
@@ -217,6 +238,11 @@ impl File for SystemFile {
         }
     }
 
+    async fn has_other_links(&self) -> io::Result<bool> {
+        let path = self.path.clone();
+        self.run(move |file| has_other_links(file, &path)).await
+    }
+
     async fn get_length(&self) -> io::Result<u64> {
         self.run(|file| Ok(file.metadata()?.len())).await
     }
@@ -227,7 +253,14 @@ impl File for SystemFile {
 
     async fn punch_hole(&self, position: u64, length: u64) -> io::Result<()> {
         let flags = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
-        self.run(move |file| Ok(rustix::fs::fallocate(file, flags, position, length)?)).await
+        let path = self.path.clone();
+        self.run(move |file| {
+            if !has_other_links(file, &path)? {
+                rustix::fs::fallocate(file, flags, position, length)?;
+            }
+            Ok(())
+        })
+        .await
     }
 }
 

@@ -130,6 +130,9 @@ impl CheckpointFile {
         let commit = encode_commit(&self.environment, end, Some(&metadata), changes);
         let new_end = end + commit.len() as u64;
         let file = self.environment.disk.open(&self.path, OPEN_DIRECT).await?;
+        if file.has_other_links().await? {
+            return self.compact(&metadata, changes).await;
+        }
         if file.get_length().await? > end {
             // A torn or failed append left these bytes.
             file.set_length(end).await?;

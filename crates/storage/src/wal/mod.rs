@@ -73,12 +73,17 @@ impl OpenFile {
         mode: OpenMode,
     ) -> io::Result<Self> {
         let path = entry.get_path(directory);
-        let file = environment.disk.open(&path, mode).await?;
+        let mut file = environment.disk.open(&path, mode).await?;
         if !file.try_lock()? {
             tracing::warn!(path = %path.display(), "waiting for a write of an earlier process");
             while !file.try_lock()? {
                 tokio::time::sleep(LOCK_RETRY_DELAY).await;
             }
+        }
+        if file.has_other_links().await? {
+            crate::files::replace_with_copy(environment, &*file, &path).await?;
+            file = environment.disk.open(&path, mode).await?;
+            file.try_lock()?;
         }
         Ok(Self { entry, path, file })
     }
