@@ -72,9 +72,10 @@ impl ShardFiles {
         pacing: Pacing,
         class: TransferClass,
     ) -> io::Result<()> {
-        let manifest: Option<SegmentManifest> =
-            self.call(source, ShardRequest::DescribeSegment { segment_id, class }).await?;
-        let Some(manifest) = manifest else { return Ok(()) };
+        let describe_segment = || {
+            let request = ShardRequest::DescribeSegment { segment_id, class };
+            self.call::<Option<SegmentManifest>>(source, request)
+        };
         let read_range = |position, length| async move {
             let paced_length = pacing.get_paced_length(length);
             self.moves.admit_transfer(Direction::Inbound, paced_length).await;
@@ -82,7 +83,21 @@ impl ShardFiles {
                 ShardRequest::ReadSegment { segment_id, position, length, paced_length, class };
             self.call(source, request).await
         };
-        Ok(self.segments.import_segment(class, segment_id, manifest, read_range).await?)
+        let mut live_manifest = describe_segment().await?;
+        while let Some(manifest) = live_manifest {
+            let import =
+                self.segments.import_segment(class, segment_id, manifest.clone(), read_range);
+            let error = match import.await.map_err(io::Error::from) {
+                Err(error) if error.kind() == io::ErrorKind::InvalidData => error,
+                result => return result,
+            };
+            // A chunk that `source` has deleted meanwhile reads as zeros, which is no damage.
+            live_manifest = describe_segment().await?;
+            if live_manifest == Some(manifest) {
+                return Err(error);
+            }
+        }
+        Ok(())
     }
 
     /// Tries all `sources`, from the one at `turn`. The first of them is the leader. Any other is
