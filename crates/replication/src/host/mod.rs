@@ -65,6 +65,8 @@ pub struct GroupStatus {
     /// Known on the leader only.
     pub in_sync_replicas: Vec<NodeId>,
     pub is_recovering: bool,
+    /// The leader lacks entries that this replica has committed.
+    pub is_diverged: bool,
     /// The latest one that this replica knows to be committed.
     pub configuration: Configuration,
 }

@@ -41,6 +41,9 @@ impl<M: StateMachine> Replica<M> {
             return false;
         }
         let is_current = message.term >= self.raft.raft.term;
+        if is_current {
+            self.detect_divergence(context, message);
+        }
         match message.msg_type {
             MessageType::MsgRequestVote | MessageType::MsgRequestPreVote => {
                 let is_transfer = !message.context.is_empty();
@@ -52,6 +55,7 @@ impl<M: StateMachine> Replica<M> {
                     })
             }
             MessageType::MsgTimeoutNow => self.can_lead(context),
+            MessageType::MsgAppend | MessageType::MsgSnapshot if self.is_diverged() => false,
             MessageType::MsgAppend => !self.is_installing_snapshot(),
             MessageType::MsgSnapshot => is_current && self.handle_compacted_log(context, message),
             MessageType::MsgHeartbeat if is_current => {
@@ -112,6 +116,9 @@ impl<M: StateMachine> Replica<M> {
                     {
                         let stamp = stamp.get_or_insert_with(|| leadership.create_stamp());
                         message.context = Bytes::copy_from_slice(&stamp.to_le_bytes());
+                        // Raft does not use these. They expose a divergence after log compaction.
+                        (message.log_term, message.index) =
+                            (leadership.term, leadership.first_index);
                     }
                 }
                 MessageType::MsgAppend if !message.entries.is_empty() => {

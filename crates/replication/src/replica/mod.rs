@@ -4,6 +4,7 @@ pub(crate) mod blobs;
 mod catch_up;
 mod commands;
 mod configurations;
+mod divergence;
 mod election;
 mod followers;
 mod leadership;
@@ -139,6 +140,8 @@ pub struct Replica<M: StateMachine> {
     jobs: mpsc::UnboundedSender<Job<M>>,
     installation: Installation<M>,
     is_checkpoint_damaged: bool,
+    /// The commit index when a leader last contradicted the committed entries.
+    diverged_commit_index: Option<u64>,
     checkpoints: persistence::CheckpointProgress,
     pub(crate) is_poll_required: bool,
 }
@@ -231,6 +234,7 @@ impl<M: StateMachine> Replica<M> {
             jobs,
             installation: Installation::None,
             is_checkpoint_damaged: false,
+            diverged_commit_index: None,
             checkpoints: persistence::CheckpointProgress::new(restored.position, context.now),
             is_poll_required: true,
         };
@@ -312,6 +316,7 @@ impl<M: StateMachine> Replica<M> {
             is_established_leader: self.get_leader_term().is_some(),
             in_sync_replicas: voters.iter().copied().filter(is_in_sync).collect(),
             configuration: self.membership.committed.clone(),
+            is_diverged: self.is_diverged(),
             is_recovering: self.recovery.is_some() || self.is_installing_snapshot(),
         }
     }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use forklog_api::{ClusterStatus, NodeStatus, ShardStatus};
 
 use super::membership::list_moves;
-use super::problems::find_problems;
+use super::problems::{find_divergences, find_problems};
 use crate::cluster::ClusterView;
 use crate::controller::ControllerRequest;
 use crate::error::RequestError;
@@ -71,8 +71,15 @@ pub(super) async fn get_cluster_status(node: &Arc<Node>, principal: &Principal) 
         }
         None => Err(RequestError::not_leader("it has no leader")),
     };
-    let problems =
-        find_problems(&status, &view, &node.map.load_full(), principal, fork_count.as_ref().err());
+    let mut problems = find_divergences(node, &status).await;
+    problems.extend(find_problems(
+        &status,
+        &view,
+        &node.map.load_full(),
+        principal,
+        fork_count.as_ref().err(),
+    ));
+    problems.sort_by_key(|(health, _)| std::cmp::Reverse(*health));
     status.fork_count = fork_count.ok();
     status.health = problems.first().map(|(health, _)| *health).unwrap_or_default();
     status.problems = problems.into_iter().map(|(_, message)| message).collect();

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Display;
+use std::sync::Arc;
 
 use forklog_api::{ClusterStatus, Health, ShardStatus};
 use forklog_core::NodeId;
@@ -9,6 +10,8 @@ use forklog_core::catalog::ClusterMap;
 
 use crate::cluster::{ClusterView, NodeReport};
 use crate::error::RequestError;
+use crate::membership::query_diverged_groups;
+use crate::node::Node;
 use crate::security::{Access, Principal};
 
 const MAX_LISTED_ITEMS: usize = 8;
@@ -157,7 +160,29 @@ fn explain_live_node(
     problems
 }
 
-/// Returns the problems, worst first.
+/// Asks the controller's voters, and the nodes with a replica that is not in sync.
+pub(super) async fn find_divergences(node: &Arc<Node>, status: &ClusterStatus) -> Vec<Problem> {
+    let shards = status.shards.iter().filter(|shard| shard.is_under_replicated());
+    let mut node_ids = BTreeSet::from_iter(shards.flat_map(ShardStatus::iter_lagging_replicas));
+    node_ids.extend(&status.controller_replicas);
+    let explain = async |node_id| {
+        let groups =
+            query_diverged_groups(node, node_id).await.filter(|groups| !groups.is_empty())?;
+        let message = format!(
+            "node {node_id} has diverged from the leaders of the {}: it holds acknowledged entries \
+             that they lack, because another node's disk was rolled back; copy its data_dir, and \
+             then erase it",
+            format_items("group", groups)
+        );
+        Some((Health::Degraded, message))
+    };
+    futures::future::join_all(node_ids.into_iter().map(explain))
+        .await
+        .into_iter()
+        .flatten()
+        .collect()
+}
+
 pub(super) fn find_problems(
     status: &ClusterStatus,
     view: &ClusterView,
@@ -215,6 +240,5 @@ pub(super) fn find_problems(
             None => problems.push(explain_absence(view, node.node_id, node.replica_count)),
         }
     }
-    problems.sort_by_key(|(health, _)| std::cmp::Reverse(*health));
     problems
 }

@@ -1,6 +1,7 @@
 //! Joins this node to the cluster, keeps its replicas equal to the cluster map, and on the
 //! controller's leader plans where replicas and leaders go.
 
+mod divergence;
 mod forced_recovery;
 mod formation;
 mod join;
@@ -17,12 +18,13 @@ use forklog_core::catalog::CatalogCommand;
 use forklog_core::membership::{Group, NodeState, Topology, TopologyCommand};
 use forklog_core::{NodeId, ShardId, encode};
 use forklog_env::Pool;
-use forklog_replication::HostOptions;
+use forklog_replication::{GroupStatus, HostOptions};
 use forklog_storage::SyncMonitor;
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+pub(crate) use self::divergence::query_diverged_groups;
 pub(crate) use self::forced_recovery::recover_groups;
 pub(crate) use self::formation::{explain_missing_map, initialize_cluster, load_formation_request};
 pub(crate) use self::planning::plan_placement;
@@ -65,6 +67,8 @@ pub(crate) enum MembershipRequest {
     GetFormationState,
     /// `()`
     StartFormation { boot_id: u64 },
+    /// `Vec<Group>`. Since protocol version 4.
+    ListDivergedGroups,
 }
 
 pub(crate) async fn handle_request(
@@ -74,6 +78,9 @@ pub(crate) async fn handle_request(
 ) -> Bytes {
     match request {
         MembershipRequest::Join(request) => encode(&join::admit_node(node, peer, request).await),
+        MembershipRequest::ListDivergedGroups => {
+            encode(&Result::<_>::Ok(divergence::list_local_diverged_groups(node)))
+        }
         MembershipRequest::GetLoad => encode(&Result::<_>::Ok(load::create_report(node).await)),
         MembershipRequest::GetReplicaSummaries => {
             encode(&Result::<_>::Ok(forced_recovery::summarize_replicas(node).await))
@@ -91,6 +98,14 @@ pub(crate) async fn handle_request(
             encode(&formation::start_formation(node, boot_id))
         }
     }
+}
+
+fn list_replica_statuses(node: &Node) -> Vec<(Group, GroupStatus)> {
+    let shards = node.shards.get_status();
+    let controller = node.controller.get().map(|c| c.host.get_status()).unwrap_or_default();
+    (shards.iter().map(|(&shard_id, status)| (Group::Shard(shard_id), status.clone())))
+        .chain(controller.values().map(|status| (Group::Controller, status.clone())))
+        .collect()
 }
 
 async fn call_node<T: DeserializeOwned>(

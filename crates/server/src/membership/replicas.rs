@@ -13,7 +13,7 @@ use futures::FutureExt;
 use futures::future::RemoteHandle;
 use tokio::time::{Instant, sleep, timeout};
 
-use super::{change_topology, list_peer_addresses};
+use super::{change_topology, list_peer_addresses, list_replica_statuses};
 use crate::cluster::store_map;
 use crate::controller;
 use crate::node::Node;
@@ -129,10 +129,7 @@ pub(super) async fn record_configurations(node: Arc<Node>) {
             node.gossip.view_changed.notified().await;
         }
         sleep(RECORD_INTERVAL).await;
-        let (map, shards) = (node.map.load_full(), node.shards.get_status());
-        let controller = node.controller.get().map(|c| c.host.get_status()).unwrap_or_default();
-        let statuses = (shards.iter().map(|(&shard_id, status)| (Group::Shard(shard_id), status)))
-            .chain(controller.values().map(|status| (Group::Controller, status)));
+        let (map, statuses) = (node.map.load_full(), list_replica_statuses(&node).into_iter());
         let unrecorded = statuses.filter(|(group, status)| {
             status.is_established_leader
                 && map.topology.get_assignment(*group).is_some_and(|assignment| {
@@ -140,7 +137,7 @@ pub(super) async fn record_configurations(node: Arc<Node>) {
                 })
         });
         let configurations: Vec<_> =
-            unrecorded.map(|(group, status)| (group, status.configuration.clone())).collect();
+            unrecorded.map(|(group, status)| (group, status.configuration)).collect();
         if !configurations.is_empty() {
             let command = TopologyCommand::RecordConfigurations(configurations);
             if let Err(error) = change_topology(&node, command).await {

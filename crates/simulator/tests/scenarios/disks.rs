@@ -3,6 +3,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use forklog_api::RETENTION_BYTES;
 use forklog_client::OffsetQuery;
+use forklog_server::Principal;
 use forklog_simenv::{DEFAULT_CAPACITY_BYTES, DiskImage, INJECTED_SYNC_ERROR, Latency};
 use forklog_simulator::{ClusterSettings, Node, wait_until};
 use tokio::time::sleep;
@@ -299,5 +300,76 @@ fn stopped_cluster_restored_from_copies_serves_all_records() {
         }
         scenario.restart_cluster().await?;
         scenario.check_records(TOPIC, 0..305).await
+    });
+}
+
+#[test]
+fn status_names_the_replica_that_an_undetected_rollback_leaves_diverged() {
+    // The new leader's log ends before, and far after, the end of the intact one.
+    for end_id in [100, 600] {
+        run_scenario(async |scenario| {
+            scenario.append_records(TOPIC, 0..10).await?;
+            let (intact, [restored, lagging]) = scenario.get_roles().await?;
+            scenario.cluster.isolate_node(lagging);
+            sleep(Duration::from_secs(1)).await;
+            let image = restored.host.get_disk().take_snapshot();
+            scenario.append_records(TOPIC, 10..100).await?;
+
+            intact.host.kill_process();
+            restored.host.restore_disk(&image);
+            // The frames that wait for the third node would expose the rollback.
+            lagging.host.cut_power();
+            scenario.cluster.get_network().heal_links(1.0);
+            [restored, lagging].into_iter().try_for_each(Node::start_server)?;
+            scenario.check_records(TOPIC, 0..10).await?;
+            scenario.append_records(TOPIC, 100..end_id).await?;
+            intact.start_server()?;
+
+            let expected = format!("node {} has diverged", intact.get_id());
+            wait_until(TIMEOUT, async || {
+                let problems = lagging.get_cluster_status().await?.problems;
+                let is_named = |text: &String| text.contains(&expected) && text.contains("shard 0");
+                ensure!(problems.iter().any(is_named), "{problems:?}");
+                Ok(())
+            })
+            .await
+        });
+    }
+}
+
+#[test]
+fn chunks_that_are_deleted_during_a_rebuild_are_not_taken_for_damage() {
+    let mut settings = ClusterSettings::default();
+    settings.node_config.segment_size_kb = Some(64);
+    run_scenario_with(&settings, async |scenario| {
+        let names = Vec::from_iter((0..12).map(|index| format!("fork-{index}")));
+        for name in &names {
+            scenario.create_fork(name, TOPIC).await?;
+            scenario.append_records(name, 0..150).await?;
+            scenario.append_records(TOPIC, 0..150).await?;
+        }
+        // The peers then have no entries in memory, and send a snapshot.
+        scenario.restart_cluster().await?;
+        let (_, [node, other_source]) = scenario.get_roles().await?;
+        node.host.erase_disk();
+        node.start_server()?;
+        while node.host.get_disk().list_files(node.get_data_path("segments")).is_empty() {
+            sleep(Duration::from_millis(1)).await;
+        }
+        node.host.set_paused(true);
+        for name in &names {
+            scenario.client.delete_topic(name).await?;
+        }
+        sleep(Duration::from_secs(15)).await;
+        other_source.host.kill_process();
+        node.host.set_paused(false);
+
+        for _ in 0..500 {
+            sleep(Duration::from_millis(10)).await;
+            let metrics = node.get_server()?.1.encode_metrics(&Principal::create_local_admin());
+            assert!(metrics.contains("\nforklog_damaged_segments 0\n"));
+        }
+        other_source.start_server()?;
+        scenario.cluster.wait_until_healthy().await
     });
 }

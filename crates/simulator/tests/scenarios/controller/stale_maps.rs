@@ -82,6 +82,7 @@ fn side_without_the_controller_serves_production_but_denies_no_added_partition()
     run_scenario_with(&create_split_settings(), async |scenario| {
         move_topic_off_the_voters(scenario).await?;
         scenario.set_topic_config("max.message.bytes", 5000).await?;
+        let service = scenario.create_user("router", json!({"role": "service"})).await?;
         let nodes = &scenario.cluster.nodes;
         scenario.cluster.isolate_nodes(&nodes[..3]);
         sleep(Duration::from_secs(5)).await;
@@ -102,6 +103,9 @@ fn side_without_the_controller_serves_production_but_denies_no_added_partition()
         }
         let configs = ForkOptions::new(TOPIC).to_configs();
         check_retriable(connection.create_topic("wide", 8, &configs).await);
+        let search = FindCoordinatorRequest::default().with_key("group".into());
+        let error_code = service.connect(&nodes[6]).await?.send(&search).await?.error_code;
+        assert_eq!(error_code, ResponseError::CoordinatorNotAvailable.code());
 
         execute_on(&connection, &create_append(0, "value", 0)).await?;
         execute_on(&connection, &create_read(0)).await?;
@@ -172,11 +176,9 @@ fn isolated_node_refuses_nothing_for_an_old_config_or_grant() {
             .with_resource_type(2)
             .with_resource_name(TOPIC.into());
         let description = DescribeConfigsRequest::default().with_resources(vec![resource]);
-        let search = FindCoordinatorRequest::default().with_key("group".into());
         let heartbeat = HeartbeatRequest::default().with_group_id(GroupId("group".into()));
         let codes = [
             admin.send(&description).await?.results[0].error_code,
-            router.send(&search).await?.error_code,
             router.send(&heartbeat).await?.error_code,
         ];
         let errors = codes.map(ResponseError::try_from_code);

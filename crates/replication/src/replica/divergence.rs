@@ -1,0 +1,53 @@
+//! Detects a leader that lacks an entry which this replica has committed. Raft rules that out, so
+//! a voter's disk was rolled back undetected. The replica keeps its log, which may be the only copy.
+
+use raft::eraftpb::{Message, MessageType};
+
+use super::log::LogPosition;
+use super::{Context, Replica};
+use crate::StateMachine;
+
+impl<M: StateMachine> Replica<M> {
+    /// Whether no log that has this replica's committed entries can have `position`.
+    fn contradicts_commit(&self, position: LogPosition) -> bool {
+        let log = &self.raft.raft.raft_log;
+        // The term of a compacted entry is unknown.
+        let find_term = |index| log.term(index).ok().filter(|&term| term > 0);
+        let Some(committed_term) = find_term(log.committed).filter(|_| position.term > 0) else {
+            return false;
+        };
+        if position.index > log.committed {
+            return position.term < committed_term;
+        }
+        find_term(position.index)
+            .map_or(position.term > committed_term, |term| term != position.term)
+    }
+
+    /// `message` has no earlier term. Raft would acknowledge an append without comparing committed
+    /// entries, and the leader would count this replica for entries that it does not have.
+    pub(super) fn detect_divergence(&mut self, context: &mut Context, message: &Message) {
+        use MessageType::{MsgAppend, MsgHeartbeat, MsgSnapshot};
+        if !matches!(message.msg_type, MsgAppend | MsgHeartbeat | MsgSnapshot) {
+            return;
+        }
+        let commit_index = self.raft.raft.raft_log.committed;
+        let entries = message.entries.iter().take_while(|entry| entry.index <= commit_index);
+        let is_diverged = entries
+            .map(|entry| LogPosition { term: entry.term, index: entry.index })
+            .chain([LogPosition { term: message.log_term, index: message.index }])
+            .any(|position| self.contradicts_commit(position));
+        if is_diverged && self.diverged_commit_index.replace(commit_index) != Some(commit_index) {
+            tracing::error!(
+                group_id = self.group_id,
+                leader = message.from,
+                commit_index,
+                "the leader lacks committed entries; this replica keeps them and stops following"
+            );
+            context.has_status_changed = true;
+        }
+    }
+
+    pub(super) fn is_diverged(&self) -> bool {
+        self.diverged_commit_index == Some(self.raft.raft.raft_log.committed)
+    }
+}
