@@ -37,7 +37,7 @@ OUTAGES = [
 SCENARIOS = {
     "standard": Scenario(STANDARD_FAULTS),
     "oversized": Scenario(
-        [Faults.send_oversized_records] * 4, uses_proxy=False, records_per_s=2000
+        [Faults.send_oversized_records] * 4, uses_proxy=False, records_per_s=20_000
     ),
     "restarts": Scenario(NODE_FAULTS, uses_proxy=False, records_per_s=2000),
     "lost-responses": Scenario([Faults.lose_responses, Faults.lose_responses_and_kill_node] * 3),
