@@ -57,9 +57,10 @@ def test_forgotten_sequence_is_no_success(raw: RawClient, topic: str, value: byt
 
 
 def test_request_without_records_is_no_success(raw: RawClient) -> None:
-    connection = raw.connect_node()
-    connection.send_requests(ProduceRequest(version=OLD_PRODUCE_VERSION, acks=-1, topic_data=[]))
-    assert connection.receive_frame() is None
+    response = raw.connect_node().call(
+        ProduceRequest(version=OLD_PRODUCE_VERSION, acks=-1, topic_data=[])
+    )
+    assert response.responses[0].partition_responses[0].error_code == ErrorCode.INVALID_REQUEST
 
 
 def test_client_without_epochs_passes_a_gap_within_three_retries(raw: RawClient, log: str) -> None:

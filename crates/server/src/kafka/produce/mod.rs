@@ -31,7 +31,7 @@ pub(crate) use self::proposal::{
 use self::retries::{RetryHistory, RetryTracker, TrackedBatch};
 use self::sources::ResolvedSources;
 use super::Client;
-use super::connection::{Connection, Outcome, create_protocol_error, decode_supported};
+use super::connection::{Connection, Outcome, decode_supported};
 use crate::cluster::RELEASE_0_2_VERSION;
 use crate::error::{RequestError, Result};
 use crate::forks::{Access, Target};
@@ -148,11 +148,6 @@ impl Connection {
     ) -> io::Result<BoxFuture<'static, Outcome>> {
         let start_time = Instant::now();
         let request: ProduceRequest = decode_supported(ApiKey::Produce, &header, body)?;
-        if request.topic_data.is_empty() && request.acks != 0 {
-            // kafkajs sends it after confusing two brokers, and takes any response as the success of
-            // the records that it left out. The response has no field for an error.
-            return Err(create_protocol_error("the Produce request names no topic"));
-        }
         let map_version = self.client.node.map.load().version;
         let topics = self.resolve_produce_targets(&request).await;
         // Without a response, a refusal would lose the records.

@@ -99,6 +99,18 @@ impl Connection {
         if !outcome.is_response_expected {
             return first_error.map_or(Ok(()), |error| self.signal_refusal(error, has_topic_error));
         }
+        if topics.is_empty() {
+            // kafkajs sends such a request after confusing two brokers, and takes a response without
+            // an error as the success of the records that it left out.
+            let partition = PartitionProduceResponse::default()
+                .with_index(-1)
+                .with_base_offset(-1)
+                .with_error_code(ResponseError::InvalidRequest.code())
+                .with_error_message(Some("the Produce request names no topic".into()));
+            response
+                .responses
+                .push(TopicProduceResponse::default().with_partition_responses(vec![partition]));
+        }
         if has_leader_hint {
             response.node_endpoints =
                 crate::kafka::describe_brokers!(self.client, NodeEndpoint, with_node_id);
