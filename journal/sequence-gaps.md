@@ -1,5 +1,7 @@
 # The answer to a gap in a producer's sequence
 
+[Deduplication by content](content-deduplication.md) has since replaced the delay of 5 s and the reads for a new epoch.
+
 **Problem.** With librdkafka, failovers [duplicated records](independent-check.md#finding-3-an-epoch-bump-duplicates-a-batch)
 and gave [delivery reports without an offset](independent-check.md#finding-4-a-delivery-report-without-an-offset).
 
