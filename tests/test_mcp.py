@@ -2,6 +2,7 @@
 
 import base64
 import json
+import random
 from collections.abc import AsyncIterator
 from dataclasses import dataclass
 from typing import Any
@@ -114,6 +115,49 @@ async def test_runs_a_what_if_task(
     await agent.call_tool("drop_fork", name=fork)
     assert "not_found" in await agent.get_error_text("read_records", name=fork, partition=0)
     assert len(api.read_values(name, partition)) == 150
+
+
+async def test_numbers_are_stored_exactly(
+    agent: Agent, api: HttpClient, topic: str, fork: str
+) -> None:
+    generator = random.Random(1)
+    tracking_number = 9400111899223197428490
+    value = {"id": tracking_number, "weights": [generator.random() for _ in range(50)]}
+    records = [
+        {"key": number, "value": value, "headers": {"ids": [number]}}
+        for number in (tracking_number, tracking_number + 1)
+    ]
+    await agent.call_tool("create_fork", name=fork, parent=topic)
+    await agent.call_tool("append_records", name=fork, records=records, expected_offset=0)
+    expected_text = json.dumps(value, separators=(",", ":"))
+    assert api.read_values(fork) == [expected_text] * 2
+    for condition in ({"key": tracking_number}, {"headers": {"ids": [tracking_number]}}):
+        found = (await agent.call_tool("search_records", name=fork, **condition))["records"]
+        assert [(r["key"], r["value"]) for r in found] == [(str(tracking_number), expected_text)]
+    diff = await agent.call_tool("diff_fork", name=fork, record_limit=1)
+    assert diff["partitions"][0]["fork"]["records"] == found
+
+
+@pytest.mark.parametrize(
+    ("text", "expected_values"),
+    [
+        ("[1.10, -0, 1E5, 1e400, 2.5e-400]", ["[1.10,-0,1E5,1e400,2.5e-400]"]),
+        (r'{"b": "\u00e9 \"", "a": {"base64": 1}}', [r'{"a":{"base64":1},"b":"é \""}']),
+        ('"{ \\"a\\": 1.0 }"', ['{ "a": 1.0 }']),
+        ("null", [None]),
+        pytest.param("[" * 5000 + "]" * 5000, [], id="too-deep"),
+    ],
+)
+def test_json_text_is_stored_as_written(
+    api: HttpClient, topic: str, fork: str, text: str, expected_values: list[str | None]
+) -> None:
+    HttpClient(api.address, {"X-Client-Id": "agent-mcp"}).create_fork(fork, topic)
+    arguments = {"name": fork, "records": [{"value": "VALUE"}], "expected_offset": 0}
+    parameters = {"name": "append_records", "arguments": arguments}
+    message = json.dumps({"jsonrpc": "2.0", "id": 1, "method": "tools/call", "params": parameters})
+    headers = {"Content-Type": "application/json", "Accept": "application/json, text/event-stream"}
+    api.send_request("POST", "/mcp", message.replace('"VALUE"', text).encode(), headers)
+    assert api.read_values(fork) == expected_values
 
 
 async def test_bounds_results(agent: Agent, api: HttpClient, topic: str, fork: str) -> None:

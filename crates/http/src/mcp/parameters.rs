@@ -8,22 +8,12 @@ use forklog_api::{
     Partitioner, RecordFilter, TIME_DESCRIPTION, Time,
 };
 use rmcp::schemars::{self, JsonSchema, Schema, SchemaGenerator, json_schema};
-use serde::{Deserialize, Deserializer, de};
-use serde_json::Value;
+use serde::Deserialize;
 
-/// A key, a value or a header's value. Unlike the HTTP API, it takes any JSON, as models write it.
+/// A key, a value or a header's value. Unlike the HTTP API, MCP takes any JSON here, which
+/// [`quote_contents`](super::contents::quote_contents) has replaced with a string.
+#[derive(Deserialize)]
 pub(super) struct Content(Blob);
-
-impl<'de> Deserialize<'de> for Content {
-    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        let value = Value::deserialize(deserializer)?;
-        let is_binary = value.as_object().is_some_and(|o| o.len() == 1 && o.contains_key("base64"));
-        match is_binary || value.is_string() {
-            true => Blob::deserialize(value).map(Self).map_err(de::Error::custom),
-            false => Ok(Self(value.to_string().into())),
-        }
-    }
-}
 
 impl JsonSchema for Content {
     fn inline_schema() -> bool {
