@@ -8,8 +8,8 @@ use forklog_client::{Client, generate_password};
 use crate::output::{Output, format_fields, format_list, format_optional, format_table};
 use crate::user::format_credential;
 use crate::values::{
-    format_duration_ms, format_expiry, format_time_ms, parse_assignment, parse_duration_limit_ms,
-    parse_duration_ms, parse_time_ms,
+    format_duration_ms, format_expiry, format_time_ms, parse_assignment, parse_cluster_time,
+    parse_duration_limit_ms, parse_duration_ms,
 };
 
 const PAGE_SIZE: u32 = 1000;
@@ -64,8 +64,8 @@ struct CreateArguments {
     offsets: Vec<(String, BTreeMap<u32, i64>)>,
     /// Fork at the first record at or after a time: -2h, 2030-01-31T08:00:00Z or epoch milliseconds
     #[arg(long = "at", alias = "timestamp", value_name = "TIME", allow_hyphen_values = true)]
-    #[arg(value_parser = parse_time_ms)]
-    timestamp_ms: Option<i64>,
+    #[arg(value_parser = parse_cluster_time)]
+    timestamp: Option<Time>,
     /// Inherit only this much history before the fork points, such as 6h [default: all]
     #[arg(long = "history", value_name = "DURATION", value_parser = parse_duration_ms)]
     history_ms: Option<i64>,
@@ -93,7 +93,7 @@ impl From<CreateArguments> for BranchOptions {
             topics: arguments.topics,
             parent: arguments.parent,
             offsets: arguments.offsets.into_iter().collect(),
-            timestamp: arguments.timestamp_ms.map(Time::from),
+            timestamp: arguments.timestamp,
             history_ms: arguments.history_ms,
             mode: arguments.mode,
             lease_ms: arguments.lease_ms,

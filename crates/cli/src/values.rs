@@ -45,6 +45,11 @@ pub fn parse_time_ms(text: &str) -> Result<i64, String> {
     forklog_api::parse_time(text, get_wall_time_ms())
 }
 
+/// Checks a time and keeps its text, so that the cluster's clock decides what `-2h` means.
+pub fn parse_cluster_time(text: &str) -> Result<forklog_api::Time, String> {
+    parse_time_ms(text).map(|_| forklog_api::Time(text.into()))
+}
+
 pub fn parse_start_offset(text: &str) -> Result<StartOffset, &'static str> {
     match (text, text.parse()) {
         ("start" | "beginning" | "earliest", _) => Ok(StartOffset::Earliest),

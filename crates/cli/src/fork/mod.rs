@@ -19,8 +19,8 @@ use crate::deletion::{TopicKind, drop_topics};
 use crate::output::{Output, format_fields, format_list, format_table};
 use crate::progress::Progress;
 use crate::values::{
-    format_duration_ms, format_expiry, format_size, format_time_ms, parse_duration_limit_ms,
-    parse_duration_ms, parse_time_ms,
+    format_duration_ms, format_expiry, format_size, format_time_ms, parse_cluster_time,
+    parse_duration_limit_ms, parse_duration_ms,
 };
 
 const PAGE_SIZE: u32 = 1000;
@@ -125,8 +125,8 @@ struct CreateArguments {
     offsets: Option<BTreeMap<u32, i64>>,
     /// Fork at the first record at or after a time: -2h, 2030-01-31T08:00:00Z or epoch milliseconds
     #[arg(long = "at", alias = "timestamp", value_name = "TIME", allow_hyphen_values = true)]
-    #[arg(value_parser = parse_time_ms)]
-    timestamp_ms: Option<i64>,
+    #[arg(value_parser = parse_cluster_time)]
+    timestamp: Option<api::Time>,
     /// The partitions to inherit, such as 0-9,42; the others start empty [default: all]
     #[arg(long, value_name = "PARTITIONS")]
     partitions: Option<String>,
@@ -215,7 +215,7 @@ async fn create_fork(
         name: arguments.name,
         parent: arguments.parent,
         offsets: arguments.offsets,
-        timestamp: arguments.timestamp_ms.map(api::Time::from),
+        timestamp: arguments.timestamp,
         partitions: arguments.partitions.map(api::PartitionSelection::Text),
         history_ms: arguments.history_ms,
         lease_ms: arguments.lease_ms,

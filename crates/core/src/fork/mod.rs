@@ -13,6 +13,14 @@ pub use self::prefix::{Extent, Prefix, PrefixTable};
 use crate::catalog::UserReference;
 use crate::{Placement, TopicId};
 
+/// How far a producer's clock can be ahead of the cluster's.
+pub const MAX_TIMESTAMP_LEAD_MS: i64 = 60_000;
+
+/// Whether `timestamp` is too long after its record's append to decide a fork point or a history start.
+pub fn is_postdated(timestamp: i64, append_time_ms: i64) -> bool {
+    timestamp > append_time_ms.saturating_add(MAX_TIMESTAMP_LEAD_MS)
+}
+
 /// A topic, or another owner's fork, of which `reader` has created a continuous fork.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct FollowedSource {

@@ -153,6 +153,17 @@ impl ChunkList {
         })
     }
 
+    /// Returns the end of the contiguous chunks, from the start of `offsets`, that `is_skipped`
+    /// accepts. It stops soon after the end of `offsets`.
+    pub fn skip_offsets(&self, offsets: &Range<i64>, is_skipped: impl Fn(&Summary) -> bool) -> i64 {
+        let mut offset = offsets.start;
+        self.skip_chunks(offset, |summary| {
+            let is_next = offset < offsets.end && summary.base_offset <= offset;
+            (is_next && is_skipped(summary)).then(|| offset = summary.end_offset).is_some()
+        });
+        offset
+    }
+
     /// The first chunk that lies wholly within `offsets`.
     pub fn find_chunk_within(&self, offsets: &Range<i64>) -> Option<&Chunk> {
         let first = self.skip_chunks(offsets.start, |summary| {

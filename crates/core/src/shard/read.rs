@@ -1,6 +1,8 @@
 //! Finds the records of a topic's or a fork's partition. It returns cached batches, or says which
 //! chunk to read.
 
+mod append_times;
+
 use std::ops::Range;
 
 use forklog_kafka::records::StoredBatch;
@@ -49,6 +51,18 @@ impl Location {
     fn from_chunk(chunk: Chunk, shift: i64) -> Self {
         let (base_offset, end_offset) = (chunk.base_offset + shift, chunk.end_offset + shift);
         Self::Sealed { chunk: Chunk { base_offset, end_offset, ..chunk }, shift }
+    }
+
+    /// The offsets and the maximum timestamp of the chunk, or of the first batch.
+    fn get_summary(&self) -> Option<(Range<i64>, i64)> {
+        match self {
+            Self::Sealed { chunk, .. } => {
+                Some((chunk.base_offset..chunk.end_offset, chunk.max_timestamp))
+            }
+            Self::Cached(batches) => batches.first().map(|batch| {
+                (batch.base_offset..batch.get_end_offset(), batch.get_max_timestamp())
+            }),
+        }
     }
 }
 
@@ -103,12 +117,8 @@ impl Shard {
         let log = self.get_log(log_id).ok_or(ReadError::Unavailable)?;
         let (state, mut offset) = (log.get_state(), offsets.start);
         loop {
-            state.chunks.skip_chunks(offset, |summary| {
-                let is_next = offset < offsets.end && summary.base_offset <= offset;
-                (is_next && summary.max_timestamp < timestamp)
-                    .then(|| offset = summary.end_offset)
-                    .is_some()
-            });
+            offset =
+                state.chunks.skip_offsets(&(offset..offsets.end), |s| s.max_timestamp < timestamp);
             if offset >= offsets.end {
                 return Ok(None);
             }
@@ -273,13 +283,7 @@ impl Shard {
             else {
                 break;
             };
-            let whole_offsets = match &location {
-                Location::Sealed { chunk, .. } => chunk.base_offset..chunk.end_offset,
-                Location::Cached(batches) => match batches.first() {
-                    Some(batch) => batch.base_offset..batch.get_end_offset(),
-                    None => break,
-                },
-            };
+            let Some((whole_offsets, _)) = location.get_summary() else { break };
             // In a chunk that the prefix covers in part, the matching record may lie outside it.
             if offsets == whole_offsets {
                 prefix.restrict(prefix.start..offsets.end);

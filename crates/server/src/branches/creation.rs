@@ -5,13 +5,15 @@ use std::sync::Arc;
 
 use forklog_api::{
     BRANCH_SEPARATOR, BRANCH_USER_PREFIX, BranchOptions, BranchSummary, CreatedBranch, Credential,
-    FORK_HISTORY_MS, FORK_LEASE_MS, FORK_MODE, FORK_OFFSETS, FORK_TIMESTAMP, format_fork_offsets,
+    FORK_HISTORY_MS, FORK_LEASE_MS, FORK_MODE, FORK_OFFSETS, FORK_TIMESTAMP, Secret,
+    format_fork_offsets,
 };
 use forklog_core::TopicId;
 use forklog_core::catalog::{
     Branch, CatalogCommand, CatalogError, MAX_FORKS_PER_BRANCH, NewBranch, NewFork,
 };
 use forklog_core::fork::PrefixTable;
+use forklog_kafka::protocol::ResponseError;
 use futures::{StreamExt, TryStreamExt};
 
 use super::describe_branch;
@@ -136,20 +138,6 @@ async fn prepare_forks(
     Ok(prepared)
 }
 
-/// Whether an earlier attempt of this request has created the branch `name`.
-async fn is_repeated_request(
-    node: &Arc<Node>,
-    name: &str,
-    credential: &Credential,
-) -> Result<bool> {
-    let branch: Option<Branch> =
-        node.query_catalog(CatalogQuery::FindBranch { name: name.into() }).await?;
-    Ok(match branch.and_then(|branch| branch.password_hash.0.parse().ok()) {
-        Some(hash) => node.verify_password(TrafficClass::Fork, &hash, &credential.password.0).await,
-        None => false,
-    })
-}
-
 pub(crate) async fn create_branch(
     node: &Arc<Node>,
     principal: &Principal,
@@ -158,22 +146,51 @@ pub(crate) async fn create_branch(
     let name = &options.name;
     check_name(name)?;
     crate::admin::check_patterns(options.copy_groups.iter())?;
-    let parent = find_parent(node, principal, &options).await?;
-    let topics = select_topics(&options, parent.as_ref())?;
+    let user_name = format!("{BRANCH_USER_PREFIX}{name}");
+    let (credential, password_hash) =
+        node.create_credential(TrafficClass::Fork, user_name, options.password.clone()).await?;
+    match commit_branch(node, principal, &options, password_hash).await {
+        Err(error) if error.is(ResponseError::TopicAuthorizationFailed) => return Err(error),
+        // What an earlier attempt needed can be gone: a parent, its records, or a quota.
+        Err(error) => {
+            let query = CatalogQuery::FindBranch { name: name.clone() };
+            let Some(branch): Option<Branch> = node.query_catalog(query).await? else {
+                return Err(error);
+            };
+            if !has_credential(node, &branch, &credential).await {
+                return Err(CatalogError::BranchExists.into());
+            }
+        }
+        Ok(_) => {}
+    }
+    Ok(CreatedBranch { branch: describe_branch(node, principal, name).await?, credential })
+}
+
+async fn has_credential(node: &Node, branch: &Branch, credential: &Credential) -> bool {
+    let Ok(hash) = branch.password_hash.0.parse() else { return false };
+    node.verify_password(TrafficClass::Fork, &hash, &credential.password.0).await
+}
+
+async fn commit_branch(
+    node: &Arc<Node>,
+    principal: &Principal,
+    options: &BranchOptions,
+    password_hash: Secret,
+) -> Result<TopicId> {
+    let name = &options.name;
+    let parent = find_parent(node, principal, options).await?;
+    let topics = select_topics(options, parent.as_ref())?;
     let detail =
         format!("topics={}", Vec::from_iter(topics.iter().map(|topic| topic.as_str())).join(","));
     let detail = parent.as_ref().map_or(String::new(), |parent| format!("parent={} ", parent.name))
         + &detail;
     let parents = resolve_parents(node, principal, topics, parent.as_ref()).await?;
-    let user_name = format!("{BRANCH_USER_PREFIX}{name}");
-    let (credential, password_hash) =
-        node.create_credential(TrafficClass::Fork, user_name, options.password.clone()).await?;
     // Before the fork points, so that the branch has the output of all input below these offsets.
     let targets = parents.iter().map(|(_, target)| target.clone()).collect();
     let copied_offsets =
         copy_group_offsets(node, principal, parent.as_ref(), targets, &options.copy_groups).await?;
     let prepare_command = || async {
-        let forks = prepare_forks(node, principal, &options, &parents).await?;
+        let forks = prepare_forks(node, principal, options, &parents).await?;
         let branch = Branch {
             id: 0,
             name: name.clone(),
@@ -192,12 +209,7 @@ pub(crate) async fn create_branch(
         let action = AuditedAction::new("branch.create", name).with_detail(detail.clone());
         Ok(node.audit_command(principal, action, CatalogCommand::CreateBranch(Box::new(branch))))
     };
-    if let Err(error) = commit_creation(node, prepare_command).await
-        && !(options.password.is_some() && is_repeated_request(node, name, &credential).await?)
-    {
-        return Err(error);
-    }
-    Ok(CreatedBranch { branch: describe_branch(node, principal, name).await?, credential })
+    commit_creation(node, principal, prepare_command).await
 }
 
 /// Creates a topic that only the branch of `principal` has. Returns its ID.

@@ -15,7 +15,7 @@ use futures::{StreamExt, TryStreamExt};
 
 use crate::controller::{CatalogQuery, GroupOffsets};
 use crate::error::{RequestError, Result};
-use crate::forks::{Target, resolve_fork_points};
+use crate::forks::{Target, resolve_inherited_offsets};
 use crate::node::{Node, TrafficClass};
 use crate::security::Principal;
 use crate::shards::ShardRequest;
@@ -106,8 +106,8 @@ pub(super) async fn copy_group_offsets(
     Ok(copied)
 }
 
-/// Returns the offsets that one group, or all, of the branch start from: the copied ones, capped at
-/// the fork points. The caller has authorized `branch_id`.
+/// Returns the offsets that one group, or all, of the branch start from: the copied ones, clamped to
+/// the inherited offsets. The caller has authorized `branch_id`.
 pub(crate) async fn get_initial_offsets(
     node: &Arc<Node>,
     principal: &Principal,
@@ -123,9 +123,10 @@ pub(crate) async fn get_initial_offsets(
     for (fork_id, offsets) in offsets_by_fork {
         let target = node.revalidate(fork_id).await?;
         let partitions = offsets.iter().map(|(partition, _)| partition.index).collect();
-        let fork_points = resolve_fork_points(node, principal, &target, partitions).await?;
+        let ranges = resolve_inherited_offsets(node, principal, &target, partitions).await?;
         for (partition, offset) in offsets {
-            *offset = fork_points[&partition.index].min(*offset);
+            let inherited = &ranges[&partition.index];
+            *offset = (*offset).clamp(inherited.start, inherited.end);
         }
     }
     Ok(groups)

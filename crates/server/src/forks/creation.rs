@@ -9,9 +9,11 @@ use forklog_core::TopicId;
 use forklog_core::catalog::{CatalogCommand, CatalogError, NewFork};
 use forklog_core::fork::{MAX_CONTINUOUS_DEPTH, Prefix, PrefixTable};
 use forklog_kafka::protocol::ResponseError;
+use futures::future::try_join_all;
 use tokio::time::{Instant, sleep};
 
 use super::options::ForkOptions;
+use super::parent_starts::wait_for_parent_starts;
 use super::{Access, PointRequest, Principal, Target, query_points};
 use crate::controller::commit_command;
 use crate::error::{RequestError, Result};
@@ -52,6 +54,27 @@ pub(crate) async fn create_fork(
     configs: &BTreeMap<String, String>,
     is_dry_run: bool,
 ) -> Result<(TopicId, u32)> {
+    match attempt_creation(node, principal, name, partition_count, configs, is_dry_run).await {
+        // What an earlier attempt needed can be gone: the parent, its records, or a quota.
+        Err(error) if !error.is_retriable() || error.is_not_found() => {
+            Err(match node.resolve_name(principal, name, Access::Inspect).await {
+                Ok(_) => CatalogError::AlreadyExists.into(),
+                Err(cause) if cause.is_retriable() && !cause.is_not_found() => cause,
+                Err(_) => error,
+            })
+        }
+        result => result,
+    }
+}
+
+async fn attempt_creation(
+    node: &Arc<Node>,
+    principal: &Principal,
+    name: &str,
+    partition_count: Option<u32>,
+    configs: &BTreeMap<String, String>,
+    is_dry_run: bool,
+) -> Result<(TopicId, u32)> {
     let parent = node.resolve_name(principal, configs[FORK_PARENT].trim(), Access::Use).await?;
     let parent_partition_count = parent.get_placement().partition_count;
     if let Some(count) = partition_count.filter(|&count| count != parent_partition_count) {
@@ -73,7 +96,7 @@ pub(crate) async fn create_fork(
     };
     let fork_id = match is_dry_run {
         true => prepare_command().await.map(|_| 0)?,
-        false => commit_creation(node, prepare_command).await?,
+        false => commit_creation(node, principal, prepare_command).await?,
     };
     Ok((fork_id, parent_partition_count))
 }
@@ -149,16 +172,24 @@ pub(crate) async fn prepare_fork(
 /// Commits the creation of a fork or branch, and returns its ID.
 pub(crate) async fn commit_creation<F: Future<Output = Result<CatalogCommand>>>(
     node: &Arc<Node>,
+    principal: &Principal,
     prepare_command: impl Fn() -> F,
 ) -> Result<TopicId> {
     let deadline = Instant::now() + RETENTION_RACE_TIMEOUT;
     loop {
-        match commit_command(node, TrafficClass::Fork, prepare_command().await?).await?.result {
+        let command = prepare_command().await?;
+        let forks = command.list_new_forks().to_vec();
+        match commit_command(node, TrafficClass::Fork, command).await?.result {
             // The next query sees the new start, and refuses an explicit offset with the new range.
             Err(CatalogError::BelowStart { .. }) if Instant::now() < deadline => {
                 sleep(RETENTION_RACE_DELAY).await
             }
-            result => return Ok(result?),
+            result => {
+                let id = result?;
+                let wait = |fork| wait_for_parent_starts(node, principal, fork);
+                try_join_all(Vec::from_iter(forks.iter().map(wait))).await?;
+                return Ok(id);
+            }
         }
     }
 }

@@ -1,9 +1,11 @@
 //! Forks as a node serves them: name resolution, creation and admission.
 
 mod admission;
+mod batch_limit;
 mod creation;
 mod descriptor_cache;
 mod options;
+mod parent_starts;
 mod points;
 mod resolver;
 mod target;
@@ -16,7 +18,7 @@ pub(crate) use self::creation::{
 pub(crate) use self::options::{check_lease, get_mode, list_inherited_partitions};
 pub(crate) use self::points::{
     PointQuery, PointRequest, answer_point_query, query_offsets, query_points, query_prefixes,
-    resolve_fork_points, retry_on_target,
+    resolve_fork_points, resolve_inherited_offsets, retry_on_target,
 };
 pub(crate) use self::resolver::Resolver;
 pub(crate) use self::target::Target;

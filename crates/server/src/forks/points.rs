@@ -1,5 +1,5 @@
 //! Asks the leaders of a topic's or fork's partitions which records lie before a point. It writes
-//! nothing to a shard, and reads a block only to check an explicit offset against a timestamp.
+//! nothing to a shard, and reads blocks only for a time that cannot be left to the first use.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -18,7 +18,7 @@ use super::{ForkWork, Principal, Target};
 use crate::cluster::Request;
 use crate::error::{RequestError, Result};
 use crate::node::{Node, TrafficClass};
-use crate::shards::{LogReader, ShardMachine, ShardRequest};
+use crate::shards::{LogReader, ShardMachine, ShardRequest, TimeSearch};
 
 const RETRY_TIMEOUT: Duration = Duration::from_secs(5);
 const RETRY_DELAY: Duration = Duration::from_millis(25);
@@ -93,6 +93,17 @@ pub(crate) async fn resolve_fork_points(
     fork: &Target,
     partitions: Vec<u32>,
 ) -> Result<BTreeMap<u32, i64>> {
+    let ranges = resolve_inherited_offsets(node, principal, fork, partitions).await?;
+    Ok(ranges.into_iter().map(|(partition, offsets)| (partition, offsets.end)).collect())
+}
+
+/// Like [`resolve_fork_points`], with each partition's start.
+pub(crate) async fn resolve_inherited_offsets(
+    node: &Arc<Node>,
+    principal: &Principal,
+    fork: &Target,
+    partitions: Vec<u32>,
+) -> Result<BTreeMap<u32, Range<i64>>> {
     let get_prefix = |partition| (partition, fork.get_source(partition).prefix);
     let (mut prefixes, unresolved): (Vec<_>, Vec<_>) =
         partitions.into_iter().map(get_prefix).partition(|(_, prefix)| prefix.is_resolved());
@@ -100,7 +111,10 @@ pub(crate) async fn resolve_fork_points(
     prefixes.extend(
         query_prefixes(node, principal, fork, unresolved, PointRequest::ResolvedForkPoint).await?,
     );
-    Ok(prefixes.into_iter().map(|(partition, prefix)| (partition, prefix.end)).collect())
+    Ok(prefixes
+        .into_iter()
+        .map(|(partition, prefix)| (partition, prefix.start..prefix.end))
+        .collect())
 }
 
 /// Repeats `attempt` after a retriable error, with `target` validated again.
@@ -143,6 +157,7 @@ async fn query_leaders(
     let (placement, view) = (target.get_placement(), node.gossip.get_view().clone());
     let mut shards_by_leader = BTreeMap::<NodeId, BTreeMap<ShardId, Vec<_>>>::new();
     for &(partition, point) in points {
+        target.check_partition(partition)?;
         let shard_id = placement.get_shard_id(partition);
         let leader = view.get_partition_leader(shard_id, partition)?;
         shards_by_leader
@@ -171,75 +186,74 @@ async fn query_leaders(
     Ok(prefixes)
 }
 
-/// Cuts `contents` as far as resident summaries allow.
-fn cut_by_time(
-    shard: &Shard,
-    source: &LogSource,
-    mut contents: Prefix,
+/// The part of a partition that a request selects.
+#[derive(Clone, Copy)]
+struct Cut {
     point: PointRequest,
     history_ms: Option<i64>,
     now_ms: i64,
-) -> Result<Prefix> {
-    match point {
-        PointRequest::Timestamp(timestamp) => contents.end_at_timestamp(timestamp),
-        PointRequest::End => {}
-        _ => return Ok(contents),
-    }
-    if let Some(history_ms) = history_ms {
-        contents.start_at_timestamp((contents.end_timestamp.unwrap_or(now_ms) - history_ms).max(0));
-    }
-    shard.tighten_bounds(source, &mut contents)?;
-    Ok(contents)
 }
 
-async fn cut_at_offset(
-    reader: &LogReader<'_>,
-    contents: Prefix,
-    offset: i64,
-    history_ms: Option<i64>,
-    now_ms: i64,
-) -> Result<Prefix> {
-    let mut prefix = reader.resolve_prefix(contents).await?;
-    let (partition, start, end) = (reader.source.log_id.partition, prefix.start, prefix.end);
-    if !(start..=end).contains(&offset) {
-        return Err(RequestError::invalid_config(format!(
-            "the fork point {offset} of partition {partition} is outside the parent's range, {start} to {end}"
-        )));
+impl Cut {
+    /// Without a `point_time_ms`, the point is at the present.
+    fn get_start_time(self, point_time_ms: Option<i64>) -> Option<i64> {
+        Some(point_time_ms.unwrap_or(self.now_ms).saturating_sub(self.history_ms?).max(0))
     }
-    let Some(history_ms) = history_ms else {
-        prefix.restrict(start..offset);
-        return Ok(prefix);
-    };
-    let record = reader.find_timestamp(&prefix, offset, i64::MIN).await?;
-    prefix.restrict(start..offset);
-    prefix.start_at_timestamp(
-        record.map_or(now_ms, |record| record.timestamp).saturating_sub(history_ms).max(0),
-    );
-    reader.resolve_prefix(prefix).await
-}
 
-/// Cuts `contents` at a `point` that can take reads of records.
-async fn resolve_point(
-    reader: &LogReader<'_>,
-    contents: Prefix,
-    point: PointRequest,
-    history_ms: Option<i64>,
-    now_ms: i64,
-) -> Result<Prefix> {
-    match point {
-        PointRequest::End | PointRequest::Timestamp(_) => Ok(contents),
-        PointRequest::Offset(offset) => {
-            cut_at_offset(reader, contents, offset, history_ms, now_ms).await
+    /// Cuts `contents` by resident summaries, and leaves its timestamps to the first use. Returns
+    /// `None` if that could give another result than [`Self::resolve_prefix`].
+    fn bound_prefix(
+        self,
+        shard: &Shard,
+        source: &LogSource,
+        contents: &Prefix,
+    ) -> Result<Option<Prefix>> {
+        let end_time_ms = match self.point {
+            PointRequest::Timestamp(time_ms) => Some(time_ms),
+            PointRequest::End => None,
+            _ => return Ok(None),
+        };
+        let mut prefix = contents.clone();
+        if let Some(time_ms) = end_time_ms {
+            prefix.end_at_timestamp(time_ms);
         }
-        // A lookup on first use would also find the records that arrive until then.
-        PointRequest::Continuous => {
-            let start_timestamp = history_ms.map(|length| (now_ms - length).max(0));
-            reader.resolve_prefix(Prefix { start_timestamp, ..contents }).await
+        if let Some(time_ms) = self.get_start_time(end_time_ms) {
+            prefix.start_at_timestamp(time_ms);
         }
-        PointRequest::ResolvedEnd => reader.resolve_prefix(contents).await,
-        PointRequest::ResolvedForkPoint => {
-            reader.resolve_prefix(reader.source.prefix.clone()).await
+        if shard.may_resolve_to_postdated_record(source, &prefix)? {
+            return Ok(None);
         }
+        shard.tighten_bounds(source, &mut prefix)?;
+        Ok(Some(prefix))
+    }
+
+    /// Cuts `contents` at offsets, which can take reads of records.
+    async fn resolve_prefix(self, reader: &LogReader<'_>, contents: Prefix) -> Result<Prefix> {
+        let contents = match self.point {
+            PointRequest::ResolvedForkPoint => reader.source.prefix.clone(),
+            _ => contents,
+        };
+        let mut prefix = reader.resolve_prefix(contents).await?;
+        let (partition, start, end) = (reader.source.log_id.partition, prefix.start, prefix.end);
+        let mut search = TimeSearch::new(reader, &prefix);
+        let (end_offset, point_time_ms) = match self.point {
+            PointRequest::Timestamp(time_ms) => (search.find_offset(time_ms).await?, Some(time_ms)),
+            PointRequest::Offset(offset) if !(start..=end).contains(&offset) => {
+                return Err(RequestError::invalid_config(format!(
+                    "the fork point {offset} of partition {partition} is outside the parent's range, {start} to {end}"
+                )));
+            }
+            PointRequest::Offset(offset) if self.history_ms.is_none() => (offset, None),
+            PointRequest::Offset(offset) => (offset, search.find_time(offset).await?),
+            _ if self.history_ms.is_none() => return Ok(prefix),
+            _ => (end, None),
+        };
+        let start_offset = match self.get_start_time(point_time_ms) {
+            Some(time_ms) => search.find_offset(time_ms).await?.min(end_offset),
+            None => start,
+        };
+        prefix.restrict(start_offset..end_offset);
+        Ok(prefix)
     }
 }
 
@@ -271,14 +285,17 @@ pub(crate) async fn answer_point_query(
                     _ => machine.shard.get_contents(source, catalog_index)?,
                 };
                 let (offsets, is_resolved) = (contents.start..contents.end, contents.is_resolved());
-                let contents =
-                    cut_by_time(&machine.shard, source, contents, *point, history_ms, now_ms)?;
+                let cut = Cut { point: *point, history_ms, now_ms };
+                let bounded = cut.bound_prefix(&machine.shard, source, &contents)?;
+                let pending_cut = bounded.is_none().then(|| (cut, source.clone()));
+                let contents = bounded.unwrap_or(contents);
                 let is_below_end = match point {
                     PointRequest::Offset(offset) => is_resolved && offsets.contains(offset),
                     PointRequest::Timestamp(_) => contents.end < offsets.end,
                     _ => false,
                 };
-                Ok((is_confirmed || is_below_end).then(|| (contents, source.clone(), *point)))
+                let answer = (source.log_id.partition, contents, pending_cut);
+                Ok((is_confirmed || is_below_end).then_some(answer))
             };
             partitions.iter().map(read_partition).collect::<Result<Option<Vec<_>>>>().transpose()
         };
@@ -288,10 +305,11 @@ pub(crate) async fn answer_point_query(
             read_shard,
         );
         let mut prefixes = Vec::new();
-        for (contents, source, point) in read.await?? {
-            let reader = create_reader(source);
-            let prefix = resolve_point(&reader, contents, point, history_ms, now_ms).await?;
-            prefixes.push((reader.source.log_id.partition, prefix));
+        for (partition, mut prefix, pending_cut) in read.await?? {
+            if let Some((cut, source)) = pending_cut {
+                prefix = Box::pin(cut.resolve_prefix(&create_reader(source), prefix)).await?;
+            }
+            prefixes.push((partition, prefix));
         }
         Result::<_>::Ok(prefixes)
     };

@@ -14,6 +14,7 @@ mod repair;
 mod requests;
 mod retention;
 mod summaries;
+mod time_search;
 mod watchers;
 
 use std::sync::Arc;
@@ -33,6 +34,7 @@ pub(crate) use self::reader::{LogReader, ReadPlan, convert_batch_error};
 pub(crate) use self::requests::{ShardRequest, handle_request};
 pub(crate) use self::retention::advance_starts;
 pub(crate) use self::summaries::{SUMMARY_QUEUE_LENGTH, summarize_segments};
+pub(crate) use self::time_search::TimeSearch;
 pub(crate) use self::watchers::{LogChange, Subscriber, Watcher};
 use crate::error::Result;
 use crate::node::Node;

@@ -20,12 +20,12 @@ use crate::node::{Node, TrafficClass};
 /// Bounds the chunks and ancestors that one fetch of one partition touches.
 const MAX_PLAN_PIECES: usize = 64;
 
-struct Piece {
-    location: Location,
-    offset: i64,
+pub(super) struct Piece {
+    pub location: Location,
+    pub offset: i64,
     /// Records from here on belong to a parent or a sibling.
-    end_offset: i64,
-    max_bytes: usize,
+    pub end_offset: i64,
+    pub max_bytes: usize,
 }
 
 /// Where a run of batches is.
@@ -135,7 +135,7 @@ impl LogReader<'_> {
         }
     }
 
-    async fn read_piece(&self, piece: Piece) -> Result<Vec<StoredBatch>> {
+    pub(super) async fn read_piece(&self, piece: Piece) -> Result<Vec<StoredBatch>> {
         let mut batches = match piece.location {
             Location::Cached(batches) => batches,
             Location::Sealed { chunk, shift } => {

@@ -9,7 +9,7 @@ use forklog_core::catalog::{CatalogCommand, ClusterMap};
 use forklog_core::shard::{Chunk, Shard, ShardCommand};
 use forklog_core::{LogId, ShardId, TopicId};
 use forklog_replication::Priority;
-use forklog_storage::{ChunkId, SegmentId};
+use forklog_storage::{ChunkId, ReadClass, SegmentId};
 use tokio::time::sleep;
 
 use crate::cluster::RELEASE_0_2_VERSION;
@@ -83,8 +83,10 @@ async fn refine_start(
         return Some(*known);
     }
     let segment_id = SegmentId { shard_id, seal_index: chunk.seal_index };
-    let marks =
-        node.segments.read_append_marks(ChunkId { segment_id, ordinal: chunk.ordinal }).await;
+    let marks = node
+        .segments
+        .read_append_marks(ReadClass::CatchUp, ChunkId { segment_id, ordinal: chunk.ordinal })
+        .await;
     for mark in marks.map_err(|error| node.report_segment_error(segment_id, error)).ok()? {
         if mark.max_append_time_ms >= cutoff_ms {
             return Some((chunk.seal_index, mark.max_append_time_ms));

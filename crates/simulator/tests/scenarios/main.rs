@@ -9,6 +9,7 @@ mod controller;
 mod disks;
 mod failover;
 mod fetch_sessions;
+mod fork_times;
 mod forks;
 mod formats;
 mod groups;

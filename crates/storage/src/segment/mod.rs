@@ -206,9 +206,12 @@ impl SegmentStore {
         summary_file::write_file(&self.directory, id, content).await
     }
 
-    /// Reads in the catch-up class.
-    pub async fn read_append_marks(&self, chunk: ChunkId) -> Result<Vec<AppendMark>, SegmentError> {
-        Ok(self.catch_up_reader.read_chunk_index(ReadClass::CatchUp, chunk).await?.marks.clone())
+    pub async fn read_append_marks(
+        &self,
+        class: ReadClass,
+        chunk: ChunkId,
+    ) -> Result<Vec<AppendMark>, SegmentError> {
+        Ok(self.get_reader(class).read_chunk_index(class, chunk).await?.marks.clone())
     }
 
     /// Verifies the index, the live blocks and the padding on disk, and returns the length of the

@@ -176,7 +176,7 @@ fn marks_each_four_seconds_of_append_time() {
         let chunks = [build_chunk(0, 200, 2000)];
         store.write_segment(ID, &chunks).await.unwrap();
         let mut remainder = &chunks[0][..];
-        for mark in store.read_append_marks(get_chunk_id(0)).await.unwrap() {
+        for mark in store.read_append_marks(ReadClass::CatchUp, get_chunk_id(0)).await.unwrap() {
             let count =
                 remainder.partition_point(|entry| entry.batch.base_offset < mark.end_offset);
             assert!((1..=4).contains(&count));

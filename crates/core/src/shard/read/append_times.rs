@@ -1,0 +1,98 @@
+//! Finds records by the time of their append, from what is in memory.
+
+use std::ops::Range;
+
+use super::{
+    ChunkPart, Location, LogSource, MAX_SEARCHED_SPAN_COUNT, MAX_TIGHTENING_STEP_COUNT, ReadError,
+    Shard, Span, shift_batch,
+};
+use crate::fork::{Prefix, is_postdated};
+
+/// A chunk or a cached batch, and the time of its last append.
+type AppendLocation = (Location, i64);
+
+impl Shard {
+    /// Returns the first chunk or cached batch of `prefix`, from `offset`, with an append at or after
+    /// `time_ms`, and its offsets from there. Without one, the range is empty, at the end of `prefix`
+    /// or at the offset from which to go on.
+    pub fn find_append_candidate(
+        &self,
+        source: &LogSource,
+        prefix: &Prefix,
+        mut offset: i64,
+        time_ms: i64,
+    ) -> Result<(Range<i64>, Option<AppendLocation>), ReadError> {
+        for _ in 0..MAX_SEARCHED_SPAN_COUNT {
+            if offset >= prefix.end {
+                break;
+            }
+            let span = self.find_span(source, prefix, None, offset..prefix.end)?;
+            let (offsets, location) = self.find_append_in_log(&span, time_ms)?;
+            let [start, end] = [offsets.start, offsets.end]
+                .map(|bound| bound.clamp(span.offsets.start, span.offsets.end) + span.shift);
+            if start < end {
+                return Ok((start..end, location));
+            }
+            offset = end;
+        }
+        Ok((offset..offset, None))
+    }
+
+    /// The result has the log's own offsets, and can lie past the end of `span`.
+    fn find_append_in_log(
+        &self,
+        span: &Span,
+        time_ms: i64,
+    ) -> Result<(Range<i64>, Option<AppendLocation>), ReadError> {
+        let log = self.get_log(span.log_id).ok_or(ReadError::Unavailable)?;
+        let state = log.get_state();
+        let offset = state.chunks.skip_offsets(&span.offsets, |s| s.max_append_time_ms < time_ms);
+        if offset >= span.offsets.end {
+            return Ok((offset..offset, None));
+        }
+        Ok(match self.find_chunk_part(log, &state, offset).ok_or(ReadError::Unavailable)? {
+            ChunkPart::Evicted(chunk) => {
+                let location = Location::from_chunk(chunk, span.shift);
+                (offset..chunk.end_offset, Some((location, chunk.max_append_time_ms)))
+            }
+            ChunkPart::Cached(batches, end_offset) => {
+                let index = batches.partition_point(|cached| cached.append_time_ms < time_ms);
+                batches.get(index).map_or((end_offset..end_offset, None), |cached| {
+                    let location = Location::Cached(vec![shift_batch(&cached.batch, span.shift)]);
+                    let offsets = cached.batch.base_offset..cached.batch.get_end_offset();
+                    (offsets, Some((location, cached.append_time_ms)))
+                })
+            }
+        })
+    }
+
+    /// Whether the first record at or after a timestamp of `prefix` can be a postdated one.
+    pub fn may_resolve_to_postdated_record(
+        &self,
+        source: &LogSource,
+        prefix: &Prefix,
+    ) -> Result<bool, ReadError> {
+        let may_find_postdated = |timestamp| {
+            let mut offset = prefix.start;
+            for _ in 0..MAX_TIGHTENING_STEP_COUNT {
+                let candidate = self.find_timestamp_candidate(source, prefix, offset, timestamp)?;
+                let Some((offsets, location)) = candidate else { return Ok(false) };
+                let Some((whole_offsets, max_timestamp)) = location.get_summary() else { break };
+                let (_, append) =
+                    self.find_append_candidate(source, prefix, offsets.start, i64::MIN)?;
+                if append.is_some_and(|(_, time_ms)| is_postdated(max_timestamp, time_ms)) {
+                    break;
+                }
+                if offsets == whole_offsets {
+                    return Ok(false);
+                }
+                offset = offsets.end;
+            }
+            Ok(true)
+        };
+        // The end is looked up from the start.
+        let end_timestamp = prefix.end_timestamp.max(prefix.start_timestamp);
+        Ok(prefix.start_timestamp.map_or(Ok(false), may_find_postdated)?
+            || prefix.end_timestamp.and(end_timestamp).map_or(Ok(false), may_find_postdated)?)
+    }
+}

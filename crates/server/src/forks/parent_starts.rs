@@ -1,0 +1,56 @@
+//! The catalog commits a topic's start before its shard does, and starts a new fork there. The
+//! creation is answered only once the topic reports that start too.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use forklog_core::catalog::NewFork;
+
+use super::{Access, Principal, Target, query_offsets, retry_on_target};
+use crate::error::{RequestError, Result};
+use crate::node::Node;
+
+/// `proposal` was committed, so an error leaves the outcome of the creation unknown.
+pub(super) async fn wait_for_parent_starts(
+    node: &Arc<Node>,
+    principal: &Principal,
+    proposal: &NewFork,
+) -> Result<()> {
+    match wait_for_raised_starts(node, principal, proposal).await {
+        Err(error) if error.is_retriable() && !error.is_not_found() => {
+            Err(RequestError::timed_out(error.message))
+        }
+        // Without access to the fork or to its parent, the principal cannot compare them.
+        _ => Ok(()),
+    }
+}
+
+async fn wait_for_raised_starts(
+    node: &Arc<Node>,
+    principal: &Principal,
+    proposal: &NewFork,
+) -> Result<()> {
+    let fork = node.resolve_name(principal, &proposal.name, Access::Inspect).await?;
+    let Target::Fork { descriptor, .. } = fork else { return Ok(()) };
+    let mut raised_starts = BTreeMap::new();
+    descriptor.prefixes.visit_rows(|partition, prefix| {
+        if prefix.start > proposal.prefixes.get(partition).start {
+            raised_starts.insert(partition, prefix.start);
+        }
+    });
+    if raised_starts.is_empty() || descriptor.created_at_ms != proposal.created_at_ms {
+        return Ok(());
+    }
+    let raised_starts = &raised_starts;
+    let check_starts = |parent| async move {
+        let partitions = Vec::from_iter(raised_starts.keys().copied());
+        let ranges = query_offsets(node, principal, &parent, partitions).await?;
+        match ranges.iter().find(|(partition, range)| range.start < raised_starts[partition]) {
+            Some((partition, _)) => Err(RequestError::timed_out(format!(
+                "partition {partition} of the parent has not applied its new start offset; retry"
+            ))),
+            None => Ok(()),
+        }
+    };
+    retry_on_target(node, &node.revalidate(descriptor.parent_id).await?, check_starts).await
+}

@@ -1,0 +1,181 @@
+//! Fork points and history starts that are given as times.
+
+use std::cell::Cell;
+use std::ops::Range;
+use std::time::Duration;
+
+use anyhow::Result;
+use forklog_api::ForkMode;
+use forklog_client::{BatchBuilder, Compression, ForkOptions, OffsetQuery};
+use tokio::time::sleep;
+
+use crate::scenario::*;
+
+const MINUTE_MS: i64 = 60_000;
+const DAY_MS: i64 = 24 * 60 * MINUTE_MS;
+
+#[derive(Clone, Copy)]
+enum Point {
+    End,
+    Continuous,
+    Offset(i64),
+    /// From the start of the test.
+    Minute(i64),
+}
+
+struct Forker<'a> {
+    scenario: &'a Scenario,
+    start_time_ms: i64,
+    fork_count: Cell<usize>,
+}
+
+impl<'a> Forker<'a> {
+    fn new(scenario: &'a Scenario) -> Self {
+        let start_time_ms = scenario.client.get_environment().get_wall_time_ms();
+        Self { scenario, start_time_ms, fork_count: Cell::new(0) }
+    }
+
+    fn get_time_ms(&self, minute: i64) -> i64 {
+        self.start_time_ms + minute * MINUTE_MS
+    }
+
+    /// 600 records, each in the middle of one of the minutes before the test.
+    fn list_backfill_timestamps(&self) -> Vec<i64> {
+        (-600..0).map(|minute| self.get_time_ms(minute) + MINUTE_MS / 2).collect()
+    }
+
+    async fn append_timestamps(
+        &self,
+        topic: &str,
+        timestamps: &[i64],
+        batch_length: usize,
+    ) -> Result<()> {
+        let producer = self.scenario.client.init_producer_id().await?;
+        for (sequence, timestamps) in
+            (0..).step_by(batch_length).zip(timestamps.chunks(batch_length))
+        {
+            let mut builder = BatchBuilder::new();
+            for &timestamp in timestamps {
+                builder.append_record(timestamp, None, Some(create_value(0).as_bytes()), &[]);
+            }
+            let batch = builder.finish(Compression::None, producer.create_stamp(sequence));
+            self.scenario.append_batch(&get_partition(topic), &batch).await?;
+        }
+        Ok(())
+    }
+
+    /// Creates a fork, checks its offsets, and returns its name.
+    async fn check_fork(
+        &self,
+        parent: &str,
+        point: Point,
+        history_minutes: Option<i64>,
+        expected: Range<i64>,
+    ) -> Result<String> {
+        let name = format!("fork-{}", self.fork_count.replace(self.fork_count.get() + 1));
+        let history_ms = history_minutes.map(|minutes| minutes * MINUTE_MS);
+        let mut options = ForkOptions { history_ms, ..ForkOptions::new(parent) };
+        match point {
+            Point::End => {}
+            Point::Continuous => options.mode = Some(ForkMode::Continuous),
+            Point::Offset(offset) => options.offsets = [(0, offset)].into(),
+            Point::Minute(minute) => options.timestamp = Some(self.get_time_ms(minute)),
+        }
+        let (client, partition) = (&self.scenario.client, get_partition(&name));
+        client.create_fork(&name, &options).await?;
+        let start = client.list_offset(&partition, OffsetQuery::Earliest).await?.offset;
+        let end = client.list_offset(&partition, OffsetQuery::Latest).await?.offset;
+        assert_eq!(start..end, expected, "{name}: {options:?}");
+        Ok(name)
+    }
+}
+
+#[test]
+fn postdated_records_in_a_backfill_move_no_fork_point_or_history_start() {
+    run_scenario(async |scenario| {
+        let forker = Forker::new(scenario);
+        let mut timestamps = forker.list_backfill_timestamps();
+        for index in [0, 5, 555, 577, 595].into_iter().chain(100..200) {
+            timestamps[index] = forker.start_time_ms + DAY_MS;
+        }
+        (timestamps[300], timestamps[301], timestamps[570]) = (i64::MAX, -1, -1);
+        forker.append_timestamps(TOPIC, &timestamps, 7).await?;
+        forker.check_fork(TOPIC, Point::End, Some(20), 580..600).await?;
+        let continuous = forker.check_fork(TOPIC, Point::Continuous, Some(50), 550..600).await?;
+        let own_timestamps = [forker.start_time_ms + DAY_MS, forker.get_time_ms(-1)];
+        for topic in [&continuous, TOPIC, &continuous] {
+            forker.append_timestamps(topic, &own_timestamps.repeat(20), 7).await?;
+        }
+        for _ in ["cached", "sealed"] {
+            forker.check_fork(TOPIC, Point::Minute(-20), Some(30), 550..580).await?;
+            forker.check_fork(TOPIC, Point::Minute(-20), Some(700), 0..580).await?;
+            forker.check_fork(TOPIC, Point::Offset(560), Some(30), 530..560).await?;
+            // These two records count with the timestamps of their successors.
+            forker.check_fork(TOPIC, Point::Offset(555), Some(30), 526..555).await?;
+            forker.check_fork(TOPIC, Point::Offset(570), Some(30), 541..570).await?;
+            let parent = forker.check_fork(TOPIC, Point::Minute(-20), None, 0..580).await?;
+            forker.check_fork(&parent, Point::Minute(-40), Some(30), 530..560).await?;
+            forker.check_fork(&continuous, Point::Minute(0), Some(10), 590..720).await?;
+            let query = OffsetQuery::Timestamp(forker.get_time_ms(-20));
+            assert_eq!(scenario.client.list_offset(&get_partition(TOPIC), query).await?.offset, 0);
+            scenario.restart_cluster().await?;
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn postdated_records_of_a_live_log_count_with_their_append_time() {
+    run_scenario(async |scenario| {
+        scenario.client.create_topic("skewed", 1, &[]).await?;
+        let forker = Forker::new(scenario);
+        for minute in 0..3 {
+            sleep(Duration::from_secs(if minute == 0 { 20 } else { 60 })).await;
+            let now_ms = scenario.client.get_environment().get_wall_time_ms();
+            // The first record's timestamp has passed when the forks are created.
+            let timestamp = if minute == 0 { now_ms + 110_000 } else { now_ms };
+            forker.append_timestamps(TOPIC, &[timestamp, now_ms], 1).await?;
+            forker.append_timestamps("skewed", &[now_ms + DAY_MS; 1200], 300).await?;
+        }
+        for _ in ["cached", "sealed"] {
+            forker.check_fork(TOPIC, Point::Minute(2), Some(1), 2..4).await?;
+            forker.check_fork("skewed", Point::Minute(2), Some(1), 1200..2400).await?;
+            scenario.restart_cluster().await?;
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn long_run_of_postdated_records_in_a_backfill_moves_no_fork_point() {
+    run_scenario(async |scenario| {
+        let forker = Forker::new(scenario);
+        forker.append_timestamps(TOPIC, &[forker.start_time_ms + DAY_MS; 4000], 500).await?;
+        forker.append_timestamps(TOPIC, &forker.list_backfill_timestamps(), 500).await?;
+        forker.check_fork(TOPIC, Point::Minute(-20), Some(30), 4550..4580).await.map(drop)
+    });
+}
+
+#[test]
+fn equal_parents_have_equal_children_however_they_were_cut() {
+    run_scenario(async |scenario| {
+        let forker = Forker::new(scenario);
+        forker.append_timestamps(TOPIC, &forker.list_backfill_timestamps(), 7).await?;
+        for parent_point in [Point::Offset(500), Point::Minute(-100)] {
+            let parent = forker.check_fork(TOPIC, parent_point, Some(400), 100..500).await?;
+            for (point, history_minutes, expected) in [
+                (Point::End, 150, 450..500),
+                (Point::End, 30, 500..500),
+                (Point::Continuous, 150, 450..500),
+                (Point::Offset(500), 150, 450..500),
+                (Point::Offset(400), 150, 250..400),
+                (Point::Minute(-50), 150, 400..500),
+                (Point::Minute(-200), 400, 100..400),
+                (Point::Minute(-550), 10, 100..100),
+            ] {
+                forker.check_fork(&parent, point, Some(history_minutes), expected).await?;
+            }
+        }
+        Ok(())
+    });
+}
