@@ -214,6 +214,12 @@ fn describe_fetch_error(error: ClientError, offset: i64) -> ClientError {
             );
             ClientError::from_code(code, message)
         }
+        Some(code @ ResponseError::PolicyViolation) => ClientError::from_code(
+            code,
+            format!(
+                "the continuous fork was stopped by disk pressure, and ends at offset {offset}"
+            ),
+        ),
         Some(code) => ClientError::from_code(code, format!("cannot fetch offset {offset}")),
         None => error,
     }

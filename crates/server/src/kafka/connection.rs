@@ -191,6 +191,7 @@ impl Connection {
             if let Some(work) =
                 next_key.filter(|_| class == TrafficClass::Fork).and_then(classify_request)
             {
+                let _uses = (self.client.track_own_forks(), self.track_fetched_forks());
                 let pacer = &self.client.node.admission.pacer;
                 Box::pin(pacer.admit_work(self.client.principal.key, work)).await;
             }

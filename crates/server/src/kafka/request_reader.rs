@@ -11,6 +11,7 @@ use tokio::io::AsyncRead;
 use tokio::time::{Instant, timeout};
 
 use super::{Client, FORK_ADMISSION_TIMEOUT, FORK_WORK_TIMEOUT, SHARED_CONNECTION_TIMEOUT};
+use crate::fork_uses::{ForkUse, UseGuard};
 use crate::forks::MemoryPermit;
 use crate::node::TrafficClass;
 
@@ -45,6 +46,7 @@ impl Client {
     /// A request that was not read cannot be answered, so a timeout ends an agent's connection.
     /// Any other principal's request may be for a topic, and is then read without a permit.
     async fn reserve_request_memory(&self, byte_count: usize) -> io::Result<Option<MemoryPermit>> {
+        let _use = self.track_own_forks();
         let (node, principal_key) = (self.node.clone(), self.principal.key);
         // A handshake does not run on the fork pool.
         let admission = self.node.environment.spawn_with_handle(Pool::Fork, async move {
@@ -85,6 +87,11 @@ impl Client {
                 )));
             }
         }
+    }
+
+    /// Hold the result while a request waits before it is decoded.
+    pub(super) fn track_own_forks(&self) -> UseGuard {
+        self.node.resolver.uses.track_request(ForkUse::from_name(&self.principal, None))
     }
 
     pub(super) fn refuse_connection(&self, reason: String) -> io::Error {

@@ -25,6 +25,9 @@ pub(super) struct Committer<'a> {
     pub shard_id: ShardId,
     pub principal_key: u64,
     pub deadline: Instant,
+    /// A topic's records are production's data, so the pin budget does not apply to them. A stopped
+    /// fork can keep that budget exhausted for as long as it exists.
+    pub parent_class: TrafficClass,
     pub fencing: Option<Fencing>,
 }
 
@@ -60,7 +63,7 @@ impl Committer<'_> {
     /// Returns a permit to hold until the entry is applied, or `None` at the deadline.
     async fn admit_entry(&self, entry: &Bytes) -> Result<Option<impl Send + use<>>> {
         self.node.check_cluster_time()?;
-        check_replica_capacity(self.node, TrafficClass::Fork, self.shard_id)?;
+        check_replica_capacity(self.node, self.parent_class, self.shard_id)?;
         let admission = async {
             let staged = self.node.admission.stage_append(self.principal_key, 1, entry.len()).await;
             self.node.admission.admit_append(staged).await

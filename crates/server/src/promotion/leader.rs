@@ -248,7 +248,7 @@ impl<'a> PartitionWork<'a> {
         ParentScan {
             reader: parent,
             catalog_index: self.query.parent_catalog_index,
-            is_pinned: self.task.is_continuous,
+            follower_id: self.task.is_continuous.then_some(self.query.fork_id),
             finder,
             offset,
             deadline: self.deadline,
@@ -461,7 +461,10 @@ impl<'a> PartitionWork<'a> {
             return Ok(PartitionState::Ready);
         }
         let Self { node, shard_id, deadline, query: &PromotionQuery { fencing, .. }, .. } = *self;
+        let parent_class =
+            if self.task.parent.is_fork() { TrafficClass::Fork } else { TrafficClass::Production };
         let committer = Committer {
+            parent_class,
             node,
             shard_id,
             principal_key: self.query.principal_key,

@@ -48,8 +48,8 @@ pub(super) struct ParentScan<'a> {
     /// Of the parent, with its prefix resolved.
     pub reader: LogReader<'a>,
     pub catalog_index: u64,
-    /// A continuous fork pins the records that retention has passed.
-    pub is_pinned: bool,
+    /// The fork, if it is continuous. It pins what retention has passed, up to where it was stopped.
+    pub follower_id: Option<forklog_core::TopicId>,
     pub finder: ConflictFinder,
     /// The parent's committed records below it were examined.
     pub offset: i64,
@@ -72,16 +72,19 @@ impl ParentScan<'_> {
     /// Returns the parent's offsets, the position that they are of, and a plan from `self.offset`.
     async fn plan_read(&self) -> Result<(Range<i64>, LogPosition, ReadPlan)> {
         let LogReader { node, class, shard_id, ref source, .. } = self.reader;
-        let Self { catalog_index, is_pinned, offset, .. } = *self;
+        let Self { catalog_index, follower_id, offset, .. } = *self;
         let source = Arc::clone(source);
         let plan_read = move |replicas: &mut Replicas<ShardMachine>| {
             let replica = replicas.get_mut(shard_id)?;
             let term = replica.get_leader_term().ok_or(ReplicaError::NotLeader)?;
             let shard = &replica.get_machine().shard;
             let offsets = shard.get_offsets(&source, catalog_index)?;
-            if offset < offsets.start && !is_pinned {
+            let find_pinned_end =
+                |id| shard.get_stops().find_end_offset(source.log_id, id).unwrap_or(i64::MAX);
+            let unpinned_offset = offset.max(follower_id.map_or(0, find_pinned_end));
+            if unpinned_offset < offsets.start {
                 let message = format!(
-                    "the keys cannot be checked, since the parent no longer has its offsets {offset} to {}",
+                    "the keys cannot be checked, since the parent no longer has its offsets {unpinned_offset} to {}",
                     offsets.start - 1
                 );
                 return Err(RequestError::refused(message));

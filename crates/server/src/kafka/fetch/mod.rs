@@ -1,6 +1,7 @@
 //! Fetch: long polling over a connection's session.
 
 mod announcer;
+mod forks;
 mod positions;
 mod response;
 mod session;
@@ -110,10 +111,11 @@ impl Connection {
         let (max_bytes, min_bytes) =
             (request.max_bytes.max(0) as usize, request.min_bytes.max(0) as usize);
         drop(request);
+        self.resolve_session_topics().await;
+        let _uses = self.track_fetched_forks();
         if self.client.get_class() == TrafficClass::Fork {
             self.reserve_memory(self.fetch_session.count_partitions())?;
         }
-        self.resolve_session_topics().await;
         let max_bytes = max_bytes.min(match self.client.get_class() {
             TrafficClass::Production => MAX_PRODUCTION_RESPONSE_BYTES,
             TrafficClass::Fork => (self.fetch_session.sent_bytes * 4)
@@ -166,6 +168,7 @@ impl Connection {
         }
         self.fetch_session.sent_bytes += pass.byte_count;
         self.requeue_slots(&pass.contents);
+        self.report_stopped_forks(&mut pass);
         self.encode_fetch(correlation_id, version, is_full, pass.contents);
         Ok(())
     }
@@ -265,8 +268,12 @@ impl Connection {
         let session = &mut self.fetch_session;
         let slot = &mut session.slots[read.slot_index as usize];
         slot.offsets = offsets;
+        let was_end_reported = session.stopped_slots.remove(&read.slot_index) == Some(true);
         match state {
-            SlotState::AtEnd(lease, flags) => {
+            SlotState::AtEnd { lease, flags, is_stopped } => {
+                if is_stopped {
+                    session.stopped_slots.insert(read.slot_index, was_end_reported);
+                }
                 session.change_flags.extend(flags.map(|flags| (read.slot_index, flags)));
                 (slot.is_watched, slot.tail) = (true, Some(Default::default()));
                 pass.add_clean_slot(read.slot_index, slot);

@@ -128,6 +128,8 @@ pub(crate) struct FetchSession {
     pub(super) leases: BTreeMap<ShardId, Arc<Lease>>,
     /// By slot, for the continuous forks that are watched.
     pub(super) change_flags: HashMap<u32, ChangeFlags>,
+    /// The slots at the end of a stopped fork, and whether a fetch has been answered there.
+    pub(super) stopped_slots: BTreeMap<u32, bool>,
     pub(super) subscriber: Arc<Subscriber>,
     pub(super) changes: mpsc::UnboundedReceiver<LogChange>,
 }
@@ -150,6 +152,7 @@ impl Default for FetchSession {
             dirty_slots,
             leases,
             change_flags: HashMap::default(),
+            stopped_slots: BTreeMap::new(),
             subscriber,
             changes,
         }

@@ -30,7 +30,11 @@ pub(super) struct SlotRead {
 pub(super) enum SlotState {
     /// The fetch offset is the end. The log is watched for as long as the lease's term lasts.
     /// A new watcher of a continuous fork comes with flags.
-    AtEnd(Arc<Lease>, Option<ChangeFlags>),
+    AtEnd {
+        lease: Arc<Lease>,
+        flags: Option<ChangeFlags>,
+        is_stopped: bool,
+    },
     Readable(ReadPlan),
     /// It has records, but the response is full.
     Deferred,
@@ -80,7 +84,8 @@ impl Visit {
                     None => machine.watchers.add(read.source.log_id, watcher),
                 }
             }
-            return Ok((offsets, SlotState::AtEnd(lease, flags)));
+            let is_stopped = machine.shard.find_stop_offset(&read.source).is_some();
+            return Ok((offsets, SlotState::AtEnd { lease, flags, is_stopped }));
         }
         if !offsets.contains(&read.fetch_offset) {
             return Err(RequestError::new(ResponseError::OffsetOutOfRange, ""));
