@@ -144,7 +144,22 @@ impl GroupStore {
 
     /// The topics and forks that have offsets here, in ascending order.
     pub fn list_topic_ids(&self) -> Vec<u64> {
-        self.groups_by_topic.keys().copied().collect()
+        self.iter_topic_ids(0).collect()
+    }
+
+    pub fn iter_topic_ids(&self, first_id: u64) -> impl Iterator<Item = u64> {
+        self.groups_by_topic.range(first_id..).map(|(id, _)| *id)
+    }
+
+    /// Each offset that a group has committed for the topic or fork.
+    pub fn iter_topic_offsets(
+        &self,
+        topic_id: u64,
+    ) -> impl Iterator<Item = (&GroupKey, PartitionId)> {
+        let keys = self.groups_by_topic.get(&topic_id).into_iter().flatten();
+        keys.flat_map(move |key| {
+            self.groups[key].list_partitions(topic_id).map(move |id| (key, id))
+        })
     }
 
     /// Deletes the offsets of dropped topics and forks, and the groups that this leaves empty.

@@ -6,8 +6,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use forklog_core::catalog::StoppedPin;
-use forklog_core::shard::{Shard, ShardCommand, ShardOutput};
+use forklog_core::shard::{PinnedRanges, Shard, ShardCommand, ShardOutput};
 use forklog_core::{LogId, ShardId, TopicId};
+use forklog_groups::GroupCommand;
 use forklog_replication::Priority;
 use tokio::time::sleep;
 
@@ -20,7 +21,8 @@ use crate::node::{Node, TrafficClass};
 const PASS_INTERVAL: Duration = Duration::from_secs(2);
 /// These two bound the time that one call or one entry takes on the replication thread.
 const OWNERS_PER_PAGE: usize = 2000;
-const LOGS_PER_ENTRY: usize = 256;
+/// An item is a log, a pinned range or a committed offset.
+const ITEMS_PER_ENTRY: usize = 512;
 
 pub(super) async fn collect_garbage(node: Arc<Node>) {
     // The pin table and the shard's version at each shard's last complete pass.
@@ -60,27 +62,88 @@ pub(super) async fn collect_garbage(node: Arc<Node>) {
     }
 }
 
-async fn list_owners(node: &Node, shard_id: ShardId) -> Result<Vec<TopicId>> {
-    let list_group_topics =
-        |machine: &mut ShardMachine| machine.shard.get_groups().list_topic_ids();
-    let mut owner_ids: BTreeSet<_> =
-        node.access_shard(Priority::Low, shard_id, list_group_topics).await?.into_iter().collect();
-    let mut first_id = 0;
+/// `list_page` returns at most [`OWNERS_PER_PAGE`] ascending IDs, from the given one.
+async fn list_ids(
+    node: &Node,
+    shard_id: ShardId,
+    list_page: fn(&Shard, TopicId) -> Vec<TopicId>,
+) -> Result<Vec<TopicId>> {
+    let mut ids = Vec::new();
     loop {
-        let list_page = move |machine: &mut ShardMachine| {
-            machine
-                .shard
-                .iter_owners(first_id)
-                .take(OWNERS_PER_PAGE)
-                .map(|(owner_id, _)| owner_id)
-                .collect::<Vec<_>>()
-        };
-        let page = node.access_shard(Priority::Low, shard_id, list_page).await?;
-        owner_ids.extend(&page);
-        match page.get(OWNERS_PER_PAGE - 1) {
-            Some(last_id) => first_id = last_id + 1,
-            None => return Ok(owner_ids.into_iter().collect()),
+        let first_id = ids.last().map_or(0, |last_id| last_id + 1);
+        let list = move |machine: &mut ShardMachine| list_page(&machine.shard, first_id);
+        let page = node.access_shard(Priority::Low, shard_id, list).await?;
+        ids.extend(&page);
+        if page.len() < OWNERS_PER_PAGE {
+            return Ok(ids);
         }
+    }
+}
+
+/// Splits `pins` into lists of bounded length, which together leave the same offsets unpinned.
+fn split_pins(pins: PinnedRanges) -> Vec<PinnedRanges> {
+    if pins.len() <= ITEMS_PER_ENTRY {
+        return vec![pins];
+    }
+    // Consecutive lists share a pin, which each extends over the gaps of the others.
+    let create_list = |first_index: usize| {
+        let end_index = pins.len().min(first_index + ITEMS_PER_ENTRY);
+        let mut list = pins[first_index..end_index].to_vec();
+        if first_index > 0 {
+            list[0].start = 0;
+        }
+        if end_index < pins.len() {
+            list[ITEMS_PER_ENTRY - 1].end = i64::MAX;
+        }
+        list
+    };
+    (0..pins.len()).step_by(ITEMS_PER_ENTRY - 1).map(create_list).collect()
+}
+
+/// Like [`split_pins`]. Each result pins the whole of the partitions that it leaves to the others.
+fn split_owner_pins(pins: Vec<(u32, PinnedRanges)>) -> Vec<Vec<(u32, PinnedRanges)>> {
+    let range_count: usize = pins.iter().map(|(_, ranges)| ranges.len()).sum();
+    if range_count <= pins.len() + ITEMS_PER_ENTRY {
+        return vec![pins];
+    }
+    let whole_log = Vec::from_iter(Some(0..i64::MAX));
+    let whole_pins =
+        Vec::from_iter(pins.iter().map(|(partition, _)| (*partition, whole_log.clone())));
+    let mut results = Vec::new();
+    for (index, (_, ranges)) in pins.into_iter().enumerate() {
+        for list in split_pins(ranges) {
+            let mut result = whole_pins.clone();
+            result[index].1 = list;
+            results.push(result);
+        }
+    }
+    results
+}
+
+/// `DropOwners` would delete all their committed offsets in one entry.
+async fn delete_group_offsets(node: &Node, shard_id: ShardId, owner_ids: &[TopicId]) -> Result<()> {
+    loop {
+        let owner_ids = owner_ids.to_vec();
+        let list_page = move |machine: &mut ShardMachine| {
+            let offsets =
+                owner_ids.iter().flat_map(|&id| machine.shard.get_groups().iter_topic_offsets(id));
+            let page = Vec::from_iter(offsets.take(ITEMS_PER_ENTRY));
+            let commands =
+                page.chunk_by(|a, b| a.0 == b.0).map(|offsets| GroupCommand::DeleteOffsets {
+                    key: offsets[0].0.clone(),
+                    partitions: offsets.iter().map(|(_, partition)| *partition).collect(),
+                });
+            (page.len() == ITEMS_PER_ENTRY).then(|| Vec::from_iter(commands))
+        };
+        let Some(commands) = node.access_shard(Priority::Low, shard_id, list_page).await? else {
+            return Ok(());
+        };
+        let time_ms = node.gossip.get_view().clock.get_append_time_ms();
+        let commit = |command| async move {
+            node.commit_to_shard(Priority::Low, shard_id, &ShardCommand::Group { time_ms, command })
+                .await
+        };
+        futures::future::try_join_all(commands.into_iter().map(commit)).await?;
     }
 }
 
@@ -151,44 +214,125 @@ async fn collect_shard(node: &Arc<Node>, shard_id: ShardId) -> Result<()> {
         owner_ids.flat_map(list_logs).collect()
     };
     let topic_logs = node.access_shard(Priority::Low, shard_id, list_topic_logs).await?;
-    let owner_ids = list_owners(node, shard_id).await?;
-    let Pins { catalog_index, topic_logs, mut dropped_owners } =
-        fetch_pins(node, shard_id, topic_logs, owner_ids).await?;
+    let list_owners = |shard: &Shard, first_id| {
+        shard.iter_owners(first_id).take(OWNERS_PER_PAGE).map(|(owner_id, _)| owner_id).collect()
+    };
+    let list_group_topics = |shard: &Shard, first_id| {
+        shard.get_groups().iter_topic_ids(first_id).take(OWNERS_PER_PAGE).collect()
+    };
+    let group_topic_ids = list_ids(node, shard_id, list_group_topics).await?;
+    let mut owner_ids = BTreeSet::from_iter(list_ids(node, shard_id, list_owners).await?);
+    owner_ids.extend(&group_topic_ids);
+    let Pins { catalog_index, topic_logs, dropped_owners } =
+        fetch_pins(node, shard_id, topic_logs, Vec::from_iter(owner_ids)).await?;
+    trim_logs(node, shard_id, topic_logs).await?;
+    let dropped_ids = dropped_owners.iter().map(|(owner_id, _)| *owner_id);
+    let consumed_ids =
+        Vec::from_iter(dropped_ids.filter(|id| group_topic_ids.binary_search(id).is_ok()));
+    for owner_ids in consumed_ids.chunks(ITEMS_PER_ENTRY) {
+        delete_group_offsets(node, shard_id, owner_ids).await?;
+    }
+    drop_owners(node, shard_id, catalog_index, dropped_owners).await
+}
 
-    for logs in topic_logs.chunks(LOGS_PER_ENTRY).map(<[_]>::to_vec) {
-        let select_logs = move |machine: &mut ShardMachine| {
-            let required = logs.into_iter().filter(|(log_id, start, pins)| {
-                is_trim_required(&machine.shard, *log_id, *start, pins)
-            });
-            required.map(|(log_id, start, pins)| (log_id, start, Some(pins))).collect::<Vec<_>>()
+async fn trim_logs(
+    node: &Arc<Node>,
+    shard_id: ShardId,
+    logs: Vec<(LogId, i64, PinnedRanges)>,
+) -> Result<()> {
+    let split_log =
+        |(log_id, start, pins)| split_pins(pins).into_iter().map(move |pins| (log_id, start, pins));
+    let mut pending = Vec::from_iter(logs.into_iter().flat_map(split_log));
+    while !pending.is_empty() {
+        let take_page = move |machine: &mut ShardMachine| {
+            let (mut logs, mut item_count) = (Vec::new(), 0);
+            while item_count < ITEMS_PER_ENTRY
+                && let Some((log_id, start, pins)) = pending.pop()
+            {
+                item_count += 1 + pins.len();
+                if is_trim_required(&machine.shard, log_id, start, &pins) {
+                    logs.push((log_id, start, Some(pins)));
+                }
+            }
+            (logs, pending)
         };
-        let logs = node.access_shard(Priority::Low, shard_id, select_logs).await?;
+        let logs;
+        (logs, pending) = node.access_shard(Priority::Low, shard_id, take_page).await?;
         if !logs.is_empty() {
             commit_deletion(node, shard_id, ShardCommand::TrimLogs { logs }).await?;
         }
     }
+    Ok(())
+}
 
-    while !dropped_owners.is_empty() {
-        let take_page = move |machine: &mut ShardMachine| {
-            let (mut owners, mut log_count) = (Vec::new(), 0);
-            while log_count < LOGS_PER_ENTRY
-                && let Some((owner_id, pins)) = dropped_owners.pop()
+async fn drop_owners(
+    node: &Arc<Node>,
+    shard_id: ShardId,
+    catalog_index: u64,
+    owners: Vec<(TopicId, Vec<(u32, PinnedRanges)>)>,
+) -> Result<()> {
+    let split_owner =
+        |(owner_id, pins)| split_owner_pins(pins).into_iter().map(move |pins| (owner_id, pins));
+    let mut pending = Vec::from_iter(owners.into_iter().flat_map(split_owner));
+    while !pending.is_empty() {
+        let take_page = move |ShardMachine { shard, .. }: &mut ShardMachine| {
+            let (mut owners, mut item_count) = (Vec::new(), 0);
+            while item_count < ITEMS_PER_ENTRY
+                && let Some((owner_id, pins)) = pending.pop()
             {
-                let logs = machine.shard.get_logs(owner_id);
-                log_count += logs.len().max(1);
+                let logs = shard.get_logs(owner_id);
+                let offsets = shard.get_groups().iter_topic_offsets(owner_id);
+                item_count += 1 + logs.len() + offsets.take(ITEMS_PER_ENTRY).count();
+                item_count += pins.iter().map(|(_, ranges)| ranges.len()).sum::<usize>();
                 // Without logs, the owner was listed for its group offsets.
-                if logs.is_empty() || machine.shard.is_drop_required(owner_id, &pins) {
+                if logs.is_empty() || shard.is_drop_required(owner_id, &pins) {
                     owners.push((owner_id, pins));
                 }
             }
-            (owners, dropped_owners)
+            (owners, pending)
         };
         let owners;
-        (owners, dropped_owners) = node.access_shard(Priority::Low, shard_id, take_page).await?;
+        (owners, pending) = node.access_shard(Priority::Low, shard_id, take_page).await?;
         if !owners.is_empty() {
             commit_deletion(node, shard_id, ShardCommand::DropOwners { catalog_index, owners })
                 .await?;
         }
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// (partition, start, end) of each unpinned range.
+    fn list_gaps(pins: &[(u32, PinnedRanges)]) -> BTreeSet<(u32, i64, i64)> {
+        let mut gaps = BTreeSet::new();
+        for (partition, ranges) in pins {
+            let starts = [0].into_iter().chain(ranges.iter().map(|pin| pin.end));
+            let ends = ranges.iter().map(|pin| pin.start).chain([i64::MAX]);
+            let bounds = starts.zip(ends).filter(|(start, end)| start < end);
+            gaps.extend(bounds.map(|(start, end)| (*partition, start, end)));
+        }
+        gaps
+    }
+
+    #[test]
+    fn split_pins_are_bounded_and_leave_the_same_gaps() {
+        for pin_count in [0, 1, 511, 512, 513, 1022, 1023, 1024, 3000] {
+            let ranges = Vec::from_iter((1..=pin_count).map(|index| 10 * index..10 * index + 5));
+            let pins = vec![(0, ranges.clone()), (3, Vec::new()), (7, ranges)];
+            let results = split_owner_pins(pins.clone());
+            for result in &results {
+                assert_eq!(result.len(), pins.len());
+                assert!(
+                    result.iter().flat_map(|(_, ranges)| ranges).count() <= ITEMS_PER_ENTRY + 3
+                );
+            }
+            assert_eq!(
+                BTreeSet::from_iter(results.iter().flat_map(|pins| list_gaps(pins))),
+                list_gaps(&pins)
+            );
+        }
+    }
 }

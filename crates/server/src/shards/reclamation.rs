@@ -71,6 +71,7 @@ pub(super) async fn free_dead_chunks(node: Arc<Node>) {
         let take_work = |machine: &mut ShardMachine| {
             let seal_indexes: Vec<_> =
                 std::iter::from_fn(|| machine.shard.pop_shrunk_segment(machine.durable_index))
+                    .take(SEGMENTS_PER_PAGE)
                     .collect();
             (std::mem::take(&mut machine.is_reconciliation_due), seal_indexes)
         };
