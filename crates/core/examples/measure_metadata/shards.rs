@@ -9,10 +9,11 @@ use anyhow::{Context, Result};
 use bytes::Bytes;
 use forklog_core::fork::Prefix;
 use forklog_core::shard::{
-    AppendItem, Log, LogSource, Shard, ShardCommand, ShardOutput, TailOrigin, encode_with_batches,
+    AppendItem, BatchEvidence, Log, LogSource, SessionId, Shard, ShardCommand, ShardOutput,
+    TailOrigin, encode_with_batches,
 };
 use forklog_core::{Change, LogId, TopicId, encode};
-use forklog_kafka::records::{BatchBuilder, Compression, ProducerStamp};
+use forklog_kafka::records::{BatchBuilder, Compression, ProducerStamp, validate_produced_batch};
 
 use crate::report::{ALLOCATOR, Timer, print_memory, print_size};
 use crate::{measure_restart, open_checkpoint, write_checkpoint};
@@ -56,7 +57,9 @@ impl Append {
             producer_epoch: 0,
             base_sequence: self.base_sequence as i32,
         };
-        let mut batch = builder.finish(Compression::None, stamp).to_vec();
+        let (_, batch, content) = validate_produced_batch(builder.finish(Compression::None, stamp))
+            .expect("the batch is valid");
+        let mut batch = batch.to_vec();
         batch[RECORD_COUNT_FIELD].copy_from_slice(&(self.record_count as i32).to_be_bytes());
         let tail_origin = (self.log_id.owner_id != TOPIC_ID).then_some(TailOrigin {
             inherited: 1 << 31..1 << 32,
@@ -70,9 +73,17 @@ impl Append {
             first_sequence: Default::default(),
             compared_offset: None,
         };
-        let command = ShardCommand::Append {
+        let session_id = SessionId([1; 4]);
+        let evidence = content.map(|content| BatchEvidence {
+            content,
+            session_id,
+            may_skip_sequences: false,
+            stored_digest: None,
+        });
+        let command = ShardCommand::Produce {
             append_time_ms: self.time_ms,
             items: [item].into_iter().collect(),
+            evidence: [evidence].into_iter().collect(),
         };
         encode_with_batches(&command, &[batch.into()])
     }
