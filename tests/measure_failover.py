@@ -1,147 +1,156 @@
-"""Measures how long confluent-kafka waits when nodes of a `forklog dev` cluster stop.
+"""Measures the longest delay of a record with stock clients, while nodes fail.
 
-Usage: python tests/measure_failover.py DATA_DIR [--faults restart,kill,pause] [-X KEY=VALUE]...
+With --data-dir, each window applies one of --faults to the next node of a `forklog dev` cluster.
+With --bootstrap-server, cause one fault in each window yourself. The clients are those of the fault
+matrix. Each producer has its own topic, and all consumers read that of one librdkafka producer.
 """
 
 import argparse
 import contextlib
+import itertools
+import math
 import os
 import signal
 import statistics
+import subprocess
+import sys
+import tempfile
 import threading
 import time
 import uuid
-from collections.abc import Callable, Iterator
-from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
-from typing import Any
 
-import confluent_kafka
-
+from fault_matrix.clients import SOURCE_DIRECTORY, find_clients
 from support.clients import ConfluentClient
 from support.cluster import Cluster
 from support.waiting import wait_until
 
 PARTITION_COUNT = 48
-SEND_INTERVAL_S = 0.001
-# Longer than a preferred leader takes to get its leadership back.
-SETTLE_TIME_S = 5
-PAUSE_S = 5
+SEND_INTERVAL_S = 0.005
 
 
-class Load:
-    """An open-loop producer and a group's consumer. Each value is its scheduled send time."""
+class Driver:
+    """A client's process. A record's key and value are its index in the schedule."""
 
-    def __init__(self, topic: str, config: dict[str, str]) -> None:
-        self.topic, self.config = topic, config
-        self.stop_event = threading.Event()
-        # (scheduled time, latency) in seconds
-        self.acknowledgements: list[tuple[float, float]] = []
-        self.deliveries: list[tuple[float, float]] = []
-        self.errors: list[object] = []
+    def __init__(self, label: str, command: list[str]) -> None:
+        self.label = label
+        pipe = subprocess.PIPE
+        self.process = subprocess.Popen(command, stdin=pipe, stdout=pipe, pipesize=1 << 20)
+        # By record index, when it was first acknowledged or received.
+        self.completion_times: dict[int, float] = {}
+        threading.Thread(target=self.read_output, daemon=True).start()
 
-    def record_sample(self, samples: list[tuple[float, float]], error: Any, message: Any) -> None:
-        if error:
-            self.errors.append(error)
-        else:
-            scheduled_time = float(message.value())
-            samples.append((scheduled_time, time.monotonic() - scheduled_time))
+    def read_output(self) -> None:
+        for line in self.process.stdout:
+            match line.split():
+                case [b"acknowledged", index, _, _] | [index] if index.isdigit():
+                    self.completion_times.setdefault(int(index), time.monotonic())
 
-    def produce_records(self) -> None:
-        def record_outcome(error: Any, message: Any) -> None:
-            self.record_sample(self.acknowledgements, error, message)
-
-        defaults = {"enable.idempotence": True, "linger.ms": 1, "on_delivery": record_outcome}
-        producer = confluent_kafka.Producer(defaults | self.config)
-        start_time, index = time.monotonic(), 0
-        while not self.stop_event.is_set():
-            scheduled_time = start_time + index * SEND_INTERVAL_S
-            if time.monotonic() >= scheduled_time:
-                producer.produce(self.topic, str(scheduled_time), partition=index % PARTITION_COUNT)
-                index += 1
-            elif not producer.poll(0):
-                time.sleep(SEND_INTERVAL_S / 4)
-
-    def consume_records(self) -> None:
-        defaults = {"group.id": self.topic, "auto.offset.reset": "earliest"}
-        with contextlib.closing(confluent_kafka.Consumer(defaults | self.config)) as consumer:
-            consumer.subscribe([self.topic])
-            while not self.stop_event.is_set():
-                if (message := consumer.poll(0.1)) is not None:
-                    self.record_sample(self.deliveries, message.error(), message)
-
-    def wait_for_longest_latencies(self, start_time: float, end_time: float) -> list[float]:
-        """Returns the longest acknowledgement and delivery, in ms, of the records in that time."""
-        expected_count = int((end_time - start_time) / SEND_INTERVAL_S)
-
-        def select_latencies() -> list[list[float]]:
-            return [
-                [latency for sent, latency in list(samples) if start_time <= sent <= end_time]
-                for samples in (self.acknowledgements, self.deliveries)
-            ]
-
-        wait_until(
-            lambda: min(map(len, select_latencies())) >= expected_count, "all records", interval_s=1
-        )
-        return [1000 * max(latencies) for latencies in select_latencies()]
+    def find_longest_delay_s(self, start_time: float, indexes: range) -> float:
+        """Returns infinity if a record has failed or is still pending."""
+        get_time = self.completion_times.get
+        return max(get_time(i, math.inf) - start_time - i * SEND_INTERVAL_S for i in indexes)
 
 
-def iter_steps(cluster: Cluster, fault: str) -> Iterator[tuple[str, Callable[[], None]]]:
-    """Yields the name and the action of each step, for each node in turn."""
-    for node_id, node in cluster.nodes.items():
-        if fault == "pause":
-
-            def pause_node(pid: int = node.pid) -> None:
-                os.kill(pid, signal.SIGSTOP)
-                time.sleep(PAUSE_S)
-                os.kill(pid, signal.SIGCONT)
-
-            yield f"pause of {PAUSE_S} s", pause_node
-        else:
-            number = signal.SIGTERM if fault == "restart" else signal.SIGKILL
-            yield number.name, lambda ids=(node_id,), number=number: cluster.kill_nodes(ids, number)
-            yield f"start after {number.name}", lambda ids=(node_id,): cluster.restart_nodes(ids)
+def list_consumer_commands(servers: str, topic: str, settings: list[str]) -> dict[str, list[str]]:
+    """Each command has a new group."""
+    script = [sys.executable, str(SOURCE_DIRECTORY / "python/group_consumer.py")]
+    java = ["java", "-Xmx128m", "-cp", os.environ.get("KAFKA_CLASSPATH", "")]
+    commands = {
+        "librdkafka": [*script, "confluent-kafka", *settings],
+        "kafka-python": [*script, "kafka-python", *settings],
+        "aiokafka": [*script, "aiokafka", *settings],
+        "java": [*java, str(SOURCE_DIRECTORY / "java/GroupConsumer.java"), *settings],
+    }
+    return {name: [*start, servers, topic] for name, start in commands.items()}
 
 
-def measure_steps(cluster: Cluster, load: Load, faults: list[str]) -> dict[str, list[list[float]]]:
-    results: dict[str, list[list[float]]] = {}
-    wait_until(lambda: len(load.deliveries) > 0, "the first delivery")
-    time.sleep(2)
-    for fault in faults:
-        steps = [("no fault", lambda: None)] if fault == "none" else iter_steps(cluster, fault)
-        for name, run_step in steps:
-            start_time = time.monotonic()
-            run_step()
-            time.sleep(1.5 if name.startswith("SIG") else SETTLE_TIME_S)
-            latencies = load.wait_for_longest_latencies(start_time, time.monotonic())
-            results.setdefault(name, []).append(latencies)
-    return results
+def start_drivers(servers: str, clients: list[str], count: int) -> list[Driver]:
+    installed = find_clients(Path(tempfile.mkdtemp()))
+
+    def start_producer(label: str, name: str, settings: list[str]) -> tuple[Driver, str]:
+        topic = f"failover-{uuid.uuid4().hex[:8]}"
+        ConfluentClient(servers).create_topic(topic, PARTITION_COUNT)
+        return Driver(label, [*installed[name].command, *settings, servers, topic]), topic
+
+    source, topic = start_producer("source producer", "librdkafka", [])
+    drivers = [source]
+    for client, _ in itertools.product(clients, range(count)):
+        name, *settings = client.split()
+        drivers.append(start_producer(f"{client} producer", name, settings)[0])
+        if command := list_consumer_commands(servers, topic, settings).get(name):
+            drivers.append(Driver(f"{client} consumer", command))
+    return drivers
+
+
+def send_records(producers: list[Driver], start_time: float) -> None:
+    for index in itertools.count():
+        time.sleep(max(0, start_time + index * SEND_INTERVAL_S - time.monotonic()))
+        line = f"{index % PARTITION_COUNT} {index} {index}\n".encode()
+        for producer in producers:
+            with contextlib.suppress(BrokenPipeError):
+                os.write(producer.process.stdin.fileno(), line)
+
+
+def apply_fault(cluster: Cluster, node_id: int, fault: str, duration_s: float) -> None:
+    if fault == "pause":
+        os.kill(cluster.nodes[node_id].pid, signal.SIGSTOP)
+        time.sleep(duration_s)
+        os.kill(cluster.nodes[node_id].pid, signal.SIGCONT)
+    elif fault != "none":
+        cluster.kill_nodes([node_id], {"restart": signal.SIGTERM, "kill": signal.SIGKILL}[fault])
+        time.sleep(duration_s)
+        cluster.restart_nodes([node_id])
+
+
+def print_delays(drivers: list[Driver], start_time: float, indexes: range) -> None:
+    for label in dict.fromkeys(driver.label for driver in drivers):
+        delays = [d.find_longest_delay_s(start_time, indexes) for d in drivers if d.label == label]
+        slow_count = sum(delay > 3 for delay in delays)
+        summary = f"median {statistics.median(delays):5.2f} s, worst {max(delays):5.2f} s"
+        print(f"  {summary}, {slow_count} of {len(delays)} above 3 s: {label}")
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("data_directory", type=Path)
-    parser.add_argument("--faults", default="none,restart,kill,pause")
-    parser.add_argument("-X", dest="settings", action="append", default=[], metavar="KEY=VALUE")
+    target = parser.add_mutually_exclusive_group(required=True)
+    target.add_argument("--data-dir", type=Path)
+    target.add_argument("--bootstrap-server")
+    parser.add_argument("--faults", default="none,restart,kill,pause", help="one for each window")
+    parser.add_argument("--fault-s", type=float, default=10, help="for how long a node is down")
+    parser.add_argument("--window-s", type=float, default=20)
+    parser.add_argument("--count", type=int, default=5, help="producers and consumers of a client")
+    parser.add_argument("clients", nargs="+", metavar="'CLIENT [SETTING...]'")
     arguments = parser.parse_args()
-    cluster, topic = Cluster(arguments.data_directory), f"failover-{uuid.uuid4().hex[:8]}"
-    ConfluentClient(cluster.bootstrap_servers).create_topic(topic, PARTITION_COUNT)
-    config = {"bootstrap.servers": cluster.bootstrap_servers, "log_level": "0"}
-    load = Load(topic, config | dict(setting.split("=", 1) for setting in arguments.settings))
+    cluster = arguments.data_dir and Cluster(arguments.data_dir)
+    servers = arguments.bootstrap_server or cluster.bootstrap_servers
+    drivers = start_drivers(servers, arguments.clients, arguments.count)
     with contextlib.ExitStack() as cleanup:
-        cleanup.callback(cluster.kill_restarted_nodes)
-        executor = cleanup.enter_context(ThreadPoolExecutor())
-        cleanup.callback(load.stop_event.set)
-        tasks = [executor.submit(task) for task in (load.produce_records, load.consume_records)]
-        results = measure_steps(cluster, load, arguments.faults.split(","))
-    for task in tasks:
-        task.result()
-    print(f"{'Longest, ms: median (worst)':28}{'acknowledgement':>18}{'delivery':>18}")
-    for name, rows in results.items():
-        columns = zip(*rows, strict=True)
-        cells = [f"{statistics.median(column):.0f} ({max(column):.0f})" for column in columns]
-        print(f"{name:28}{cells[0]:>18}{cells[1]:>18}")
-    print(f"Errors: {len(load.errors)}", *load.errors[:3])
+        for driver in drivers:
+            cleanup.callback(driver.process.kill)
+        producers, start_time = [d for d in drivers if "producer" in d.label], time.monotonic()
+        threading.Thread(target=send_records, args=(producers, start_time), daemon=True).start()
+
+        def get_index(delay_s: float = 0) -> int:
+            return int((time.monotonic() + delay_s - start_time) / SEND_INTERVAL_S)
+
+        wait_until(lambda: all(get_index(-1) in d.completion_times for d in drivers), "all clients")
+        windows = []
+        for window_index, fault in enumerate(arguments.faults.split(",")):
+            print(f"Window {window_index}, {fault}, starts at {time.time():.1f}", flush=True)
+            windows.append((fault, range(get_index(), get_index(arguments.window_s))))
+            end_time = time.monotonic() + arguments.window_s
+            if cluster:
+                cleanup.callback(cluster.kill_restarted_nodes)
+                # The previous window's last records are delivered first.
+                time.sleep(1)
+                node_id = window_index % len(cluster.nodes) + 1
+                apply_fault(cluster, node_id, fault, arguments.fault_s)
+            time.sleep(max(0, end_time - time.monotonic()))
+        time.sleep(3)
+        for fault, indexes in windows:
+            print(f"{fault}:")
+            print_delays(drivers, start_time, indexes)
 
 
 if __name__ == "__main__":

@@ -32,7 +32,7 @@ pub struct FetchedPartition {
     /// Also sent as the last stable offset.
     pub high_watermark: i64,
     pub log_start_offset: i64,
-    /// The leader's node ID and epoch (KIP-951); sent from version 12.
+    /// The leader's node ID and epoch (KIP-951); sent from version 16, which adds its address.
     pub current_leader: Option<(i32, i32)>,
     pub batches: Vec<StoredBatch>,
 }
@@ -146,7 +146,7 @@ impl FetchEncoder<'_> {
             }
         }
         match partition.current_leader {
-            Some((node_id, leader_epoch)) if self.is_flexible() => {
+            Some((node_id, leader_epoch)) if self.version >= 16 => {
                 // The last byte is the structure's own tagged field count.
                 let mut field = [0; 9];
                 let mut cursor = &mut field[..];

@@ -104,8 +104,9 @@ impl Client {
             }
             topic.error_code == 0
         });
+        let (map, view) = (self.node.map.load_full(), self.node.gossip.get_view().clone());
         let mut response = MetadataResponse::default()
-            .with_brokers(super::describe_brokers!(self, MetadataResponseBroker, with_node_id))
+            .with_brokers(super::describe_brokers!(view, MetadataResponseBroker, with_node_id))
             .with_cluster_id(Some(self.node.config.cluster_id.clone().into()))
             // Every node accepts the requests that clients send to the controller.
             .with_controller_id(BrokerId(self.node.config.node_id as i32))
@@ -113,7 +114,6 @@ impl Client {
         if request.include_cluster_authorized_operations {
             response.cluster_authorized_operations = get_cluster_operations(&self.principal);
         }
-        let (map, view) = (self.node.map.load_full(), self.node.gossip.get_view().clone());
         let encode = async move {
             for (index, target) in &targets {
                 response.topics[*index].partitions = describe_partitions(target, &map, &view);
@@ -192,6 +192,10 @@ impl Client {
         response
             .with_cluster_id(self.node.config.cluster_id.clone().into())
             .with_controller_id(BrokerId(self.node.config.node_id as i32))
-            .with_brokers(super::describe_brokers!(self, DescribeClusterBroker, with_broker_id))
+            .with_brokers(super::describe_brokers!(
+                self.node.gossip.get_view(),
+                DescribeClusterBroker,
+                with_broker_id
+            ))
     }
 }

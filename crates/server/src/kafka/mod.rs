@@ -215,11 +215,12 @@ impl Client {
         let leader = shard.leader.filter(|&leader| leader != self.node.config.node_id)?;
         Some((leader as i32, target.get_leader_epoch(&self.node.map.load(), shard.term)))
     }
+}
 
+impl crate::cluster::ClusterView {
     /// The live nodes: ID, host, port and rack. A node without a majority may itself be cut off, so
     /// it also lists the absent ones.
     fn list_brokers(&self) -> Vec<(i32, StrBytes, i32, Option<StrBytes>)> {
-        let view = self.node.gossip.get_view();
         let describe = |(node_id, report): (&u32, &Arc<crate::cluster::NodeReport>)| {
             let (host, port) = report.kafka_address.rsplit_once(':')?;
             let host = host.trim_start_matches('[').trim_end_matches(']');
@@ -230,9 +231,9 @@ impl Client {
                 report.rack.clone().map(Into::into),
             ))
         };
-        let absent = view.absent_nodes.iter().filter(|_| !view.has_majority);
+        let absent = self.absent_nodes.iter().filter(|_| !self.has_majority);
         let absent = absent.map(|(node_id, absence)| (node_id, &absence.last_report));
-        view.live_nodes.iter().chain(absent).filter_map(describe).collect()
+        self.live_nodes.iter().chain(absent).filter_map(describe).collect()
     }
 }
 
@@ -244,11 +245,11 @@ impl Node {
 
 /// Kafka has a type with these four fields for each response that lists brokers.
 macro_rules! describe_brokers {
-    ($client:expr, $type:ty, $with_id:ident) => {{
+    ($view:expr, $type:ty, $with_id:ident) => {{
         let describe = |(id, host, port, rack): (i32, _, _, _)| {
             <$type>::default().$with_id(id.into()).with_host(host).with_port(port).with_rack(rack)
         };
-        $client.list_brokers().into_iter().map(describe).collect()
+        $view.list_brokers().into_iter().map(describe).collect()
     }};
 }
 use describe_brokers;

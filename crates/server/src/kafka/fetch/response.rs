@@ -103,7 +103,11 @@ impl Connection {
             .collect();
         let mut endpoints = Vec::new();
         if partitions.iter().any(|partition| partition.current_leader.is_some()) {
-            endpoints = crate::kafka::describe_brokers!(self.client, NodeEndpoint, with_node_id);
+            endpoints = crate::kafka::describe_brokers!(
+                self.client.node.gossip.get_view(),
+                NodeEndpoint,
+                with_node_id
+            );
         }
         encode_fetch_response(
             &mut self.output,

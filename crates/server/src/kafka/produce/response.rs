@@ -112,8 +112,11 @@ impl Connection {
                 .push(TopicProduceResponse::default().with_partition_responses(vec![partition]));
         }
         if has_leader_hint {
-            response.node_endpoints =
-                crate::kafka::describe_brokers!(self.client, NodeEndpoint, with_node_id);
+            response.node_endpoints = crate::kafka::describe_brokers!(
+                self.client.node.gossip.get_view(),
+                NodeEndpoint,
+                with_node_id
+            );
         }
         encode_response(&mut self.output, header.correlation_id, api_version, &response)
             .map_err(io::Error::other)

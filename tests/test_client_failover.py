@@ -1,4 +1,4 @@
-"""Stock clients on their defaults, while a node's connections stay open and carry nothing."""
+"""Stock clients while a node is silent or restarts."""
 
 import contextlib
 import os
@@ -9,7 +9,7 @@ from pathlib import Path
 import confluent_kafka
 import pytest
 
-from support.clients import ConfluentClient
+from support.clients import ConfluentClient, KafkaPythonClient
 from support.cluster import Cluster, run_cluster
 from support.waiting import wait_until
 
@@ -64,3 +64,26 @@ def test_librdkafka_leaves_a_silent_node_without_a_timeout(
             assert len(set(received)) == len(received)
             offsets = [confluent_kafka.TopicPartition(name, 0, 1)]
             assert consumer.commit(offsets=offsets, asynchronous=False)[0].error is None
+
+
+def test_kafka_python_follows_a_leader_that_its_metadata_lacks(
+    cluster: Cluster, confluent: ConfluentClient, name: str
+) -> None:
+    confluent.create_topic(name, PARTITION_COUNT)
+    with KafkaPythonClient(cluster.bootstrap_servers).open_consumer(name, name) as consumer:
+
+        def check_delivery(value: bytes) -> None:
+            confluent.produce_values(name, {index: [value] for index in range(PARTITION_COUNT)})
+            records = consumer.read_records(PARTITION_COUNT)
+            assert [record.value for record in records] == [value] * PARTITION_COUNT
+
+        def is_leading_again() -> bool:
+            assert consumer.poll_records() == []
+            return cluster.run_command("cluster", "status")["nodes"][1]["leader_count"] > 0
+
+        check_delivery(b"before")
+        cluster.kill_nodes([2])
+        check_delivery(b"during")
+        cluster.restart_nodes([2])
+        wait_until(is_leading_again, "the restarted node to lead")
+        check_delivery(b"after")
