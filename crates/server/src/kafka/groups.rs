@@ -303,8 +303,8 @@ impl Client {
         }
         let leader = find_group_shard(&self.node, &key)
             .and_then(|shard_id| self.node.gossip.get_view().get_shard(shard_id).leader);
-        match self.list_brokers().into_iter().find(|(node_id, ..)| Some(*node_id as u32) == leader)
-        {
+        let brokers = self.node.gossip.get_view().list_brokers();
+        match brokers.into_iter().find(|(node_id, ..)| Some(*node_id as u32) == leader) {
             Some((node_id, host, port, _)) => entry
                 .with_node_id(BrokerId(node_id))
                 .with_host(host)
