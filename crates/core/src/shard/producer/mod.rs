@@ -131,7 +131,7 @@ pub(super) struct Producer {
     batches: SmallVec<[RecentBatch; 1]>,
     /// The highest epoch and base sequence of the batches that were removed from `batches`.
     max_forgotten: Option<(i16, i32)>,
-    /// The digest of the first record that the current epoch has stored with sequence 0.
+    /// The digest of the first record of the latest epoch whose first batch was removed.
     epoch_first_record: Option<[u8; 4]>,
     /// When the batches before the window are removed.
     older_batch_expiry_ms: i64,
@@ -201,10 +201,13 @@ impl Producer {
     }
 
     fn forget_batches(&mut self, indexes: Range<usize>) {
-        for index in indexes.rev() {
-            let batch = self.batches.remove(index);
+        for _ in indexes.clone() {
+            let batch = self.batches.remove(indexes.start);
             if !self.can_be_forgotten(&batch) {
                 self.max_forgotten = Some((batch.epoch, batch.base_sequence));
+                if batch.base_sequence == 0 {
+                    self.epoch_first_record = batch.get_first_record();
+                }
             }
         }
     }
@@ -279,12 +282,6 @@ impl Producer {
     }
 
     fn record_batch(&mut self, batch: RecentBatch, append_time_ms: i64) {
-        if self.batches.last().is_some_and(|last_batch| last_batch.epoch != batch.epoch) {
-            self.epoch_first_record = None;
-        }
-        if batch.base_sequence == 0 {
-            self.epoch_first_record = self.epoch_first_record.or(batch.get_first_record());
-        }
         if append_time_ms > self.older_batch_expiry_ms {
             self.forget_batches(0..self.get_window_start());
         }
