@@ -5,12 +5,12 @@ use std::sync::Arc;
 
 use forklog_api::{
     BRANCH_SEPARATOR, BRANCH_USER_PREFIX, BranchOptions, BranchSummary, CreatedBranch, Credential,
-    FORK_HISTORY_MS, FORK_LEASE_MS, FORK_MODE, FORK_OFFSETS, FORK_TIMESTAMP, Secret,
-    format_fork_offsets,
+    FORK_HISTORY_MS, FORK_LEASE_MS, FORK_MODE, FORK_OFFSETS, FORK_PROMOTE_ENABLE, FORK_TIMESTAMP,
+    MAX_MESSAGE_BYTES, Secret, format_fork_offsets,
 };
 use forklog_core::TopicId;
 use forklog_core::catalog::{
-    Branch, CatalogCommand, CatalogError, MAX_FORKS_PER_BRANCH, NewBranch, NewFork,
+    Branch, CatalogCommand, CatalogError, MAX_FORKS_PER_BRANCH, NewBranch, NewFork, TopicConfig,
 };
 use forklog_core::fork::PrefixTable;
 use forklog_kafka::protocol::ResponseError;
@@ -218,11 +218,16 @@ pub(crate) async fn create_private_topic(
     principal: &Principal,
     name: &str,
     partition_count: u32,
-    requires_idempotence: Option<bool>,
+    config: &TopicConfig,
 ) -> Result<TopicId> {
     let name = principal.get_stored_name(name.into());
+    let configs = [
+        config.max_batch_bytes.map(|size| (MAX_MESSAGE_BYTES.into(), size.to_string())),
+        config.accepts_promotions.then(|| (FORK_PROMOTE_ENABLE.into(), true.to_string())),
+    ];
     let fork = NewFork {
-        requires_idempotence,
+        requires_idempotence: config.requires_idempotence,
+        configs: configs.into_iter().flatten().collect(),
         ..create_new_fork(node, principal, name.clone(), PrefixTable::new(&[]))
     };
     let command = CatalogCommand::CreatePrivateTopic { fork: Box::new(fork), partition_count };

@@ -19,7 +19,6 @@ use forklog_kafka::protocol::messages::{
 };
 use forklog_kafka::protocol::protocol::StrBytes;
 
-use super::produce::get_max_batch_size;
 use super::topics::split_admin_error;
 use super::{Client, split_error};
 use crate::controller::ControllerRequest;
@@ -66,6 +65,8 @@ async fn describe_fork(
 ) -> Result<Vec<(String, String)>> {
     let (mut configs, partitions) =
         (fork.configs.clone(), crate::forks::list_inherited_partitions(fork));
+    // The caller reports the limit in effect.
+    configs.retain(|(name, _)| name != MAX_MESSAGE_BYTES);
     if !configs.iter().any(|(name, _)| name == FORK_PARTITIONS) {
         configs.push((FORK_PARTITIONS.into(), format_partitions(&partitions)));
     }
@@ -102,7 +103,7 @@ async fn describe_topic(
         ),
         create_entry(
             MAX_MESSAGE_BYTES,
-            get_max_batch_size(&target),
+            target.get_max_batch_size(),
             !matches!(&target, Target::Topic(topic) if topic.config.max_batch_bytes.is_some()),
             target.is_fork(),
         ),

@@ -85,7 +85,7 @@ pub(crate) async fn create_topic(
             principal,
             name,
             partition_count,
-            config.requires_idempotence,
+            &config,
         )
         .await;
     }

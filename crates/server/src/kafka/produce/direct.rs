@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::smallvec;
 use tokio::time::{Instant, timeout_at};
 
-use super::{ShardAppend, check_batch_size, propose_append};
+use super::{ShardAppend, propose_append};
 use crate::error::{RequestError, Result};
 use crate::forks::{Principal, Target};
 use crate::kafka::FORK_WORK_TIMEOUT;
@@ -43,7 +43,7 @@ impl Node {
         condition: AppendCondition,
     ) -> Result<AppendResult> {
         let partition = target.check_partition(partition)?;
-        check_batch_size(target, &batch)?;
+        target.check_batch_size(&batch)?;
         let (_, batch) = validate_batch(batch)
             .map_err(|error| RequestError::new(error.get_error_code(), error))?;
         let class = principal.get_class(target);

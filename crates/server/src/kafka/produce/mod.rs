@@ -36,15 +36,6 @@ use crate::cluster::RELEASE_0_2_VERSION;
 use crate::error::{RequestError, Result};
 use crate::forks::{Access, Target};
 use crate::node::TrafficClass;
-use crate::topics::MAX_BATCH_BYTES;
-
-/// A fork's entry shares a group commit with production, so it has Kafka's default limit.
-pub(super) fn get_max_batch_size(target: &Target) -> usize {
-    match target {
-        Target::Topic(topic) => topic.config.max_batch_bytes.unwrap_or(MAX_BATCH_BYTES) as usize,
-        Target::Fork { .. } => 1_048_588,
-    }
-}
 
 /// A request's fork batches start a new entry past this size.
 const MAX_FORK_ENTRY_SIZE: usize = 128 << 10;
@@ -303,15 +294,6 @@ impl PartitionAppend {
     }
 }
 
-fn check_batch_size(target: &Target, batch: &Bytes) -> Result<()> {
-    let max_size = get_max_batch_size(target);
-    if batch.len() > max_size {
-        let message = format!("the batch has {} bytes, above the limit of {max_size}", batch.len());
-        return Err(RequestError::new(ResponseError::MessageTooLarge, message));
-    }
-    Ok(())
-}
-
 fn check_request(acks: i16, is_transactional: bool) -> Result<()> {
     if is_transactional {
         return Err(RequestError::new(
@@ -338,7 +320,7 @@ impl Client {
         has_digests: bool,
     ) -> Result<((TrafficClass, ShardId), AppendItem, Bytes, Option<BatchContent>)> {
         if let Ok(target) = target {
-            check_batch_size(target, &records)?;
+            target.check_batch_size(&records)?;
         }
         let (header, batch, content) = validate_produced_batch(records)
             .map_err(|error| RequestError::new(error.get_error_code(), error))?;
