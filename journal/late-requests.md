@@ -30,6 +30,13 @@ kafka-python repeats DeleteTopics by itself, and librdkafka reports the error; `
 | The cluster's wall time | A clock that is ahead would refuse every retry until the others reach its time. Not measured. |
 | Both: a change is later only if its index and its time are | Chosen. The time avoids needless refusals, and the index, which a refusal raises, ends them. |
 
+Two first guesses were wrong:
+
+- A change in the millisecond of the last response counted as earlier. But a retry on a fast network has that time, and the simulator's delayed requests revived dropped names.
+  Now only a reuse does, since it needs a drop first.
+- A node used its own clock only within 50 ms of the cluster's time. Just after a node's pause, that refused a request on a new connection. By the code, queued reports
+  set the cluster's time back, and its return must last 5 s. The peers' latest reports now confirm the clock too.
+
 The time is taken before the response is written, and counts only once a read of the socket has had to wait. Otherwise a resumed node's answer to the first of two
 buffered requests would make the second look recent. A connection's own changes never count against it, so a pipelined create, drop and create works.
 
@@ -56,6 +63,8 @@ records before it commits its start. If the start precedes the retry's answer, s
 That leaves an attempt that has started and is delayed on its way to a leader, while the retry is refused. A sweep of that delay in steps of 1 ms showed
 records that entered the parent after a report of none. So a refusal now fences the earlier attempts in each shard and reads what they
 appended. A fork that no attempt has started to promote needs neither step.
+
+Refusing at once also refused the second of two concurrent promotions of one fork. A superseded request now repeats its check for 1 s, and succeeds if the other has promoted its records.
 
 ## What remains
 

@@ -11,6 +11,7 @@ use forklog_env::Environment;
 use futures::FutureExt;
 use tokio::time::{Instant, timeout};
 
+use crate::cluster::ClusterView;
 use crate::node::Node;
 
 /// The delay of reports makes the cluster's time lag. Within this, the node's own clock is better.
@@ -19,27 +20,39 @@ const BACKLOG_CHECK_INTERVAL: Duration = Duration::from_millis(50);
 /// A listener that has not seen its backlog empty for this long was paused or is saturated.
 const MAX_BACKLOG_AGE: Duration = Duration::from_millis(250);
 
+fn is_within_report_lag(difference_ms: i64) -> bool {
+    difference_ms.abs() <= MAX_REPORT_LAG_MS
+}
+
 impl Node {
-    fn read_own_clock_near(&self, cluster_time_ms: i64) -> Option<i64> {
+    /// Returns `None` if this node's clock is behind the others, far ahead, or has just jumped.
+    fn read_own_clock(&self, view: &ClusterView) -> Option<i64> {
         let time_ms = self.environment.get_wall_time_ms();
-        (0..=MAX_REPORT_LAG_MS).contains(&(time_ms - cluster_time_ms)).then_some(time_ms)
+        is_within_report_lag(time_ms - view.clock.get_append_time_ms()).then_some(time_ms)
     }
 
     /// A time that is not too early.
     pub(super) fn get_change_time_ms(&self) -> i64 {
-        let clock = self.gossip.get_view().clock;
-        let own_time_ms = self.read_own_clock_near(clock.get_time_ms());
-        own_time_ms.unwrap_or_else(|| clock.get_append_time_ms() + MAX_REPORT_LAG_MS)
+        let view = self.gossip.get_view();
+        self.read_own_clock(&view)
+            .unwrap_or_else(|| view.clock.get_append_time_ms() + MAX_REPORT_LAG_MS)
     }
 
     /// A time that is not too late.
     pub(crate) fn get_catalog_time(&self) -> CatalogTime {
         let view = self.gossip.get_view();
-        let cluster_ms = view.clock.get_time_ms();
+        let cluster_time_ms = view.clock.get_time_ms();
+        // The cluster's time lags for seconds after a pause, but the peers' last reports do not.
+        let own_time_ms = self.read_own_clock(&view).filter(|time_ms| {
+            let offsets = view.clock_offsets_ms.values();
+            is_within_report_lag(time_ms - cluster_time_ms)
+                || offsets.len().max(1)
+                    <= 2 * offsets.filter(|&&offset_ms| is_within_report_lag(offset_ms)).count()
+        });
         let own_index = self.gossip.request_catalog_index.load(Ordering::Relaxed);
         CatalogTime {
             index: own_index.max(view.highest_catalog_index).max(self.map.load().version),
-            time_ms: self.read_own_clock_near(cluster_ms).unwrap_or(cluster_ms),
+            time_ms: own_time_ms.unwrap_or(cluster_time_ms),
         }
     }
 
