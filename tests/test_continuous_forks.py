@@ -113,6 +113,8 @@ def test_command_line_names_conflicts_and_promotes_once(
     assert "agent-1" in result.stderr
 
     assert promote_fork(cluster, fork, "--check", "none", "--dry-run")["status"] == "ready"
+    result = run_command(cluster, "fork", "promote", fork, "--check", "none", "--expect-id", "0")
+    assert "the name now has the ID" in result.stderr
     assert len(confluent.read_topic(name)) == 2
     for check in ["none", "keys"]:
         report = promote_fork(cluster, fork, "--check", check, "--expect-records", "3")

@@ -41,6 +41,9 @@ pub struct PromotionRequest {
     /// out records that were written after a review.
     #[schema(minimum = 0)]
     pub expected_record_count: Option<i64>,
+    /// The `fork_id` of the dry run. A newer fork of the same name counts as not found.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub expected_fork_id: Option<u64>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -60,7 +63,6 @@ pub enum PromotionStatus {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct PromotionReport {
     pub name: String,
-    /// For the header `Forklog-Expected-Id` of the promotion that follows a dry run.
     #[serde(default)]
     pub fork_id: u64,
     pub parent_name: String,

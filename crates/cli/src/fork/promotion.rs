@@ -27,7 +27,7 @@ running the command again appends nothing twice.
 
 Examples:
   forklog fork promote what-if --dry-run
-  forklog fork promote what-if --expect-records 3000")]
+  forklog fork promote what-if --expect-id 42 --expect-records 3000")]
 pub struct PromoteArguments {
     name: String,
     /// What the parent may have received in the partitions that have records to promote
@@ -39,6 +39,9 @@ pub struct PromoteArguments {
     /// Refuse unless the fork has exactly this many own records
     #[arg(long = "expect-records", value_name = "COUNT")]
     expected_record_count: Option<i64>,
+    /// Refuse unless the fork has this ID, which a dry run prints
+    #[arg(long = "expect-id", value_name = "ID")]
+    expected_fork_id: Option<u64>,
 }
 
 /// Fails, after it has printed the report, unless the promotion is complete or the dry run passed.
@@ -47,13 +50,15 @@ pub async fn promote_fork(
     arguments: PromoteArguments,
     output: &mut Output,
 ) -> anyhow::Result<()> {
-    let PromoteArguments { name, is_dry_run, expected_record_count, .. } = arguments;
+    let PromoteArguments { name, is_dry_run, expected_record_count, expected_fork_id, .. } =
+        arguments;
     let check = match arguments.check {
         Check::Keys => ConflictCheck::Keys,
         Check::Unchanged => ConflictCheck::Unchanged,
         Check::None => ConflictCheck::None,
     };
-    let request = PromotionRequest { name, check, is_dry_run, expected_record_count };
+    let request =
+        PromotionRequest { name, check, is_dry_run, expected_record_count, expected_fork_id };
     let progress = Progress::start_waiting("checking and promoting records");
     let report = client.promote_fork(&request).await;
     drop(progress);
@@ -113,9 +118,10 @@ fn format_report(report: &PromotionReport) -> String {
         PromotionStatus::Promoted => {
             sections.push(format!("Promoted {}: {}.", report.name, report.message))
         }
-        PromotionStatus::Ready => {
-            sections.push(format!("Dry run of {}: {}.", report.name, report.message))
-        }
+        PromotionStatus::Ready => sections.push(format!(
+            "Dry run of {}: {}. The fork's ID is {}.",
+            report.name, report.message, report.fork_id
+        )),
         PromotionStatus::Refused | PromotionStatus::Incomplete => {}
     }
     sections.join("\n")

@@ -24,6 +24,8 @@ pub(super) struct PromotionOptions {
     /// Refuse unless the fork has exactly this many own records, promoted ones included.
     #[schema(minimum = 0)]
     expected_record_count: Option<i64>,
+    /// The `fork_id` of the dry run. A newer fork of the same name counts as not found.
+    expected_fork_id: Option<u64>,
 }
 
 /// Documents the statuses that come with either body.
@@ -49,8 +51,10 @@ pub(super) async fn promote_fork(
     Path(NamePath { name }): Path<NamePath>,
     JsonBody(options): JsonBody<PromotionOptions>,
 ) -> ApiResult<(StatusCode, Json<PromotionReport>)> {
-    let PromotionOptions { check, dry_run: is_dry_run, expected_record_count } = options;
-    let request = PromotionRequest { name, check, is_dry_run, expected_record_count };
+    let PromotionOptions { check, dry_run: is_dry_run, expected_record_count, expected_fork_id } =
+        options;
+    let request =
+        PromotionRequest { name, check, is_dry_run, expected_record_count, expected_fork_id };
     let report = execute_admin!(caller, PromoteFork(request))?;
     let status = match report.status {
         PromotionStatus::Promoted | PromotionStatus::Ready => StatusCode::OK,

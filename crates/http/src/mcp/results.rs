@@ -128,6 +128,7 @@ pub(super) fn render_promotion(report: &PromotionReport) -> Value {
     json!({
         "status": report.status,
         "message": report.message,
+        "fork_id": report.fork_id,
         "promoted_record_count": report.promoted_record_count,
         "pending_record_count": report.pending_record_count,
         "conflict_count": report.conflict_count,

@@ -198,7 +198,13 @@ impl McpServer {
         Parameters(arguments): Parameters<parameters::PromoteFork>,
     ) -> ToolResult {
         let parameters::PromoteFork { name, dry_run, check, expected_record_count } = arguments;
-        let request = PromotionRequest { name, check, is_dry_run: dry_run, expected_record_count };
+        let request = PromotionRequest {
+            name,
+            check,
+            is_dry_run: dry_run,
+            expected_record_count,
+            expected_fork_id: None,
+        };
         create_result(render_promotion(&execute_admin!(self, PromoteFork(request))?))
     }
 

@@ -98,7 +98,8 @@ pub(crate) async fn promote_fork(
     request: PromotionRequest,
 ) -> Result<PromotionReport> {
     let deadline = Instant::now() + WORK_TIMEOUT;
-    let (task_node, principal) = (node.clone(), principal.clone());
+    let (task_node, mut principal) = (node.clone(), principal.clone());
+    principal.attempt.expected_id = request.expected_fork_id.or(principal.attempt.expected_id);
     let promote = async move {
         let node = &task_node;
         let fork = resolve_fork(node, &principal, &request.name, Access::Use).await?;

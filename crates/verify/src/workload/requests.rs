@@ -171,7 +171,7 @@ impl NodeConnection {
         is_dry_run: bool,
     ) -> Outcome {
         let name = fork.name.to_string();
-        let request = PromotionRequest { name, check, is_dry_run, expected_record_count: None };
+        let request = PromotionRequest { name, check, is_dry_run, ..Default::default() };
         let exchange = async {
             match self.connection.execute_admin(&AdminRequest::PromoteFork(request)).await {
                 Ok(AdminResponse::PromoteFork(report)) => {
