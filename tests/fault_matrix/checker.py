@@ -1,5 +1,6 @@
 """Compares what one producer told its application with what its topic or fork stores."""
 
+import bisect
 from collections import defaultdict
 from collections.abc import Iterable
 from dataclasses import dataclass, field
@@ -53,17 +54,22 @@ class History:
     fatal_errors: list[FatalError] = field(default_factory=list)
 
 
-def find_stalled_partitions(history: History, start_time: float, timeout_s: float) -> set[int]:
-    """Returns the partitions with no record sent and acknowledged within `timeout_s`."""
-    deadline = start_time + timeout_s
-    partitions = set(range(history.partition_count))
-    for acknowledgement in reversed(history.acknowledgements):
-        if acknowledgement.time < start_time or not partitions:
-            break
-        is_new = history.sends[acknowledgement.key].time >= start_time
-        if is_new and acknowledgement.time <= deadline:
-            partitions.discard(acknowledgement.partition)
-    return partitions
+def find_unrecovered_partitions(
+    history: History, start_time: float, timeout_s: float
+) -> dict[int, float]:
+    """Returns the deadline of the next delivery for each partition that has not recovered.
+
+    A partition recovers by delivering a record that was sent after `start_time`. Until then, each
+    delivery of its backlog restarts `timeout_s`.
+    """
+    deadlines = dict.fromkeys(range(history.partition_count), start_time + timeout_s)
+    start_index = bisect.bisect_left(history.acknowledgements, (start_time,))
+    for time, key, partition, _ in history.acknowledgements[start_index:]:
+        if partition in deadlines and time <= deadlines[partition]:
+            deadlines[partition] = time + timeout_s
+            if history.sends[key].time >= start_time:
+                del deadlines[partition]
+    return deadlines
 
 
 def find_anomalies(
@@ -93,10 +99,12 @@ def find_anomalies(
             anomalies["wrong_offset"].append(f"{acknowledgement} is stored at {positions}")
 
     for end_time, name in fault_ends:
-        is_fatal = any(
-            0 <= error.time - end_time <= RECOVERY_TIMEOUT_S for error in history.fatal_errors
-        )
-        partitions = find_stalled_partitions(history, end_time, RECOVERY_TIMEOUT_S)
-        if partitions and not is_fatal:
+        deadlines = find_unrecovered_partitions(history, end_time, RECOVERY_TIMEOUT_S)
+        partitions = [
+            partition
+            for partition, deadline in deadlines.items()
+            if not any(end_time <= error.time <= deadline for error in history.fatal_errors)
+        ]
+        if partitions:
             anomalies["stalled"].append(f"partitions {partitions} after {name} at {end_time:.3f}")
     return dict(anomalies)

@@ -13,7 +13,7 @@ from fault_matrix.checker import (
     History,
     StoredRecord,
     find_anomalies,
-    find_stalled_partitions,
+    find_unrecovered_partitions,
 )
 from fault_matrix.clients import Client
 from fault_matrix.faults import Faults
@@ -110,10 +110,12 @@ def inject_faults(
 
     def wait_for_deliveries(timeout_s: float) -> None:
         start_time = time.monotonic()
-        wait_for_producers(
-            lambda producer: not find_stalled_partitions(producer.history, start_time, timeout_s),
-            timeout_s,
-        )
+
+        def has_recovered_or_stalled(producer: Producer) -> bool:
+            deadlines = find_unrecovered_partitions(producer.history, start_time, timeout_s)
+            return min(deadlines.values(), default=0) < time.monotonic()
+
+        wait_for_producers(has_recovered_or_stalled, TIMEOUT_S)
         time.sleep(FAULT_INTERVAL_S)
 
     wait_for_deliveries(TIMEOUT_S)

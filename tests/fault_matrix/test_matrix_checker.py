@@ -80,3 +80,12 @@ def test_late_delivery_needs_a_fatal_error_within_the_timeout(
 def test_record_sent_before_the_fault_ended_shows_no_recovery(history: History) -> None:
     history.sends["b"] = Send(99, 1, "B")
     assert find_kinds(history, SECOND) == ["stalled"]
+
+
+@pytest.mark.parametrize(("time", "expected"), [(111, []), (113, ["stalled"])])
+def test_delivery_of_the_backlog_restarts_the_timeout(
+    history: History, time: float, expected: list[str]
+) -> None:
+    history.sends |= {"b": Send(99, 1, "B"), "c": Send(101, 1, "B")}
+    history.acknowledgements.append(Acknowledgement(time, "c", 1, 1))
+    assert find_kinds(history, SECOND, COPY._replace(key="c", sequence=1)) == expected
