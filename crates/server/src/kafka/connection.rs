@@ -149,9 +149,6 @@ impl Connection {
     }
 
     fn accept_frame(&mut self, frame: Option<Bytes>) -> io::Result<()> {
-        if !self.client.is_forklog_client {
-            self.client.check_metadata_age().map_err(|error| io::Error::other(error.message))?;
-        }
         self.next_request = Some(self.decode_frame(frame)?);
         Ok(())
     }
