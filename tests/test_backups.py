@@ -45,7 +45,7 @@ def test_linked_copy_needs_no_recovery_and_keeps_its_content(
         confluent.create_topic(topic)
     for _ in range(12):
         for topic, length in value_lengths.items():
-            confluent.produce_values(topic, [b"x" * length])
+            confluent.produce_values(topic, {0: [b"x" * length]})
     segment_paths = wait_until(
         lambda: sorted(data_dir.glob("segments/0/*.segment"))[:-1], "segments"
     )
@@ -73,7 +73,7 @@ def test_links_do_not_hide_a_restore_in_place(
     shutil.copytree(data_dir, copy_dir)
     time.sleep(CHANGE_DELAY_S)
     cluster.restart_nodes([1])
-    confluent.produce_values(topic, make_values("a", 10))
+    confluent.produce_values(topic, {0: make_values("a", 10)})
     cluster.kill_nodes([1])
     shutil.copytree(copy_dir, data_dir, dirs_exist_ok=True)
     subprocess.run(["cp", "-al", data_dir, tmp_path / "backup"], check=True)

@@ -1,11 +1,41 @@
 //! Detects a leader that lacks an entry which this replica has committed. Raft rules that out, so
 //! a voter's disk was rolled back undetected. The replica keeps its log, which may be the only copy.
 
+use std::collections::VecDeque;
+
+use bytes::Bytes;
+use forklog_core::{decode, encode};
 use raft::eraftpb::{Message, MessageType};
 
 use super::log::LogPosition;
 use super::{Context, Replica};
 use crate::StateMachine;
+
+const MAX_TERM_START_COUNT: usize = 32;
+
+#[derive(Default)]
+pub(super) struct DivergenceState {
+    /// The first entry of each recent term that this process has applied. A leader offers them with
+    /// a snapshot, whose position alone contradicts no earlier entry.
+    term_starts: VecDeque<LogPosition>,
+    /// The commit index when a leader last contradicted the committed entries.
+    contradicted_commit_index: Option<u64>,
+}
+
+impl DivergenceState {
+    pub fn record_applied_entry(&mut self, position: LogPosition) {
+        if self.term_starts.back().is_none_or(|last| last.term < position.term) {
+            if self.term_starts.len() == MAX_TERM_START_COUNT {
+                self.term_starts.pop_front();
+            }
+            self.term_starts.push_back(position);
+        }
+    }
+
+    pub fn encode_term_starts(&self) -> Bytes {
+        encode(&self.term_starts)
+    }
+}
 
 impl<M: StateMachine> Replica<M> {
     /// Whether no log that has this replica's committed entries can have `position`.
@@ -26,17 +56,22 @@ impl<M: StateMachine> Replica<M> {
     /// `message` has no earlier term. Raft would acknowledge an append without comparing committed
     /// entries, and the leader would count this replica for entries that it does not have.
     pub(super) fn detect_divergence(&mut self, context: &mut Context, message: &Message) {
-        use MessageType::{MsgAppend, MsgHeartbeat, MsgSnapshot};
-        if !matches!(message.msg_type, MsgAppend | MsgHeartbeat | MsgSnapshot) {
-            return;
-        }
+        let term_starts: Vec<LogPosition> = match message.msg_type {
+            MessageType::MsgAppend => Vec::new(),
+            // Release 0.1 sends none.
+            MessageType::MsgSnapshot => decode(&message.context).unwrap_or_default(),
+            _ => return,
+        };
         let commit_index = self.raft.raft.raft_log.committed;
         let entries = message.entries.iter().take_while(|entry| entry.index <= commit_index);
         let is_diverged = entries
             .map(|entry| LogPosition { term: entry.term, index: entry.index })
             .chain([LogPosition { term: message.log_term, index: message.index }])
+            .chain(term_starts)
             .any(|position| self.contradicts_commit(position));
-        if is_diverged && self.diverged_commit_index.replace(commit_index) != Some(commit_index) {
+        if is_diverged
+            && self.divergence.contradicted_commit_index.replace(commit_index) != Some(commit_index)
+        {
             tracing::error!(
                 group_id = self.group_id,
                 leader = message.from,
@@ -48,6 +83,6 @@ impl<M: StateMachine> Replica<M> {
     }
 
     pub(super) fn is_diverged(&self) -> bool {
-        self.diverged_commit_index == Some(self.raft.raft.raft_log.committed)
+        self.divergence.contradicted_commit_index == Some(self.raft.raft.raft_log.committed)
     }
 }

@@ -62,8 +62,6 @@ pub(super) struct Leadership<M: StateMachine> {
     pub lease: Arc<Lease>,
     lease_duration: Duration,
     pub term: u64,
-    /// The index of the term's first entry.
-    pub first_index: u64,
     node_id: NodeId,
     /// The latest one in the log.
     configuration: Configuration,
@@ -98,7 +96,6 @@ impl<M: StateMachine> Leadership<M> {
         Self {
             environment,
             term,
-            first_index: 0,
             node_id,
             configuration: Configuration::default(),
             configuration_index: 0,
@@ -123,9 +120,6 @@ impl<M: StateMachine> Leadership<M> {
         self.followers.retain(|&node_id, _| configuration.is_member(node_id));
         for node_id in configuration.iter_members().filter(|&member| member != self.node_id) {
             self.followers.entry(node_id).or_default();
-        }
-        if self.first_index == 0 {
-            self.first_index = last_index;
         }
         self.configuration = configuration.clone();
         (self.configuration_index, self.configuration_time) = (last_index, Instant::now());

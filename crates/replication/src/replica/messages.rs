@@ -116,9 +116,6 @@ impl<M: StateMachine> Replica<M> {
                     {
                         let stamp = stamp.get_or_insert_with(|| leadership.create_stamp());
                         message.context = Bytes::copy_from_slice(&stamp.to_le_bytes());
-                        // Raft does not use these. They expose a divergence after log compaction.
-                        (message.log_term, message.index) =
-                            (leadership.term, leadership.first_index);
                     }
                 }
                 MessageType::MsgAppend if !message.entries.is_empty() => {
@@ -131,6 +128,7 @@ impl<M: StateMachine> Replica<M> {
                 MessageType::MsgSnapshot => {
                     let metadata = message.take_snapshot().take_metadata();
                     (message.index, message.log_term) = (metadata.index, metadata.term);
+                    message.context = self.divergence.encode_term_starts();
                     // Raft then repeats the message after each heartbeat, until it is acknowledged.
                     self.raft.report_snapshot(message.to, SnapshotStatus::Failure);
                 }

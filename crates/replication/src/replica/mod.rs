@@ -140,8 +140,7 @@ pub struct Replica<M: StateMachine> {
     jobs: mpsc::UnboundedSender<Job<M>>,
     installation: Installation<M>,
     is_checkpoint_damaged: bool,
-    /// The commit index when a leader last contradicted the committed entries.
-    diverged_commit_index: Option<u64>,
+    divergence: divergence::DivergenceState,
     checkpoints: persistence::CheckpointProgress,
     pub(crate) is_poll_required: bool,
 }
@@ -234,7 +233,7 @@ impl<M: StateMachine> Replica<M> {
             jobs,
             installation: Installation::None,
             is_checkpoint_damaged: false,
-            diverged_commit_index: None,
+            divergence: Default::default(),
             checkpoints: persistence::CheckpointProgress::new(restored.position, context.now),
             is_poll_required: true,
         };

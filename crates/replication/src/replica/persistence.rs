@@ -150,6 +150,7 @@ impl<M: StateMachine> Replica<M> {
                 .get_entry(self.applied_index)
                 .expect("a committed entry is in the log");
             let position = LogPosition { term: entry.term, index: entry.index };
+            self.divergence.record_applied_entry(position);
             self.checkpoints.applied_bytes_since += get_memory_size(entry);
             context.catch_up_limits.applied_bytes += entry.data.len() as u64;
             let kind = EntryKind::from_entry(entry);

@@ -156,6 +156,12 @@ async fn describe_segment(
         return Ok(None);
     }
     let result = node.segments.describe_segment(class, segment_id, ordinals).await;
+    // Its last chunk can have been deleted meanwhile.
+    if result.is_err()
+        && super::reclamation::get_live_ordinals(node, segment_id).await? == Some(Vec::new())
+    {
+        return Ok(None);
+    }
     result.map(Some).map_err(|error| node.report_segment_error(segment_id, error))
 }
 
