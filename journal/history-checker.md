@@ -45,6 +45,9 @@ which fork a name denoted, where a fork point is, and whether a request without 
 - A partition without records in a response that has other records is not an empty fetch: a size
   limit can be the cause.
 
+Several of these rules, and the retirement of names, have since been tightened: see
+[generating late requests and reuse](reuse-generators.md).
+
 ## Measured
 
 Development builds, on a loaded 32-core host.

@@ -32,7 +32,7 @@ struct Arguments {
     /// Enables exactly these faults, or none, instead of those that the seed selects.
     #[arg(long, num_args = 0..=1, value_delimiter = ',', value_parser = parse_fault)]
     faults: Option<Vec<Fault>>,
-    /// Enables exactly these generators, or none, instead of all.
+    /// Enables exactly these generators, or none, instead of those that the seed selects.
     #[arg(long, num_args = 0..=1, value_delimiter = ',')]
     generators: Option<Vec<Generator>>,
     /// Writes every request and reply of one seed to this file, as JSON lines.

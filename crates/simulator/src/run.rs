@@ -18,7 +18,7 @@ use crate::{Cluster, ClusterSettings, Fault, FaultSettings, RECOVERY_TIMEOUT, en
 pub struct RunOptions {
     /// Replaces the faults that the seed enables.
     pub faults: Option<Vec<Fault>>,
-    /// Replaces the default generators.
+    /// Replaces the generators that the seed enables.
     pub generators: Option<Vec<Generator>>,
     /// See [`enable_tracing`].
     pub trace_filter: Option<String>,
@@ -59,8 +59,9 @@ async fn run_cluster(simulation: Simulation, options: &RunOptions) -> Result<Run
     let cluster_settings = ClusterSettings::generate(&mut random);
     let mut workload_options = generate_workload_options(&mut random);
     let mut fault_settings = FaultSettings::generate(&mut random);
-    if let Some(generators) = &options.generators {
-        workload_options.generators.clone_from(generators);
+    match &options.generators {
+        Some(generators) => workload_options.generators.clone_from(generators),
+        None => workload_options.generators.retain(|_| random.random()),
     }
     if let Some(faults) = &options.faults {
         fault_settings.enabled_faults.clone_from(faults);

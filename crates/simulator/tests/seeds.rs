@@ -1,4 +1,7 @@
+use std::collections::BTreeSet;
+
 use forklog_simulator::{Fault, NetworkFault, RunOptions, RunSummary, run_seed};
+use forklog_verify::Generator;
 
 fn check_seed(seed: u64, options: &RunOptions) -> RunSummary {
     run_seed(seed, options).unwrap_or_else(|error| panic!("seed {seed}, {options:?}: {error:#}"))
@@ -31,6 +34,17 @@ fn deposed_leaders_cause_no_violation() {
             check_seed(seed, &options);
         }
     }
+}
+
+#[test]
+fn each_kind_of_write_is_delayed() {
+    let generators = Some(vec![Generator::DelayedRequests]);
+    let options = RunOptions { faults: Some(Vec::new()), generators, ..RunOptions::default() };
+    let list_kinds = |seed| check_seed(seed, &options).progress.delayed_requests.into_keys();
+    let kinds = BTreeSet::from_iter((0..3).flat_map(list_kinds));
+    let expected = "alter_setting append commit_offset create_fork create_topic create_user \
+                    delete_offset delete_records drop drop_user promote";
+    assert_eq!(kinds, expected.split(' ').collect());
 }
 
 #[test]

@@ -204,7 +204,8 @@ pub fn resolve_names<'a>(
         incarnations.append(&mut resolved);
     }
     link_parents(&mut incarnations, &ranges, findings);
-    for operation in operations {
+    // Through the administration API, "not found" can also mean that the new fork has expired.
+    for operation in operations.iter().filter(|operation| !operation.context.is_admin) {
         if let Request::CreateFork(specification) = &operation.request
             && operation.outcome.has_error(ResponseError::UnknownTopicOrPartition)
             && let Some(range) = ranges.get(&*specification.parent)

@@ -60,7 +60,10 @@ fn create_workload_options(arguments: &VerifyArguments, seed: u64) -> WorkloadOp
         // Not from the seed: recorders on one cluster can have the same seed.
         topic_prefix: format!("verify-{:08x}", rand::random::<u32>()),
         step_interval: arguments.step_interval,
-        generators: arguments.generators.clone().unwrap_or_else(|| Generator::DEFAULT.into()),
+        generators: arguments
+            .generators
+            .clone()
+            .unwrap_or_else(|| Generator::value_variants().into()),
         ..WorkloadOptions::new_heavy(seed)
     }
 }

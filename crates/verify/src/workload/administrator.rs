@@ -53,16 +53,14 @@ impl Client {
         }
     }
 
-    /// Retries until the topic or fork is gone. Returns the number of attempts of unknown outcome.
-    pub async fn drop_topic(&mut self, topic: &Topic) -> u32 {
+    /// Retries until the topic or fork is gone.
+    pub async fn drop_topic(&mut self, topic: &Topic) {
         topic.is_dropped.store(true, Ordering::Relaxed);
-        let mut unknown_count = 0;
         loop {
             let outcome = self.connect_to_any_node().await.execute(topic, &Request::Drop).await;
             if outcome.is_ok() || is_absent(&outcome) {
-                return unknown_count;
+                return;
             }
-            unknown_count += u32::from(!outcome.is_refused());
             self.wait_before_retry().await;
         }
     }

@@ -24,9 +24,7 @@ struct Name {
 
 struct OwnedFork {
     producer: Producer,
-    /// `None` after a creation or drop of unknown outcome. That request can arrive at any later
-    /// time, so later operations on the name could not be assigned to one fork.
-    reusable_name: Option<Name>,
+    name: Name,
     short_lease: Option<Duration>,
     idle_until: Instant,
 }
@@ -127,30 +125,26 @@ impl Forker {
         estimate_ranges(&topic, &parent, &specification, shared.options.partition_count);
         let outcome = client.connect_to_any_node().await.create_fork(&topic, specification).await;
         let name = Name { use_count: name.use_count + 1, ..name };
-        let reusable_name = match outcome {
-            Outcome::Ok(_) => Some(name),
-            Outcome::Refused(_) => return self.release_name(Some(name)),
+        match outcome {
+            Outcome::Ok(_) => {}
+            Outcome::Refused(_) => return self.release_name(name),
             Outcome::Unknown(_) => {
-                shared.registry.lock().uncertain_names.insert(name.text);
-                None
+                shared.registry.lock().uncertain_names.insert(name.text.clone());
             }
-        };
+        }
         shared.registry.lock().forks.insert(topic.name.clone(), topic.clone());
         // The other forks must show their fork points through reads and appends alone.
         if client.random.random() {
             client.connect_to_any_node().await.describe_fork(&topic).await;
         }
         let producer = Producer::new(topic, producer_id);
-        self.forks.push(OwnedFork {
-            producer,
-            reusable_name,
-            short_lease,
-            idle_until: Instant::now(),
-        });
+        self.forks.push(OwnedFork { producer, name, short_lease, idle_until: Instant::now() });
     }
 
-    fn release_name(&mut self, name: Option<Name>) {
-        self.free_names.extend(name.filter(|name| name.use_count < MAXIMUM_NAME_USE_COUNT));
+    fn release_name(&mut self, name: Name) {
+        if name.use_count < MAXIMUM_NAME_USE_COUNT {
+            self.free_names.push(name);
+        }
     }
 
     async fn use_fork(&mut self, index: usize) {
@@ -162,9 +156,7 @@ impl Forker {
         let exists = match client.random.random_range(0..10) {
             _ if is_drop => {
                 client.read_to_end(&topic, partition, RECORDS_READ_BEFORE_DROP).await;
-                if client.drop_topic(&topic).await > 0 {
-                    fork.reusable_name = None;
-                }
+                client.drop_topic(&topic).await;
                 false
             }
             0..4 => fork.producer.append_batches(client, partition, usize::MAX).await,
@@ -187,7 +179,7 @@ impl Forker {
         if !exists {
             client.shared.registry.lock().forks.remove(&topic.name);
             let fork = self.forks.remove(index);
-            self.release_name(fork.reusable_name);
+            self.release_name(fork.name);
         }
     }
 }

@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use clap::ValueEnum;
+
 use super::Generator;
 
 #[derive(Clone, Debug)]
@@ -42,7 +44,7 @@ impl WorkloadOptions {
             reader_count: 1,
             forker_count: 3,
             promoter_count: 2,
-            generators: Generator::DEFAULT.into(),
+            generators: Generator::value_variants().into(),
             step_interval: Duration::from_millis(100),
             request_timeout: Duration::from_secs(2),
             finish_timeout: Duration::from_secs(120),

@@ -30,8 +30,6 @@ pub enum Generator {
 }
 
 impl Generator {
-    pub const DEFAULT: &[Self] = &[];
-
     /// Long enough for a fork of [`Self::ForksInUse`] to expire, unless its use counts.
     pub const LONG_CUT_DURATION: Duration = forks_in_use::LEASE.saturating_mul(2);
 
