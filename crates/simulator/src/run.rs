@@ -12,7 +12,9 @@ use rand::Rng;
 
 use crate::nemesis::Nemesis;
 use crate::settings::choose_value;
-use crate::{Cluster, ClusterSettings, Fault, FaultSettings, RECOVERY_TIMEOUT, enable_tracing};
+use crate::{
+    Cluster, ClusterSettings, Fault, FaultSettings, NodeFault, RECOVERY_TIMEOUT, enable_tracing,
+};
 
 #[derive(Clone, Debug, Default)]
 pub struct RunOptions {
@@ -105,6 +107,11 @@ async fn run_cluster(simulation: Simulation, options: &RunOptions) -> Result<Run
     let report = check_history(&history);
     if let Some((first, others)) = report.violations.split_first() {
         bail!("{first}{}", String::from_iter(others.iter().map(|other| format!("\n  {other:#}"))));
+    }
+    let has_full_disks = fault_settings.enabled_faults.contains(&Fault::Node(NodeFault::FullDisk));
+    let stop = history.operations.iter().find(|other| other.get_stop_state() == Some(true));
+    if let Some(description) = stop.filter(|_| !has_full_disks) {
+        bail!("fork {} was stopped, although no disk was full", description.topic);
     }
     let virtual_time = simulation.get_elapsed_time();
     Ok(RunSummary {

@@ -174,6 +174,8 @@ pub enum Setting {
     UserQuota,
     /// 1 if the fork is shared with that user, and otherwise -1.
     Sharing,
+    /// 1 if disk pressure has stopped the continuous fork, and otherwise 0. No client writes it.
+    Stopped,
 }
 
 /// The `fork.*` configs of a creation.
@@ -402,6 +404,12 @@ impl Request {
 }
 
 impl Operation {
+    /// The answer, if this is a successful description of [`Setting::Stopped`].
+    pub fn get_stop_state(&self) -> Option<bool> {
+        let is_description = self.request == Request::DescribeSetting { setting: Setting::Stopped };
+        self.outcome.get_offset().filter(|_| is_description).map(|value| value == 1)
+    }
+
     /// The latest time at which the request can have taken effect.
     pub fn get_effect_deadline_ns(&self) -> u64 {
         match self.outcome {

@@ -52,6 +52,7 @@ fn get_access(operation: &Operation) -> Option<(Key<'_>, Option<i64>)> {
         }
         Request::FetchOffset { partition, ref group } => (create_key(group, partition), None),
         Request::AlterSetting { setting, value } => (Key::Setting(setting), Some(value)),
+        Request::DescribeSetting { setting: Setting::Stopped } => return None,
         Request::DescribeSetting { setting } => (Key::Setting(setting), None),
         Request::CreateUser { quota } => (Key::Setting(Setting::UserQuota), Some(quota)),
         Request::DropUser => (Key::Setting(Setting::UserQuota), Some(ABSENT)),

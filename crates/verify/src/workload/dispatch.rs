@@ -21,7 +21,9 @@ pub fn needs_admin_api(topic: &Topic, request: &Request) -> bool {
         Request::AlterSetting { setting, .. } => {
             !matches!(setting, Setting::PartitionCount | Setting::RetentionMs)
         }
-        Request::DescribeSetting { setting } => *setting != Setting::RetentionMs,
+        Request::DescribeSetting { setting } => {
+            !matches!(setting, Setting::RetentionMs | Setting::Stopped)
+        }
         Request::Promote { .. }
         | Request::Search { .. }
         | Request::CreateUser { .. }

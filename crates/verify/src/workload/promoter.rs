@@ -14,7 +14,7 @@ use super::client::Client;
 use super::producer::Producer;
 use super::readers::follow_tail;
 use super::shared::Topic;
-use crate::history::{ForkSpecification, Outcome, Response};
+use crate::history::{ForkSpecification, Outcome, Request, RequestContext, Response, Setting};
 
 /// With this many, about a third of the checks find a conflict that nobody planned.
 const KEY_COUNT: u32 = 4000;
@@ -76,11 +76,14 @@ impl Client {
         Some(fork)
     }
 
-    /// The checker compares a log only up to its first record that no client saw.
+    /// The checker compares a log only up to its first record that no client saw, and with its
+    /// topic only while it is known not to be stopped.
     async fn read_all_partitions(&mut self, topic: &Topic) {
         for partition in 0..self.shared.options.partition_count {
             self.read_to_end(topic, partition, i64::MAX).await;
         }
+        let description = Request::DescribeSetting { setting: Setting::Stopped };
+        self.complete_request(topic, &description, RequestContext::default()).await;
     }
 
     async fn wait_for_race(&mut self) {

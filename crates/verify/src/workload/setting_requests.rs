@@ -1,6 +1,6 @@
 //! The Kafka requests that change or describe a setting, or delete a group offset.
 
-use forklog_api::RETENTION_MS;
+use forklog_api::{FORK_STOPPED, RETENTION_MS};
 use kafka_protocol::messages::create_partitions_request::CreatePartitionsTopic;
 use kafka_protocol::messages::offset_delete_request::{
     OffsetDeleteRequestPartition, OffsetDeleteRequestTopic,
@@ -22,6 +22,10 @@ impl NodeConnection {
             Request::DescribeSetting { setting: Setting::RetentionMs } => {
                 let text = self.describe_config(topic, RETENTION_MS).await?;
                 return Ok(text.parse().map_or(Response::Corrupt(text), Response::Offset));
+            }
+            Request::DescribeSetting { setting: Setting::Stopped } => {
+                let text = self.describe_config(topic, FORK_STOPPED).await?;
+                return Ok(Response::Offset((text == "true").into()));
             }
             Request::AlterSetting { setting: Setting::PartitionCount, value } => {
                 self.create_partitions(topic, value as i32).await?

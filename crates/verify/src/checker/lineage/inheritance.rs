@@ -1,7 +1,7 @@
 //! Compares a fork with each ancestor whose records it inherits.
 
-use super::Tree;
 use super::model::{Entry, Model};
+use super::{Member, Tree};
 use crate::checker::report::Promise;
 
 impl<'a> Tree<'a, '_> {
@@ -26,6 +26,18 @@ impl<'a> Tree<'a, '_> {
         }
     }
 
+    /// Disk pressure can stop a fork from receiving its topic's records, at any time after its last
+    /// description that shows no stop.
+    fn get_earliest_stop_ns(&self, number: usize) -> u64 {
+        let Member { incarnation, parent, .. } = self.members[number];
+        let descriptions = incarnation.get_operations(None).iter().filter(|_| parent == Some(0));
+        let times = descriptions.filter_map(|description| match description.get_stop_state()? {
+            true => Some(incarnation.creation.invoked_ns),
+            false => Some(description.invoked_ns),
+        });
+        times.max().unwrap_or(u64::MAX)
+    }
+
     /// Without the records that are local to `child`, the ancestor's fork on the way to this one, the
     /// fork is a prefix of the ancestor. It has all that the ancestor had before `cutoff_ns`.
     fn compare_with_ancestor(
@@ -38,6 +50,7 @@ impl<'a> Tree<'a, '_> {
         let expected: Vec<&Entry> =
             ancestor.entries.iter().filter(|e| !self.is_local(child, e)).collect();
         let is_continuous = cutoff_ns == u64::MAX;
+        let cutoff_ns = cutoff_ns.min(self.get_earliest_stop_ns(child));
         // How many of the ancestor's records lie below each offset.
         let mut counts = vec![0];
         for (offset, entry) in fork.entries.iter().enumerate() {
