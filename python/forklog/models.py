@@ -29,6 +29,7 @@ class ForkSummary:
     created_at_ms: int
     lease_ms: int
     expires_at_ms: int | None
+    is_stopped: bool
 
 
 @dataclass(frozen=True)

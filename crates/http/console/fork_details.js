@@ -31,6 +31,12 @@ function createProperties(fork) {
         html("dd.text", {}, text),
       ]),
     ),
+    fork.is_stopped &&
+      html(
+        "div.notice.warning",
+        {},
+        `Stopped by disk pressure: the fork receives no more records of ${fork.root_topic}.`,
+      ),
     fork.throttle.reasons.map((reason) => html("div.notice.warning", {}, `Throttled: ${reason}`)),
   ];
 }

@@ -38,6 +38,7 @@ function createForkCells({ fork, level }) {
   const name = [
     html("span.text", { title: fork.name }, fork.name),
     fork.mode === "continuous" && html("span.badge.production", {}, "continuous"),
+    fork.is_stopped && html("span.badge.warning", {}, "stopped"),
     level <= 1 && fork.depth > level && html("span.badge", {}, `of ${fork.parent_name}`),
   ];
   const partitions =

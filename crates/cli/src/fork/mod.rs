@@ -275,6 +275,16 @@ fn format_usages(usages: &[ForkUsage]) -> String {
     format_table(["FORK", "PINNED", "EXCLUSIVE", "TAIL"], rows)
 }
 
+fn format_mode(fork: &ForkSummary) -> String {
+    match fork.is_stopped {
+        true => format!(
+            "{}, stopped by disk pressure: receives no more records of its topic",
+            fork.mode
+        ),
+        false => fork.mode.to_string(),
+    }
+}
+
 fn format_description(description: &ForkDescription) -> String {
     let ForkDescription { summary, partitions, usage, .. } = description;
     let fields = format_fields([
@@ -282,7 +292,7 @@ fn format_description(description: &ForkDescription) -> String {
         ("ID", summary.id.to_string()),
         ("Parent", summary.parent_name.clone()),
         ("Root topic", summary.root_topic.clone()),
-        ("Mode", summary.mode.to_string()),
+        ("Mode", format_mode(summary)),
         ("Depth", summary.depth.to_string()),
         ("Owner", summary.owner.clone()),
         ("Inherited partitions", format_inherited_partitions(summary)),

@@ -69,9 +69,9 @@ impl Catalog {
         follower_id.filter(|&id| self.stops.find_stop_id(id).is_none())
     }
 
-    /// Whether every shard has committed the end of what `fork` receives from its topic.
+    /// It is true before any shard commits the stop, so a fork that lacks records never counts as running.
     pub fn is_stopped(&self, fork: &ForkDescriptor) -> bool {
-        fork.find_follower_id().is_some_and(|id| id <= self.stops.finished_stop_id)
+        fork.find_follower_id().and_then(|id| self.stops.find_stop_id(id)).is_some()
     }
 
     /// Returns the last stop if it is unfinished, and for each topic the stops of its live forks.

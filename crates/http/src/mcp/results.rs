@@ -115,6 +115,7 @@ pub(super) fn render_fork(fork: &ForkSummary) -> Value {
         "parent": fork.parent_name,
         "owner": fork.owner,
         "mode": fork.mode,
+        "is_stopped": fork.is_stopped,
         "partition_count": fork.partition_count,
         "expires_at": fork.expires_at_ms.map(render_time),
     })

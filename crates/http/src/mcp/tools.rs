@@ -114,6 +114,7 @@ impl McpServer {
             "next_offset": page.next_offset,
             "start_offset": page.start_offset,
             "end_offset": page.end_offset,
+            "is_stopped": page.is_stopped,
         }))
     }
 

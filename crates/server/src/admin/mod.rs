@@ -17,7 +17,7 @@ use forklog_kafka::protocol::ResponseError;
 use serde::de::DeserializeOwned;
 
 pub(crate) use self::cluster::describe_cluster;
-pub(crate) use self::forks::{renew_lease, resolve_fork};
+pub(crate) use self::forks::{renew_lease, resolve_fork, summarize_fork};
 pub(crate) use self::readiness::check_readiness;
 pub(crate) use self::users::check_patterns;
 use crate::controller::{CatalogQuery, ControllerRequest};

@@ -4,8 +4,9 @@ use std::sync::Arc;
 
 use forklog_api::{
     FORK_EXPIRES_AT_MS, FORK_LEASE_MS, FORK_MODE, FORK_OFFSETS, FORK_PARENT, FORK_PARTITIONS,
-    FORK_PROMOTE_ENABLE, ForkSummary, MAX_MESSAGE_BYTES, NodeConfig, PRODUCER_IDEMPOTENCE_REQUIRED,
-    RETENTION_BYTES, RETENTION_MS, format_fork_offsets, format_partitions,
+    FORK_PROMOTE_ENABLE, FORK_STOPPED, MAX_MESSAGE_BYTES, NodeConfig,
+    PRODUCER_IDEMPOTENCE_REQUIRED, RETENTION_BYTES, RETENTION_MS, format_fork_offsets,
+    format_partitions,
 };
 use forklog_core::fork::ForkDescriptor;
 use forklog_kafka::protocol::ResponseError;
@@ -21,7 +22,6 @@ use forklog_kafka::protocol::protocol::StrBytes;
 
 use super::topics::split_admin_error;
 use super::{Client, split_error};
-use crate::controller::ControllerRequest;
 use crate::error::{RequestError, Result};
 use crate::forks::{Access, Principal, Target, resolve_fork_points};
 use crate::node::{Node, TrafficClass};
@@ -76,9 +76,12 @@ async fn describe_fork(
         let offsets = resolve_fork_points(node, principal, target, partitions).await?;
         configs.push((FORK_OFFSETS.into(), format_fork_offsets(&offsets)));
     }
-    if is_requested(keys, FORK_LEASE_MS) || is_requested(keys, FORK_EXPIRES_AT_MS) {
-        let request = ControllerRequest::GetForkSummary { fork_id: fork.id };
-        let summary: ForkSummary = node.call_controller(TrafficClass::Fork, request).await?;
+    if [FORK_STOPPED, FORK_LEASE_MS, FORK_EXPIRES_AT_MS].iter().any(|name| is_requested(keys, name))
+    {
+        let summary = crate::admin::summarize_fork(node, principal, fork.id).await?;
+        if fork.prefixes.is_continuous() {
+            configs.push((FORK_STOPPED.into(), summary.is_stopped.to_string()));
+        }
         configs.push((FORK_LEASE_MS.into(), summary.lease_ms.to_string()));
         configs.push((FORK_EXPIRES_AT_MS.into(), summary.expires_at_ms.unwrap_or(-1).to_string()));
     }
