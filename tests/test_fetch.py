@@ -26,6 +26,13 @@ def test_fetch_inside_batch_returns_whole_batch(raw: RawClient, topic: str, vers
     assert decode_records(result.records) == second
 
 
+def test_backlog_does_not_wait_for_min_bytes(raw: RawClient, topic: str) -> None:
+    batches = [raw.append_values(topic, [bytes(300_000)]) for _ in range(4)]
+    limits = {"min_bytes": 1 << 20, "max_bytes": 1 << 20, "max_wait_ms": LONG_POLL_MS}
+    result = raw.connect_leader(topic).fetch_partition(topic, 0, **limits)
+    assert decode_records(result.records) == [batch[0] for batch in batches[:3]]
+
+
 def test_size_limit_cuts_suffix_but_not_first_batch(raw: RawClient, topic: str) -> None:
     batches = [raw.append_values(topic, make_values("a", count)) for count in [10, 100, 1]]
     connection = raw.connect_leader(topic)

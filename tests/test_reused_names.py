@@ -5,6 +5,7 @@ of NAME in the group NAME, and prints each value. MODE is a group protocol, or `
 """
 
 import contextlib
+import json
 import signal
 import subprocess
 import sys
@@ -16,10 +17,12 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import confluent_kafka
+import forklog
 import pytest
 
 from support.clients import ConfluentClient
-from support.cluster import Cluster
+from support.cluster import Cluster, get_binary
+from support.http import HttpClient, get_records_path
 from support.raw import RawClient
 from support.waiting import TIMEOUT_S, wait_until
 
@@ -135,3 +138,58 @@ def test_consumer_skips_no_record_of_the_next_log(
         ]
     for check in checks:
         check.result()
+
+
+def recreate_fork(api: HttpClient, topic: str, fork: str) -> None:
+    api.send_request("DELETE", f"/v1/forks/{fork}")
+    api.append_values(topic, ["new"] * NEW_RECORD_COUNT)
+    api.create_fork(fork, topic)
+
+
+@pytest.fixture
+def old_fork(api: HttpClient, topic: str, fork: str) -> str:
+    api.create_fork(fork, topic)
+    api.append_values(fork, ["old"])
+    return fork
+
+
+@pytest.mark.parametrize("suffix", ["", "/stream"])
+def test_http_read_continues_only_in_its_log(
+    api: HttpClient, topic: str, old_fork: str, suffix: str
+) -> None:
+    page = api.fetch_json("GET", get_records_path(old_fork))
+    path = get_records_path(old_fork) + suffix
+    query = {"offset": page["next_offset"], "topic_id": page["topic_id"]}
+    assert api.send_request("GET", path, **query).status == 200
+    recreate_fork(api, topic, old_fork)
+    assert api.send_request("GET", path, **query).status == 404
+
+
+@pytest.mark.parametrize("has_started", [False, True])
+def test_python_replay_ends_with_its_log(
+    cluster: Cluster, api: HttpClient, topic: str, old_fork: str, has_started: bool
+) -> None:
+    with forklog.Client(cluster.bootstrap_servers) as client:
+        records = client.get_topic(old_fork).replay_records(follow=True)
+        if has_started:
+            assert next(records).value == b"old"
+        recreate_fork(api, topic, old_fork)
+        with pytest.raises(forklog.NotFoundError):
+            next(records)
+
+
+@pytest.mark.parametrize("is_in_group", [False, True])
+def test_consume_command_skips_no_record(
+    cluster: Cluster, api: HttpClient, topic: str, old_fork: str, is_in_group: bool
+) -> None:
+    command = [get_binary(), "consume", old_fork, "--bootstrap-server", cluster.bootstrap_servers]
+    command += ["--json", "--count=2", *(["--group", topic] if is_in_group else [])]
+    pipes = {"stdout": subprocess.PIPE, "stderr": subprocess.PIPE}
+    with subprocess.Popen(command, text=True, **pipes) as process:
+        assert json.loads(process.stdout.readline())["value"] == "old"
+        process.send_signal(signal.SIGSTOP)
+        recreate_fork(api, topic, old_fork)
+        process.send_signal(signal.SIGCONT)
+        output, errors = process.communicate(timeout=TIMEOUT_S)
+    assert "dropped and created again" in errors
+    assert [json.loads(line)["offset"] for line in output.splitlines()] == [0] * is_in_group

@@ -1,6 +1,6 @@
 //! Reads the payloads that members of protocol type `consumer` embed in JoinGroup and SyncGroup.
 //!
-//! Like Kafka, this reads only the fields of version 0, which every later version starts with. The
+//! Like Kafka, this reads only the first fields, which every later version starts with. The
 //! decoders of `kafka-protocol` reject unknown versions and allocate by the declared array length.
 
 use std::collections::BTreeSet;
@@ -25,6 +25,18 @@ pub fn parse_subscription(protocol_type: &str, protocols: &[Protocol]) -> Option
             union
         },
     )
+}
+
+/// Whether the member keeps partitions through this rebalance, which it says since version 1.
+pub fn has_owned_partitions(protocols: &[Protocol]) -> bool {
+    let count_owned_topics = |mut metadata: &[u8]| {
+        for _ in 0..read_topic_count(&mut metadata)? {
+            read_string(&mut metadata)?;
+        }
+        let user_data_length = metadata.try_get_i32().ok()?.max(0) as usize;
+        metadata.get(user_data_length..)?.try_get_i32().ok()
+    };
+    protocols.iter().any(|protocol| count_owned_topics(&protocol.metadata) > Some(0))
 }
 
 /// An assignment, split into its topics.

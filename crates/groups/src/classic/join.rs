@@ -8,7 +8,7 @@ use kafka_protocol::messages::JoinGroupResponse;
 use tokio::time::Instant;
 
 use super::{ClassicGroup, Member, MemberIdentity, State, WriteState};
-use crate::consumer_protocol::Subscription;
+use crate::consumer_protocol::{Subscription, has_owned_partitions};
 use crate::limits::{MAX_MEMBERS_PER_SCOPE, MAX_SCOPE_BYTES};
 use crate::{ConnectionLogs, HeldReply, KafkaResult, MemberRecord};
 
@@ -55,7 +55,9 @@ impl ClassicGroup {
 
         let member_id = record.member_id.clone();
         let mut member = Member::new(join.record, join.subscription, now);
-        if let Some(previous) = self.members.get(&member_id) {
+        if let Some(previous) = self.members.get(&member_id)
+            && has_owned_partitions(&member.record.protocols)
+        {
             // Only a client that has lost its membership discards the positions that it keeps.
             member.inherit_log_ids(previous).inspect_err(|_| self.evict_member(&member_id, now))?;
         }

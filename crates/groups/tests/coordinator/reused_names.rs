@@ -1,4 +1,7 @@
 use kafka_protocol::ResponseError::{self, *};
+use kafka_protocol::messages::consumer_protocol_subscription::TopicPartition;
+use kafka_protocol::messages::{ConsumerProtocolSubscription, TopicName};
+use kafka_protocol::protocol::Encodable;
 
 use crate::backend::create_log_epoch;
 use crate::client::*;
@@ -40,7 +43,21 @@ async fn member_that_commits_for_a_replaced_log_loses_its_membership() {
 #[tokio::test(start_paused = true)]
 async fn member_cannot_keep_positions_in_a_replaced_log_across_a_rebalance() {
     for name in ["orders", "fork-a"] {
-        assert_eq!(start_outdated_member(name).await.join_group().await, Err(UnknownMemberId));
+        let member = start_outdated_member(name).await;
+        let owned =
+            TopicPartition::default().with_topic(TopicName(name.into())).with_partitions(vec![0]);
+        let subscription = ConsumerProtocolSubscription::default()
+            .with_topics(vec![name.into()])
+            .with_owned_partitions(vec![owned]);
+        let mut metadata = bytes::BytesMut::from(&1i16.to_be_bytes()[..]);
+        subscription.encode(&mut metadata, 1).unwrap();
+        let mut request = member.create_join_request();
+        request.protocols[0].metadata = metadata.freeze();
+        assert_eq!(check_code(member.send_join(request).await.error_code), Err(UnknownMemberId));
+
+        let mut eager_member = start_outdated_member(name).await;
+        rebalance_clients(&mut [&mut eager_member]).await;
+        assert_eq!(eager_member.commit_offset(name, 1).await, Ok(()));
     }
 }
 

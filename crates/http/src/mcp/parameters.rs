@@ -114,6 +114,8 @@ pub(super) struct ReadRecords {
     pub partition: u32,
     /// The first offset. The default is the partition's start; -10 reads its last 10 records.
     pub offset: Option<i64>,
+    /// The topic_id of the previous page. The read fails if the name was created again since.
+    pub topic_id: Option<u64>,
     /// The most records in the page. The default is 20.
     pub limit: Option<u32>,
     /// Longer values are cut to this many bytes. The default is 2000, and the maximum 24000.
@@ -234,6 +236,8 @@ pub(super) struct PromoteFork {
     pub check: ConflictCheck,
     /// Refuse unless the fork has exactly this many own records, as diff_fork counted them.
     pub expected_record_count: Option<i64>,
+    /// The fork_id of the dry run, so that a newer fork of the same name is not promoted.
+    pub expected_fork_id: Option<u64>,
 }
 
 #[derive(Deserialize, JsonSchema)]

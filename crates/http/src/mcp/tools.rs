@@ -95,8 +95,8 @@ impl McpServer {
         create_result(render_fork(&execute_admin!(self, CreateFork(fork.into()))?.summary))
     }
 
-    /// Read consecutive records of one partition of a topic or fork. Continue from next_offset.
-    /// To find particular records, use search_records instead.
+    /// Read consecutive records of one partition of a topic or fork. Continue from next_offset,
+    /// with the same topic_id. To find particular records, use search_records instead.
     #[tool(annotations(read_only_hint = true))]
     async fn read_records(
         &self,
@@ -105,6 +105,7 @@ impl McpServer {
         let limits = create_limits(read.limit, read.max_value_bytes);
         let request = ReadRequest {
             offset: read.offset,
+            expected_id: read.topic_id,
             is_low_priority: true,
             ..ReadRequest::new(read.name, read.partition, limits)
         };
@@ -112,6 +113,7 @@ impl McpServer {
         create_result(json!({
             "records": render_records(&page.records),
             "next_offset": page.next_offset,
+            "topic_id": page.topic_id,
             "start_offset": page.start_offset,
             "end_offset": page.end_offset,
             "is_stopped": page.is_stopped,
@@ -198,13 +200,19 @@ impl McpServer {
         &self,
         Parameters(arguments): Parameters<parameters::PromoteFork>,
     ) -> ToolResult {
-        let parameters::PromoteFork { name, dry_run, check, expected_record_count } = arguments;
+        let parameters::PromoteFork {
+            name,
+            dry_run,
+            check,
+            expected_record_count,
+            expected_fork_id,
+        } = arguments;
         let request = PromotionRequest {
             name,
             check,
             is_dry_run: dry_run,
             expected_record_count,
-            expected_fork_id: None,
+            expected_fork_id,
         };
         create_result(render_promotion(&execute_admin!(self, PromoteFork(request))?))
     }

@@ -34,6 +34,8 @@ pub(crate) struct ReadPlan {
     pieces: SmallVec<[Piece; 1]>,
     /// Exact for cached batches, and an estimate for sealed ones.
     pub byte_count: usize,
+    /// A limit ends it, so a later append would not extend it.
+    pub is_full: bool,
 }
 
 impl ReadPlan {
@@ -75,6 +77,7 @@ impl ReadPlan {
             plan.pieces.push(Piece { location, offset, end_offset, max_bytes });
             offset = next_offset.min(end_offset);
         }
+        plan.is_full = offset < offsets.end || plan.byte_count >= max_bytes;
         Ok(plan)
     }
 

@@ -62,6 +62,7 @@ impl Content {
 struct Pass {
     contents: Vec<(u32, Content)>,
     byte_count: usize,
+    /// A slot has failed, or has records that the response cannot hold. Either ends the wait.
     has_failure_or_surplus: bool,
 }
 
@@ -233,6 +234,8 @@ impl Connection {
                 Some(batches) if batches.is_empty() => pass.add_clean_slot(slot_index, slot),
                 Some(batches) if visit.reserve_bytes(count_bytes(&batches)) => {
                     pass.byte_count += count_bytes(&batches);
+                    // A tail that does not fit is dropped.
+                    pass.has_failure_or_surplus |= slot.tail.is_none();
                     pass.contents.push((slot_index, Content::Batches(batches)));
                 }
                 Some(_) => deferred.push(slot_index),
@@ -282,6 +285,7 @@ impl Connection {
             }
             SlotState::Readable(mut plan) => {
                 pass.byte_count += plan.byte_count;
+                pass.has_failure_or_surplus |= plan.is_full;
                 pass.contents.push((
                     read.slot_index,
                     plan.take_cached().map_or_else(|| Content::Planned(plan), Content::Batches),

@@ -47,6 +47,8 @@ pub(super) struct Slot {
     pub fetch_offset: i64,
     /// From the client's metadata, or -1.
     pub leader_epoch: i32,
+    /// Of the client's last batch, or -1.
+    pub last_fetched_epoch: i32,
     pub position: Option<Position>,
     pub max_bytes: usize,
     /// The client currently fetches it.
@@ -234,6 +236,7 @@ impl FetchSession {
                 partition,
                 fetch_offset: -1,
                 leader_epoch: -1,
+                last_fetched_epoch: -1,
                 position: None,
                 max_bytes: 0,
                 is_member: false,
@@ -254,6 +257,7 @@ impl FetchSession {
         let is_moved = std::mem::replace(&mut slot.fetch_offset, fetch_offset) != fetch_offset;
         slot.max_bytes = request.partition_max_bytes.max(0) as usize;
         slot.leader_epoch = request.current_leader_epoch;
+        slot.last_fetched_epoch = request.last_fetched_epoch;
         if !std::mem::replace(&mut slot.is_member, true) {
             self.topics[slot.topic_index].member_count += 1;
             if is_full {

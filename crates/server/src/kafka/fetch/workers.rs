@@ -74,10 +74,15 @@ impl Connection {
         if !target.may_have_predecessor() {
             return Ok((shard_id, Arc::new(source)));
         }
-        let term = node.gossip.get_view().get_shard(shard_id).term;
+        let (map, term) = (node.map.load(), node.gossip.get_view().get_shard(shard_id).term);
+        // kafka-python can fetch before it has validated its position.
+        let has_old_epoch = slot.fetch_offset > 0
+            && target
+                .get_log_epoch(&map)
+                .is_some_and(|log| log.supersedes(slot.last_fetched_epoch));
         let has_old_metadata = LogEpoch::identifies_log(slot.leader_epoch)
-            && slot.leader_epoch < target.get_leader_epoch(&node.map.load(), term);
-        if self.take_lost_position(slot_index, shard_id, source.log_id.owner_id)? {
+            && slot.leader_epoch < target.get_leader_epoch(&map, term);
+        if self.take_lost_position(slot_index, shard_id, source.log_id.owner_id)? || has_old_epoch {
             let message = "the offset belongs to a topic or fork that was dropped";
             return Err(RequestError::new(ResponseError::OffsetOutOfRange, message));
         }
