@@ -11,6 +11,7 @@ use forklog_core::shard::{
 use tokio::time::{Instant, timeout_at};
 
 use super::Fencing;
+use super::own_records::BATCH_BYTES;
 use super::scan::ParentScan;
 use crate::error::{RequestError, Result};
 use crate::kafka::{PendingOutput, check_replica_capacity, propose_entry, wait_for_results};
@@ -29,6 +30,14 @@ pub(super) struct Committer<'a> {
     /// fork can keep that budget exhausted for as long as it exists.
     pub parent_class: TrafficClass,
     pub fencing: Option<Fencing>,
+}
+
+async fn wait_until_staged(outputs: Vec<PendingOutput>) -> Result<()> {
+    for output in outputs {
+        // Whatever became of this entry, the parent is unchanged.
+        wait_for_results(output).await.map_err(|error| RequestError::not_leader(error.message))?;
+    }
+    Ok(())
 }
 
 impl Committer<'_> {
@@ -61,11 +70,11 @@ impl Committer<'_> {
     }
 
     /// Returns a permit to hold until the entry is applied, or `None` at the deadline.
-    async fn admit_entry(&self, entry: &Bytes) -> Result<Option<impl Send + use<>>> {
+    async fn admit_bytes(&self, byte_count: usize) -> Result<Option<impl Send + use<>>> {
         self.node.check_cluster_time()?;
         check_replica_capacity(self.node, self.parent_class, self.shard_id)?;
         let admission = async {
-            let staged = self.node.admission.stage_append(self.principal_key, 1, entry.len()).await;
+            let staged = self.node.admission.stage_append(self.principal_key, 1, byte_count).await;
             self.node.admission.admit_append(staged).await
         };
         Ok(timeout_at(self.deadline, admission)
@@ -83,12 +92,23 @@ impl Committer<'_> {
     /// Returns the attempt's ID, or `None` at the deadline.
     async fn stage_batches(&self, batches: &[Bytes]) -> Result<Option<u64>> {
         let attempt_id = self.node.environment.generate_random_u64();
-        for batch in batches.chunks(1) {
-            let entry = encode_with_batches(&ShardCommand::StageBatch { attempt_id }, batch);
-            let Some(_permit) = self.admit_entry(&entry).await? else { return Ok(None) };
-            // Whatever became of this entry, the parent is unchanged.
-            let output = wait_for_results(self.propose_unchecked(entry).await?).await;
-            output.map_err(|error| RequestError::not_leader(error.message))?;
+        // A parent with a low size limit gets small batches, which must not take a round trip each.
+        let max_size = batches.iter().map(Bytes::len).max().unwrap_or(1);
+        for group in batches.chunks((BATCH_BYTES / max_size).max(1)) {
+            let byte_count = group.iter().map(Bytes::len).sum();
+            let Some(_permit) = self.admit_bytes(byte_count).await? else { return Ok(None) };
+            let mut outputs = Vec::new();
+            for batch in group.chunks(1) {
+                let entry = encode_with_batches(&ShardCommand::StageBatch { attempt_id }, batch);
+                let mut proposal = self.propose_unchecked(entry.clone()).await;
+                // The group's earlier entries can have filled the shard's backlog.
+                if proposal.is_err() && !outputs.is_empty() {
+                    wait_until_staged(std::mem::take(&mut outputs)).await?;
+                    proposal = self.propose_unchecked(entry).await;
+                }
+                outputs.push(proposal?);
+            }
+            wait_until_staged(outputs).await?;
         }
         Ok(Some(attempt_id))
     }
@@ -106,7 +126,7 @@ impl Committer<'_> {
             (_, command) => ShardCommand::Promote(command),
         };
         let entry = encode_with_batches(&promotion, batches);
-        let Some(_permit) = self.admit_entry(&entry).await? else { return Ok(None) };
+        let Some(_permit) = self.admit_bytes(entry.len()).await? else { return Ok(None) };
         let output = match scan {
             Some(scan) => scan.propose_checked(&entry).await?,
             None => Some(self.propose_unchecked(entry).await?),

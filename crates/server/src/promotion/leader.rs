@@ -379,7 +379,8 @@ impl<'a> PartitionWork<'a> {
         keys: &mut KeyList,
     ) -> Result<PartitionState> {
         let fork = self.create_reader(get_own_source(self.query.fork_id, &self.task.parent));
-        let mut records = OwnRecords::read(&fork, own_offsets.clone()).await?;
+        let target = self.node.revalidate(self.task.parent.log_id.owner_id).await?;
+        let mut records = OwnRecords::read(&fork, own_offsets.clone(), &target).await?;
         report.pending_bytes = records.get_byte_count();
         let earlier_bytes = self.pending_bytes.fetch_add(report.pending_bytes, Ordering::Relaxed);
         // Above `MAX_PROMOTED_BYTES`, the coordinator refuses the promotion and needs no keys.

@@ -9,14 +9,16 @@ use forklog_kafka::records::{BatchBuilder, Compression, ProducerStamp, Record, S
 
 use super::conflicts::{ConflictFinder, KeyWrite};
 use crate::error::{RequestError, Result};
-use crate::forks::ForkWork;
+use crate::forks::{ForkWork, Target};
 use crate::shards::{LogReader, ReadPlan, ShardMachine, convert_batch_error};
 
 /// An examined byte does not use the network, and the I/O scheduler paces its read.
 const SCANNED_BYTES_PER_SENT_BYTE: usize = 8;
-/// A promoted batch ends after this many bytes before compression. With the fork's own batches,
-/// apply would do work for each of up to 100,000.
-const BATCH_BYTES: usize = 64 << 10;
+/// A promoted batch of several records has at most this many bytes before compression. With the
+/// fork's own batches, apply would do work for each of up to 100,000.
+pub(super) const BATCH_BYTES: usize = 64 << 10;
+/// No codec adds more to [`BATCH_BYTES`] of incompressible records.
+const MAX_CODEC_OVERHEAD_BYTES: usize = 256;
 pub(super) const READ_BYTES: usize = 256 << 10;
 const RUNS_PER_READ: usize = 1024;
 
@@ -24,6 +26,7 @@ const RUNS_PER_READ: usize = 1024;
 pub(super) struct OwnRecords {
     /// Each with the codec of the fork's batch that had its first record.
     builders: Vec<(BatchBuilder, Compression)>,
+    byte_count: u64,
     pub finder: ConflictFinder,
     /// The fork had the parent's records below this offset when it wrote the first record.
     pub parent_offset: Option<i64>,
@@ -46,7 +49,11 @@ fn create_size_error(size: String) -> RequestError {
 
 impl OwnRecords {
     /// The source of `reader` has no prefix, so it reads the tail at its own offsets.
-    pub async fn read(reader: &LogReader<'_>, mut offsets: Range<i64>) -> Result<Self> {
+    pub async fn read(
+        reader: &LogReader<'_>,
+        mut offsets: Range<i64>,
+        parent: &Target,
+    ) -> Result<Self> {
         if offsets.end - offsets.start > MAX_PROMOTED_PARTITION_RECORDS {
             return Err(create_size_error(format!("{} records", offsets.end - offsets.start)));
         }
@@ -66,31 +73,31 @@ impl OwnRecords {
             for batch in read_paced(reader, plan).await?.iter().take_while(|b| b.base_offset < end)
             {
                 let index = runs.partition_point(|run| run.own_offsets.end <= batch.base_offset);
-                records.add_batch(batch, &runs[index])?;
+                records.add_batch(batch, &runs[index], parent)?;
                 offsets.start = batch.get_end_offset();
             }
         }
         Ok(records)
     }
 
-    fn add_batch(&mut self, batch: &StoredBatch, run: &OwnRun) -> Result<()> {
+    fn add_batch(&mut self, batch: &StoredBatch, run: &OwnRun, parent: &Target) -> Result<()> {
         // A new CRC must not hide corruption of the source.
         batch.check_crc().map_err(convert_batch_error)?;
         let decoded = batch.decode().map_err(convert_batch_error)?;
         let parent_offset = run.parent_offset;
         self.parent_offset.get_or_insert(parent_offset);
         for record in decoded.iter() {
-            let Record { offset, timestamp, key, value, headers } =
-                record.map_err(convert_batch_error)?;
-            if self.builders.last().is_none_or(|(builder, _)| builder.get_size() >= BATCH_BYTES) {
-                self.builders.push((BatchBuilder::new(), decoded.header.compression));
-            }
-            let (builder, _) = self.builders.last_mut().expect("a builder was just added");
-            builder.append_record(timestamp, key, value, &Vec::from_iter(headers));
-            if let Some(key) = key {
-                let fork_offset = run.fork_offset + (offset - run.own_offsets.start);
+            let record = record.map_err(convert_batch_error)?;
+            let fork_offset = run.fork_offset + (record.offset - run.own_offsets.start);
+            if let Some(key) = record.key {
                 self.finder.writes.insert(key.into(), KeyWrite { fork_offset, parent_offset });
             }
+            self.add_record(record, decoded.header.compression, parent).map_err(|error| {
+                RequestError::refused(format!(
+                    "the parent refuses the record at offset {fork_offset}: {}",
+                    error.message
+                ))
+            })?;
             if self.get_byte_count() > MAX_PROMOTED_PARTITION_BYTES {
                 return Err(create_size_error(format!("at least {} bytes", self.get_byte_count())));
             }
@@ -98,8 +105,32 @@ impl OwnRecords {
         Ok(())
     }
 
+    fn add_record(&mut self, record: Record, codec: Compression, parent: &Target) -> Result<()> {
+        let Record { timestamp, key, value, headers, .. } = record;
+        let headers = Vec::from_iter(headers);
+        let max_size = parent.get_max_batch_size().saturating_sub(MAX_CODEC_OVERHEAD_BYTES);
+        let max_size = max_size.min(BATCH_BYTES);
+        let mut single = BatchBuilder::new();
+        single.append_record(timestamp, key, value, &headers);
+        match self.builders.last_mut() {
+            Some((builder, _)) if builder.get_size() + single.get_size() <= max_size => {
+                let earlier_size = builder.get_size();
+                builder.append_record(timestamp, key, value, &headers);
+                self.byte_count += (builder.get_size() - earlier_size) as u64;
+            }
+            _ => {
+                if single.get_size() > max_size {
+                    parent.check_batch_size(&single.clone().finish(codec, ProducerStamp::NONE))?;
+                }
+                self.byte_count += single.get_size() as u64;
+                self.builders.push((single, codec));
+            }
+        }
+        Ok(())
+    }
+
     pub fn get_byte_count(&self) -> u64 {
-        self.builders.iter().map(|(builder, _)| builder.get_size() as u64).sum()
+        self.byte_count
     }
 
     /// The batches have no producer ID: the fork's producers can also write to the parent.
