@@ -44,4 +44,4 @@ successful creation nothing.
 Promotion now builds batches within the parent's limit, and refuses before its first append if one record exceeds it. A low limit
 gives many small batches, so 64 KiB of them are staged at a time instead of one.
 The first version of that filled the backlog
-of a shard with 8 KiB segments, and so failed in every attempt. A refused entry now waits for its predecessors.
+of a node with a small write cache, and a simulated promotion timed out. A refused entry now waits for its predecessors.

@@ -128,8 +128,11 @@ class Topic(Resource):
 
         Args:
             partition: The default is the one that Murmur2 selects for `key`.
-            timestamp_ms: The default is now.
+            timestamp_ms: Positive. The default is now.
         """
+        # librdkafka would replace 0 with the present.
+        if timestamp_ms is not None and timestamp_ms <= 0:
+            raise InvalidArgumentError(f"timestamp_ms must be positive, but is {timestamp_ms}")
         (self._appender or self._start_appender()).append_record(
             value,
             key=key,
