@@ -117,6 +117,8 @@ def test_errors_have_types(agent: forklog.Client, shipments: forklog.Topic) -> N
         agent.get_topic("missing").append_record("value")
     with pytest.raises(forklog.AlreadyExistsError):
         agent.fork(shipments.name, name=shipments.name)
+    with pytest.raises(forklog.InvalidArgumentError, match="timestamp_ms"):
+        shipments.append_record("value", timestamp_ms=0)
     with pytest.raises(forklog.InvalidArgumentError, match="ends at 5"):
         shipments.replay_records(offsets={0: 6})
     with pytest.raises(forklog.InvalidArgumentError, match="no partition 3"):

@@ -1,7 +1,6 @@
 """Every path that appends, against the rules of every kind of target."""
 
 import asyncio
-import json
 import uuid
 from collections.abc import Callable
 from dataclasses import dataclass
@@ -28,6 +27,7 @@ class Writer:
     api: HttpClient
     kafka_config: dict[str, Any]
     flags: list[str]
+    environment: dict[str, str] | None = None
 
     def append_by_kafka(self, name: str, value: str) -> str:
         config = {"enable.idempotence": True, "message.max.bytes": 4 << 20}
@@ -42,12 +42,16 @@ class Writer:
 
     def append_by_mcp(self, name: str, value: str) -> str:
         flags = ["mcp", "--bootstrap-server", self.cluster.bootstrap_servers, *self.flags]
-        server = mcp.StdioServerParameters(command=self.cluster.nodes[1].command[0], args=flags)
+        server = mcp.StdioServerParameters(
+            command=self.cluster.nodes[1].command[0], args=flags, env=self.environment
+        )
         arguments = {"records": [{"value": value}], "idempotency_key": uuid.uuid4().hex}
 
         async def call_tool() -> str:
             async with mcp.Client(server) as client:
-                result = await client.call_tool("append_records", {"name": name, **arguments})
+                result = await client.call_tool(
+                    "append_records", {"name": name, "partition": 0, **arguments}
+                )
                 return str(result.content[0].text)
 
         return asyncio.run(call_tool())
@@ -101,7 +105,9 @@ def test_size_limit_of_a_private_topic(
 ) -> None:
     branch = api.fetch_json("POST", "/v1/branches", {"name": topic, "topics": [topic]})
     branch_api = HttpClient(api.address, {"Authorization": f"Bearer {branch['token']}"})
-    writer = Writer(cluster, branch_api, branch["kafka_config"], ["--token", branch["token"]])
+    writer = Writer(
+        cluster, branch_api, branch["kafka_config"], [], {"FORKLOG_TOKEN": branch["token"]}
+    )
     admin = confluent_kafka.admin.AdminClient(writer.kafka_config)
     private_topic = confluent_kafka.admin.NewTopic("private", 1, config=CONFIGS)
     admin.create_topics([private_topic])["private"].result(TIMEOUT_S)
@@ -133,5 +139,5 @@ def test_oversized_record_stops_the_promotion_of_all_partitions(
     api.append_values(fork, ["small"], 0)
     api.append_values(fork, ["small", "x" * LIMIT], 1)
     response = api.send_request("POST", f"/v1/forks/{fork}/promote")
-    assert "the record at offset 1" in json.dumps(response.parse_json())
+    assert "the record at offset 1" in response.body.decode()
     assert api.read_values(topic, 0) == api.read_values(topic, 1) == []
