@@ -26,6 +26,15 @@ impl ConnectionLogs {
         self.0.lock().get(&hash_names(group_id, topic_name)).copied()
     }
 
+    /// Whether the connection has sent a request as a member of the group.
+    pub(crate) fn has_member(&self, group_id: &str) -> bool {
+        self.get_log_id(group_id, "").is_some()
+    }
+
+    pub(crate) fn record_member(&self, group_id: &str) {
+        self.set_log_id(group_id, "", u64::MAX);
+    }
+
     pub(crate) fn set_log_id(&self, group_id: &str, topic_name: &str, log_id: u64) {
         let mut log_ids = self.0.lock();
         log_ids.insert(hash_names(group_id, topic_name), log_id);

@@ -15,7 +15,7 @@ pub struct LogEpoch {
     value: i32,
     /// A position in one of these logs continues in this one.
     ancestor_values: [i32; 2],
-    may_have_predecessor: bool,
+    pub may_have_predecessor: bool,
 }
 
 impl LogEpoch {

@@ -121,6 +121,9 @@ impl<B: GroupBackend> Coordinator<B> {
         let identity =
             MemberIdentity { member_id, instance_id: request.group_instance_id.as_deref() };
         let generation = request.generation_id_or_member_epoch;
+        if generation >= 0 && context.version < FIRST_EPOCH_VERSION {
+            context.connection_logs.record_member(&key.group_id);
+        }
 
         let mut results = Vec::new();
         let commit = shard.lock_table(|table, now| {
@@ -154,9 +157,14 @@ impl<B: GroupBackend> Coordinator<B> {
                 };
                 let member_log_id = (table.get_group_mut(&key, scope))
                     .and_then(|group| group.bind_log_id(member_id, name, log.topic.id));
+                // aiokafka commits once more after it has lost its membership, and its logs with it.
+                let is_log_unknown = is_simple_commit
+                    && log.epoch.is_some_and(|epoch| epoch.may_have_predecessor)
+                    && context.version < FIRST_EPOCH_VERSION
+                    && context.connection_logs.has_member(&key.group_id);
                 let known_id = member_log_id
                     .or_else(|| context.connection_logs.get_log_id(&key.group_id, name))
-                    .unwrap_or(log.topic.id);
+                    .unwrap_or(if is_log_unknown { 0 } else { log.topic.id });
                 // An admin client could send an epoch but has none. It has no position either.
                 if !is_simple_commit
                     || context.version < FIRST_EPOCH_VERSION

@@ -97,3 +97,14 @@ async fn commit_during_the_revocation_of_a_replaced_log_is_refused() {
         assert_eq!(member.commit_offset(name, member.get_epoch()).await, Ok(()));
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn expired_member_cannot_commit_without_an_epoch_under_a_reused_name() {
+    let mut member = start_outdated_member("orders").await;
+    tokio::time::sleep(std::time::Duration::from_millis(2 * SESSION_TIMEOUT_MS)).await;
+    assert_eq!(member.send_heartbeat().await, Err(UnknownMemberId));
+    member.joined = Default::default();
+    let (context, request) = (member.create_context(3), member.create_commit_request("orders", 5));
+    let response = member.coordinator.commit_offsets(&context, request).await;
+    assert_eq!(check_code(response.topics[0].partitions[0].error_code), Err(OffsetOutOfRange));
+}

@@ -1,11 +1,11 @@
 //! The readers' positions whose log is gone, which every node is told. The next log of that name can
 //! have another leader, which would take such a position for a deliberate seek.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use forklog_core::TopicId;
 use serde::{Deserialize, Serialize};
-use tokio::sync::Mutex;
+use tokio::sync::{Mutex, mpsc};
 
 use crate::error::{RequestError, Result};
 
@@ -19,17 +19,39 @@ pub(crate) struct PositionKey {
     pub announcer_id: u64,
 }
 
-/// Each position with the ID of its log, or `None` to end its announcement.
-pub(crate) type PositionChanges = Vec<(PositionKey, Option<TopicId>)>;
+#[derive(Serialize, Deserialize)]
+pub(crate) struct PositionChanges {
+    /// The digest of the client's identity alone.
+    pub client_digest: u64,
+    /// Each position with the ID of its log, or `None` to end its announcement.
+    pub entries: Vec<(PositionKey, Option<TopicId>)>,
+}
 
-/// The announcements of all nodes.
 #[derive(Default)]
-pub(crate) struct LostPositions(Mutex<BTreeMap<PositionKey, TopicId>>);
+pub(crate) struct LostPositions {
+    /// The announcements of all nodes.
+    log_ids: Mutex<BTreeMap<PositionKey, TopicId>>,
+    /// This node's fetching connections, by client digest and announcer ID. Each is sent the logs
+    /// that another connection of its client has lost.
+    listeners: Mutex<BTreeMap<(u64, u64), mpsc::Sender<TopicId>>>,
+}
 
 impl LostPositions {
-    pub async fn apply_changes(&self, changes: PositionChanges) {
-        let mut log_ids = self.0.lock().await;
-        for (key, log_id) in changes {
+    /// Keeps `listener` registered until its receiver is dropped.
+    pub async fn serve_listener(&self, key: (u64, u64), listener: mpsc::Sender<TopicId>) {
+        self.listeners.lock().await.insert(key, listener.clone());
+        listener.closed().await;
+        self.listeners.lock().await.remove(&key);
+    }
+
+    pub async fn apply_changes(&self, PositionChanges { client_digest, entries }: PositionChanges) {
+        let lost_ids = BTreeSet::from_iter(entries.iter().filter_map(|(_, log_id)| *log_id));
+        let keys = (client_digest, 0)..=(client_digest, u64::MAX);
+        for (_, listener) in self.listeners.lock().await.range(keys) {
+            lost_ids.iter().for_each(|&log_id| _ = listener.try_send(log_id));
+        }
+        let mut log_ids = self.log_ids.lock().await;
+        for (key, log_id) in entries {
             if log_id.is_some() && log_ids.len() >= MAX_POSITIONS_PER_NODE {
                 // Digests are uniform, so this evicts a random position.
                 let next_key = log_ids.range(key..).chain(log_ids.range(..key)).next();
@@ -44,17 +66,9 @@ impl LostPositions {
     }
 
     /// Removes and returns an announcement of a position in a log before `log_id`.
-    pub fn claim_position(
-        &self,
-        compute_digest: impl FnOnce() -> u64,
-        log_id: TopicId,
-    ) -> Result<Option<PositionKey>> {
+    pub fn claim_position(&self, digest: u64, log_id: TopicId) -> Result<Option<PositionKey>> {
         // A production thread must not wait for a fork thread.
-        let mut log_ids = self.0.try_lock().map_err(RequestError::not_leader)?;
-        if log_ids.is_empty() {
-            return Ok(None);
-        }
-        let digest = compute_digest();
+        let mut log_ids = self.log_ids.try_lock().map_err(RequestError::not_leader)?;
         let keys = PositionKey { digest, announcer_id: 0 }..=PositionKey {
             digest,
             announcer_id: u64::MAX,

@@ -243,6 +243,7 @@ impl Connection {
                         return Err(error);
                     }
                 }
+                Some(log_id) = self.fetch_session.wait_for_lost_log() => self.announce_lost_log(log_id),
             }
         }
     }

@@ -15,7 +15,7 @@ use forklog_kafka::protocol::messages::FetchRequest;
 use forklog_kafka::records::StoredBatch;
 use forklog_kafka::wire::encode_fetch_response;
 use smallvec::SmallVec;
-use tokio::time::{Instant, sleep_until, timeout_at};
+use tokio::time::{Instant, sleep_until};
 
 pub(super) use self::session::FetchSession;
 use self::shard_read::{SlotResult, SlotState, Visit};
@@ -117,6 +117,7 @@ impl Connection {
         if self.client.get_class() == TrafficClass::Fork {
             self.reserve_memory(self.fetch_session.count_partitions())?;
         }
+        self.open_announcer();
         let max_bytes = max_bytes.min(match self.client.get_class() {
             TrafficClass::Production => MAX_PRODUCTION_RESPONSE_BYTES,
             TrafficClass::Fork => (self.fetch_session.sent_bytes * 4)
@@ -135,8 +136,8 @@ impl Connection {
                 sleep_until(deadline.min(Instant::now() + MIN_BYTES_POLL_INTERVAL)).await;
             } else if self.fetch_session.dirty_slots.is_empty() {
                 has_waited |= Instant::now() < deadline;
-                match timeout_at(deadline, self.fetch_session.changes.recv()).await {
-                    Ok(Some(change)) => self.fetch_session.accept_change(change),
+                match self.wait_for_change(deadline).await {
+                    Some(change) => self.fetch_session.accept_change(change),
                     _ if std::mem::take(&mut has_waited) => {
                         // After a wait that is longer than a lease, a valid lease shows a quorum
                         // round since the request, even if this machine's clocks were frozen before.

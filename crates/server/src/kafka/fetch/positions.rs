@@ -12,7 +12,7 @@ const MAX_RETIRED_POSITIONS: usize = 16_384;
 #[derive(Clone, Copy)]
 pub(super) struct Position {
     pub log_id: TopicId,
-    offset: i64,
+    pub offset: i64,
     /// It reached `offset` through a batch, whose epoch it has.
     has_epoch: bool,
 }
