@@ -170,7 +170,7 @@ fn measure_reads(replicas: &[Replica], chunk_record_count: i64) {
         log.has_deletable_chunks(pin.end, &[pin])
     });
     measure_inspection("listing a pinned day for fork usage", replicas, |_, _, log| {
-        log.list_held_chunks(i64::MAX)
+        log.list_held_chunks(&mut (0..i64::MAX), &mut 2000)
     });
     measure_inspection("listing a page of segments", replicas, |shard, source, _| {
         (source.log_id.partition == 0).then(|| Vec::from_iter(shard.iter_segments(0).take(4096)))

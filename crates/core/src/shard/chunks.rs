@@ -108,12 +108,22 @@ impl ChunkList {
         self.pages.iter().flat_map(|page| page.chunks.iter())
     }
 
-    /// The chunks that end at or below `offset`. Only the iteration does work for each chunk.
-    pub fn share_chunks(&self, offset: i64) -> impl Iterator<Item = Chunk> + Send + use<> {
-        let pages = self.pages.iter().take_while(|page| page.summary.base_offset < offset);
-        let pages = Vec::from_iter(pages.map(|page| page.chunks.clone()));
-        let chunks = pages.into_iter().flat_map(Arc::unwrap_or_clone);
-        chunks.take_while(move |chunk| chunk.end_offset <= offset)
+    /// The chunks that end after the start of `offsets` and at or below their end, in at most
+    /// `page_budget` pages. Moves the start past them. Only the iteration does work for each chunk.
+    pub fn share_chunks(
+        &self,
+        offsets: &mut Range<i64>,
+        page_budget: &mut usize,
+    ) -> impl Iterator<Item = Chunk> + Send + use<> {
+        let Range { start, end } = *offsets;
+        let pages = self.pages[self.find_page_index(start)..].iter();
+        let mut pages = pages.take_while(|page| page.summary.base_offset < end);
+        let shared =
+            Vec::from_iter(pages.by_ref().take(*page_budget).map(|page| page.chunks.clone()));
+        *page_budget -= shared.len();
+        offsets.start = pages.next().map_or(end, |page| page.summary.base_offset.max(start));
+        let chunks = shared.into_iter().flat_map(Arc::unwrap_or_clone);
+        chunks.filter(move |chunk| start < chunk.end_offset && chunk.end_offset <= end)
     }
 
     fn find_page_index(&self, offset: i64) -> usize {
@@ -240,6 +250,11 @@ mod tests {
                 list.skip_chunks(offset, |summary| summary.max_timestamp < time),
                 later().find(|chunk| chunk.max_timestamp >= time)
             );
+            let (mut unlisted, mut listed) = (0..offset, Vec::new());
+            while !unlisted.is_empty() {
+                listed.extend(list.share_chunks(&mut unlisted, &mut 3));
+            }
+            assert!(listed.iter().eq(expected.iter().filter(|chunk| chunk.end_offset <= offset)));
             assert_eq!(list.byte_count, count_bytes(&expected));
             let last_run = expected.chunk_by(|a, b| a.end_offset == b.base_offset).next_back();
             if let Some(last_run) = last_run {

@@ -70,9 +70,14 @@ impl Log {
         self.get_state().producers.min_append_time_ms < time_ms
     }
 
-    /// The chunks that end at or below `offset`. Iterate on another thread: there can be a million.
-    pub fn list_held_chunks(&self, offset: i64) -> impl Iterator<Item = HeldChunk> + Send + use<> {
-        let chunks = self.get_state().chunks.share_chunks(offset);
+    /// The first chunks that end within `offsets`, whose start it moves past them. Iterate on another
+    /// thread: each unit of `page_budget` gives up to 128.
+    pub fn list_held_chunks(
+        &self,
+        offsets: &mut Range<i64>,
+        page_budget: &mut usize,
+    ) -> impl Iterator<Item = HeldChunk> + Send + use<> {
+        let chunks = self.get_state().chunks.share_chunks(offsets, page_budget);
         chunks.map(|c| HeldChunk { offsets: c.base_offset..c.end_offset, byte_count: c.byte_count })
     }
 }

@@ -404,7 +404,7 @@ impl Simulation {
                             replica.shard.find_stop_offset(&fork.get_source(*partition));
                         pin.end = stop_offset.unwrap_or(pin.end);
                     }
-                    for chunk in log.list_held_chunks(i64::MAX) {
+                    for chunk in log.list_held_chunks(&mut (0..i64::MAX), &mut { usize::MAX }) {
                         let is_pinned =
                             chunk.offsets.start < pin.end && pin.start < chunk.offsets.end;
                         assert!(is_pinned, "{chunk:?} of owner {owner_id} is outside {prefix:?}");

@@ -11,12 +11,15 @@ use forklog_core::{ShardId, TopicId};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 
+use super::directory_size::DirectorySize;
 use crate::cluster::{DiskReport, RELEASE_0_2_VERSION};
 use crate::controller::ControllerRequest;
 use crate::disk_forecast::{DiskForecast, TopicUsage};
 use crate::node::{Node, TrafficClass};
 
-const MEASUREMENT_INTERVAL: Duration = Duration::from_millis(500);
+pub(super) const MEASUREMENT_INTERVAL: Duration = Duration::from_millis(500);
+const MIN_MEASUREMENT_INTERVAL: Duration = Duration::from_millis(20);
+const PEAK_RATE_DECAY_TIME: Duration = Duration::from_secs(20);
 const FORECAST_TIMEOUT: Duration = Duration::from_secs(2);
 /// The WAL and checkpoints need space to commit the deletions that end a shortage.
 const SYSTEM_RESERVE_PERCENT: u64 = 2;
@@ -65,7 +68,7 @@ struct DiskMeter {
 }
 
 impl DiskMeter {
-    fn add_samples(&mut self, samples: &[(ShardId, ShardSample)]) {
+    fn add_samples(&mut self, samples: &[(ShardId, ShardSample)], directory: &DirectorySize) {
         let previous_counts = std::mem::take(&mut self.appended_bytes);
         self.topics.values_mut().for_each(|usage| (usage.retained_bytes, usage.log_count) = (0, 0));
         for (shard_id, sample) in samples {
@@ -75,7 +78,9 @@ impl DiskMeter {
                 let (key, usage) =
                     ((*shard_id, topic_id), self.topics.entry(topic_id).or_default());
                 let previous_count = previous_counts.get(&key).copied().unwrap_or(0);
-                usage.appended_bytes += appended_bytes.saturating_sub(previous_count);
+                let new_bytes = appended_bytes.saturating_sub(previous_count);
+                directory.appended_bytes.fetch_add(new_bytes, Ordering::Relaxed);
+                usage.appended_bytes += new_bytes;
                 usage.retained_bytes += retained_bytes;
                 usage.log_count += log_count;
                 self.appended_bytes.insert(key, appended_bytes);
@@ -85,13 +90,17 @@ impl DiskMeter {
     }
 
     /// Also returns the used bytes.
-    async fn create_forecast(&mut self, node: &Node) -> Option<(DiskForecast, u64)> {
+    async fn create_forecast(
+        &mut self,
+        node: &Node,
+        directory: &DirectorySize,
+    ) -> Option<(DiskForecast, u64)> {
         let map = node.map.load_full();
         let sampled_map = map.clone();
         let sample =
             move |machine: &mut super::ShardMachine| sample_shard(&machine.shard, &sampled_map);
         let samples = node.access_local_shards(sample).await;
-        self.add_samples(&samples);
+        self.add_samples(&samples, directory);
         let (statistics, now) = (node.shards.get_statistics(), Instant::now());
         let (mut used_bytes, mut held_bytes) = (statistics.wal_bytes.load(Ordering::Relaxed), 0);
         for (_, sample) in samples {
@@ -99,10 +108,12 @@ impl DiskMeter {
             used_bytes += sample.segment_bytes;
             held_bytes += sample.held_bytes;
         }
+        let unflushed_bytes = statistics.unflushed_bytes.load(Ordering::Relaxed);
+        let used_bytes =
+            used_bytes.max(directory.estimate_flushed_size().saturating_sub(unflushed_bytes));
         let space = node.environment.disk.get_space(&node.config.data_dir).await.ok()?;
         let limit_bytes = node.config.disk_limit_mb.map_or(u64::MAX, |limit_mb| limit_mb << 20);
         let limit_bytes = limit_bytes.min(used_bytes + space.available_bytes);
-        let unflushed_bytes = statistics.unflushed_bytes.load(Ordering::Relaxed);
         let free_bytes = limit_bytes.saturating_sub(used_bytes + unflushed_bytes);
         let mut forecast =
             DiskForecast { limit_bytes, free_bytes, held_bytes, ..Default::default() };
@@ -118,14 +129,18 @@ impl DiskMeter {
     }
 }
 
-fn publish_report(node: &Node, forecast: &DiskForecast, used_bytes: u64, forked_ids: &[TopicId]) {
-    let DiskForecast { limit_bytes, free_bytes, held_bytes: fork_held_bytes, .. } = *forecast;
+fn publish_report(
+    node: &Node,
+    forecast: &DiskForecast,
+    used_bytes: u64,
+    is_full: bool,
+    forked_ids: &[TopicId],
+) {
+    let DiskForecast { limit_bytes, held_bytes: fork_held_bytes, .. } = *forecast;
     let is_over_fork_budget = match node.map.load().protocol_version >= RELEASE_0_2_VERSION {
         true => !forecast.can_pin(forked_ids.iter()),
         false => !forecast.can_pin(forecast.retained_bytes.keys()),
     };
-    let is_full =
-        free_bytes <= (limit_bytes / 100 * SYSTEM_RESERVE_PERCENT).min(MAX_SYSTEM_RESERVE_BYTES);
     let report =
         DiskReport { used_bytes, limit_bytes, fork_held_bytes, is_over_fork_budget, is_full };
     let previous = node.gossip.disk.swap(Arc::new(report));
@@ -158,17 +173,53 @@ async fn send_forecasts(
     }
 }
 
+/// How fast the free space falls.
+#[derive(Default)]
+struct FreeSpaceTrend {
+    free_bytes: u64,
+    /// The recent peak, since appends resume at their full rate when space returns.
+    bytes_per_second: f64,
+}
+
+impl FreeSpaceTrend {
+    fn record_free_bytes(&mut self, free_bytes: u64) {
+        let interval = self.get_interval();
+        let rate = self.free_bytes.saturating_sub(free_bytes) as f64 / interval.as_secs_f64();
+        self.bytes_per_second *= 1.0 - interval.div_duration_f64(PEAK_RATE_DECAY_TIME);
+        (self.free_bytes, self.bytes_per_second) = (free_bytes, self.bytes_per_second.max(rate));
+    }
+
+    /// It keeps space for the appends that arrive before the next measurement takes effect.
+    fn is_full(&self, limit_bytes: u64) -> bool {
+        let reserve_bytes =
+            (limit_bytes / 100 * SYSTEM_RESERVE_PERCENT).min(MAX_SYSTEM_RESERVE_BYTES);
+        let arriving_bytes = 2.0 * self.bytes_per_second * MIN_MEASUREMENT_INTERVAL.as_secs_f64();
+        self.free_bytes <= reserve_bytes + (arriving_bytes as u64).min(2 * reserve_bytes)
+    }
+
+    /// The time until the next measurement, in which a quarter of the free space goes at most.
+    fn get_interval(&self) -> Duration {
+        let interval_ms = 250.0 * self.free_bytes.max(2) as f64 / self.bytes_per_second.max(1.0);
+        Duration::from_millis(interval_ms as u64)
+            .clamp(MIN_MEASUREMENT_INTERVAL, MEASUREMENT_INTERVAL)
+    }
+}
+
 pub(super) async fn measure_disk(node: Arc<Node>) {
     let (forecasts, forked_ids) = (watch::Sender::default(), watch::Sender::new(Vec::new()));
+    let directory = DirectorySize::default();
     let measure = async {
-        let mut meter = DiskMeter::default();
+        let (mut meter, mut trend) = (DiskMeter::default(), FreeSpaceTrend::default());
         loop {
-            if let Some((forecast, used_bytes)) = meter.create_forecast(&node).await {
-                publish_report(&node, &forecast, used_bytes, &forked_ids.borrow());
+            if let Some((forecast, used_bytes)) = meter.create_forecast(&node, &directory).await {
+                trend.record_free_bytes(forecast.free_bytes);
+                let is_full = trend.is_full(forecast.limit_bytes);
+                publish_report(&node, &forecast, used_bytes, is_full, &forked_ids.borrow());
                 forecasts.send_replace(forecast);
             }
-            sleep(MEASUREMENT_INTERVAL).await;
+            sleep(trend.get_interval()).await;
         }
     };
-    tokio::join!(measure, send_forecasts(&node, forecasts.subscribe(), &forked_ids));
+    let send = send_forecasts(&node, forecasts.subscribe(), &forked_ids);
+    tokio::join!(measure, send, directory.repeat_scans(&node));
 }

@@ -3,9 +3,11 @@
 mod activity;
 mod candidates;
 mod collector;
+mod directory_size;
 mod disk_budget;
 mod files;
 mod followers;
+mod holdings;
 mod machine;
 mod moves;
 mod reader;

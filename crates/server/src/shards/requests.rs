@@ -4,9 +4,8 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
-use forklog_core::catalog::ShardHoldings;
 use forklog_core::shard::{ShardCommand, ShardOutput};
-use forklog_core::{LogId, ShardId, TopicId, encode};
+use forklog_core::{ShardId, TopicId, encode};
 use forklog_replication::Priority;
 use forklog_storage::{MAX_TRANSFER_LENGTH, SegmentId, SegmentManifest, TransferClass};
 use serde::{Deserialize, Serialize};
@@ -19,9 +18,6 @@ use crate::kafka::{DirectAppend, handle_direct_append};
 use crate::node::{Node, TrafficClass};
 use crate::promotion::{PromotionQuery, answer_promotion_query};
 
-/// About 100 microseconds on the replication thread.
-const LOGS_PER_CALL: usize = 2000;
-
 /// Each variant's comment names the response.
 #[derive(Serialize, Deserialize)]
 pub(crate) enum ShardRequest {
@@ -31,7 +27,7 @@ pub(crate) enum ShardRequest {
     AllocateProducerId { shard_id: ShardId, class: TrafficClass },
     /// `()`
     CloseTopic { shard_id: ShardId, topic_id: TopicId },
-    /// [`ShardHoldings`], without the tails of other live forks if `fork_id` is given.
+    /// `ShardHoldings`, without the tails of other live forks if `fork_id` is given.
     GetHoldings { shard_id: ShardId, fork_id: Option<TopicId> },
     /// The group's committed offsets.
     GetGroupOffsets { shard_id: ShardId, key: forklog_groups::GroupKey },
@@ -101,7 +97,7 @@ pub(crate) async fn handle_request(node: &Arc<Node>, request: ShardRequest) -> B
             encode(&crate::fork_stops::get_stops(node, shard_id).await)
         }
         ShardRequest::GetHoldings { shard_id, fork_id } => {
-            encode(&get_holdings(node, shard_id, fork_id).await)
+            encode(&super::holdings::get_holdings(node, shard_id, fork_id).await)
         }
         ShardRequest::ListGroupOffsets { shard_id, namespace, topic_ids, patterns } => encode(
             &crate::branches::list_committed_offsets(
@@ -163,49 +159,4 @@ async fn describe_segment(
         return Ok(None);
     }
     result.map(Some).map_err(|error| node.report_segment_error(segment_id, error))
-}
-
-async fn get_holdings(
-    node: &Node,
-    shard_id: ShardId,
-    fork_id: Option<TopicId>,
-) -> Result<ShardHoldings> {
-    let (mut tail_bytes, mut held_logs, mut next_id) = (Vec::new(), Vec::new(), Some(0));
-    while let Some(first_id) = next_id {
-        let map = node.map.load_full();
-        let add_page = move |machine: &mut super::ShardMachine| {
-            let mut log_count = 0;
-            for (owner_id, is_dropped) in machine.shard.iter_owners(first_id) {
-                if log_count >= LOGS_PER_CALL {
-                    return (tail_bytes, held_logs, Some(owner_id));
-                }
-                let logs = machine.shard.get_logs(owner_id);
-                let is_live_fork = !is_dropped && map.get_topic_by_id(owner_id).is_none();
-                if is_live_fork && fork_id.is_some_and(|id| id != owner_id) {
-                    log_count += 1;
-                    continue;
-                }
-                log_count += logs.len();
-                if is_live_fork {
-                    tail_bytes
-                        .push((owner_id, logs.iter().map(|(_, log)| log.count_bytes()).sum()));
-                    continue;
-                }
-                for (partition, log) in logs {
-                    let chunks = log.list_held_chunks(if is_dropped {
-                        i64::MAX
-                    } else {
-                        log.get_start_offset()
-                    });
-                    held_logs.push((LogId { owner_id, partition: *partition }, chunks));
-                }
-            }
-            (tail_bytes, held_logs, None)
-        };
-        (tail_bytes, held_logs, next_id) =
-            node.access_shard(Priority::Low, shard_id, add_page).await?;
-    }
-    let held_logs = held_logs.into_iter().map(|(log_id, chunks)| (log_id, Vec::from_iter(chunks)));
-    let held_chunks = held_logs.filter(|(_, chunks)| !chunks.is_empty()).collect();
-    Ok(ShardHoldings { held_chunks, tail_bytes, ..ShardHoldings::default() })
 }

@@ -42,7 +42,9 @@ fn disk_limit_refuses_forks_before_production_and_recovers_when_space_returns() 
             }
         };
         assert!(error.is_retriable() && error.to_string().contains("pin budget"), "{error}");
-        assert!((topic_end + fork_end) * 200 > (LIMIT_MB << 19) as i64, "half the disk is free");
+        let node = &scenario.cluster.nodes[0];
+        let used_bytes = node.host.get_disk().get_used_bytes(&node.config.data_dir);
+        assert!(used_bytes > LIMIT_MB << 19, "half the disk is free");
         for _ in 0..15 {
             append_batch(TOPIC, &mut topic_end).await.context("production has no reserve")?;
         }

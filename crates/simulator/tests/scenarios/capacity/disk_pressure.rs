@@ -21,6 +21,7 @@ fn run_with_disk_limit(test: impl AsyncFn(&Scenario) -> Result<()>) {
     let mut settings = ClusterSettings::default();
     settings.node_config.disk_limit_mb = Some(LIMIT_MB);
     settings.node_config.scrub_interval_ms = 3_600_000;
+    settings.node_config.segment_size_kb = Some(128);
     run_scenario_with(&settings, test);
 }
 
@@ -162,8 +163,8 @@ fn stream_of_severed_forks_leaves_space_for_a_short_retention() {
 
 #[test]
 fn stream_of_severed_forks_leaves_space_for_a_topic_that_still_grows() {
-    check_stream_of_severed_forks("retention.ms", 28_000);
-    check_stream_of_severed_forks("retention.bytes", 2_400_000);
+    check_stream_of_severed_forks("retention.ms", 24_000);
+    check_stream_of_severed_forks("retention.bytes", 2_000_000);
 }
 
 #[test]
@@ -205,5 +206,34 @@ fn fork_in_use_outlives_an_exhausted_pin_budget() {
             Ok(())
         })
         .await
+    });
+}
+
+#[test]
+fn files_stay_within_the_limit_under_a_flood_with_a_short_retention() {
+    const FLOOD_LIMIT_BYTES: u64 = 16 << 20;
+    let mut settings = ClusterSettings::default();
+    settings.node_config.disk_limit_mb = Some(FLOOD_LIMIT_BYTES >> 20);
+    settings.node_config.segment_size_kb = Some(256);
+    settings.node_config.blob_min_rate_mb_s = 0;
+    run_scenario_with(&settings, async |scenario| {
+        scenario.set_topic_config("retention.ms", 1000).await?;
+        let leader = scenario.get_roles().await?.0;
+        let (writer, producer) =
+            (scenario.connect(leader).await?, scenario.client.init_producer_id().await?);
+        let mut offset = 0;
+        // Up to 10 MB/s for 20 s.
+        for _ in 0..2000 {
+            let batch = create_batch(producer, offset as i32, offset..offset + 500);
+            let append = writer.produce(&get_partition(TOPIC), batch);
+            match tokio::join!(append, sleep(Duration::from_millis(10))).0 {
+                Ok(_) => offset += 500,
+                Err(error) => ensure!(error.is_retriable(), error),
+            }
+            let used_bytes = leader.host.get_disk().get_used_bytes(&leader.config.data_dir);
+            ensure!(used_bytes <= FLOOD_LIMIT_BYTES, "the files take {used_bytes} bytes");
+        }
+        ensure!(offset as u64 * 200 > FLOOD_LIMIT_BYTES, "appends did not resume after {offset}");
+        Ok(())
     });
 }

@@ -4,6 +4,10 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use forklog_api::{AdminRequest, PageLimits, ReadRequest};
+use forklog_client::protocol::messages::join_group_request::JoinGroupRequestProtocol;
+use forklog_client::protocol::messages::{
+    GroupId, HeartbeatRequest, JoinGroupRequest, SyncGroupRequest,
+};
 use forklog_client::{FetchOptions, ForkOptions, OffsetQuery, TopicPartition};
 use forklog_simulator::{ClusterSettings, Node, wait_until};
 use futures::future::{join, join_all};
@@ -151,5 +155,41 @@ fn dead_node_delays_expiry_by_a_bounded_time() {
         sleep(Duration::from_secs(65)).await;
         assert_eq!(scenario.list_live_forks().await?, [FORK]);
         scenario.wait_for_expiry(FORK, Duration::from_secs(25)).await
+    });
+}
+
+#[test]
+fn heartbeats_of_a_member_that_fetches_nothing_keep_its_fork() {
+    run_scenario(async |scenario| {
+        let connection = scenario.connect(scenario.get_roles().await?.0).await?;
+        scenario.create_leased_fork(FORK, TOPIC, 5).await?;
+        let (group_id, name_length) = (GroupId("readers".into()), FORK.len() as u8);
+        let subscription = [&[0, 0, 0, 0, 0, 1, 0, name_length], FORK.as_bytes(), &[0; 4]].concat();
+        let protocol = JoinGroupRequestProtocol::default()
+            .with_name("range".into())
+            .with_metadata(subscription.into());
+        let mut request = JoinGroupRequest::default()
+            .with_group_id(group_id.clone())
+            .with_session_timeout_ms(10_000)
+            .with_rebalance_timeout_ms(10_000)
+            .with_protocol_type("consumer".into())
+            .with_protocols(vec![protocol]);
+        request.member_id = connection.send(&request).await?.member_id;
+        let member = connection.send(&request).await?;
+        let sync = SyncGroupRequest::default()
+            .with_group_id(group_id.clone())
+            .with_generation_id(member.generation_id)
+            .with_member_id(member.member_id.clone());
+        assert_eq!(connection.send(&sync).await?.error_code, 0);
+        let heartbeat = HeartbeatRequest::default()
+            .with_group_id(group_id)
+            .with_generation_id(member.generation_id)
+            .with_member_id(member.member_id);
+        for _ in 0..10 {
+            assert_eq!(connection.send(&heartbeat).await?.error_code, 0);
+            sleep(Duration::from_secs(3)).await;
+        }
+        assert_eq!(scenario.list_live_forks().await?, [FORK]);
+        scenario.wait_for_expiry(FORK, Duration::from_secs(10)).await
     });
 }
