@@ -139,8 +139,7 @@ fn publish_view(node: &Node) -> Instant {
     if view.has_majority {
         let absent_reports = view.absent_nodes.keys().map(|node_id| &reports[node_id]);
         let loss_times = absent_reports.filter_map(ReceivedReport::get_silent_loss_time);
-        view.silent_loss_time =
-            loss_times.filter(|time| *time <= now).max().max(view.silent_loss_time);
+        view.silent_loss_time = loss_times.filter(|time| *time <= now).max();
     }
     let deadlines = reports.values().flat_map(|received| {
         let times = [received.get_overdue_time(), received.get_deadline()];

@@ -75,7 +75,7 @@ pub(crate) struct ClusterView {
     pub has_majority: bool,
     /// It has no majority, and none of the nodes that have reported on time leads a shard.
     pub is_isolated: bool,
-    /// When a peer was last lost without closing its connections.
+    /// The latest time at which a peer that is still absent was lost without closing its connections.
     pub silent_loss_time: Option<Instant>,
     pub controller_leader: Option<NodeId>,
     pub highest_catalog_index: u64,
@@ -131,7 +131,7 @@ impl ClusterView {
             relays: BTreeMap::new(),
             has_majority: false,
             is_isolated: true,
-            silent_loss_time: previous.and_then(|view| view.silent_loss_time),
+            silent_loss_time: None,
             live_nodes,
             absent_nodes: BTreeMap::new(),
             clock_offsets_ms: BTreeMap::new(),

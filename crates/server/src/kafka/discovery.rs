@@ -17,7 +17,7 @@ impl Client {
     /// error from a live one makes them refresh their metadata before a request times out.
     pub(super) fn check_metadata_age(&mut self) -> Result<()> {
         let loss_time = self.node.gossip.get_view().silent_loss_time;
-        if std::mem::replace(&mut self.reported_loss_time, loss_time) == loss_time
+        if std::mem::replace(&mut self.reported_loss_time, loss_time) >= loss_time
             || self.is_forklog_client
         {
             return Ok(());
