@@ -26,3 +26,13 @@ the request has already resolved.
 Reads need it only for a service, and only under a name that its grant covers: there a fork would feed production
 with an agent's records. An administrator still reads any fork, since inspecting them is its job. So an application
 that consumes a planned topic should run as a service.
+
+## Patterns
+
+A classic pattern matches all-topic Metadata, which listed an agent's own forks and every fork shared with it. The coordinator matched
+no fork. So the two protocols disagreed, and any user could feed an agent's subscription by sharing a fork. Both now use one list: own
+and accepted forks. Hiding an agent's own forks instead would break kafka-python, which finds partitions in that list.
+
+The group APIs also took a fork that the sender could see but not read for a missing one. They now refuse its offsets, as Fetch refuses
+its records. And a classic leader could assign a fork to production's primary scope, under a name that had been missing; the
+coordinator removes it from the assignment. That made it safe to admit subscriptions to missing names.
