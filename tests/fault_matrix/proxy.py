@@ -32,12 +32,12 @@ class Exchange:
             response = request.header.get_response_class().decode(self.response, header=True)
             for item in response.responses[0].partition_responses:
                 outcomes[item.index] = (
-                    f"error={item.error_code} offset={item.base_offset} "
+                    f"error={item.error_code} {item.error_message!r} offset={item.base_offset} "
                     f"{'lost' if self.is_lost else 'delivered'} at {self.response_time:.3f}"
                 )
         for item in request.topic_data[0].partition_data:
             for batch in split_batches(item.records):
-                keys = [record.key.decode().split("/")[1] for record in batch]
+                keys = [(record.key or b"none").decode().split("/")[-1] for record in batch]
                 yield (
                     f"{self.request_time:.3f} port={self.client_port} partition={item.index} "
                     f"producer={batch.producer_id} epoch={batch.producer_epoch} "

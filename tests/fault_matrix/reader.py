@@ -28,8 +28,8 @@ def read_partition(
             StoredRecord(
                 partition,
                 record.offset,
-                record.key.decode(),
-                record.value.decode(),
+                (record.key or b"").decode(),
+                (record.value or b"").decode(),
                 batch.producer_id,
                 batch.producer_epoch,
                 batch.base_sequence + record.offset - batch.base_offset,

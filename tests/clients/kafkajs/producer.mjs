@@ -30,12 +30,14 @@ async function sendMessages(messages) {
     results = await producer.send({ topic, messages, compression });
   } catch (error) {
     for (const { key } of messages) console.log(`failed ${key} ${error.type ?? error.message}`);
+    // kafkajs has confused the IDs of two brokers, and sends one of them only empty requests.
+    if (error.type === "INVALID_REQUEST") console.log(`fatal ${error.type}`);
     return;
   }
   const offsets = new Map(results.map((result) => [result.partition, Number(result.baseOffset)]));
   for (const { key, partition } of messages) {
-    const offset = offsets.get(partition);
-    if (offset === undefined) {
+    const offset = offsets.get(partition) ?? -1;
+    if (options["mix-partitions"] && !offsets.has(partition)) {
       // A retry skips each broker that has answered, even if a failed partition has moved there.
       console.log(`failed ${key} the result of send() omits the partition`);
     } else {

@@ -12,6 +12,15 @@ import (
 	"github.com/IBM/sarama"
 )
 
+func reportOutcome(outcome string, message *sarama.ProducerMessage, details string) {
+	if message.Key == nil {
+		// sarama has treated a control message as a record. Its partition waits for it forever.
+		fmt.Println("fatal a control message was", outcome, details)
+	} else {
+		fmt.Println(outcome, message.Key, details)
+	}
+}
+
 func main() {
 	log.SetFlags(log.Lmicroseconds)
 	sarama.Logger = log.Default()
@@ -41,16 +50,12 @@ func main() {
 	}
 	go func() {
 		for message := range producer.Successes() {
-			fmt.Println("acknowledged", message.Key, message.Partition, message.Offset)
+			reportOutcome("acknowledged", message, fmt.Sprint(message.Partition, message.Offset))
 		}
 	}()
 	go func() {
 		for failure := range producer.Errors() {
-			// sarama also reports its internal control messages, which have no key.
-			if failure.Msg.Key == nil {
-				continue
-			}
-			fmt.Println("failed", failure.Msg.Key, strings.ReplaceAll(failure.Err.Error(), "\n", " "))
+			reportOutcome("failed", failure.Msg, strings.ReplaceAll(failure.Err.Error(), "\n", " "))
 		}
 	}()
 
