@@ -33,7 +33,7 @@ kafka-python repeats DeleteTopics by itself, and librdkafka reports the error; `
 Two first guesses were wrong:
 
 - A change in the millisecond of the last response counted as earlier. But a retry on a fast network has that time, and the simulator's delayed requests revived dropped names.
-  Now only a reuse does, since it needs a drop first.
+  A tie now counts as later, and the time is in microseconds, so that a tie is rare.
 - A node used its own clock only within 50 ms of the cluster's time. Just after a node's pause, that refused a request on a new connection. By the code, queued reports
   set the cluster's time back, and its return must last 5 s. The peers' latest reports now confirm the clock too.
 

@@ -64,6 +64,10 @@ pub trait Runtime: Send + Sync {
     fn spawn(&self, pool: Pool, task: BoxFuture<'static, ()>);
     /// Milliseconds since the Unix epoch. It can jump in both directions.
     fn get_wall_time_ms(&self) -> i64;
+    /// The same clock, in microseconds.
+    fn get_wall_time_us(&self) -> i64 {
+        self.get_wall_time_ms() * 1000
+    }
     /// A monotonic clock that, unlike `Instant`, also counts the time for which the machine was
     /// suspended. A lease must expire by it.
     fn get_time_since_boot(&self) -> Duration;
@@ -106,6 +110,10 @@ impl Environment {
 
     pub fn get_wall_time_ms(&self) -> i64 {
         self.runtime.get_wall_time_ms()
+    }
+
+    pub fn get_wall_time_us(&self) -> i64 {
+        self.runtime.get_wall_time_us()
     }
 
     pub fn get_time_since_boot(&self) -> Duration {

@@ -20,7 +20,7 @@ pub struct RequestGuard {
     /// The same for all attempts of a request with an ID.
     pub request_digest: Option<u64>,
     /// The cluster's time at which the command was built.
-    pub time_ms: i64,
+    pub time_us: i64,
     pub is_production: bool,
 }
 
@@ -48,7 +48,7 @@ impl Catalog {
         let (key, index) = (subject.compute_key(), self.counters.index);
         let event = Event {
             connection_id: guard.origin.map_or(0, |origin| origin.connection_id),
-            time: CatalogTime { index, time_ms: guard.time_ms },
+            time: CatalogTime { index, time_us: guard.time_us },
         };
         let history = &mut self.request_history;
         let evicted_key =
@@ -154,11 +154,7 @@ impl Catalog {
         (effect, subject): &(Effect, Subject),
     ) -> Result<(), CatalogError> {
         let is_superseded = self.find_history(subject).is_some_and(|entry| match effect {
-            // A drop was committed first, so a reuse in the same millisecond preceded the request.
-            Effect::Use => {
-                entry.reuse.supersedes(origin)
-                    && entry.reuse.time.time_ms != origin.min_send_time.time_ms
-            }
+            Effect::Use => entry.reuse.supersedes(origin),
             // The command itself refuses a name that is taken.
             Effect::Create { is_name_free } => *is_name_free && entry.change.supersedes(origin),
             Effect::Change => entry.change.supersedes(origin),

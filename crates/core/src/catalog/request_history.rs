@@ -15,7 +15,7 @@ const MAX_ENTRY_COUNT: usize = 65_536;
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct CatalogTime {
     pub index: u64,
-    pub time_ms: i64,
+    pub time_us: i64,
 }
 
 /// A connection, and a time before which its current request was not sent.
@@ -60,7 +60,7 @@ impl Event {
     pub fn supersedes(&self, origin: &RequestOrigin) -> bool {
         self.connection_id != origin.connection_id
             && self.time.index > origin.min_send_time.index
-            && self.time.time_ms >= origin.min_send_time.time_ms
+            && self.time.time_us >= origin.min_send_time.time_us
     }
 }
 

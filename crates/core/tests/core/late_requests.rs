@@ -10,7 +10,7 @@ use crate::cluster::{Cluster, describe_fork};
 #[test]
 fn reuse_is_detected_after_a_burst_of_fork_requests_and_by_either_clock() {
     let (mut cluster, topic_id) = Cluster::with_chunks(0);
-    let guard = RequestGuard { time_ms: 1000, ..RequestGuard::default() };
+    let guard = RequestGuard { time_us: 1000, ..RequestGuard::default() };
     let create_fork = |name| {
         let fork = NewFork { lease_ms: 1000, ..describe_fork(name, topic_id, &[]) };
         CatalogCommand::Guarded {
@@ -34,9 +34,9 @@ fn reuse_is_detected_after_a_burst_of_fork_requests_and_by_either_clock() {
     }
     cluster.restart_catalog();
 
-    let check_name = |name: &str, index, time_ms| {
+    let check_name = |name: &str, index, time_us| {
         let origin =
-            RequestOrigin { connection_id: 1, min_send_time: CatalogTime { index, time_ms } };
+            RequestOrigin { connection_id: 1, min_send_time: CatalogTime { index, time_us } };
         cluster.catalog.check_name_not_reused(&origin, name.into())
     };
     for name in ["expired", "deleted-topic"] {

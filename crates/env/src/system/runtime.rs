@@ -99,7 +99,11 @@ impl Runtime for SystemRuntime {
     }
 
     fn get_wall_time_ms(&self) -> i64 {
-        SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as i64
+        self.get_wall_time_us() / 1000
+    }
+
+    fn get_wall_time_us(&self) -> i64 {
+        SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_micros() as i64
     }
 
     fn get_time_since_boot(&self) -> Duration {

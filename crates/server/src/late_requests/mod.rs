@@ -64,7 +64,7 @@ impl Node {
             origin: principal.attempt.origin,
             is_bound_to_id: principal.attempt.expected_id.is_some(),
             request_digest: principal.attempt.digest,
-            time_ms: self.get_change_time_ms(),
+            time_us: self.get_change_time_us(),
             is_production: class == TrafficClass::Production,
         }
     }
@@ -129,11 +129,12 @@ impl Node {
             // Reusing a name raises its epoch base.
             Target::Topic(topic) => {
                 topic.epoch_base > 0
-                    && topic.created_at_ms > min_send_time.time_ms
+                    && topic.created_at_ms >= min_send_time.time_us / 1000
                     && self.map.load().version > min_send_time.index
             }
             Target::Fork { descriptor, .. } => {
-                descriptor.epoch_base > 0 && descriptor.created_at_ms > min_send_time.time_ms
+                descriptor.epoch_base > 0
+                    && descriptor.created_at_ms >= min_send_time.time_us / 1000
             }
         };
         match principal.attempt.origin.filter(is_target_newer) {

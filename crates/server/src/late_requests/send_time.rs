@@ -26,16 +26,16 @@ fn is_within_report_lag(difference_ms: i64) -> bool {
 
 impl Node {
     /// Returns `None` if this node's clock is behind the others, far ahead, or has just jumped.
-    fn read_own_clock(&self, view: &ClusterView) -> Option<i64> {
-        let time_ms = self.environment.get_wall_time_ms();
-        is_within_report_lag(time_ms - view.clock.get_append_time_ms()).then_some(time_ms)
+    fn read_own_clock_us(&self, view: &ClusterView) -> Option<i64> {
+        let time_us = self.environment.get_wall_time_us();
+        is_within_report_lag(time_us / 1000 - view.clock.get_append_time_ms()).then_some(time_us)
     }
 
     /// A time that is not too early.
-    pub(super) fn get_change_time_ms(&self) -> i64 {
+    pub(super) fn get_change_time_us(&self) -> i64 {
         let view = self.gossip.get_view();
-        self.read_own_clock(&view)
-            .unwrap_or_else(|| view.clock.get_append_time_ms() + MAX_REPORT_LAG_MS)
+        self.read_own_clock_us(&view)
+            .unwrap_or_else(|| (view.clock.get_append_time_ms() + MAX_REPORT_LAG_MS) * 1000)
     }
 
     /// A time that is not too late.
@@ -43,16 +43,16 @@ impl Node {
         let view = self.gossip.get_view();
         let cluster_time_ms = view.clock.get_time_ms();
         // The cluster's time lags for seconds after a pause, but the peers' last reports do not.
-        let own_time_ms = self.read_own_clock(&view).filter(|time_ms| {
+        let own_time_us = self.read_own_clock_us(&view).filter(|time_us| {
             let offsets = view.clock_offsets_ms.values();
-            is_within_report_lag(time_ms - cluster_time_ms)
+            is_within_report_lag(time_us / 1000 - cluster_time_ms)
                 || offsets.len().max(1)
                     <= 2 * offsets.filter(|&&offset_ms| is_within_report_lag(offset_ms)).count()
         });
         let own_index = self.gossip.request_catalog_index.load(Ordering::Relaxed);
         CatalogTime {
             index: own_index.max(view.highest_catalog_index).max(self.map.load().version),
-            time_ms: own_time_ms.unwrap_or(cluster_time_ms),
+            time_us: own_time_us.unwrap_or(cluster_time_ms * 1000),
         }
     }
 
