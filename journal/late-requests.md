@@ -30,12 +30,13 @@ kafka-python repeats DeleteTopics by itself, and librdkafka reports the error; `
 | The cluster's wall time | A clock that is ahead would refuse every retry until the others reach its time. Not measured. |
 | Both: a change is later only if its index and its time are | Chosen. The time avoids needless refusals, and the index, which a refusal raises, ends them. |
 
-Two first guesses were wrong:
+Three first guesses were wrong:
 
 - A change in the millisecond of the last response counted as earlier. But a retry on a fast network has that time, and the simulator's delayed requests revived dropped names.
   A tie now counts as later, and the time is in microseconds, so that a tie is rare.
 - A node used its own clock only within 50 ms of the cluster's time. Just after a node's pause, that refused a request on a new connection. By the code, queued reports
   set the cluster's time back, and its return must last 5 s. The peers' latest reports now confirm the clock too.
+- A topic counted as old if the node's map was. But a node that was cut off gets a topic that its map lacks from the controller, and a late append reached it in 1 of 150 seeds.
 
 The time is taken before the response is written, and counts only once a read of the socket has had to wait. Otherwise a resumed node's answer to the first of two
 buffered requests would make the second look recent. A connection's own changes never count against it, so a pipelined create, drop and create works.

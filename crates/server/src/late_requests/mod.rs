@@ -130,7 +130,7 @@ impl Node {
             Target::Topic(topic) => {
                 topic.epoch_base > 0
                     && topic.created_at_ms >= min_send_time.time_us / 1000
-                    && self.map.load().version > min_send_time.index
+                    && !self.is_topic_known_at(topic.placement.root_id, min_send_time.index)
             }
             Target::Fork { descriptor, .. } => {
                 descriptor.epoch_base > 0
@@ -143,6 +143,12 @@ impl Node {
             }
             _ => Ok(()),
         }
+    }
+
+    /// Whether this node's map shows that the topic existed at the catalog index `index`.
+    fn is_topic_known_at(&self, topic_id: TopicId, index: u64) -> bool {
+        let map = self.map.load();
+        map.version <= index && map.get_topic_by_id(topic_id).is_some()
     }
 
     async fn query_name_reuse(

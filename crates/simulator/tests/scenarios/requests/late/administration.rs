@@ -1,6 +1,7 @@
 //! Every administration request. HTTP and MCP send the same ones.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use anyhow::Context;
 use forklog_api::{AdminErrorKind, AdminRequest};
@@ -136,5 +137,31 @@ fn attempt_on_a_new_connection_does_not_run_after_a_final_refusal_of_its_request
         execute_all(scenario, &[create_fork(FORK, TOPIC), drop_name("fork", "taken")]).await?;
         scenario.restart_cluster().await?;
         expect_refusals(&scenario.cluster.nodes[1]).await
+    });
+}
+
+#[test]
+fn late_append_is_refused_by_a_node_whose_map_lacks_the_topic() {
+    run_scenario(async |scenario| {
+        for (node, name) in scenario.cluster.nodes.iter().zip(["first", "second", "third"]) {
+            scenario.cluster.wait_until_healthy().await?;
+            let sender = Sender::connect(scenario, node).await?;
+            let other = scenario.connect(scenario.cluster.list_other_nodes(node)[0]).await?;
+            // A change that is not in the map puts the connection's index above the map's version.
+            send_json(&sender.connection, &create_fork(&format!("{name}-fork"), TOPIC)).await?;
+            scenario.cluster.isolate_node(node);
+            tokio::time::sleep(Duration::from_secs(5)).await;
+            other.create_topic(name, 1, &[]).await?;
+            other.delete_topic(name).await?;
+            other.create_topic(name, 1, &[]).await?;
+            let records = json!([{"value": "old"}]);
+            let request =
+                json!({"append_records": {"name": name, "records": records, "expected_offset": 0}});
+            let send = async |connection: &_| send_json(connection, &request).await;
+            let result = sender.deliver_after(send, async { Ok(()) }).await?;
+            assert!(result.is_err(), "{result:?}");
+            scenario.check_records(name, []).await?;
+        }
+        Ok(())
     });
 }
