@@ -31,3 +31,20 @@ means that the two fastest of three disks decide an append's latency, not the le
 the next append is acknowledged. A later fetch does not read that partition again: it checks that the
 shard still has a lease in the same term. So a fetch costs its changed partitions plus at most one check
 for each shard. A client without sessions gets the same saving, since the connection keeps the state.
+
+## Suspended and frozen machines
+
+`CLOCK_MONOTONIC` stops during a suspend, so a deposed leader resumed with up to 405 ms of lease. Stamps and leases now use
+`CLOCK_BOOTTIME`. A follower's promise stays on the monotonic clock, where a suspend only lengthens it. No real machine was
+suspended: the simulator cannot stop Tokio's clock on one host, so it moves the other clock ahead instead.
+
+A hypervisor can hide a pause from every clock.
+
+| Option | Assessment |
+| --- | --- |
+| Also expire by the wall clock | The guest's wall clock is corrected only some time after it resumes. Not built. |
+| A quorum round for each empty response | Idle consumers with short waits would cause rounds all the time, and high watermarks would still rest on the lease. Not measured. |
+| Check the lease again when an empty long poll ends | Chosen. It costs one clock read. |
+
+A lease that is valid 405 ms after the request arrived comes from a heartbeat that was sent after it, whatever the clock did
+before. Clients that wait 500 ms therefore get no stale empty fetch. In the scenario, the frozen leader gave one without this check.

@@ -57,3 +57,22 @@ causes a needless but safe recovery.
 
 What remains undetectable: a block-level rollback by less than about a second, or one that no reachable
 peer has seen past. It looks exactly like a power loss.
+
+## After an undetected rollback
+
+The replica that still has the lost entries returns to a leader that lacks them. raft-rs does not compare committed entries, so that replica stayed
+out of sync without a message. The scenario found a worse case: if the leader had compacted its log, a snapshot silently replaced the only copy.
+The replica now compares the leader's positions with its committed terms, keeps its log, and `cluster status` names it. Repairing it automatically
+would destroy the acknowledged records, so that is left to the operator.
+
+A snapshot's position contradicts nothing. `0be576d` sent the first index of the leader's term in each heartbeat. That passed by
+timing: the intact node's return exposes the restored disk, its recovery causes an election, and the new term starts after the divergence.
+`9d7b856` sends the starts of the last 32 terms with the snapshot offer instead. They are not stored, so a leader that has restarted
+and compacted past the divergence still overwrites the replica.
+
+## Corruption that nobody caused
+
+A rebuild logged an invalid checksum on a healthy disk. The guess was right: the source had deleted a fork's chunk between its
+manifest and the read, and the hole reads as zeros. A first scenario did not reproduce it, because the next source sends a
+new manifest. With the third replica down, as in a rebuild, the first seed logged the same message. No data was wrong, but the node was
+not ready until repair had copied the segment again. A failed copy now fetches the manifest again, and counts as damage only if that is unchanged.
