@@ -6,6 +6,9 @@ use serde::Serialize;
 /// `None` deletes the key. A later change of a key overrides an earlier one.
 pub type Change = (Bytes, Option<Bytes>);
 
+/// Changes whose encoding is left to the thread that writes them.
+pub type LazyChanges = Box<dyn Iterator<Item = Change> + Send + Sync>;
+
 const BUFFER_SIZE: usize = 16 << 10;
 
 /// Keys and values share buffers, since a checkpoint can have tens of thousands.

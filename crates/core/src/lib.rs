@@ -11,7 +11,7 @@ pub mod shard;
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
-pub use changes::Change;
+pub use changes::{Change, LazyChanges};
 pub use placement::Placement;
 
 pub type NodeId = u32;

@@ -10,7 +10,9 @@ use serde::{Deserialize, Serialize};
 use uuid::Uuid;
 
 use crate::limits::MAX_CLIENT_ID_BYTES;
-use crate::{ConnectionLogs, GroupCommand, GroupKey, GroupStore, LogEpoch, PartitionId};
+use crate::{
+    ConnectionLogs, GroupCommand, GroupKey, GroupQuota, GroupStore, LogEpoch, PartitionId,
+};
 
 const LEADERSHIP_POLL_INTERVAL: Duration = Duration::from_millis(500);
 
@@ -100,6 +102,21 @@ pub trait GroupBackend: Send + Sync + 'static {
         read: impl FnOnce(&GroupStore) -> T + Send + 'static,
     ) -> Result<T, BackendError>;
 
+    /// Like [`Self::read_store`], but at low priority, and the store may be outdated.
+    async fn peek_store<T: Send + 'static>(
+        &self,
+        shard_id: u32,
+        term: u64,
+        read: impl FnOnce(&GroupStore) -> T + Send + 'static,
+    ) -> Result<T, BackendError> {
+        self.read_store(shard_id, term, read).await
+    }
+
+    fn get_quota(&self) -> GroupQuota;
+
+    /// Delays the sender's next fork work by the cost of replicating `byte_count` bytes.
+    fn charge_write(&self, _principal: &Self::Principal, _byte_count: usize) {}
+
     /// Enqueues `command` before it returns, so that commands keep the order of the calls, and
     /// only if this node still leads in `term`. The future resolves once the command is committed
     /// and applied.
@@ -115,6 +132,9 @@ pub trait GroupBackend: Send + Sync + 'static {
 
     /// Renews the lease of `name` if that is a fork.
     fn record_use(&self, _principal: &Self::Principal, _name: &str) {}
+
+    /// Of the production topics.
+    fn list_topic_ids(&self) -> Vec<u64>;
 
     /// The ID of the production topic `name`.
     fn find_topic_id(&self, name: &str) -> Option<u64>;

@@ -3,6 +3,7 @@
 //! These types are stored in the WAL and in checkpoints with postcard, which encodes by position:
 //! append new variants, and never reorder variants or change fields.
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -18,6 +19,15 @@ pub struct GroupKey {
 }
 
 impl GroupKey {
+    pub(crate) fn count_bytes(&self) -> usize {
+        self.namespace.len() + self.group_id.len()
+    }
+
+    /// Whether the members of `scope` are agents or consume forks.
+    pub(crate) fn is_fork_class(&self, scope: Scope) -> bool {
+        !self.is_production() || matches!(scope, Scope::Fork(_))
+    }
+
     pub(crate) fn is_production(&self) -> bool {
         self.namespace.is_empty()
     }
@@ -38,6 +48,12 @@ pub enum Scope {
 pub struct PartitionId {
     pub topic_id: u64,
     pub index: u32,
+}
+
+impl PartitionId {
+    pub(crate) fn get_topic_range(topic_id: u64) -> RangeInclusive<Self> {
+        Self { topic_id, index: 0 }..=Self { topic_id, index: u32::MAX }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

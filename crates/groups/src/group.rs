@@ -73,6 +73,11 @@ impl Group {
             .or_else(|| self.consumer.get_member(member_id)?.record.find_log_id(name))
     }
 
+    /// What the quota charges for the members.
+    pub fn count_bytes(&self) -> usize {
+        self.classic.count_bytes() + self.consumer.count_bytes(None)
+    }
+
     /// Whether dropping the group loses nothing.
     pub fn is_unused(&self) -> bool {
         self.classic.is_unused() && self.consumer.is_unused()

@@ -14,9 +14,12 @@ mod consumer_protocol;
 mod coordinator;
 mod group;
 mod limits;
+mod offset_table;
+mod quota;
 mod scope;
 mod shard;
 mod store;
+mod stored_group;
 mod table;
 
 pub use backend::{BackendError, GroupBackend, RequestContext, ResolvedLog, TopicReference};
@@ -30,7 +33,9 @@ pub use consumer::{
 };
 pub use coordinator::Coordinator;
 pub use forklog_kafka::LogEpoch;
-pub use store::GroupStore;
+pub use quota::GroupQuota;
+pub use store::{GroupStore, list_stored_groups};
+pub use stored_group::StoredGroup;
 
 type KafkaResult<T> = Result<T, kafka_protocol::ResponseError>;
 /// A reply that a group may hold. The channel closes if the group is dropped first.

@@ -26,3 +26,8 @@ pub const MAX_OFFSET_METADATA_BYTES: usize = 4_096;
 pub const MAX_SCOPES_PER_SHARD: usize = 20_000;
 /// Only primary scopes are created above this count, so that forks cannot exhaust the limit.
 pub const MAX_SCOPES_PER_SHARD_FOR_FORKS: usize = 10_000;
+
+/// What the quota charges for a member, apart from its variable-length fields.
+pub const MEMBER_BYTES: usize = 1024;
+/// What it charges for a partition that a scope subscribes to under the consumer protocol.
+pub const ASSIGNED_PARTITION_BYTES: usize = 64;

@@ -1,6 +1,7 @@
 //! The coordination of one shard's groups during one term: loading, timers and replication.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
 use std::time::Duration;
 
 use forklog_env::{Environment, Pool};
@@ -12,9 +13,12 @@ use tokio::sync::{Notify, OnceCell};
 use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::classic::ClassicGroup;
-use crate::store::Header;
+use crate::stored_group::Header;
 use crate::table::{GroupTable, ScopeWrite};
-use crate::{ConsumerSettings, GroupBackend, GroupCommand, GroupKey, GroupStore, KafkaResult};
+use crate::{
+    ConsumerSettings, GroupBackend, GroupCommand, GroupKey, GroupStore, KafkaResult, StoredGroup,
+    list_stored_groups,
+};
 
 const LOAD_RETRY_DELAY: Duration = Duration::from_millis(100);
 /// Kafka's default `offsets.retention.check.interval.ms`.
@@ -29,9 +33,11 @@ pub struct Dependencies<B> {
 }
 
 pub struct Shard<B> {
-    dependencies: Arc<Dependencies<B>>,
+    pub dependencies: Arc<Dependencies<B>>,
     id: u32,
     pub term: u64,
+    /// See [`Self::reserve_offsets`].
+    pub reserved_bytes: AtomicUsize,
     loaded: OnceCell<()>,
     /// `None` once the term has ended.
     table: Mutex<Option<GroupTable>>,
@@ -45,6 +51,7 @@ impl<B: GroupBackend> Shard<B> {
             dependencies,
             id,
             term,
+            reserved_bytes: AtomicUsize::new(0),
             loaded: OnceCell::new(),
             table: Mutex::new(Some(GroupTable::default())),
             deadline_advanced: Notify::new(),
@@ -70,25 +77,19 @@ impl<B: GroupBackend> Shard<B> {
     pub async fn load_groups(self: &Arc<Self>) -> KafkaResult<()> {
         let load = || async {
             let is_production = self.dependencies.pool != Pool::Fork;
-            let read_members = move |store: &GroupStore| {
-                let groups = (store.list_groups_from(""))
-                    .filter(|(key, group)| {
-                        key.is_production() == is_production && group.has_members()
-                    })
-                    .map(|(key, group)| {
-                        (key.clone(), group.memberships.clone(), group.consumers.clone())
-                    });
-                Vec::from_iter(groups)
-            };
-            let groups = self.read_store(read_members).await?;
+            // Production's namespace is the empty string, which sorts first.
+            let first_namespace = if is_production { "" } else { "\0" };
+            let is_owned = |key: &GroupKey| key.is_production() == is_production;
+            let mut groups = self.list_groups(first_namespace, is_owned).await?;
+            groups.retain(|(_, group)| group.has_members());
             let settings = self.dependencies.settings;
             self.lock_table(|table, now| {
-                for (key, memberships, consumers) in groups {
-                    for (scope, membership) in memberships {
-                        let restored_group = ClassicGroup::restore(&membership, now);
+                for (key, stored) in groups {
+                    for (&scope, membership) in &stored.memberships {
+                        let restored_group = ClassicGroup::restore(membership, now);
                         table.update_group(&key, scope, |group| group.classic = restored_group);
                     }
-                    for ((scope, member_id), record) in consumers {
+                    for ((scope, member_id), record) in stored.consumers.clone() {
                         table.index_consumer(&key, &member_id, scope);
                         table.update_group(&key, scope, |group| {
                             group.consumer.restore_member(member_id, record, settings, now);
@@ -131,6 +132,24 @@ impl<B: GroupBackend> Shard<B> {
         read: impl FnOnce(&GroupStore) -> T + Send + 'static,
     ) -> KafkaResult<T> {
         Ok(self.dependencies.backend.read_store(self.id, self.term, read).await?)
+    }
+
+    /// See [`GroupBackend::peek_store`].
+    pub async fn peek_store<T: Send + 'static>(
+        &self,
+        read: impl FnOnce(&GroupStore) -> T + Send + 'static,
+    ) -> KafkaResult<T> {
+        Ok(self.dependencies.backend.peek_store(self.id, self.term, read).await?)
+    }
+
+    /// See [`list_stored_groups`].
+    pub async fn list_groups(
+        &self,
+        first_namespace: &str,
+        is_selected: impl Fn(&GroupKey) -> bool,
+    ) -> KafkaResult<Vec<(GroupKey, Arc<StoredGroup>)>> {
+        let read_page = |key| self.read_store(move |store| store.list_groups_from(&key));
+        list_stored_groups(first_namespace, is_selected, read_page).await
     }
 
     /// `None` if the group is not in the store.

@@ -4,83 +4,49 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
 
 use crate::consumer_protocol::PROTOCOL_TYPE;
+use crate::offset_table::OffsetTable;
+use crate::stored_group::{EntryId, Header};
 use crate::{
-    CommittedOffset, ConsumerChanges, ConsumerRecord, GroupCommand, GroupKey, Membership,
-    PartitionId, Scope,
+    CommittedOffset, ConsumerChanges, GroupCommand, GroupKey, Membership, PartitionId, Scope,
+    StoredGroup,
 };
 
 /// Kafka's default `offsets.retention.minutes`.
 const OFFSET_RETENTION_MS: i64 = 7 * 24 * 60 * 60 * 1000;
 /// Bounds the time for which [`GroupCommand::ExpireGroups`] occupies the apply thread.
 const MAX_EXPIRED_GROUPS_PER_COMMAND: usize = 64;
+/// Bounds the time of a checkpoint's start, and of one page of a listing.
+const MAX_GROUPS_PER_CALL: usize = 1024;
 
-/// The scope and the member ID of a member that uses the consumer protocol.
-type ConsumerId = (Scope, String);
-
-/// Identifies a checkpoint entry within its group.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-enum EntryId {
-    Header,
-    Membership(Scope),
-    Offset(PartitionId),
-    Consumer(ConsumerId),
-}
-
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Header {
-    /// That of the latest membership. Empty if the group has only ever committed offsets.
-    pub protocol_type: String,
-    /// Whether the latest member used the consumer protocol.
-    pub uses_consumer_protocol: bool,
-    /// When the group lost its last member or, if later, last committed without members.
-    idle_since_ms: i64,
-}
-
+/// What the quota charges for offsets.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub(crate) struct StoredGroup {
-    pub header: Header,
-    pub memberships: BTreeMap<Scope, Arc<Membership>>,
-    pub consumers: BTreeMap<ConsumerId, Arc<ConsumerRecord>>,
-    pub offsets: BTreeMap<PartitionId, CommittedOffset>,
+struct OffsetBytes {
+    total: usize,
+    by_namespace: BTreeMap<String, usize>,
+    /// In production's namespace.
+    by_topic: BTreeMap<u64, usize>,
 }
 
-impl StoredGroup {
-    pub fn has_members(&self) -> bool {
-        !self.memberships.is_empty() || !self.consumers.is_empty()
-    }
-
-    /// The start of the retention period, which runs only while there is no member.
-    fn get_idle_since_ms(&self) -> Option<i64> {
-        (!self.has_members()).then_some(self.header.idle_since_ms)
-    }
-
-    fn list_partitions(&self, topic_id: u64) -> impl Iterator<Item = PartitionId> {
-        let range = PartitionId { topic_id, index: 0 }..=PartitionId { topic_id, index: u32::MAX };
-        self.offsets.range(range).map(|(partition, _)| *partition)
-    }
-
-    fn encode_entry(&self, entry_id: &EntryId) -> Option<Bytes> {
-        match entry_id {
-            EntryId::Header => Some(encode_value(&self.header)),
-            EntryId::Membership(scope) => self.memberships.get(scope).map(encode_value),
-            EntryId::Offset(partition) => self.offsets.get(partition).map(encode_value),
-            EntryId::Consumer(id) => self.consumers.get(id).map(encode_value),
-        }
-    }
+fn replace_bytes<K: Clone + Ord>(counts: &mut BTreeMap<K, usize>, key: &K, [old, new]: [usize; 2]) {
+    match counts.get(key).unwrap_or(&0) + new - old {
+        0 => counts.remove(key),
+        count => counts.insert(key.clone(), count),
+    };
 }
 
 /// A deterministic state machine. The cost of a command depends only on the groups that it changes.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct GroupStore {
-    groups: BTreeMap<GroupKey, StoredGroup>,
+    groups: BTreeMap<GroupKey, Arc<StoredGroup>>,
     /// The groups that have an offset for each topic ID.
     groups_by_topic: BTreeMap<u64, BTreeSet<GroupKey>>,
     /// The groups without members, by `idle_since_ms`.
     idle_groups: BTreeSet<(i64, GroupKey)>,
-    changed_entries: BTreeMap<GroupKey, BTreeSet<EntryId>>,
+    /// The groups that changed since the last checkpoint, as they were at it.
+    checkpointed_groups: BTreeMap<GroupKey, Arc<StoredGroup>>,
+    offset_bytes: OffsetBytes,
 }
 
 impl GroupStore {
@@ -104,17 +70,19 @@ impl GroupStore {
         }
     }
 
+    pub fn is_checkpoint_due(&self) -> bool {
+        self.checkpointed_groups.len() >= MAX_GROUPS_PER_CALL
+    }
+
     /// Returns the checkpoint entries that changed since the previous call. `None` deletes a key.
-    pub fn take_changes(&mut self) -> Vec<(Bytes, Option<Bytes>)> {
-        let mut changes = Vec::new();
-        for (key, entry_ids) in std::mem::take(&mut self.changed_entries) {
-            let group = self.groups.get(&key);
-            changes.extend(entry_ids.into_iter().map(|entry_id| {
-                let value = group.and_then(|group| group.encode_entry(&entry_id));
-                (encode_value(&(&key, entry_id)), value)
-            }));
-        }
-        changes
+    /// The iterator finds and encodes them, which is work for another thread.
+    pub fn take_changes(&mut self) -> impl Iterator<Item = (Bytes, Option<Bytes>)> + use<> {
+        let versions = std::mem::take(&mut self.checkpointed_groups)
+            .into_iter()
+            .map(|(key, previous)| (self.groups.get(&key).cloned(), key, previous));
+        (Vec::from_iter(versions).into_iter()).flat_map(|(group, key, previous)| {
+            group.unwrap_or_default().encode_changes(&key, &previous)
+        })
     }
 
     /// Loads one checkpoint entry. Entries may arrive in any order.
@@ -131,8 +99,9 @@ impl GroupStore {
             }
             EntryId::Offset(partition) => {
                 let offset = postcard::from_bytes(&value)?;
-                self.update_group(&key, |group| group.offsets.insert(partition, offset));
-                self.groups_by_topic.entry(partition.topic_id).or_default().insert(key);
+                self.update_offsets(&key, partition.topic_id, |table| {
+                    table.insert_offset(partition, offset)
+                });
             }
             EntryId::Consumer(id) => {
                 let record = postcard::from_bytes(&value)?;
@@ -158,44 +127,33 @@ impl GroupStore {
     ) -> impl Iterator<Item = (&GroupKey, PartitionId)> {
         let keys = self.groups_by_topic.get(&topic_id).into_iter().flatten();
         keys.flat_map(move |key| {
-            self.groups[key].list_partitions(topic_id).map(move |id| (key, id))
+            self.groups[key].offsets.iter_partitions(topic_id).map(move |id| (key, id))
         })
     }
 
     /// Deletes the offsets of dropped topics and forks, and the groups that this leaves empty.
     pub fn remove_topics(&mut self, topic_ids: &[u64]) {
         for &topic_id in topic_ids {
-            for key in self.groups_by_topic.remove(&topic_id).unwrap_or_default() {
-                let partitions: Vec<_> = self.groups[&key].list_partitions(topic_id).collect();
-                self.delete_offsets(&key, &partitions);
+            for key in self.groups_by_topic.get(&topic_id).cloned().unwrap_or_default() {
+                self.mark_changed(&key);
+                self.update_offsets(&key, topic_id, |table| table.remove_topic(topic_id));
+                self.free_group_if_empty(&key);
             }
         }
     }
 
-    /// The committed offsets of the groups from `first_key` on, in key order.
-    pub fn iter_offsets_from(
-        &self,
-        first_key: &GroupKey,
-    ) -> impl Iterator<Item = (&GroupKey, Vec<(PartitionId, i64)>)> {
-        self.groups.range(first_key.clone()..).map(|(key, group)| {
-            (key, group.offsets.iter().map(|(id, committed)| (*id, committed.offset)).collect())
-        })
+    /// A bounded page of the groups from `first_key` on, in key order.
+    pub fn list_groups_from(&self, first_key: &GroupKey) -> Vec<(GroupKey, Arc<StoredGroup>)> {
+        let groups = self.groups.range(first_key..).take(MAX_GROUPS_PER_CALL);
+        groups.map(|(key, group)| (key.clone(), group.clone())).collect()
     }
 
-    pub(crate) fn get_group(&self, key: &GroupKey) -> Option<&StoredGroup> {
+    pub fn get_group(&self, key: &GroupKey) -> Option<&Arc<StoredGroup>> {
         self.groups.get(key)
     }
 
     pub(crate) fn count_groups(&self) -> usize {
         self.groups.len()
-    }
-
-    /// The groups of `namespace` and of all namespaces that sort after it.
-    pub(crate) fn list_groups_from(
-        &self,
-        namespace: &str,
-    ) -> impl Iterator<Item = (&GroupKey, &StoredGroup)> {
-        self.groups.range(GroupKey { namespace: namespace.to_owned(), group_id: String::new() }..)
     }
 
     /// The earliest time at which [`GroupCommand::ExpireGroups`] deletes a group.
@@ -209,43 +167,80 @@ impl GroupStore {
         offsets: Vec<(PartitionId, CommittedOffset)>,
         now_ms: i64,
     ) {
-        self.mark_changed(key, offsets.iter().map(|(partition, _)| EntryId::Offset(*partition)));
-        let mut added_topic_ids = BTreeSet::new();
-        let is_idle = self.update_group(key, |group| {
-            for (partition, offset) in offsets {
-                if group.offsets.insert(partition, offset).is_none() {
-                    added_topic_ids.insert(partition.topic_id);
+        self.mark_changed(key);
+        let mut offsets = offsets.into_iter().peekable();
+        while let Some(topic_id) = offsets.peek().map(|(partition, _)| partition.topic_id) {
+            self.update_offsets(key, topic_id, |table| {
+                while let Some((partition, offset)) =
+                    offsets.next_if(|(id, _)| id.topic_id == topic_id)
+                {
+                    table.insert_offset(partition, offset);
                 }
-            }
+            });
+        }
+        self.update_group(key, |group| {
             if !group.has_members() {
                 group.header.idle_since_ms = group.header.idle_since_ms.max(now_ms);
             }
-            !group.has_members()
         });
-        for topic_id in added_topic_ids {
-            self.groups_by_topic.entry(topic_id).or_default().insert(key.clone());
-        }
-        if is_idle {
-            self.mark_changed(key, [EntryId::Header]);
-            self.free_group_if_empty(key);
-        }
+        self.free_group_if_empty(key);
     }
 
     fn delete_offsets(&mut self, key: &GroupKey, partitions: &[PartitionId]) {
-        let Some(group) = self.groups.get_mut(key) else { return };
-        for partition in partitions {
-            group.offsets.remove(partition);
-            if group.list_partitions(partition.topic_id).next().is_none()
-                && let Some(keys) = self.groups_by_topic.get_mut(&partition.topic_id)
-            {
-                keys.remove(key);
-                if keys.is_empty() {
-                    self.groups_by_topic.remove(&partition.topic_id);
-                }
-            }
+        self.mark_changed(key);
+        for partitions in partitions.chunk_by(|left, right| left.topic_id == right.topic_id) {
+            self.update_offsets(key, partitions[0].topic_id, |table| {
+                partitions.iter().rev().for_each(|&partition| table.remove_offset(partition));
+            });
         }
-        self.mark_changed(key, partitions.iter().copied().map(EntryId::Offset));
         self.free_group_if_empty(key);
+    }
+
+    /// Runs `update`, which changes only offsets of `topic_id`, and maintains the indexes of offsets.
+    fn update_offsets(
+        &mut self,
+        key: &GroupKey,
+        topic_id: u64,
+        update: impl FnOnce(&mut OffsetTable),
+    ) {
+        let (usages, has_topic) = self.update_group(key, |group| {
+            let old_usage = group.offsets.get_usage();
+            update(&mut group.offsets);
+            let has_topic = group.offsets.iter_partitions(topic_id).next().is_some();
+            ([old_usage, group.offsets.get_usage()], has_topic)
+        });
+        if usages[0] == usages[1] {
+            return;
+        }
+        let byte_counts = usages.map(|usage| usage.count_bytes(key.count_bytes()));
+        self.offset_bytes.total = self.offset_bytes.total + byte_counts[1] - byte_counts[0];
+        replace_bytes(&mut self.offset_bytes.by_namespace, &key.namespace, byte_counts);
+        if key.is_production() {
+            replace_bytes(&mut self.offset_bytes.by_topic, &topic_id, byte_counts);
+        }
+        let keys = self.groups_by_topic.entry(topic_id).or_default();
+        if has_topic {
+            keys.insert(key.clone());
+        } else if keys.remove(key) && keys.is_empty() {
+            self.groups_by_topic.remove(&topic_id);
+        }
+    }
+
+    /// The bytes of all offsets and of those in `namespace`, apart from production's own: those of its
+    /// groups in `production_topic_ids`.
+    pub(crate) fn count_fork_class_bytes(
+        &self,
+        namespace: &str,
+        production_topic_ids: &[u64],
+    ) -> (usize, usize) {
+        let OffsetBytes { total, by_namespace, by_topic } = &self.offset_bytes;
+        let exempt_bytes: usize =
+            production_topic_ids.iter().filter_map(|id| by_topic.get(id)).sum();
+        let namespace_bytes = by_namespace.get(namespace).unwrap_or(&0);
+        (
+            total - exempt_bytes,
+            namespace_bytes - if namespace.is_empty() { exempt_bytes } else { 0 },
+        )
     }
 
     fn store_membership(
@@ -255,6 +250,7 @@ impl GroupStore {
         membership: Option<Arc<Membership>>,
         now_ms: i64,
     ) {
+        self.mark_changed(key);
         self.update_group(key, |group| match membership {
             Some(membership) => {
                 group.header.protocol_type.clone_from(&membership.protocol_type);
@@ -266,7 +262,6 @@ impl GroupStore {
                 group.header.idle_since_ms = group.header.idle_since_ms.max(now_ms);
             }
         });
-        self.mark_changed(key, [EntryId::Header, EntryId::Membership(scope)]);
         self.free_group_if_empty(key);
     }
 
@@ -277,8 +272,7 @@ impl GroupStore {
         changes: ConsumerChanges,
         now_ms: i64,
     ) {
-        let entry_ids = changes.iter().map(|(id, _)| EntryId::Consumer((scope, id.clone())));
-        self.mark_changed(key, entry_ids.chain([EntryId::Header]));
+        self.mark_changed(key);
         self.update_group(key, |group| {
             for (member_id, record) in changes {
                 match record {
@@ -294,15 +288,15 @@ impl GroupStore {
     }
 
     fn delete_group(&mut self, key: &GroupKey) {
-        let (member_entry_ids, partitions) = self.update_group(key, |group| {
-            let memberships = std::mem::take(&mut group.memberships).into_keys();
-            let consumers = std::mem::take(&mut group.consumers).into_keys();
-            let entry_ids =
-                memberships.map(EntryId::Membership).chain(consumers.map(EntryId::Consumer));
-            (entry_ids, Vec::from_iter(group.offsets.keys().copied()))
+        self.mark_changed(key);
+        let topic_ids = self.update_group(key, |group| {
+            (group.memberships, group.consumers) = Default::default();
+            BTreeSet::from_iter(group.offsets.iter_topic_ids())
         });
-        self.mark_changed(key, member_entry_ids);
-        self.delete_offsets(key, &partitions);
+        for topic_id in topic_ids {
+            self.update_offsets(key, topic_id, |table| table.remove_topic(topic_id));
+        }
+        self.free_group_if_empty(key);
     }
 
     fn expire_groups(&mut self, now_ms: i64) {
@@ -322,6 +316,7 @@ impl GroupStore {
             Some(group) => (group.get_idle_since_ms(), group),
             None => (None, self.groups.entry(key.clone()).or_default()),
         };
+        let group = Arc::make_mut(group);
         let result = update(group);
         let new_since_ms = group.get_idle_since_ms();
         if new_since_ms != old_since_ms {
@@ -340,18 +335,36 @@ impl GroupStore {
         {
             self.idle_groups.remove(&(since_ms, key.clone()));
             self.groups.remove(key);
-            self.mark_changed(key, [EntryId::Header]);
         }
     }
 
-    fn mark_changed(&mut self, key: &GroupKey, entry_ids: impl IntoIterator<Item = EntryId>) {
-        match self.changed_entries.get_mut(key) {
-            Some(changed_ids) => changed_ids.extend(entry_ids),
-            None => self.changed_entries.entry(key.clone()).or_default().extend(entry_ids),
+    /// Call it before the change.
+    fn mark_changed(&mut self, key: &GroupKey) {
+        if !self.checkpointed_groups.contains_key(key) {
+            let group = self.groups.get(key).cloned().unwrap_or_default();
+            self.checkpointed_groups.insert(key.clone(), group);
         }
     }
 }
 
-fn encode_value(value: &impl Serialize) -> Bytes {
-    postcard::to_stdvec(value).expect("group records contain only sized sequences").into()
+/// Lists the groups from `first_namespace` on, while `is_selected`. `read_page` runs
+/// [`GroupStore::list_groups_from`], so the result is no snapshot of one instant.
+pub async fn list_stored_groups<
+    E,
+    F: Future<Output = Result<Vec<(GroupKey, Arc<StoredGroup>)>, E>>,
+>(
+    first_namespace: &str,
+    is_selected: impl Fn(&GroupKey) -> bool,
+    read_page: impl Fn(GroupKey) -> F,
+) -> Result<Vec<(GroupKey, Arc<StoredGroup>)>, E> {
+    let mut groups = Vec::new();
+    let mut first_key = GroupKey { namespace: first_namespace.to_owned(), group_id: String::new() };
+    loop {
+        let mut page = read_page(first_key).await?;
+        page.retain(|(key, _)| is_selected(key));
+        let next_group = (page.len() == MAX_GROUPS_PER_CALL).then(|| page.pop()).flatten();
+        groups.append(&mut page);
+        let Some((next_key, _)) = next_group else { return Ok(groups) };
+        first_key = next_key;
+    }
 }

@@ -8,13 +8,15 @@ use tokio::time::Instant;
 use crate::consumer::Consumer;
 use crate::group::Group;
 use crate::limits::{MAX_SCOPES_PER_SHARD, MAX_SCOPES_PER_SHARD_FOR_FORKS};
-use crate::{GroupCommand, GroupKey, KafkaResult, Scope};
+use crate::{GroupBackend, GroupCommand, GroupKey, KafkaResult, Scope};
 
 struct Entry {
     group: Group,
     /// The entry's key in `deadlines`. Never later than the group's next deadline.
     indexed_deadline: Option<Instant>,
     latest_write_id: u64,
+    /// Its part of `fork_class_bytes`.
+    charged_bytes: usize,
 }
 
 /// Identifies a command that must be replicated, and then reported to [`GroupTable::finish_write`].
@@ -51,6 +53,8 @@ impl<'a> GroupScopes<'a> {
 pub struct GroupTable {
     groups: BTreeMap<GroupKey, BTreeMap<Scope, Entry>>,
     scope_count: usize,
+    /// What the quota charges for members.
+    fork_class_bytes: usize,
     /// Under the consumer protocol the client chooses its member ID, which so cannot name a scope.
     /// An entry stays until the member's removal is written.
     consumer_scopes: BTreeMap<(GroupKey, String), Scope>,
@@ -96,6 +100,26 @@ impl GroupTable {
         has_capacity.then_some(()).ok_or(ResponseError::GroupMaxSizeReached)
     }
 
+    /// Checks that the members of agents and forks stay within the quota if `scope` grows by the
+    /// result of `count_added_bytes`.
+    pub fn check_quota(
+        &self,
+        key: &GroupKey,
+        scope: Scope,
+        backend: &impl GroupBackend,
+        count_added_bytes: impl FnOnce(&Group) -> usize,
+    ) -> KafkaResult<()> {
+        if !key.is_fork_class(scope) {
+            return Ok(());
+        }
+        let empty_group = Group::default();
+        let group = self.get_entry(key, scope).map_or(&empty_group, |entry| &entry.group);
+        let added_bytes = count_added_bytes(group);
+        let has_capacity = added_bytes == 0
+            || self.fork_class_bytes + added_bytes <= backend.get_quota().member_bytes;
+        has_capacity.then_some(()).ok_or(ResponseError::GroupMaxSizeReached)
+    }
+
     /// Runs `update` on a scope, which starts empty if it does not exist and is freed if it ends
     /// empty. Collects the write and the deadline that result.
     pub fn update_group<T>(
@@ -110,9 +134,19 @@ impl GroupTable {
         };
         let entry = scopes.entry(scope).or_insert_with(|| {
             self.scope_count += 1;
-            Entry { group: Group::default(), indexed_deadline: None, latest_write_id: 0 }
+            Entry {
+                group: Group::default(),
+                indexed_deadline: None,
+                latest_write_id: 0,
+                charged_bytes: 0,
+            }
         });
         let result = update(&mut entry.group);
+        if key.is_fork_class(scope) {
+            self.fork_class_bytes -= entry.charged_bytes;
+            entry.charged_bytes = entry.group.count_bytes();
+            self.fork_class_bytes += entry.charged_bytes;
+        }
 
         let create_write =
             |classic_write_id| ScopeWrite { key: key.clone(), scope, classic_write_id };

@@ -18,7 +18,8 @@ fn create_key(group_index: u8) -> GroupKey {
 }
 
 fn create_commit(key: GroupKey, topic_id: u64, index: u32, offset: i64) -> GroupCommand {
-    let offset = CommittedOffset { offset, leader_epoch: 1, metadata: String::new() };
+    let offset =
+        CommittedOffset { offset, leader_epoch: 1, metadata: "m".repeat(offset as usize % 3) };
     GroupCommand::CommitOffsets { key, offsets: vec![(PartitionId { topic_id, index }, offset)] }
 }
 
@@ -102,10 +103,10 @@ fn changes_contain_only_the_committed_partition() {
     let mut store = GroupStore::default();
     store.apply(create_membership(create_key(0), Scope::Primary, true), 0);
     (0..100).for_each(|index| store.apply(create_commit(create_key(0), 1, index, 5), 0));
-    store.take_changes();
+    drop(store.take_changes());
     (6..10).for_each(|offset| store.apply(create_commit(create_key(0), 1, 7, offset), offset));
-    assert_eq!(store.take_changes().len(), 1);
-    assert!(store.take_changes().is_empty());
+    assert_eq!(store.take_changes().count(), 1);
+    assert_eq!(store.take_changes().count(), 0);
 }
 
 #[test]
@@ -129,7 +130,7 @@ fn removing_topics_frees_groups_without_offsets() {
     store.remove_topics(&[1, 9]);
     assert_eq!(store.list_topic_ids(), [2]);
     store.remove_topics(&[2]);
-    assert!(store.take_changes().iter().all(|(_, value)| value.is_none()));
+    assert!(store.take_changes().all(|(_, value)| value.is_none()));
     assert_eq!(store, GroupStore::default());
 }
 

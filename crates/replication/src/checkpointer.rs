@@ -5,9 +5,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use forklog_core::LazyChanges;
 use forklog_core::membership::Configuration;
 use forklog_env::Environment;
-use forklog_storage::{Blob, Change, Checkpoint, CheckpointFile};
+use forklog_storage::{Blob, Checkpoint, CheckpointFile};
 use tokio::sync::{mpsc, oneshot};
 
 use crate::replica::log::LogPosition;
@@ -18,11 +19,13 @@ const RETRY_DELAY: Duration = Duration::from_millis(500);
 /// A backlog is written this many checkpoints at a time, so that a replica that lags can gain on
 /// its leader even where syncs limit the rate of checkpoints.
 const MAX_COMBINED_WRITES: usize = 8;
+/// Bounds the time for which encoding keeps other tasks from the thread.
+const CHANGES_PER_YIELD: usize = 4096;
 
 pub(crate) struct CheckpointWrite<M: StateMachine> {
     pub position: LogPosition,
     pub configuration: Configuration,
-    pub changes: Vec<Change>,
+    pub changes: LazyChanges,
     pub files: M::Files,
     pub blobs: Vec<Blob>,
 }
@@ -139,7 +142,15 @@ impl<M: StateMachine> Checkpointer<M> {
         let positions: Vec<_> = writes.iter().map(|write| write.position).collect();
         let last = &writes[writes.len() - 1];
         let metadata = forklog_core::encode(&(last.position, &last.configuration));
-        let changes: Vec<_> = writes.into_iter().flat_map(|write| write.changes).collect();
+        let mut changes = Vec::new();
+        for write in writes {
+            for change in write.changes {
+                changes.push(change);
+                if changes.len() % CHANGES_PER_YIELD == 0 {
+                    tokio::task::yield_now().await;
+                }
+            }
+        }
         while !self.is_damaged {
             match self.file.append(metadata.clone(), &changes).await {
                 Ok(()) => {

@@ -6,8 +6,9 @@ use std::ops::Range;
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use forklog_core::LazyChanges;
 pub use forklog_core::NodeId;
-use forklog_storage::{Blob, Change};
+use forklog_storage::Blob;
 
 pub type GroupId = u32;
 
@@ -39,7 +40,7 @@ pub trait StateMachine: Sized + Send + Sync + 'static {
     }
 
     /// Returns what changed since the last call. All replicas call it at the same `index`.
-    fn take_checkpoint(&mut self, index: u64) -> (Vec<Change>, Self::Files);
+    fn take_checkpoint(&mut self, index: u64) -> (LazyChanges, Self::Files);
 
     /// The checkpoint at `index` and its files are durable.
     fn handle_durable_checkpoint(&mut self, _index: u64) {}

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use forklog_api::PartitionLag;
 use forklog_core::{ShardId, TopicId};
-use forklog_groups::{GroupKey, PartitionId};
+use forklog_groups::{GroupKey, PartitionId, list_stored_groups};
 use forklog_kafka::protocol::ResponseError;
 use forklog_replication::Priority;
 use tokio::time::sleep;
@@ -22,8 +22,6 @@ use crate::security::Principal;
 use crate::shards::{ShardMachine, ShardRequest};
 
 const MEASUREMENT_INTERVAL: Duration = Duration::from_secs(10);
-/// Bounds the time of one call on the replication thread.
-const OFFSETS_PER_PAGE: usize = 2000;
 
 type GroupOffsets = Vec<(PartitionId, i64)>;
 
@@ -43,11 +41,10 @@ pub(crate) async fn read_group_offsets(
     shard_id: ShardId,
     key: GroupKey,
 ) -> Result<GroupOffsets> {
-    let read = move |machine: &mut ShardMachine, _| {
-        let group = machine.shard.get_groups().iter_offsets_from(&key).next();
-        group.filter(|(found, _)| **found == key).map(|(_, offsets)| offsets).unwrap_or_default()
-    };
-    Ok(node.shards.read_confirmed(Priority::Low, shard_id, read).await?)
+    let read =
+        move |machine: &mut ShardMachine, _| machine.shard.get_groups().get_group(&key).cloned();
+    let group = node.shards.read_confirmed(Priority::Low, shard_id, read).await?;
+    Ok(group.unwrap_or_default().iter_offsets().collect())
 }
 
 /// A service's grant for a group covers the group's lag in every topic, as it does in the metrics.
@@ -108,27 +105,17 @@ pub(crate) async fn get_group_lag(
 
 /// Production's namespace is the empty string, which sorts first.
 async fn list_production_groups(node: &Node, shard_id: ShardId) -> Vec<(String, GroupOffsets)> {
-    let mut groups = Vec::new();
-    let mut next_key = Some(GroupKey { namespace: String::new(), group_id: String::new() });
-    while let Some(first_key) = next_key {
-        let list_page = move |machine: &mut ShardMachine| {
-            let (mut page, mut offset_count) = (Vec::new(), 0);
-            let all_groups = machine.shard.get_groups().iter_offsets_from(&first_key);
-            for (key, offsets) in all_groups.take_while(|(key, _)| key.namespace.is_empty()) {
-                if offset_count >= OFFSETS_PER_PAGE {
-                    return (page, Some(key.clone()));
-                }
-                offset_count += 1 + offsets.len();
-                page.push((key.group_id.clone(), offsets));
-            }
-            (page, None)
-        };
-        let page;
-        (page, next_key) =
-            node.access_shard(Priority::Low, shard_id, list_page).await.unwrap_or_default();
-        groups.extend(page);
-    }
+    let read_page = |key| {
+        let list =
+            move |machine: &mut ShardMachine| machine.shard.get_groups().list_groups_from(&key);
+        node.access_shard(Priority::Low, shard_id, list)
+    };
+    let groups = list_stored_groups("", |key| key.namespace.is_empty(), read_page).await;
     groups
+        .into_iter()
+        .flatten()
+        .map(|(key, group)| (key.group_id, group.iter_offsets().collect()))
+        .collect()
 }
 
 /// Leaves out a topic whose end offsets are unavailable.

@@ -110,7 +110,7 @@ impl Replica {
         let (changes, _) = seal_timer.measure(|| self.shard.take_checkpoint(self.index));
         let batches = eviction_timer.measure(|| self.shard.evict_batches(self.index));
         release_timer.measure(|| drop(batches));
-        changes
+        changes.collect()
     }
 
     fn append_to_topic(&mut self, time_ms: i64, record_count: i64) {

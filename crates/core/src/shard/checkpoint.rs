@@ -11,7 +11,7 @@ use super::log::LogHeader;
 use super::merge_list::MergeLists;
 use super::producer::{Producer, SequenceOnlyProducer};
 use super::{Chunk, Log, SealedChunks, Shard, find_log_mut};
-use crate::{Change, LogId, ShardId, TopicId, decode};
+use crate::{LazyChanges, LogId, ShardId, TopicId, decode, encode};
 
 /// Sealing this many logs takes under half a millisecond.
 const MAX_DIRTY_LOG_COUNT: usize = 512;
@@ -46,10 +46,11 @@ impl Shard {
         self.has_deleted_batches
             || self.dirty_logs.len() >= MAX_DIRTY_LOG_COUNT
             || self.changes.len() >= MAX_CHANGE_COUNT
+            || self.groups.is_checkpoint_due()
     }
 
     /// Seals the batches appended since the last call. The result is the same on every replica.
-    pub fn take_checkpoint(&mut self, seal_index: u64) -> (Vec<Change>, SealedChunks) {
+    pub fn take_checkpoint(&mut self, seal_index: u64) -> (LazyChanges, SealedChunks) {
         self.has_deleted_batches = false;
         self.staged = Default::default();
         self.dirty_logs.sort_unstable();
@@ -82,10 +83,9 @@ impl Shard {
         self.collection_version += 1;
         self.merge_lists.write_changes(&mut self.changes);
         self.changes.set(&Key::Counters, &self.counters);
-        for (key, value) in self.groups.take_changes() {
-            self.changes.set_encoded(&Key::Group(&key), value);
-        }
-        (self.changes.take(), chunks)
+        let group_changes =
+            self.groups.take_changes().map(|(key, value)| (encode(&Key::Group(&key)), value));
+        (Box::new(self.changes.take().into_iter().chain(group_changes)), chunks)
     }
 
     /// Evicts the batches that were sealed up to `seal_index`, whose segments are durable. Dropping

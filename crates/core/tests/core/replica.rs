@@ -57,7 +57,7 @@ impl Replica {
     pub fn take_checkpoint(&mut self) {
         self.seal_index += 1;
         let (changes, chunks) = self.shard.take_checkpoint(self.seal_index);
-        apply_changes(&mut self.entries, changes);
+        apply_changes(&mut self.entries, changes.collect());
         for (ordinal, batches) in (0..).zip(chunks.iter()) {
             let batches = batches.iter().map(|cached| cached.batch.clone()).collect();
             self.chunks.insert((self.seal_index, ordinal), batches);

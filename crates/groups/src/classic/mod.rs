@@ -23,6 +23,7 @@ pub use join::JoinParameters;
 pub use member::Member;
 
 use crate::consumer_protocol::parse_subscription;
+use crate::limits::MEMBER_BYTES;
 use crate::{ConnectionLogs, KafkaResult, Membership};
 
 const WRITE_RETRY_DELAY: Duration = Duration::from_secs(1);
@@ -151,6 +152,13 @@ impl ClassicGroup {
         let mut subscriptions =
             self.list_members().filter_map(|member| member.subscription.as_ref());
         subscriptions.any(|subscription| subscription.contains(topic_name))
+    }
+
+    pub fn count_bytes(&self) -> usize {
+        let records = self.list_members().map(|member| &member.record);
+        let field_bytes: usize =
+            records.map(|record| record.count_bytes() + record.assignment.len()).sum();
+        field_bytes + (self.members.len() + self.pending_member_ids.len()) * MEMBER_BYTES
     }
 
     /// Whether dropping the group loses nothing.

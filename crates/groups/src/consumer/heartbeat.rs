@@ -1,6 +1,5 @@
 //! ConsumerGroupHeartbeat: admits a member, and reconciles its assignment with its target.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use kafka_protocol::ResponseError;
@@ -110,19 +109,11 @@ impl ConsumerGroup {
     }
 
     fn check_admission(&self, member_id: &str, update: &SubscriptionUpdate) -> KafkaResult<()> {
-        let others = self.list_members().filter(|(id, _)| *id != member_id);
-        let others = others.map(|(_, member)| (&member.record.profile, &member.record.topics));
-        let (mut member_count, mut byte_count) = (0, 0);
-        let mut partition_counts = BTreeMap::new();
-        for (profile, topics) in others.chain([(&update.profile, &update.topics)]) {
-            member_count += 1;
-            byte_count += profile.count_bytes(topics);
-            let references = topics.iter().map(|topic| topic.reference);
-            partition_counts.extend(references.map(|t| (t.id, t.partition_count as usize)));
-        }
+        let (member_count, byte_count, partition_count) =
+            self.measure_members(Some((member_id, update)));
         let is_within_limits = member_count <= MAX_MEMBERS_PER_SCOPE
             && byte_count <= MAX_SCOPE_BYTES
-            && partition_counts.values().sum::<usize>() <= MAX_PARTITIONS_PER_SCOPE;
+            && partition_count <= MAX_PARTITIONS_PER_SCOPE;
         is_within_limits.then_some(()).ok_or(ResponseError::GroupMaxSizeReached)
     }
 

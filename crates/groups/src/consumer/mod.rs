@@ -22,6 +22,7 @@ pub use record::{Assignor, ConsumerProfile, ConsumerRecord, Partitions, Subscrib
 
 use self::assignor::Subscriber;
 use self::writes::WriteQueue;
+use crate::limits::{ASSIGNED_PARTITION_BYTES, MEMBER_BYTES};
 use crate::{ConsumerChanges, HeldReply, KafkaResult};
 
 /// The consumer protocol leaves these to the broker.
@@ -144,6 +145,33 @@ impl ConsumerGroup {
             record.profile.topic_names.contains(topic_name)
                 || record.topics.iter().any(|topic| topic.name == topic_name)
         })
+    }
+
+    /// What the quota charges for the members, once the member of `change` has made that update.
+    pub fn count_bytes(&self, change: Option<(&str, &SubscriptionUpdate)>) -> usize {
+        let (member_count, byte_count, partition_count) = self.measure_members(change);
+        member_count * MEMBER_BYTES + byte_count + partition_count * ASSIGNED_PARTITION_BYTES
+    }
+
+    /// The number of members, the bytes of their fields and the number of their partitions.
+    fn measure_members(
+        &self,
+        change: Option<(&str, &SubscriptionUpdate)>,
+    ) -> (usize, usize, usize) {
+        let (changed_id, update) = change.unzip();
+        let others = self.list_members().filter(|(id, _)| Some(*id) != changed_id);
+        let others = others.map(|(_, member)| (&member.record.profile, &member.record.topics));
+        let (mut member_count, mut byte_count) = (0, 0);
+        let mut partition_counts = BTreeMap::new();
+        for (profile, topics) in
+            others.chain(update.map(|update| (&update.profile, &update.topics)))
+        {
+            member_count += 1;
+            byte_count += profile.count_bytes(topics);
+            let references = topics.iter().map(|topic| topic.reference);
+            partition_counts.extend(references.map(|t| (t.id, t.partition_count as usize)));
+        }
+        (member_count, byte_count, partition_counts.values().sum())
     }
 
     /// Whether dropping the group loses nothing.

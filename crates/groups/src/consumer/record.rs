@@ -102,7 +102,7 @@ impl ConsumerRecord {
     }
 
     fn owns_partition_of(&self, topic_id: u64) -> bool {
-        let range = PartitionId { topic_id, index: 0 }..=PartitionId { topic_id, index: u32::MAX };
+        let range = PartitionId::get_topic_range(topic_id);
         [&self.assigned, &self.revoking].iter().any(|set| set.range(range.clone()).next().is_some())
     }
 

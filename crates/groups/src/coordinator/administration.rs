@@ -12,7 +12,7 @@ use kafka_protocol::messages::{
 use kafka_protocol::protocol::StrBytes;
 
 use super::{Coordinator, get_error_code};
-use crate::store::Header;
+use crate::stored_group::Header;
 use crate::{GroupBackend, GroupCommand, KafkaResult, RequestContext};
 
 pub(super) const EMPTY_STATE: &str = "Empty";
@@ -57,19 +57,11 @@ impl<B: GroupBackend> Coordinator<B> {
         namespace: &str,
     ) -> KafkaResult<Vec<ListedGroup>> {
         let shard = self.load_shard(shard_id).await?;
-        let owned_namespace = namespace.to_owned();
-        let read = shard.read_store(move |store| {
-            let groups = (store.list_groups_from(&owned_namespace))
-                .take_while(|(key, _)| key.namespace == owned_namespace);
-            BTreeMap::from_iter(groups.map(|(key, group)| {
-                let Header { protocol_type, uses_consumer_protocol, .. } = &group.header;
-                (
-                    key.group_id.clone(),
-                    create_listing(protocol_type, EMPTY_STATE, *uses_consumer_protocol),
-                )
-            }))
-        });
-        let mut groups = read.await?;
+        let stored_groups = shard.list_groups(namespace, |key| key.namespace == namespace).await?;
+        let mut groups = BTreeMap::from_iter(stored_groups.into_iter().map(|(key, group)| {
+            let Header { protocol_type, uses_consumer_protocol, .. } = &group.header;
+            (key.group_id, create_listing(protocol_type, EMPTY_STATE, *uses_consumer_protocol))
+        }));
         shard.lock_table(|table, _| {
             groups.extend(table.list_groups(namespace).filter_map(|(group_id, scopes)| {
                 let group = scopes.list_visible().next()?;

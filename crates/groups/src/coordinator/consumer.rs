@@ -179,6 +179,10 @@ impl<B: GroupBackend> Coordinator<B> {
         }
 
         table.check_capacity(key, scope)?;
+        table.check_quota(key, scope, &self.dependencies.backend, |group| {
+            let change = heartbeat.update.as_ref().map(|update| (member_id, update));
+            group.consumer.count_bytes(change).saturating_sub(group.consumer.count_bytes(None))
+        })?;
         let result = table.update_group(key, scope, |group| {
             if group.classic.has_members() {
                 let message = "the group has members that use the classic protocol; stop them \

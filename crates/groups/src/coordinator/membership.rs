@@ -17,7 +17,7 @@ use crate::classic::{JoinParameters, MemberIdentity};
 use crate::consumer_protocol::{Assignment, PROTOCOL_TYPE, parse_subscription};
 use crate::limits::{
     MAX_IDENTIFIER_BYTES, MAX_MEMBER_METADATA_BYTES, MAX_MEMBERS_PER_SCOPE,
-    MAX_PROTOCOLS_PER_MEMBER, MAX_REBALANCE_TIMEOUT_MS, SESSION_TIMEOUT_RANGE_MS,
+    MAX_PROTOCOLS_PER_MEMBER, MAX_REBALANCE_TIMEOUT_MS, MEMBER_BYTES, SESSION_TIMEOUT_RANGE_MS,
 };
 use crate::scope::select_scope;
 use crate::shard::Shard;
@@ -59,6 +59,12 @@ impl<B: GroupBackend> Coordinator<B> {
                 self.remove_assigned_forks(context, &mut request).await;
             }
             let reply = shard.lock_table(|table, now| {
+                table.check_quota(&key, scope, &self.dependencies.backend, |group| {
+                    let new_sizes = request.assignments.iter().map(|entry| entry.assignment.len());
+                    let members = group.classic.list_members();
+                    let old_bytes = members.map(|member| member.record.assignment.len()).sum();
+                    new_sizes.sum::<usize>().saturating_sub(old_bytes)
+                })?;
                 table.update_group(&key, scope, |group| {
                     group.classic.handle_sync(&request, is_assignment_stale, now)
                 })
@@ -212,6 +218,13 @@ impl<B: GroupBackend> Coordinator<B> {
                 remove_member(table, &key, MemberIdentity { member_id, instance_id }, now)?;
                 return Err(ResponseError::UnknownMemberId);
             }
+            table.check_quota(&key, scope, &self.dependencies.backend, |group| {
+                let new_bytes = join.record.count_bytes();
+                match group.classic.get_member(member_id) {
+                    Some(member) => new_bytes.saturating_sub(member.record.count_bytes()),
+                    None => MEMBER_BYTES + new_bytes,
+                }
+            })?;
             table.update_group(&key, scope, |group| {
                 if group.consumer.has_members() {
                     Err(ResponseError::InconsistentGroupProtocol)

@@ -37,6 +37,8 @@ use crate::{
 const CATALOG_ERROR: ResponseError = ResponseError::CoordinatorLoadInProgress;
 /// The first version of OffsetCommit that has a leader epoch.
 const FIRST_EPOCH_VERSION: i16 = 6;
+/// An offset is as much work for its replicas as this many bytes of records.
+const OFFSET_BYTES: usize = 32;
 const NO_OFFSET: CommittedOffset =
     CommittedOffset { offset: -1, leader_epoch: -1, metadata: String::new() };
 
@@ -125,6 +127,15 @@ impl<B: GroupBackend> Coordinator<B> {
             context.connection_logs.record_member(&key.group_id);
         }
 
+        let fork_class_offsets = list_fork_class_offsets(&key, request, &resolutions);
+        let mut reservation = Ok(None);
+        if !fork_class_offsets.is_empty() {
+            let sizes =
+                fork_class_offsets.iter().map(|(_, offset)| OFFSET_BYTES + offset.metadata.len());
+            self.dependencies.backend.charge_write(&context.principal, sizes.sum());
+            reservation = shard.reserve_offsets(&key, &fork_class_offsets).await.map(Some);
+        }
+
         let mut results = Vec::new();
         let commit = shard.lock_table(|table, now| {
             let consumer_scope = table.find_consumer(&key, member_id).map(|(scope, _)| scope);
@@ -149,7 +160,10 @@ impl<B: GroupBackend> Coordinator<B> {
                 let log = self.require_log(context, name, resolution).and_then(|log| {
                     let scopes = table.get_scopes(&key);
                     check_commit_topic(&key, scopes, scope, is_simple_commit, log.topic)?;
-                    Ok(log)
+                    match reservation {
+                        Err(error) if is_fork_class(&key, log) => Err(error),
+                        _ => Ok(log),
+                    }
                 });
                 let Ok(log) = log else {
                     results.extend(partitions.iter().map(|_| log.map(drop)));
@@ -222,25 +236,23 @@ impl<B: GroupBackend> Coordinator<B> {
         let logs = logs.into_iter().map(|log| log.filter(|log| log.is_readable));
         let topics = requested.clone().into_iter().zip(logs);
         let initial_offsets = self.get_initial_offsets(context, group_id).await?;
-        let read = shard.read_store(move |store| {
-            let group = store.get_group(&key);
-            let offsets = topics.zip(grants).map(|(((name, indexes), log), grant)| {
-                // sarama commits the epoch that it gets here, not that of its batches.
-                let leader_epoch = log.and_then(|log| log.epoch).map_or(-1, LogEpoch::get_value);
-                let no_offset = CommittedOffset { leader_epoch, ..NO_OFFSET };
-                let find_offset = |index| {
-                    let partition = require_partition(log?.topic, index).ok()?;
-                    group
-                        .and_then(|group| group.offsets.get(&partition))
-                        .or(initial_offsets.get(&partition))
-                };
-                let offsets = (indexes.into_iter())
-                    .map(|index| (index, find_offset(index).unwrap_or(&no_offset).clone()));
-                (name, get_error_code(&grant), offsets.collect())
-            });
-            offsets.collect()
+        let group = shard.read_store(move |store| store.get_group(&key).cloned()).await?;
+        let group = group.as_deref();
+        let offsets = topics.zip(grants).map(|(((name, indexes), log), grant)| {
+            // sarama commits the epoch that it gets here, not that of its batches.
+            let leader_epoch = log.and_then(|log| log.epoch).map_or(-1, LogEpoch::get_value);
+            let no_offset = CommittedOffset { leader_epoch, ..NO_OFFSET };
+            let find_offset = |index| {
+                let partition = require_partition(log?.topic, index).ok()?;
+                group
+                    .and_then(|group| group.offsets.get_offset(partition))
+                    .or_else(|| initial_offsets.get(&partition).cloned())
+            };
+            let offsets = (indexes.into_iter())
+                .map(|index| (index, find_offset(index).unwrap_or_else(|| no_offset.clone())));
+            (name, get_error_code(&grant), offsets.collect())
         });
-        read.await
+        Ok(offsets.collect())
     }
 
     async fn get_initial_offsets(
@@ -265,10 +277,11 @@ impl<B: GroupBackend> Coordinator<B> {
         shard: &Shard<B>,
     ) -> KafkaResult<FetchedOffsets> {
         let mut offsets = self.get_initial_offsets(context, &key.group_id).await?;
-        let committed = shard
-            .read_store(move |store| store.get_group(&key).map(|group| group.offsets.clone()))
-            .await?;
-        offsets.extend(committed.into_iter().flatten());
+        let committed = shard.read_store(move |store| store.get_group(&key).cloned()).await?;
+        let committed = &committed.unwrap_or_default().offsets;
+        offsets.extend(
+            committed.iter_offsets().filter_map(|(id, _)| Some((id, committed.get_offset(id)?))),
+        );
         let mut offsets_by_topic: BTreeMap<u64, Vec<_>> = BTreeMap::new();
         for (partition, offset) in offsets {
             let topic_offsets = offsets_by_topic.entry(partition.topic_id).or_default();
@@ -360,6 +373,28 @@ impl<B: GroupBackend> Coordinator<B> {
         self.check_grant(context, name, log)?;
         log.ok_or(ResponseError::UnknownTopicOrPartition)
     }
+}
+
+fn is_fork_class(key: &GroupKey, log: ResolvedLog) -> bool {
+    !key.is_production() || log.topic.is_fork
+}
+
+/// The valid offsets of `request` that count against the quota, in partition order.
+fn list_fork_class_offsets(
+    key: &GroupKey,
+    request: &OffsetCommitRequest,
+    logs: &[Result<Option<ResolvedLog>, BackendError>],
+) -> Vec<(PartitionId, CommittedOffset)> {
+    let mut offsets = Vec::new();
+    for (topic, log) in request.topics.iter().zip(logs) {
+        let Some(log) = log.ok().flatten().filter(|&log| is_fork_class(key, log)) else { continue };
+        offsets.extend(topic.partitions.iter().filter_map(|partition| {
+            let partition_id = require_partition(log.topic, partition.partition_index);
+            partition_id.ok().zip(parse_offset(partition).ok())
+        }));
+    }
+    offsets.sort_by_key(|(partition, _)| *partition);
+    offsets
 }
 
 fn require_partition(topic: TopicReference, index: i32) -> KafkaResult<PartitionId> {

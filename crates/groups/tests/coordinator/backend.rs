@@ -7,8 +7,8 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use async_trait::async_trait;
 use forklog_env::{Pool, Runtime};
 use forklog_groups::{
-    BackendError, GroupBackend, GroupCommand, GroupKey, GroupStore, LogEpoch, ResolvedLog,
-    TopicReference,
+    BackendError, GroupBackend, GroupCommand, GroupKey, GroupQuota, GroupStore, LogEpoch,
+    ResolvedLog, TopicReference,
 };
 use futures::FutureExt;
 use futures::future::BoxFuture;
@@ -31,6 +31,7 @@ pub struct BackendState {
     /// Fails reads and commands while this node still believes that it leads.
     pub is_quorum_lost: bool,
     pub is_replication_paused: bool,
+    pub quota_bytes: Option<usize>,
     pub read_count: usize,
     term: Option<u64>,
     pending_commands: Vec<(GroupCommand, CommitSender)>,
@@ -166,6 +167,21 @@ impl GroupBackend for FakeBackend {
     fn get_topics_version(&self) -> u64 {
         let state = self.state.lock();
         state.topics.values().map(|topic| topic.id << 32 | u64::from(topic.partition_count)).sum()
+    }
+
+    fn get_quota(&self) -> GroupQuota {
+        let max_bytes = self.state.lock().quota_bytes.unwrap_or(usize::MAX);
+        GroupQuota { offset_bytes: max_bytes, member_bytes: max_bytes }
+    }
+
+    fn list_topic_ids(&self) -> Vec<u64> {
+        self.state
+            .lock()
+            .topics
+            .values()
+            .filter(|topic| !topic.is_fork)
+            .map(|topic| topic.id)
+            .collect()
     }
 
     fn find_topic_id(&self, name: &str) -> Option<u64> {

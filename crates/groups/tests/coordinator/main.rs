@@ -8,6 +8,7 @@ mod consumer_scopes;
 mod failover;
 mod forks;
 mod offsets;
+mod quota;
 mod rebalance;
 mod reused_names;
 mod static_membership;

@@ -6,7 +6,7 @@ use std::io;
 use forklog_core::membership::Configuration;
 use forklog_env::Pool;
 use forklog_simenv::{Simulation, run_test};
-use forklog_storage::{Change, WalOptions};
+use forklog_storage::WalOptions;
 use raft::eraftpb::MessageType::{self, *};
 
 use super::*;
@@ -28,8 +28,8 @@ impl StateMachine for EmptyMachine {
 
     fn apply(&mut self, _: u64, _: u64, _: &Bytes) {}
 
-    fn take_checkpoint(&mut self, _: u64) -> (Vec<Change>, ()) {
-        Default::default()
+    fn take_checkpoint(&mut self, _: u64) -> (forklog_core::LazyChanges, ()) {
+        (Box::new(std::iter::empty()), ())
     }
 }
 

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use forklog_api::{BranchSummary, matches_any_pattern};
 use forklog_core::catalog::CopiedOffsets;
 use forklog_core::{ShardId, TopicId, encode};
-use forklog_groups::{GroupKey, PartitionId};
+use forklog_groups::{PartitionId, list_stored_groups};
 use forklog_replication::Priority;
 use futures::{StreamExt, TryStreamExt};
 
@@ -31,18 +31,21 @@ pub(crate) async fn list_committed_offsets(
     topic_ids: Vec<TopicId>,
     patterns: Vec<String>,
 ) -> Result<GroupOffsets> {
-    let read = node.shards.read_confirmed(Priority::Low, shard_id, move |machine, _| {
-        let first_key = GroupKey { namespace, group_id: String::new() };
-        let groups = machine.shard.get_groups().iter_offsets_from(&first_key);
-        let groups = groups.take_while(|(key, _)| key.namespace == first_key.namespace);
-        let select_offsets = |(key, mut offsets): (&GroupKey, Vec<(PartitionId, i64)>)| {
-            offsets.retain(|(partition, _)| topic_ids.contains(&partition.topic_id));
-            (!offsets.is_empty() && matches_any_pattern(&patterns, &key.group_id))
-                .then(|| (key.group_id.clone(), offsets))
-        };
-        groups.filter_map(select_offsets).collect()
+    let read_page = |key| {
+        node.shards.read_confirmed(Priority::Low, shard_id, move |machine, _| {
+            machine.shard.get_groups().list_groups_from(&key)
+        })
+    };
+    let groups =
+        list_stored_groups(&namespace, |key| key.namespace == namespace, read_page).await?;
+    let groups =
+        groups.into_iter().filter(|(key, _)| matches_any_pattern(&patterns, &key.group_id));
+    let selected = groups.map(|(key, group)| {
+        let offsets =
+            group.iter_offsets().filter(|(partition, _)| topic_ids.contains(&partition.topic_id));
+        (key.group_id, Vec::from_iter(offsets))
     });
-    Ok(read.await?)
+    Ok(selected.filter(|(_, offsets)| !offsets.is_empty()).collect())
 }
 
 /// Returns the offsets of `targets` in the groups that match `patterns`, in `parent` or in production.

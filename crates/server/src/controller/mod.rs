@@ -20,7 +20,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use forklog_core::catalog::{Catalog, CatalogCommand, CatalogResult, PinTable};
 use forklog_core::membership::{Assignment, get_controller_size};
-use forklog_core::{Change, NodeId, decode, encode};
+use forklog_core::{LazyChanges, NodeId, decode, encode};
 use forklog_env::Pool;
 use forklog_replication::{Channel, GroupFiles, GroupId, Host, Priority, StateMachine};
 use serde::{Deserialize, Serialize};
@@ -67,8 +67,8 @@ impl StateMachine for CatalogMachine {
         }
     }
 
-    fn take_checkpoint(&mut self, _index: u64) -> (Vec<Change>, ()) {
-        (self.0.take_checkpoint(), ())
+    fn take_checkpoint(&mut self, _index: u64) -> (LazyChanges, ()) {
+        (Box::new(self.0.take_checkpoint().into_iter()), ())
     }
 }
 

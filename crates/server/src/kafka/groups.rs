@@ -9,14 +9,15 @@ use forklog_core::shard::ShardCommand;
 use forklog_core::{ShardId, encode};
 use forklog_env::Pool;
 use forklog_groups::{
-    BackendError, ConsumerSettings, Coordinator, GroupBackend, GroupCommand, GroupKey, GroupStore,
-    PartitionId, ResolvedLog, TopicReference,
+    BackendError, ConsumerSettings, Coordinator, GroupBackend, GroupCommand, GroupKey, GroupQuota,
+    GroupStore, PartitionId, ResolvedLog, TopicReference,
 };
 use forklog_kafka::protocol::ResponseError;
 use forklog_kafka::protocol::messages::{
     BrokerId, FindCoordinatorRequest, FindCoordinatorResponse, find_coordinator_response,
 };
 use forklog_kafka::protocol::protocol::StrBytes;
+use forklog_replication::Priority;
 use futures::future::BoxFuture;
 use uuid::Uuid;
 
@@ -25,7 +26,7 @@ use crate::branches::get_initial_offsets;
 use crate::controller::TopicKey;
 use crate::error::RequestError;
 use crate::fork_uses::ForkUse;
-use crate::forks::{Access, Principal, Target};
+use crate::forks::{Access, ForkWork, Principal, Target};
 use crate::node::{Node, TrafficClass};
 
 const GROUP_KEY_TYPE: i8 = 0;
@@ -144,6 +145,38 @@ impl GroupBackend for Backend {
             },
         );
         result.await.ok().flatten().ok_or(BackendError::NotCoordinator)
+    }
+
+    async fn peek_store<T: Send + 'static>(
+        &self,
+        shard_id: u32,
+        _term: u64,
+        read: impl FnOnce(&GroupStore) -> T + Send + 'static,
+    ) -> Result<T, BackendError> {
+        let result = self
+            .node
+            .access_shard(Priority::Low, shard_id, |machine| read(machine.shard.get_groups()));
+        result.await.map_err(|_| BackendError::NotCoordinator)
+    }
+
+    /// Divides the node's budget by its share of the shards that hold groups. All replicas keep
+    /// offsets, while most of a member's state is on the leader.
+    fn get_quota(&self) -> GroupQuota {
+        let (topology, budget) = (&self.node.map.load().topology, &self.node.memory.budget);
+        let node_count = topology.iter_members().count().max(1);
+        let led_shard_count = (topology.initial_shard_count as usize).div_ceil(node_count).max(1);
+        GroupQuota {
+            offset_bytes: budget.fork_offsets as usize / (led_shard_count * node_count.min(3)),
+            member_bytes: budget.fork_members as usize / led_shard_count,
+        }
+    }
+
+    fn charge_write(&self, principal: &Principal, byte_count: usize) {
+        self.node.admission.pacer.charge_work(principal.key, ForkWork::Append { byte_count });
+    }
+
+    fn list_topic_ids(&self) -> Vec<u64> {
+        self.node.map.load().iter_topics().map(|topic| topic.placement.root_id).collect()
     }
 
     fn commit_command(

@@ -24,6 +24,9 @@ pub(crate) struct MemoryBudget {
     /// Applies only while the memory is exhausted.
     pub fork_connections: u64,
     pub fork_responses: u64,
+    /// The offsets and the members of the groups of agents and forks.
+    pub fork_offsets: u64,
+    pub fork_members: u64,
     pub controller_log: u64,
     /// For the whole process.
     limit: u64,
@@ -57,6 +60,8 @@ impl MemoryBudget {
             fork_requests: total.max(MIN_ENFORCED_LIMIT) * 3 / 100,
             fork_connections: total.max(MIN_ENFORCED_LIMIT) * 5 / 100,
             fork_responses: total * 10 / 100,
+            fork_offsets: total.max(MIN_ENFORCED_LIMIT) * 10 / 100,
+            fork_members: total.max(MIN_ENFORCED_LIMIT) * 5 / 100,
             controller_log: (total / 64).min(disk_share / 4).min(segment_share).min(32 * MIB),
             limit: total.max(MIN_ENFORCED_LIMIT),
         }

@@ -5,7 +5,7 @@ use std::io;
 use std::ops::Range;
 
 use bytes::Bytes;
-use forklog_core::Change;
+use forklog_core::LazyChanges;
 use forklog_core::shard::{SealedChunks, Shard, ShardOutput, find_topic_batches};
 
 use forklog_replication::{GroupId, StateMachine};
@@ -58,7 +58,7 @@ impl StateMachine for ShardMachine {
         find_topic_batches(command)
     }
 
-    fn take_checkpoint(&mut self, index: u64) -> (Vec<Change>, SealedChunks) {
+    fn take_checkpoint(&mut self, index: u64) -> (LazyChanges, SealedChunks) {
         self.shard.take_checkpoint(index)
     }
 

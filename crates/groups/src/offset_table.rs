@@ -1,0 +1,176 @@
+//! One group's committed offsets, at 16 bytes each. A clone shares the pages that neither side changes.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use crate::{CommittedOffset, PartitionId};
+
+const PARTITIONS_PER_PAGE: u32 = 256;
+/// A page with one offset, and its group's entries in the store's indexes.
+const PAGE_BYTES: usize = 768;
+const METADATA_ENTRY_BYTES: usize = 48;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+struct Entry {
+    index: u32,
+    leader_epoch: i32,
+    offset: i64,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+struct Page {
+    /// In partition order.
+    entries: Vec<Entry>,
+    /// By partition, unless it is empty.
+    metadata: BTreeMap<u32, Arc<str>>,
+}
+
+impl Page {
+    fn find_position(&self, index: u32) -> Result<usize, usize> {
+        self.entries.binary_search_by_key(&index, |entry| entry.index)
+    }
+
+    fn get_offset(&self, index: u32) -> Option<CommittedOffset> {
+        let Entry { leader_epoch, offset, .. } = self.entries[self.find_position(index).ok()?];
+        let metadata = self.metadata.get(&index).map(Arc::to_string).unwrap_or_default();
+        Some(CommittedOffset { offset, leader_epoch, metadata })
+    }
+}
+
+/// The first partition of the page that holds `partition`.
+fn get_page_id(partition: PartitionId) -> PartitionId {
+    PartitionId { index: partition.index - partition.index % PARTITIONS_PER_PAGE, ..partition }
+}
+
+fn count_metadata_bytes(metadata: &str) -> usize {
+    if metadata.is_empty() { 0 } else { METADATA_ENTRY_BYTES + metadata.len() }
+}
+
+fn iter_page_offsets<'a>(
+    (&page_id, page): (&'a PartitionId, &'a Arc<Page>),
+) -> impl Iterator<Item = (PartitionId, i64)> + 'a {
+    page.entries
+        .iter()
+        .map(move |entry| (PartitionId { index: entry.index, ..page_id }, entry.offset))
+}
+
+/// What the quota charges for. Memory holds a changed page twice until the next checkpoint, and each
+/// checkpoint entry repeats the group's key.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct OffsetUsage {
+    page_count: usize,
+    offset_count: usize,
+    metadata_bytes: usize,
+}
+
+impl OffsetUsage {
+    pub fn count_bytes(self, key_length: usize) -> usize {
+        self.page_count * (PAGE_BYTES + 4 * key_length)
+            + self.offset_count * key_length.max(2 * size_of::<Entry>())
+            + 2 * self.metadata_bytes
+    }
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct OffsetTable {
+    pages: BTreeMap<PartitionId, Arc<Page>>,
+    usage: OffsetUsage,
+}
+
+impl OffsetTable {
+    pub fn is_empty(&self) -> bool {
+        self.pages.is_empty()
+    }
+
+    pub fn get_usage(&self) -> OffsetUsage {
+        self.usage
+    }
+
+    /// What inserting `offsets`, which are in partition order, would add at most.
+    pub fn measure_growth(&self, offsets: &[(PartitionId, CommittedOffset)]) -> OffsetUsage {
+        let mut growth = OffsetUsage::default();
+        for offsets in offsets.chunk_by(|left, right| get_page_id(left.0) == get_page_id(right.0)) {
+            let page = self.pages.get(&get_page_id(offsets[0].0));
+            growth.page_count += usize::from(page.is_none());
+            for (partition, offset) in offsets {
+                let old = page.and_then(|page| page.get_offset(partition.index));
+                growth.offset_count += usize::from(old.is_none());
+                let old_bytes = old.map_or(0, |old| count_metadata_bytes(&old.metadata));
+                growth.metadata_bytes +=
+                    count_metadata_bytes(&offset.metadata).saturating_sub(old_bytes);
+            }
+        }
+        growth
+    }
+
+    pub fn get_offset(&self, partition: PartitionId) -> Option<CommittedOffset> {
+        self.pages.get(&get_page_id(partition))?.get_offset(partition.index)
+    }
+
+    pub fn iter_offsets(&self) -> impl Iterator<Item = (PartitionId, i64)> {
+        self.pages.iter().flat_map(iter_page_offsets)
+    }
+
+    pub fn iter_partitions(&self, topic_id: u64) -> impl Iterator<Item = PartitionId> {
+        let pages = self.pages.range(PartitionId::get_topic_range(topic_id));
+        pages.flat_map(iter_page_offsets).map(|(partition, _)| partition)
+    }
+
+    /// With repetitions.
+    pub fn iter_topic_ids(&self) -> impl Iterator<Item = u64> {
+        self.pages.keys().map(|page_id| page_id.topic_id)
+    }
+
+    /// The partitions whose offsets `other` lacks, or has with another value.
+    pub fn iter_differences(&self, other: &Self) -> impl Iterator<Item = PartitionId> {
+        let pages = self.pages.iter().filter(|&(id, page)| other.pages.get(id) != Some(page));
+        let partitions = pages.flat_map(iter_page_offsets).map(|(partition, _)| partition);
+        partitions.filter(|&partition| self.get_offset(partition) != other.get_offset(partition))
+    }
+
+    pub fn insert_offset(&mut self, partition: PartitionId, committed: CommittedOffset) {
+        let (index, CommittedOffset { offset, leader_epoch, metadata }) =
+            (partition.index, committed);
+        let page = Arc::make_mut(self.pages.entry(get_page_id(partition)).or_default());
+        let entry = Entry { index, leader_epoch, offset };
+        match page.find_position(index) {
+            Ok(position) => page.entries[position] = entry,
+            Err(position) => {
+                page.entries.insert(position, entry);
+                self.usage.offset_count += 1;
+            }
+        }
+        self.usage.metadata_bytes += count_metadata_bytes(&metadata);
+        let old_metadata = match metadata.is_empty() {
+            true => page.metadata.remove(&index),
+            false => page.metadata.insert(index, metadata.into()),
+        };
+        self.usage.metadata_bytes -= old_metadata.as_deref().map_or(0, count_metadata_bytes);
+        self.usage.page_count = self.pages.len();
+    }
+
+    pub fn remove_topic(&mut self, topic_id: u64) {
+        for (_, page) in self.pages.extract_if(PartitionId::get_topic_range(topic_id), |_, _| true)
+        {
+            let metadata_bytes: usize =
+                page.metadata.values().map(|text| count_metadata_bytes(text)).sum();
+            self.usage.metadata_bytes -= metadata_bytes;
+            self.usage.offset_count -= page.entries.len();
+            self.usage.page_count -= 1;
+        }
+    }
+
+    pub fn remove_offset(&mut self, partition: PartitionId) {
+        let Some(page) = self.pages.get_mut(&get_page_id(partition)) else { return };
+        let Ok(position) = page.find_position(partition.index) else { return };
+        let page = Arc::make_mut(page);
+        page.entries.remove(position);
+        let metadata = page.metadata.remove(&partition.index);
+        if page.entries.is_empty() {
+            self.pages.remove(&get_page_id(partition));
+        }
+        self.usage.metadata_bytes -= metadata.as_deref().map_or(0, count_metadata_bytes);
+        self.usage.offset_count -= 1;
+        self.usage.page_count = self.pages.len();
+    }
+}

@@ -1,0 +1,106 @@
+//! One group's replicated state, and its checkpoint entries.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::offset_table::OffsetTable;
+use crate::{ConsumerRecord, GroupKey, Membership, PartitionId, Scope};
+
+/// The scope and the member ID of a member that uses the consumer protocol.
+type ConsumerId = (Scope, String);
+
+/// Identifies a checkpoint entry within its group.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum EntryId {
+    Header,
+    Membership(Scope),
+    Offset(PartitionId),
+    Consumer(ConsumerId),
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Header {
+    /// That of the latest membership. Empty if the group has only ever committed offsets.
+    pub protocol_type: String,
+    /// Whether the latest member used the consumer protocol.
+    pub uses_consumer_protocol: bool,
+    /// When the group lost its last member or, if later, last committed without members.
+    pub idle_since_ms: i64,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct StoredGroup {
+    pub(crate) header: Header,
+    pub(crate) memberships: BTreeMap<Scope, Arc<Membership>>,
+    pub(crate) consumers: BTreeMap<ConsumerId, Arc<ConsumerRecord>>,
+    pub(crate) offsets: OffsetTable,
+}
+
+impl StoredGroup {
+    pub fn has_members(&self) -> bool {
+        !self.memberships.is_empty() || !self.consumers.is_empty()
+    }
+
+    /// The start of the retention period, which runs only while there is no member.
+    pub(crate) fn get_idle_since_ms(&self) -> Option<i64> {
+        (!self.has_members()).then_some(self.header.idle_since_ms)
+    }
+
+    pub fn iter_offsets(&self) -> impl Iterator<Item = (PartitionId, i64)> {
+        self.offsets.iter_offsets()
+    }
+
+    /// The store keeps no empty group.
+    pub(crate) fn is_empty(&self) -> bool {
+        !self.has_members() && self.offsets.is_empty()
+    }
+
+    fn encode_entry(&self, entry_id: &EntryId) -> Option<Bytes> {
+        match entry_id {
+            EntryId::Header => (!self.is_empty()).then(|| encode_value(&self.header)),
+            EntryId::Membership(scope) => self.memberships.get(scope).map(encode_value),
+            EntryId::Offset(partition) => {
+                self.offsets.get_offset(*partition).as_ref().map(encode_value)
+            }
+            EntryId::Consumer(id) => self.consumers.get(id).map(encode_value),
+        }
+    }
+
+    /// The entries that `other` lacks, or has with another value.
+    fn iter_differences(&self, other: &Self) -> impl Iterator<Item = EntryId> {
+        let has_header = !self.is_empty() && (other.is_empty() || self.header != other.header);
+        (has_header.then_some(EntryId::Header).into_iter())
+            .chain(
+                iter_different_keys(&self.memberships, &other.memberships).map(EntryId::Membership),
+            )
+            .chain(self.offsets.iter_differences(&other.offsets).map(EntryId::Offset))
+            .chain(iter_different_keys(&self.consumers, &other.consumers).map(EntryId::Consumer))
+    }
+
+    /// The checkpoint entries that turn `previous` into this group. `None` deletes a key.
+    pub(crate) fn encode_changes(
+        &self,
+        key: &GroupKey,
+        previous: &Self,
+    ) -> Vec<(Bytes, Option<Bytes>)> {
+        let mut entry_ids =
+            Vec::from_iter(self.iter_differences(previous).chain(previous.iter_differences(self)));
+        entry_ids.sort();
+        entry_ids.dedup();
+        entry_ids.iter().map(|id| (encode_value(&(key, id)), self.encode_entry(id))).collect()
+    }
+}
+
+fn iter_different_keys<K: Clone + Ord, V: Eq>(
+    map: &BTreeMap<K, V>,
+    other: &BTreeMap<K, V>,
+) -> impl Iterator<Item = K> {
+    map.iter().filter(|&(key, value)| other.get(key) != Some(value)).map(|(key, _)| key.clone())
+}
+
+fn encode_value(value: &impl Serialize) -> Bytes {
+    postcard::to_stdvec(value).expect("group records contain only sized sequences").into()
+}
