@@ -209,7 +209,13 @@ fn topic_that_is_being_deleted_is_not_reported_as_existing() {
         scenario.cluster.isolate_nodes(&scenario.cluster.nodes[..3]);
         let connection = scenario.connect(&scenario.cluster.nodes[0]).await?;
         check_retriable(connection.delete_topic(TOPIC).await);
-        check_retriable(connection.create_topic(TOPIC, 1, &[]).await);
+        let connection = scenario.connect(&scenario.cluster.nodes[0]).await?;
+        let create_topic = async || {
+            let error = connection.create_topic(TOPIC, 1, &[]).await.unwrap_err();
+            anyhow::ensure!(error.to_string().contains("still being deleted"), "{error}");
+            Ok(error)
+        };
+        assert!(wait_until(TIMEOUT, create_topic).await?.is_retriable());
         Ok(())
     });
 }
