@@ -15,6 +15,8 @@ const FORK_RESERVE_PERCENT: u64 = 10;
 const FORK_ALLOWANCE_PERCENT: u64 = 8;
 /// From the end of a record's retention until its space is free.
 const DELETION_DELAY: Duration = Duration::from_secs(10);
+/// Production can pause, so a topic's peak size counts until it has decayed over about this time.
+const PEAK_DECAY_TIME: Duration = Duration::from_secs(600);
 const WINDOW_COUNT: usize = 3;
 const MIN_WINDOW: Duration = Duration::from_secs(1);
 /// A new topic's rate is known once it has a tenth of its full size.
@@ -62,6 +64,13 @@ impl RateMeter {
     }
 }
 
+struct PeakSize {
+    byte_count: u64,
+    time: Instant,
+    /// The `retention.ms` and `retention.bytes` for which it holds.
+    limits: (Option<i64>, Option<u64>),
+}
+
 /// One topic on this node.
 #[derive(Default)]
 pub(crate) struct TopicUsage {
@@ -71,17 +80,33 @@ pub(crate) struct TopicUsage {
     pub appended_bytes: u64,
     recent_rate: RateMeter,
     sustained_rate: RateMeter,
+    peak: Option<PeakSize>,
 }
 
 impl TopicUsage {
-    /// What the topic will take once retention deletes as much as it receives. That is its present
-    /// size if it has neither a sustained rate nor a `retention.bytes` within `limit_bytes`.
+    /// What the topic will take once retention deletes as much as it receives.
     pub fn estimate_full_bytes(
         &mut self,
         config: &TopicConfig,
         limit_bytes: u64,
         now: Instant,
     ) -> u64 {
+        let limits = (config.get_retention_ms(), config.get_retention_bytes());
+        let peak_bytes =
+            self.peak.as_ref().filter(|peak| peak.limits == limits).map_or(0, |peak| {
+                let factor = (-(now - peak.time).div_duration_f64(PEAK_DECAY_TIME)).exp();
+                (peak.byte_count as f64 * factor) as u64
+            });
+        let byte_count = self.extrapolate_size(config, limit_bytes, now);
+        let is_short = limits.0.is_some_and(|ms| ms as u128 <= PEAK_DECAY_TIME.as_millis());
+        if byte_count > peak_bytes && (is_short || byte_count > self.retained_bytes) {
+            self.peak = Some(PeakSize { byte_count, time: now, limits });
+        }
+        byte_count.max(peak_bytes)
+    }
+
+    /// Returns the present size without a sustained rate or a `retention.bytes` within `limit_bytes`.
+    fn extrapolate_size(&mut self, config: &TopicConfig, limit_bytes: u64, now: Instant) -> u64 {
         let recent_rate = self.recent_rate.measure_rate(now, self.appended_bytes, MIN_WINDOW);
         let bytes_by_time = config.get_retention_ms().map(|retention_ms| {
             let retention = Duration::from_millis(retention_ms as u64);

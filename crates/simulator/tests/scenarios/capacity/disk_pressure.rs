@@ -33,9 +33,11 @@ async fn run_under_load(
 ) -> Result<()> {
     let writer = scenario.connect(scenario.get_roles().await?.0).await?;
     let producer = scenario.client.init_producer_id().await?;
+    let first_offset = writer.list_offset(&get_partition(TOPIC), OffsetQuery::Latest).await?.offset;
     let produce = async {
-        for offset in (0..duration_s * 400).step_by(100) {
-            let batch = create_batch(producer, offset as i32, offset..offset + 100);
+        for sequence in (0..duration_s * 400).step_by(100) {
+            let offset = first_offset + sequence;
+            let batch = create_batch(producer, sequence as i32, offset..offset + 100);
             let append = writer.produce(&get_partition(TOPIC), batch);
             let (result, ()) = tokio::join!(append, sleep(Duration::from_millis(250)));
             result.with_context(|| format!("production's append at offset {offset} failed"))?;
@@ -104,7 +106,7 @@ fn continuous_forks_stop_before_production_lacks_space_and_keep_their_records() 
             assert_eq!(read_stopped_fork(scenario, name).await?, record_ids);
         }
 
-        // The topic is idle, so its retention has freed the budget.
+        // The topic has been idle since the restart, so the budget has recovered.
         let mut builder = BatchBuilder::new();
         builder.append_record(0, Some(b"key"), Some(create_value(7).as_bytes()), &[]);
         let stamp = scenario.client.init_producer_id().await?.create_stamp(0);
@@ -129,14 +131,15 @@ fn continuous_forks_stop_before_production_lacks_space_and_keep_their_records() 
     });
 }
 
-/// Creates a fork each second, none of which expires.
-fn check_stream_of_severed_forks(config_name: &str, config_value: i64) {
+/// Creates a fork each second, none of which expires. Production pauses after each `load_s`.
+fn check_stream_of_severed_forks(config_name: &str, config_value: i64, load_s: i64) {
     run_with_disk_limit(async |scenario| {
         scenario.set_topic_config(config_name, config_value).await?;
         let connection = scenario.connect(scenario.get_roles().await?.0).await?;
         let configs = ForkOptions { lease_ms: Some(-1), ..ForkOptions::new(TOPIC) }.to_configs();
         let (last_index, refusal_count) = (Cell::new(0), Cell::new(0));
-        run_under_load(scenario, 70, async |index| {
+        let create_fork = async |_| {
+            let index = last_index.get() + 1;
             match connection.create_topic(&format!("fork-{index}"), -1, &configs).await {
                 Err(error) if error.to_string().contains("pin budget") => {
                     refusal_count.update(|count| count + 1)
@@ -144,9 +147,11 @@ fn check_stream_of_severed_forks(config_name: &str, config_value: i64) {
                 result => result.map(|_| last_index.set(index))?,
             }
             Ok(())
-        })
-        .await?;
-        assert!(last_index.get() >= 2 && refusal_count.get() > 0);
+        };
+        for _ in 0..70 / load_s {
+            run_under_load(scenario, load_s, create_fork).await?;
+        }
+        assert!(last_index.get() >= 3 && refusal_count.get() > 0);
         let name = format!("fork-{}", last_index.get());
         let get_offset = async |query| connection.list_offset(&get_partition(&name), query).await;
         let start_offset = get_offset(OffsetQuery::Earliest).await?.offset;
@@ -158,13 +163,18 @@ fn check_stream_of_severed_forks(config_name: &str, config_value: i64) {
 
 #[test]
 fn stream_of_severed_forks_leaves_space_for_a_short_retention() {
-    check_stream_of_severed_forks("retention.ms", 5000);
+    check_stream_of_severed_forks("retention.ms", 5000, 70);
+}
+
+#[test]
+fn stream_of_severed_forks_leaves_space_for_production_that_pauses() {
+    check_stream_of_severed_forks("retention.ms", 5000, 7);
 }
 
 #[test]
 fn stream_of_severed_forks_leaves_space_for_a_topic_that_still_grows() {
-    check_stream_of_severed_forks("retention.ms", 24_000);
-    check_stream_of_severed_forks("retention.bytes", 2_000_000);
+    check_stream_of_severed_forks("retention.ms", 24_000, 70);
+    check_stream_of_severed_forks("retention.bytes", 2_000_000, 70);
 }
 
 #[test]
