@@ -73,7 +73,8 @@ impl PasswordHash {
         Self::with_salt(password, generate_bytes())
     }
 
-    pub(crate) fn with_salt(password: &str, salt: [u8; SALT_SIZE]) -> Self {
+    /// `salt` must be random, and used for no other hash.
+    pub fn with_salt(password: &str, salt: [u8; SALT_SIZE]) -> Self {
         let mut bytes = salt.to_vec();
         for function in [HashFunction::Sha256, HashFunction::Sha512] {
             let [client_key, server_key] = function.derive_keys(password, &salt, ITERATION_COUNT);

@@ -238,7 +238,9 @@ impl Node {
             user_name,
             password: Secret(password.clone()),
         };
-        let hash = self.run_hashing(class, move || PasswordHash::new(&password)).await;
+        // From the environment, so that a simulation replays.
+        let salt = std::array::from_fn(|_| self.environment.generate_random_u64() as u8);
+        let hash = self.run_hashing(class, move || PasswordHash::with_salt(&password, salt)).await;
         Ok((credential, Secret(hash.encode_text())))
     }
 }
