@@ -9,7 +9,7 @@ fn has_old_position(incarnation: &Incarnation, operation: &Operation) -> bool {
 }
 
 /// Whether `read` can continue a position from an earlier log, so that a node may refuse it as out of
-/// range. A client without a position can still read where its connection's last read ended.
+/// range. A client without a position can still read where one of its reads ended, on any node.
 pub fn can_continue_old_position(incarnation: &Incarnation, read: &Operation) -> bool {
     let is_continued = |earlier: &&Operation| {
         let (&Request::Read { partition, offset }, Some(records)) =
@@ -18,7 +18,7 @@ pub fn can_continue_old_position(incarnation: &Incarnation, read: &Operation) ->
             return false;
         };
         let end_offset = records.runs.last().map_or(offset, |run| run.get_end_offset());
-        (&earlier.client, earlier.node_id) == (&read.client, read.node_id)
+        earlier.client == read.client
             && earlier.invoked_ns < incarnation.created_before_ns
             && (offset..=end_offset)
                 .any(|offset| read.request == Request::Read { partition, offset })

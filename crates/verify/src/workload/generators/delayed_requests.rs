@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use forklog_api::{ConflictCheck, PartitionState};
 use rand::Rng;
+use rand::seq::SliceRandom;
 
 use super::episode::{Episode, LogKind, MAXIMUM_PARTITION_COUNT};
 use crate::history::{Outcome, Request, RequestContext, Response, Setting};
@@ -60,9 +61,14 @@ impl Mutation {
     }
 }
 
+/// Each round has every mutation once, so that a short run covers them all.
 pub async fn run_episodes(mut client: Client) {
-    while client.wait_for_next_episode().await {
-        let (mutation, kinds) = client.choose_value(MUTATIONS);
+    let mut round = MUTATIONS.to_vec();
+    round.shuffle(&mut client.random);
+    let mut mutations = round.into_iter().cycle();
+    while client.wait_for_next_episode().await
+        && let Some((mutation, kinds)) = mutations.next()
+    {
         let mut episode = Episode::start(&mut client, &format!("late-{mutation:?}"), kinds).await;
         episode.delay_mutation(mutation).await;
         if mutation.is_for_user() {
