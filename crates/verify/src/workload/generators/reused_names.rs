@@ -66,7 +66,13 @@ impl Episode<'_> {
         if uses_epochs {
             self.reconnect_consumer(&mut consumer).await?;
         }
-        consumer.poll_records(&self.log).await;
+        if consumer.poll_records(&self.log).await {
+            self.client.wait_before_retry().await;
+            let [leader, _] = self.connect_consumer(consumer.leader.context).await?;
+            let _old_leader = std::mem::replace(&mut consumer.leader, leader);
+            consumer.fetcher.session = Default::default();
+            consumer.poll_records(&self.log).await;
+        }
         for _ in 0..ATTEMPT_COUNT {
             consumer.coordinator.execute(&self.log, &self.generate_commit()).await;
         }
@@ -122,18 +128,24 @@ impl Episode<'_> {
 }
 
 impl Consumer {
-    /// Ends at the error that makes a stock consumer reset its position.
-    async fn poll_records(&mut self, log: &Topic) {
+    /// Ends at the error that makes a stock consumer reset its position. Returns whether the node
+    /// has referred the consumer to another leader.
+    async fn poll_records(&mut self, log: &Topic) -> bool {
+        let mut is_referred = false;
         for _ in 0..ATTEMPT_COUNT {
             let outcomes = self.leader.fetch(log, &mut self.fetcher).await;
             if outcomes.iter().any(|outcome| {
                 outcome.has_error(ResponseError::OffsetOutOfRange)
                     || outcome.get_records().is_some_and(|records| !records.runs.is_empty())
             }) {
-                return;
+                return false;
             }
+            is_referred |= outcomes
+                .iter()
+                .any(|outcome| outcome.has_error(ResponseError::NotLeaderOrFollower));
             self.leader.get_metadata(log).await;
         }
+        is_referred
     }
 }
 
