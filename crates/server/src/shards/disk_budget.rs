@@ -5,10 +5,10 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
+use arc_swap::{ArcSwap, ArcSwapOption};
 use forklog_core::catalog::ClusterMap;
 use forklog_core::shard::Shard;
 use forklog_core::{ShardId, TopicId};
-use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::directory_size::DirectorySize;
@@ -154,21 +154,23 @@ fn publish_report(
     }
 }
 
-/// Sends each forecast to the controller, which answers with the topics that have forks.
+/// Sends the latest forecast to the controller, which answers with the topics that have forks.
 async fn send_forecasts(
     node: &Arc<Node>,
-    mut forecasts: watch::Receiver<DiskForecast>,
-    forked_ids: &watch::Sender<Vec<TopicId>>,
+    unsent_forecast: &ArcSwapOption<DiskForecast>,
+    forked_ids: &ArcSwap<Vec<TopicId>>,
 ) {
-    while forecasts.changed().await.is_ok() {
+    loop {
+        sleep(MEASUREMENT_INTERVAL / 2).await;
+        let Some(forecast) = unsent_forecast.swap(None) else { continue };
         if node.map.load().protocol_version < RELEASE_0_2_VERSION {
             continue;
         }
-        let (node_id, forecast) = (node.config.node_id, forecasts.borrow().clone());
+        let (node_id, forecast) = (node.config.node_id, Arc::unwrap_or_clone(forecast));
         let request = ControllerRequest::ReportDisk { node_id, forecast };
         let call = node.call_controller(TrafficClass::Production, request);
         if let Ok(Ok(topic_ids)) = timeout(FORECAST_TIMEOUT, call).await {
-            forked_ids.send_replace(topic_ids);
+            forked_ids.store(Arc::new(topic_ids));
         }
     }
 }
@@ -206,7 +208,7 @@ impl FreeSpaceTrend {
 }
 
 pub(super) async fn measure_disk(node: Arc<Node>) {
-    let (forecasts, forked_ids) = (watch::Sender::default(), watch::Sender::new(Vec::new()));
+    let (unsent_forecast, forked_ids) = (ArcSwapOption::empty(), ArcSwap::from_pointee(Vec::new()));
     let directory = DirectorySize::default();
     let measure = async {
         let (mut meter, mut trend) = (DiskMeter::default(), FreeSpaceTrend::default());
@@ -214,12 +216,12 @@ pub(super) async fn measure_disk(node: Arc<Node>) {
             if let Some((forecast, used_bytes)) = meter.create_forecast(&node, &directory).await {
                 trend.record_free_bytes(forecast.free_bytes);
                 let is_full = trend.is_full(forecast.limit_bytes);
-                publish_report(&node, &forecast, used_bytes, is_full, &forked_ids.borrow());
-                forecasts.send_replace(forecast);
+                publish_report(&node, &forecast, used_bytes, is_full, &forked_ids.load());
+                unsent_forecast.store(Some(Arc::new(forecast)));
             }
             sleep(trend.get_interval()).await;
         }
     };
-    let send = send_forecasts(&node, forecasts.subscribe(), &forked_ids);
+    let send = send_forecasts(&node, &unsent_forecast, &forked_ids);
     tokio::join!(measure, send, directory.repeat_scans(&node));
 }
