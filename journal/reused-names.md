@@ -64,8 +64,13 @@ its fork IDs. Otherwise the log whose offsets the connection last used decides.
 - An expired aiokafka member commits once more without its membership, possibly on a new connection. That landed after a restart of all
   nodes, and is refused now.
 
+## Result
+
+In the same 96 runs, no old offset was committed and no consumer skipped a record silently. franz-go reported its error, sarama's
+partition consumers stopped, and all others read the 18 records.
+
 ## What remains
 
 A client without a group membership and without an epoch, whose connections were all replaced around the reuse, sends exactly what a
 new client that seeks would send. After a restart of all nodes, manually assigned sarama and aiokafka consumers skipped records, and
-aiokafka's commit landed. kafka-python skipped in one partition.
+aiokafka's commit landed. kafka-python skipped in one partition, in one of two runs.
