@@ -50,7 +50,7 @@ Accepting a gap is safe for every client but librdkafka, which would report the 
 because it starts an epoch. So a [confirmed gap](sequence-gaps.md) is accepted from a client with Produce version 8 or lower, and from
 one that goes on in its epoch after `OUT_OF_ORDER_SEQUENCE_NUMBER`. That error no longer waits 5 s.
 
-With those rules alone (`195c280`), the fault matrix showed no loss, but sarama stalled for over 10 s. Each refusal failed its queued records,
+With those rules alone, the fault matrix showed no loss, but sarama stalled for over 10 s. Each refusal failed its queued records,
 which opened the next gap. `8909122` accepts the seventh rising batch of a client without epochs, any gap in a later epoch of a client that
 calls itself sarama, and other records at sequence 0. One run each, on a topic, on a loaded host; the harness also changed between them:
 
@@ -77,10 +77,11 @@ A rule without the client's name, to accept a new epoch that continues the old s
 | | Before | After |
 | --- | --- | --- |
 | Server cores in the `cpu` profile, three alternating runs of 15 s, `04265a5` against `195c280` | 1.39, 1.46, 1.35 | 1.46, 1.49, 1.26 |
+| Server cores in `freight` without agents or history, the same commits side by side, three runs of 20 s | 4.28, 3.68, 3.44 | 4.33, 3.77, 3.53 |
 | Heap for each of 500,000 idle tails, bytes | 169 | 204 |
 
-The host's load average was 50 to 67 on 32 cores, so a difference of 5% would not show. `freight` could not be compared there: three runs of
-`04265a5` alone took 1.8 to 6.1 cores.
+The host's load average was 50 to 81 on 32 cores, so only the side-by-side runs are comparable: they differ by 1.2% to 2.6%.
+`freight` with agents could not be compared: three runs of `04265a5` alone took 2.3 to 6.8 cores.
 
 ## What remains
 
