@@ -10,11 +10,11 @@ use axum::middleware::Next;
 use axum::response::Response;
 use bytes::Bytes;
 use forklog_api::{AdminError, AdminErrorKind};
-use forklog_server::{ForkWork, TrafficClass};
+use forklog_server::{ForkWork, MemoryPermit, MemoryUse, TrafficClass};
 use futures::future::RemoteHandle;
 use futures::{StreamExt, TryStreamExt, stream};
 use http_body_util::{BodyExt, LengthLimitError, Limited};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::sync::Semaphore;
 use tokio::time::timeout;
 
 use crate::caller::Caller;
@@ -24,33 +24,24 @@ use crate::error::ApiResult;
 pub(crate) const MAX_BODY_BYTES: usize = 2 << 20;
 const BODY_TIMEOUT: Duration = Duration::from_secs(20);
 const ADMISSION_TIMEOUT: Duration = Duration::from_secs(8);
-/// Production's bodies get this fraction of `memory_limit_mb`. Fork work uses the node's budget for
-/// fork responses.
-const MEMORY_DIVISOR: u64 = 32;
-const MIN_PRODUCTION_BYTES: u64 = 16 << 20;
+const MAX_RESERVED_BYTES: u32 = 16 << 20;
 /// For each class. Each takes a slot of a peer connection, which has 4,096.
 const MAX_WAITING_READ_COUNT: usize = 2048;
 /// A response of fork work is written in slices of this size, unless it is small.
 const SLICE_BYTES: usize = 128 << 10;
 const MAX_UNPACED_BYTES: u64 = 16 << 10;
 
-pub(crate) struct Budgets {
-    production_bytes: std::sync::Arc<Semaphore>,
-    waiting_reads: [Semaphore; 2],
-}
+/// The reads that wait for records, indexed by class.
+pub(crate) struct WaitingReads([Semaphore; 2]);
 
-impl Budgets {
-    pub fn new(memory_limit_mb: u64) -> Self {
-        let byte_count = ((memory_limit_mb << 20) / MEMORY_DIVISOR).max(MIN_PRODUCTION_BYTES);
-        Self {
-            production_bytes: Semaphore::new(byte_count as usize).into(),
-            waiting_reads: std::array::from_fn(|_| Semaphore::new(MAX_WAITING_READ_COUNT)),
-        }
+impl Default for WaitingReads {
+    fn default() -> Self {
+        Self(std::array::from_fn(|_| Semaphore::new(MAX_WAITING_READ_COUNT)))
     }
 }
 
 /// Memory for one body.
-pub(crate) struct Reservation(Vec<OwnedSemaphorePermit>);
+pub(crate) struct Reservation(MemoryPermit);
 
 impl Reservation {
     /// Keeps as much as `body` needs until its last byte is written.
@@ -64,20 +55,19 @@ impl Reservation {
                 &self.body
             }
         }
-        for permit in &mut self.0 {
-            drop(permit.split(permit.num_permits().saturating_sub(body.len())));
-        }
+        self.0.shrink_to(body.len());
         Bytes::from_owner(ReservedBody { body, _reservation: self })
     }
 }
 
-/// Reads the body and runs the handler on the fork pool.
+/// Admits the request, reads its body and runs the handler on the fork pool.
 pub(crate) async fn run_as_fork_work(
     Extension(caller): Extension<Caller>,
     request: Request,
     next: Next,
 ) -> ApiResult<Response> {
     let handle_request = async move |caller: Caller| {
+        caller.node.admit_fork_work(&caller.principal, ForkWork::Request).await;
         let (parts, body) = request.into_parts();
         let (body, _reservation) = caller.read_body(body, MAX_BODY_BYTES).await?;
         ApiResult::Ok(next.run(Request::from_parts(parts, body.into())).await)
@@ -97,25 +87,19 @@ impl Caller {
 
     /// Call it within [`Self::spawn_work`].
     pub async fn reserve_bytes(&self, byte_count: u32) -> Result<Reservation, AdminError> {
-        let byte_count = byte_count.min(MIN_PRODUCTION_BYTES as u32);
-        let acquire_permits = async {
-            match self.class {
-                TrafficClass::Production => {
-                    let semaphore = self.server.budgets.production_bytes.clone();
-                    semaphore.acquire_many_owned(byte_count).await.into_iter().collect()
-                }
-                TrafficClass::Fork => {
-                    self.node.reserve_fork_memory(&self.principal, byte_count as usize).await.into()
-                }
-            }
+        let byte_count = byte_count.min(MAX_RESERVED_BYTES) as usize;
+        let memory_use = match self.class {
+            TrafficClass::Production => MemoryUse::ProductionHttpBody,
+            TrafficClass::Fork => MemoryUse::ForkResponse,
         };
-        timeout(ADMISSION_TIMEOUT, acquire_permits).await.map(Reservation).map_err(|_| {
+        let reservation = self.node.reserve_memory(&self.principal, memory_use, byte_count);
+        timeout(ADMISSION_TIMEOUT, reservation).await.map(Reservation).map_err(|_| {
             AdminError::new(AdminErrorKind::Throttled, "the node has too many requests in progress")
         })
     }
 
     pub fn reserve_wait(&self) -> Result<tokio::sync::SemaphorePermit<'_>, AdminError> {
-        self.server.budgets.waiting_reads[self.class as usize].try_acquire().map_err(|_| {
+        self.server.waiting_reads.0[self.class as usize].try_acquire().map_err(|_| {
             let message = format!("{MAX_WAITING_READ_COUNT} reads already wait on this node");
             AdminError::new(AdminErrorKind::Throttled, message)
         })

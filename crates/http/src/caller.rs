@@ -114,23 +114,7 @@ impl Caller {
     /// Call it within [`Self::spawn_work`].
     pub async fn execute_admin(&self, request: AdminRequest) -> Result<AdminResponse, AdminError> {
         if self.class == TrafficClass::Fork {
-            let work = match request {
-                AdminRequest::CreateFork(_)
-                | AdminRequest::CreateBranch(_)
-                | AdminRequest::DropBranch { .. }
-                | AdminRequest::RenewBranch { .. }
-                | AdminRequest::DropFork { .. }
-                | AdminRequest::AcceptFork { .. }
-                | AdminRequest::RenewFork { .. } => ForkWork::CatalogChange,
-                // These ask every shard, or walk many forks on the controller's thread.
-                AdminRequest::DescribeTopic { .. }
-                | AdminRequest::DescribeFork { .. }
-                | AdminRequest::DiffFork(_)
-                | AdminRequest::SearchRecords(_)
-                | AdminRequest::GetForkUsage { .. }
-                | AdminRequest::ListForks { .. } => ForkWork::CatalogChange,
-                _ => ForkWork::Request,
-            };
+            let work = ForkWork::from_admin_request(&request);
             self.node.admit_fork_work(&self.principal, work).await;
         }
         let request_id = self.request_id.as_ref().map(HeaderValue::as_bytes);

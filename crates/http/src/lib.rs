@@ -27,7 +27,7 @@ use forklog_env::Environment;
 use forklog_server::NodeHandle;
 use tokio::net::TcpListener;
 
-use self::admission::Budgets;
+use self::admission::WaitingReads;
 pub use self::mcp::{DEFAULT_MCP_CLIENT_ID, McpServer};
 
 /// The node, once it has recovered. HTTP starts earlier, so that a liveness probe does not kill a
@@ -37,7 +37,7 @@ pub type SharedNode = Arc<OnceLock<NodeHandle>>;
 struct Server {
     environment: Environment,
     node: SharedNode,
-    budgets: Budgets,
+    waiting_reads: WaitingReads,
     is_loopback: bool,
 }
 
@@ -61,12 +61,8 @@ fn create_router(
     node: SharedNode,
     is_loopback: bool,
 ) -> Router {
-    let server = Arc::new(Server {
-        environment,
-        node,
-        budgets: Budgets::new(config.memory_limit_mb),
-        is_loopback,
-    });
+    let server =
+        Arc::new(Server { environment, node, waiting_reads: WaitingReads::default(), is_loopback });
     let (api_routes, document) = api::create_routes();
     Router::new()
         .route("/mcp", post(mcp::handle_request).route_layer(from_fn(admission::run_as_fork_work)))

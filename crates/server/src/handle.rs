@@ -9,8 +9,8 @@ use tokio::time::{Instant, sleep};
 
 use crate::admin;
 use crate::controller::TopicKey;
-use crate::fork_uses::ForkUse;
-use crate::forks::{ForkWork, MemoryPermit, Principal, Target};
+use crate::forks::{ForkWork, Principal, Target};
+use crate::memory::{MemoryPermit, MemoryUse};
 use crate::node::{Node, TrafficClass};
 
 const REMOVAL_POLL_INTERVAL: Duration = Duration::from_millis(250);
@@ -70,18 +70,17 @@ impl NodeHandle {
 
     /// Waits until the principal may do `work`. Call it on the fork pool.
     pub async fn admit_fork_work(&self, principal: &Principal, work: ForkWork) {
-        let _use = self.0.resolver.uses.track_request(ForkUse::from_name(principal, None));
-        self.0.admission.pacer.admit_work(principal.key, work).await;
+        self.0.admit_fork_work(principal, work).await;
     }
 
-    /// Takes the principal's share of the memory for fork responses. Call it on the fork pool.
-    pub async fn reserve_fork_memory(
+    /// Waits until `byte_count` bytes may be allocated. Cancel-safe.
+    pub async fn reserve_memory(
         &self,
         principal: &Principal,
+        memory_use: MemoryUse,
         byte_count: usize,
     ) -> MemoryPermit {
-        let _use = self.0.resolver.uses.track_request(ForkUse::from_name(principal, None));
-        self.0.admission.admit_response(principal.key, byte_count).await
+        self.0.reserve_memory(principal, memory_use, byte_count).await
     }
 
     /// Hands over the leaderships that have a successor. All acknowledged data is already durable,

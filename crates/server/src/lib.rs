@@ -31,6 +31,7 @@ pub use forklog_core::catalog::{CatalogTime, RequestOrigin};
 pub use forks::ForkWork;
 pub use handle::NodeHandle;
 pub use late_requests::{BacklogMonitor, RequestAttempt};
+pub use memory::{MemoryPermit, MemoryUse};
 pub use node::TrafficClass;
 pub use security::{Principal, load_tls};
 pub use startup::start_node;

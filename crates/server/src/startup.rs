@@ -182,7 +182,7 @@ async fn open_node(
         gossip: Gossip::new(&environment, status_listener),
         promotions: Default::default(),
         follower_relay: shards::FollowerRelay::spawn(&environment),
-        admission: ForkAdmission::new(&budget, work_pacer),
+        admission: ForkAdmission::new(work_pacer),
         scan_permits: Default::default(),
         lost_positions: Default::default(),
         memory: Memory::new(budget),

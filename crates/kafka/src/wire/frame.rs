@@ -59,6 +59,21 @@ impl FrameReader {
         poll_fn(|context| self.poll_frame_size(context, stream)).await
     }
 
+    /// Returns the first `size` bytes of the next frame, and leaves them unread. Call it after
+    /// [`Self::peek_frame_size`], and before the frame is read. Cancel-safe.
+    pub async fn peek_frame_start(
+        &mut self,
+        stream: &mut (impl AsyncRead + Unpin),
+        size: usize,
+    ) -> io::Result<&[u8]> {
+        while self.unparsed.len() < PREFIX_SIZE + size {
+            if poll_fn(|context| self.poll_unparsed(context, stream)).await? == 0 {
+                return Err(io::ErrorKind::UnexpectedEof.into());
+            }
+        }
+        Ok(&self.unparsed[PREFIX_SIZE..][..size])
+    }
+
     /// The bytes that have arrived of a frame that is incomplete.
     pub fn get_received_size(&self) -> usize {
         self.partial.len()
@@ -80,16 +95,34 @@ impl FrameReader {
             if let Ok(frame_size) = (&self.unparsed[..]).try_get_u32() {
                 return Poll::Ready(self.check_frame_size(frame_size as usize).map(Some));
             }
-            let mut storage = [MaybeUninit::uninit(); READ_SIZE];
-            let mut target = ReadBuf::uninit(&mut storage);
-            ready!(Pin::new(&mut *stream).poll_read(context, &mut target))?;
-            if target.filled().is_empty() {
+            if ready!(self.poll_unparsed(context, stream))? == 0 {
                 break;
             }
-            let partial_prefix = std::mem::take(&mut self.partial);
-            self.unparsed = [&partial_prefix, &self.unparsed[..], target.filled()].concat().into();
         }
         Poll::Ready(Ok(self.frame_size))
+    }
+
+    /// Appends one read to `unparsed`, and returns its size.
+    fn poll_unparsed(
+        &mut self,
+        context: &mut Context<'_>,
+        stream: &mut (impl AsyncRead + Unpin),
+    ) -> Poll<io::Result<usize>> {
+        let mut storage = [MaybeUninit::uninit(); READ_SIZE];
+        let mut target = ReadBuf::uninit(&mut storage);
+        ready!(Pin::new(&mut *stream).poll_read(context, &mut target))?;
+        let (partial_prefix, mut input) = (std::mem::take(&mut self.partial), target.filled());
+        if partial_prefix.is_empty()
+            && self.unparsed.is_empty()
+            && input.try_get_u32().is_ok_and(|size| size as usize == input.len())
+        {
+            // A read of exactly one frame, which is the common case, is copied only once.
+            self.frame_size = Some(self.check_frame_size(input.len())?);
+            self.partial = input.to_vec();
+        } else {
+            self.unparsed = [&partial_prefix, &self.unparsed[..], target.filled()].concat().into();
+        }
+        Poll::Ready(Ok(target.filled().len()))
     }
 
     fn check_frame_size(&self, frame_size: usize) -> io::Result<usize> {

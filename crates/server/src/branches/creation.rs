@@ -20,7 +20,9 @@ use super::describe_branch;
 use super::group_offsets::copy_group_offsets;
 use crate::controller::{CatalogQuery, TopicKey, commit_command};
 use crate::error::{RequestError, Result};
-use crate::forks::{Target, commit_creation, create_new_fork, prepare_fork};
+use crate::forks::{
+    Target, commit_creation, create_new_fork, prepare_fork, reserve_creation_memory,
+};
 use crate::node::{Node, TrafficClass};
 use crate::security::{Access, AuditedAction, Principal};
 use crate::topics::check_name;
@@ -185,8 +187,9 @@ async fn commit_branch(
     let detail = parent.as_ref().map_or(String::new(), |parent| format!("parent={} ", parent.name))
         + &detail;
     let parents = resolve_parents(node, principal, topics, parent.as_ref()).await?;
+    let targets = Vec::from_iter(parents.iter().map(|(_, target)| target.clone()));
+    let _permit = reserve_creation_memory(node, principal, &targets).await;
     // Before the fork points, so that the branch has the output of all input below these offsets.
-    let targets = parents.iter().map(|(_, target)| target.clone()).collect();
     let copied_offsets =
         copy_group_offsets(node, principal, parent.as_ref(), targets, &options.copy_groups).await?;
     let prepare_command = || async {

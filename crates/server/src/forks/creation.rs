@@ -17,6 +17,7 @@ use super::parent_starts::wait_for_parent_starts;
 use super::{Access, PointRequest, Principal, Target, query_points};
 use crate::controller::commit_command;
 use crate::error::{RequestError, Result};
+use crate::memory::{MemoryPermit, MemoryUse};
 use crate::node::{Node, TrafficClass};
 use crate::security::AuditedAction;
 
@@ -25,6 +26,22 @@ const MAX_DESCRIPTOR_BYTES: usize = 1 << 20;
 /// A shard learns a start that the catalog committed within one retention pass.
 const RETENTION_RACE_TIMEOUT: Duration = Duration::from_secs(5);
 const RETENTION_RACE_DELAY: Duration = Duration::from_millis(10);
+/// The state of a creation's task and of its calls, and a point query too small for a reservation.
+const CREATION_BYTES: usize = 64 << 10;
+/// The requested point and its row in each copy of the command.
+const CREATION_BYTES_PER_PARTITION: usize = 96;
+
+/// Hold the result until the forks of `parents` are committed.
+pub(crate) async fn reserve_creation_memory(
+    node: &Arc<Node>,
+    principal: &Principal,
+    parents: &[Target],
+) -> MemoryPermit {
+    let partition_count: usize =
+        parents.iter().map(|parent| parent.get_placement().partition_count as usize).sum();
+    let byte_count = CREATION_BYTES + partition_count * CREATION_BYTES_PER_PARTITION;
+    node.reserve_memory(principal, MemoryUse::ForkCreation, byte_count).await
+}
 
 /// Tells a repeated request from another one for the same name.
 pub(crate) fn compute_request_digest(
@@ -87,6 +104,7 @@ async fn attempt_creation(
         let message = format!("{FORK_LEASE_MS}: a fork in a branch has the lease of the branch");
         return Err(RequestError::invalid_config(message));
     }
+    let _permit = reserve_creation_memory(node, principal, std::slice::from_ref(&parent)).await;
     let name = principal.get_stored_name(name.into());
     let prepare_command = || async {
         let fork = prepare_fork(node, principal, name.clone(), &parent, configs).await?;
@@ -94,9 +112,10 @@ async fn attempt_creation(
             .with_detail(format!("parent={}", parent.get_name()));
         Ok(node.audit_command(principal, action, CatalogCommand::CreateFork(Box::new(fork))))
     };
+    // Boxed, so that a creation that waits for memory is small.
     let fork_id = match is_dry_run {
-        true => prepare_command().await.map(|_| 0)?,
-        false => commit_creation(node, principal, prepare_command).await?,
+        true => Box::pin(prepare_command()).await.map(|_| 0)?,
+        false => Box::pin(commit_creation(node, principal, prepare_command)).await?,
     };
     Ok((fork_id, parent_partition_count))
 }

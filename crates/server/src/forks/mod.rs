@@ -11,9 +11,10 @@ mod resolver;
 mod target;
 mod work_pacer;
 
-pub(crate) use self::admission::{ForkAdmission, MemoryPermit, create_pin_budget_error};
+pub(crate) use self::admission::{ForkAdmission, create_pin_budget_error};
 pub(crate) use self::creation::{
     commit_creation, compute_request_digest, create_fork, create_new_fork, prepare_fork,
+    reserve_creation_memory,
 };
 pub(crate) use self::options::{check_lease, get_mode, list_inherited_partitions};
 pub(crate) use self::points::{

@@ -17,11 +17,14 @@ use tokio::time::{Instant, sleep};
 use super::{ForkWork, Principal, Target};
 use crate::cluster::Request;
 use crate::error::{RequestError, Result};
+use crate::memory::MemoryUse;
 use crate::node::{Node, TrafficClass};
 use crate::shards::{LogReader, ShardMachine, ShardRequest, TimeSearch};
 
 const RETRY_TIMEOUT: Duration = Duration::from_secs(5);
 const RETRY_DELAY: Duration = Duration::from_millis(25);
+/// The copies of a source and its prefix, on this node and on the leader.
+const QUERY_BYTES_PER_PARTITION: usize = 1024;
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(crate) enum PointRequest {
@@ -154,6 +157,9 @@ async fn query_leaders(
     points: &[(u32, PointRequest)],
     history_ms: Option<i64>,
 ) -> Result<Vec<(u32, Prefix)>> {
+    let byte_count = points.len() * QUERY_BYTES_PER_PARTITION;
+    let _permit =
+        node.reserve_memory_if_large(principal, MemoryUse::PartitionQuery, byte_count).await;
     let (placement, view) = (target.get_placement(), node.gossip.get_view().clone());
     let mut shards_by_leader = BTreeMap::<NodeId, BTreeMap<ShardId, Vec<_>>>::new();
     for &(partition, point) in points {

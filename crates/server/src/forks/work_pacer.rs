@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
+use forklog_api::AdminRequest;
 use forklog_isolation::{
     FairQueue, FeedbackLimit, FeedbackOptions, LatencyMonitor, Pacer, ProbeSchedule,
 };
@@ -46,6 +47,51 @@ pub enum ForkWork {
 }
 
 impl ForkWork {
+    /// The cost that is known at admission. Records and partitions are charged as they are processed.
+    /// The match has no wildcard, so that a new request does not compile without a cost.
+    pub fn from_admin_request(request: &AdminRequest) -> Self {
+        use AdminRequest::*;
+        match request {
+            CreateFork(_)
+            | PromoteFork(_)
+            | DropFork { .. }
+            | RenewFork { .. }
+            | ShareFork { .. }
+            | AcceptFork { .. }
+            | CreateBranch(_)
+            | RenewBranch { .. }
+            | DropBranch { .. }
+            | CreateUser { .. }
+            | AlterUser { .. }
+            | ResetPassword { .. }
+            | DropUser { .. }
+            | InitCluster
+            | DrainNode { .. }
+            | ResumeNode { .. }
+            | RemoveNode { .. }
+            | RecoverCluster { .. } => Self::CatalogChange,
+            // These ask every shard, or walk many forks on the controller's thread.
+            DescribeTopic { .. }
+            | DescribeFork { .. }
+            | DiffFork(_)
+            | SearchRecords(_)
+            | GetForkUsage { .. }
+            | GetGroupLag { .. }
+            | ListForks { .. }
+            | ListBranches { .. }
+            | ListAuditEvents { .. } => Self::CatalogChange,
+            ClusterStatus
+            | ListTopics { .. }
+            | GetTraffic { .. }
+            | ReadRecords(_)
+            | WaitForRecords { .. }
+            | AppendRecords(_)
+            | DescribeBranch { .. }
+            | ListUsers
+            | DescribeUser { .. } => Self::Request,
+        }
+    }
+
     fn get_cost(self) -> u64 {
         let cost = match self {
             Self::Request => REQUEST_COST,
@@ -72,6 +118,7 @@ pub(crate) struct WorkPacer {
     charges: Box<[AtomicU64]>,
     rate: AtomicU64,
     delay_us: AtomicU64,
+    admitted_cost: AtomicU64,
 }
 
 impl WorkPacer {
@@ -90,6 +137,7 @@ impl WorkPacer {
             charges: (0..CHARGE_SLOT_COUNT).map(|_| AtomicU64::new(0)).collect(),
             rate: AtomicU64::new(INITIAL_RATE as u64),
             delay_us: AtomicU64::new(0),
+            admitted_cost: AtomicU64::new(0),
             pacing: Mutex::new((FeedbackLimit::new(options), Pacer::default())),
         }
     }
@@ -115,6 +163,11 @@ impl WorkPacer {
         self.delay_us.load(Ordering::Relaxed)
     }
 
+    /// The total cost of the work that has asked for admission. Takes no lock.
+    pub fn get_admitted_cost(&self) -> u64 {
+        self.admitted_cost.load(Ordering::Relaxed)
+    }
+
     fn get_charges(&self, principal_key: u64) -> &AtomicU64 {
         &self.charges[principal_key as usize % CHARGE_SLOT_COUNT]
     }
@@ -129,10 +182,11 @@ impl WorkPacer {
 
     /// Waits until the principal may do `work`. Cancel-safe. Call it on the fork pool.
     pub async fn admit_work(&self, principal_key: u64, work: ForkWork) {
+        let cost = work.get_cost();
+        self.admitted_cost.fetch_add(cost, Ordering::Relaxed);
         if !self.sync_monitor.production.is_active(Instant::now()) {
             return;
         }
-        let cost = work.get_cost();
         let try_start_early = || {
             let (rate, pacer) = &mut *self.pacing.lock();
             pacer.try_start_early(Instant::now(), compute_interval(cost, rate.get_limit()))

@@ -25,9 +25,9 @@ use super::paced_output::FORK_WRITE_TIMEOUT;
 use super::produce::{ProduceOutcome, ProduceState};
 use super::topic_pipeline::TopicOutcome;
 use super::{Broker, Client};
-use crate::forks::{ForkWork, MemoryPermit};
+use crate::forks::ForkWork;
 use crate::late_requests::OriginTracker;
-use crate::memory::ConnectionMemory;
+use crate::memory::{ConnectionMemory, MemoryPermit, MemoryUse};
 use crate::node::TrafficClass;
 use crate::security::ConnectionSlot;
 
@@ -51,16 +51,18 @@ pub(super) struct Connection {
     pub produce_state: ProduceState,
     /// When the node shut down its own direction, to signal a refusal with `acks=0`.
     pub shutdown_time: Option<Instant>,
-    /// Fork memory that `output` holds.
+    /// The memory that `output` holds.
     pub response_permit: Option<MemoryPermit>,
+    /// The largest batch that the last reads from segments returned.
+    pub max_read_batch_bytes: Option<usize>,
     pub frames: FrameReader,
     pub origin_tracker: OriginTracker,
-    /// Fork memory that the frame being read, or `next_request`, holds.
+    /// The memory that the frame being read, or `next_request`, holds.
     pub request_permit: Option<MemoryPermit>,
     memory: ConnectionMemory,
     /// Requests of one API key, whose commits overlap.
     pipeline: FuturesOrdered<BoxFuture<'static, Outcome>>,
-    /// The size of each request in `pipeline`, and its fork memory.
+    /// The size of each request in `pipeline`, and its memory.
     request_sizes: VecDeque<(usize, Option<MemoryPermit>)>,
     pipelined_key: Option<i16>,
     /// The topics and forks that `pipeline` is creating or deleting.
@@ -84,6 +86,7 @@ impl Connection {
             produce_state: ProduceState::default(),
             shutdown_time: None,
             response_permit: None,
+            max_read_batch_bytes: None,
             frames: FrameReader::new(MAX_REQUEST_SIZE),
             pipeline: FuturesOrdered::new(),
             request_sizes: VecDeque::new(),
@@ -123,6 +126,12 @@ impl Connection {
         result.map_err(|reason| self.client.refuse_connection(reason))
     }
 
+    /// Call it before a request that has been read may wait for fork work.
+    pub(super) fn release_production_memory(&mut self) {
+        self.request_permit
+            .take_if(|permit| permit.memory_use.get_class() == TrafficClass::Production);
+    }
+
     fn log_end(&self, error: &io::Error) {
         if error.kind() == io::ErrorKind::InvalidData {
             self.client.node.metrics.malformed_requests.inc();
@@ -136,15 +145,8 @@ impl Connection {
     ) -> io::Result<(RequestHeader, Bytes)> {
         let mut frame = frame.ok_or(io::ErrorKind::UnexpectedEof)?;
         let header = decode_request_header(&mut frame).map_err(create_protocol_error)?;
-        let (client, client_id) =
-            (&mut self.client, header.client_id.as_deref().unwrap_or_default());
-        if client_id != &*client.client_id {
-            client.client_id = client_id.into();
-            if !client.principal.is_authenticated() {
-                client.principal = client.node.identify_client(client_id);
-            }
-        }
-        client.principal.attempt.origin = Some(self.origin_tracker.get_origin());
+        self.client.set_client_id(header.client_id.as_deref().unwrap_or_default());
+        self.client.principal.attempt.origin = Some(self.origin_tracker.get_origin());
         Ok((header, frame))
     }
 
@@ -175,6 +177,9 @@ impl Connection {
                     .take_if(|(header, _)| header.request_api_key != ApiKey::Produce as i16);
             }
             let next_key = self.next_request.as_ref().map(|(header, _)| header.request_api_key);
+            if next_key.is_some_and(|key| key != ApiKey::Produce as i16) {
+                self.release_production_memory();
+            }
             let is_misplaced = self.client.get_class() != class;
             if is_misplaced || next_key.is_some_and(|key| Some(key) != self.pipelined_key) {
                 self.drain_pipeline().await?;
@@ -191,14 +196,16 @@ impl Connection {
             if let Some(work) =
                 next_key.filter(|_| class == TrafficClass::Fork).and_then(classify_request)
             {
-                let _uses = (self.client.track_own_forks(), self.track_fetched_forks());
-                let pacer = &self.client.node.admission.pacer;
-                Box::pin(pacer.admit_work(self.client.principal.key, work)).await;
+                let _uses = self.track_fetched_forks();
+                Box::pin(self.client.node.admit_fork_work(&self.client.principal, work)).await;
             }
             match self.next_request.take() {
                 Some((header, body)) if header.request_api_key == ApiKey::Produce as i16 => {
                     let size = body.len();
                     let append = self.start_produce(header, body).await?;
+                    // The write cache now accounts for it, and a stalled shard must not block others.
+                    self.request_permit
+                        .take_if(|permit| permit.memory_use == MemoryUse::ProductionRequest);
                     self.push_request(ApiKey::Produce, size, append);
                 }
                 Some((header, body)) if header.request_api_key == ApiKey::CreateTopics as i16 => {
@@ -234,7 +241,7 @@ impl Connection {
                 biased;
                 Some(outcome) = self.pipeline.next() => self.finish_request(outcome)?,
                 result = self.output.write_to(&mut writer), if !self.output.is_empty() => result?,
-                frame = self.origin_tracker.observe_read(self.client.read_frame(&mut self.frames, &mut self.request_permit, &mut reader)), if may_read => {
+                frame = self.client.read_frame(&mut self.frames, &mut self.origin_tracker, &mut self.request_permit, &mut reader), if may_read => {
                     if let Err(error) = frame.and_then(|frame| self.accept_frame(frame)) {
                         self.request_permit = None;
                         // A client that has closed only its own direction still gets its responses.
@@ -279,7 +286,8 @@ fn is_long_poll(header: &RequestHeader) -> bool {
     matches!(key, Ok(ApiKey::Fetch | ApiKey::JoinGroup | ApiKey::SyncGroup))
 }
 
-/// An append is admitted by its size, once it is validated.
+/// An append is admitted by its size, once it is validated. Each further entry of a request that
+/// creates or deletes is admitted when it starts.
 fn classify_request(api_key: i16) -> Option<ForkWork> {
     match ApiKey::try_from(api_key) {
         Ok(ApiKey::Produce) => None,

@@ -13,6 +13,8 @@ use forklog_kafka::wire::{decode_request, encode_response};
 
 use super::connection::{Connection, create_protocol_error};
 use super::versions::{is_supported, list_versions};
+use crate::forks::ForkWork;
+use crate::node::TrafficClass;
 use crate::security::Principal;
 
 /// The largest batch of a fork fits, even if JSON takes six bytes for each of its bytes.
@@ -121,9 +123,9 @@ impl Connection {
                     .with_error_code(ResponseError::IllegalSaslState.code())
             ),
             ApiKey::Metadata => {
-                let response =
-                    Box::pin(client.describe_metadata(correlation_id, version, decode!())).await?;
-                self.output.append(response);
+                let permit = &mut self.response_permit;
+                let response = client.describe_metadata(correlation_id, version, decode!(), permit);
+                self.output.append(Box::pin(response).await?);
                 Ok(())
             }
             ApiKey::DescribeCluster => respond!(client.describe_cluster(decode!())),
@@ -189,11 +191,17 @@ impl Connection {
         body: Bytes,
     ) -> io::Result<()> {
         let (node, principal) = (self.client.node.clone(), self.client.principal.clone());
-        let pool = self.client.get_class().get_worker_pool();
+        let class = self.client.get_class();
+        let pool = class.get_worker_pool();
         let response = self.client.node.environment.spawn_with_handle(pool, async move {
             serde_json::to_vec(
                 &async {
                     let request = parse_admin_request(&body)?;
+                    let work = ForkWork::from_admin_request(&request);
+                    // The connection has admitted a plain request.
+                    if class == TrafficClass::Fork && !matches!(work, ForkWork::Request) {
+                        node.admit_fork_work(&principal, work).await;
+                    }
                     let principal = principal.for_request(&request, request_id.as_deref());
                     crate::admin::execute(&node, &principal, request).await
                 }

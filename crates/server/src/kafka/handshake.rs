@@ -20,7 +20,7 @@ use forklog_security::sasl::{
 };
 use tokio::time::timeout;
 
-use super::connection::{Connection, MAX_REQUEST_SIZE, decode_supported};
+use super::connection::{Connection, MAX_REQUEST_SIZE, create_protocol_error, decode_supported};
 use super::split_error;
 use crate::error::{RequestError, Result};
 use crate::security::{ConnectionSlot, Login, Principal};
@@ -73,8 +73,12 @@ impl Connection {
         &mut self,
         stream: &mut Box<dyn Stream>,
     ) -> io::Result<(RequestHeader, Bytes)> {
-        let read = self.client.read_frame(&mut self.frames, &mut self.request_permit, stream);
-        let frame = self.origin_tracker.observe_read(read).await?;
+        self.origin_tracker
+            .observe_read(self.client.peek_client_id(&mut self.frames, stream))
+            .await?;
+        let (frames, permit) = (&mut self.frames, &mut self.request_permit);
+        let frame =
+            self.client.read_frame(frames, &mut self.origin_tracker, permit, stream).await?;
         self.decode_frame(frame)
     }
 
@@ -107,10 +111,17 @@ impl Connection {
                 Ok(ApiKey::ApiVersions) => {
                     self.record_client_software(&header, body.clone());
                     self.handle_request(header, body).await?;
+                    self.request_permit = None;
                     self.origin_tracker.record_response(&self.client.node);
                     self.output.write_to(stream).await?;
                 }
                 Ok(ApiKey::SaslHandshake) => {
+                    if self.request_permit.is_some() {
+                        return Err(create_protocol_error(
+                            "the SaslHandshake request is too large",
+                        ));
+                    }
+                    self.frames.set_max_frame_size(MAX_HANDSHAKE_REQUEST_SIZE);
                     let mechanism = self.negotiate_mechanism(stream, &header, body).await?;
                     return self
                         .authenticate_client(

@@ -19,11 +19,17 @@ use super::authorized_operations::{get_cluster_operations, get_topic_operations}
 use super::{Client, finish_fork_work};
 use crate::cluster::ClusterView;
 use crate::forks::{Access, ForkWork, Target};
+use crate::memory::{MemoryPermit, MemoryUse};
 use crate::node::TrafficClass;
 
 /// A larger response is built away from the production threads.
 const MAX_INLINE_PARTITIONS: u32 = 64;
 const MAX_RESPONSE_PARTITIONS: u32 = 1_000_000;
+/// A partition's entry with its lists of replicas, and its encoding.
+const DESCRIBED_PARTITION_BYTES: usize = 256;
+const ENCODED_PARTITION_BYTES: usize = 48;
+/// A socket's buffer takes a smaller response, which therefore does not wait behind replays.
+const MIN_RESERVED_RESPONSE_BYTES: usize = 256 << 10;
 const BROKER_ENDPOINT_TYPE: i8 = 1;
 
 fn describe_partitions(
@@ -83,6 +89,7 @@ impl Client {
         correlation_id: i32,
         version: i16,
         request: MetadataRequest,
+        response_permit: &mut Option<MemoryPermit>,
     ) -> io::Result<OutputBuffer> {
         let (mut targets, mut topics) =
             self.resolve_metadata_topics(version, request.topics).await?;
@@ -124,8 +131,17 @@ impl Client {
                 .map_err(io::Error::other)
         };
         if self.get_class() == TrafficClass::Fork {
-            let work = ForkWork::Partitions { count: partition_count as usize };
-            self.node.admission.pacer.charge_work(self.principal.key, work);
+            let (node, principal, count) = (&self.node, &self.principal, partition_count as usize);
+            node.admission.pacer.charge_work(principal.key, ForkWork::Partitions { count });
+            let byte_count = count * ENCODED_PARTITION_BYTES;
+            if byte_count >= MIN_RESERVED_RESPONSE_BYTES {
+                *response_permit =
+                    Some(node.reserve_memory(principal, MemoryUse::ForkResponse, byte_count).await);
+            }
+            let byte_count = count * DESCRIBED_PARTITION_BYTES;
+            let _permit = node
+                .reserve_memory_if_large(principal, MemoryUse::PartitionQuery, byte_count)
+                .await;
             return encode.await;
         }
         if partition_count <= MAX_INLINE_PARTITIONS {

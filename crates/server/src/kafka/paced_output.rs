@@ -8,14 +8,13 @@ use tokio::time::{Instant, timeout};
 
 use super::connection::Connection;
 use crate::forks::ForkWork;
+use crate::memory::{MIN_PROGRESS_BYTES, MemoryUse};
 use crate::node::TrafficClass;
 
-const SLICE_SIZE: usize = 128 << 10;
+const SLICE_SIZE: usize = MIN_PROGRESS_BYTES;
 /// A fork reader that takes no slice for this long loses its connection, and so returns its share of
 /// the response memory.
 pub(super) const FORK_WRITE_TIMEOUT: Duration = Duration::from_secs(10);
-/// The same while other readers wait for that memory.
-const CONTENDED_WRITE_TIMEOUT: Duration = Duration::from_secs(1);
 /// A shorter response is covered by the cost of its request.
 const MIN_PACED_SIZE: usize = 4 << 10;
 
@@ -26,10 +25,13 @@ impl Connection {
         writer: &mut (impl AsyncWrite + Unpin),
         class: TrafficClass,
     ) -> io::Result<()> {
-        let _permit = self.response_permit.take();
-        if class == TrafficClass::Fork && self.output.len() >= MIN_PACED_SIZE {
-            Box::pin(self.write_fork_response(writer)).await?;
+        let permit = self.response_permit.take();
+        let is_paced = class == TrafficClass::Fork && self.output.len() >= MIN_PACED_SIZE;
+        let memory_use = permit.as_ref().map(|permit| permit.memory_use);
+        if let Some(memory_use) = memory_use.or(is_paced.then_some(MemoryUse::ForkResponse)) {
+            Box::pin(self.write_reserved_response(writer, memory_use, is_paced)).await?;
         }
+        drop(permit);
         while self.output.len() > SLICE_SIZE {
             self.output.write_until(writer, self.output.len() - SLICE_SIZE).await?;
             tokio::task::yield_now().await;
@@ -37,24 +39,33 @@ impl Connection {
         self.output.write_to(writer).await
     }
 
-    async fn write_fork_response(
+    /// Fails if the client does not read, and others wait for the memory of `memory_use`.
+    async fn write_reserved_response(
         &mut self,
         writer: &mut (impl AsyncWrite + Unpin),
+        memory_use: MemoryUse,
+        is_paced: bool,
     ) -> io::Result<()> {
-        let (admission, output) = (&self.client.node.admission, &mut self.output);
+        let (node, output) = (&self.client.node, &mut self.output);
+        let (interval, response_size) = (memory_use.get_progress_interval(), output.len());
         while !output.is_empty() {
             let byte_count = output.len().min(SLICE_SIZE);
-            let work = ForkWork::Response { byte_count };
-            admission.pacer.admit_work(self.client.principal.key, work).await;
+            if is_paced {
+                let work = ForkWork::Response { byte_count };
+                node.admission.pacer.admit_work(self.client.principal.key, work).await;
+            } else if output.len() < response_size {
+                tokio::task::yield_now().await;
+            }
             let (remaining_size, start_time) = (output.len() - byte_count, Instant::now());
-            while timeout(CONTENDED_WRITE_TIMEOUT, output.write_until(writer, remaining_size))
+            while timeout(interval, output.write_until(writer, remaining_size))
                 .await
                 .ok()
                 .transpose()?
                 .is_none()
             {
-                if admission.is_response_memory_exhausted()
-                    || start_time.elapsed() >= FORK_WRITE_TIMEOUT
+                if node.memory.get_budget(memory_use).has_waiters()
+                    || (memory_use == MemoryUse::ForkResponse
+                        && start_time.elapsed() >= FORK_WRITE_TIMEOUT)
                 {
                     return Err(io::ErrorKind::TimedOut.into());
                 }

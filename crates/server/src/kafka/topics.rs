@@ -20,7 +20,7 @@ use uuid::Uuid;
 use super::configs::require_value;
 use super::{Client, split_error};
 use crate::error::{RequestError, Result};
-use crate::forks::{Access, Principal, create_fork};
+use crate::forks::{Access, ForkWork, Principal, create_fork};
 use crate::map_confirmation::MapDependence;
 use crate::node::{Node, TrafficClass};
 use crate::topics::{check_name, create_topic, drop_topic_or_fork};
@@ -81,7 +81,15 @@ async fn create(
     }
     let partition_count = partition_count.unwrap_or(1);
     Ok((
-        create_topic(&node, &principal, &topic.name, partition_count, &configs, is_dry_run).await?,
+        Box::pin(create_topic(
+            &node,
+            &principal,
+            &topic.name,
+            partition_count,
+            &configs,
+            is_dry_run,
+        ))
+        .await?,
         partition_count,
     ))
 }
@@ -108,7 +116,7 @@ impl Client {
             *name_counts.entry(topic.name.clone()).or_default() += 1;
         }
         let (client, name_counts) = (self, &name_counts);
-        let create_entry = |topic: CreatableTopic| async move {
+        let create_entry = |(index, topic): (usize, CreatableTopic)| async move {
             let mut entry = CreatableTopicResult::default().with_name(topic.name.clone());
             if name_counts[&topic.name] > 1 {
                 return entry
@@ -126,12 +134,16 @@ impl Client {
                 .for_attempt_of(request_id.map(|id| ("create", id, topic.name.as_str())));
             let node = client.node.clone();
             let creation = async move {
+                if index > 0 && (class == TrafficClass::Fork || principal.is_agent()) {
+                    node.admit_fork_work(&principal, ForkWork::CatalogChange).await;
+                }
                 let is_dry_run = request.validate_only;
                 let dependence =
                     if is_dry_run { MapDependence::AnyOutcome } else { MapDependence::Refusal };
-                let attempt = || create(node.clone(), principal.clone(), topic.clone(), is_dry_run);
+                let attempt =
+                    || Box::pin(create(node.clone(), principal.clone(), topic.clone(), is_dry_run));
                 let result = node.run_on_confirmed_map(&principal, dependence, attempt).await;
-                node.commit_refusal(&principal, class, None, result).await
+                Box::pin(node.commit_refusal(&principal, class, None, result)).await
             };
             let result =
                 client.node.environment.spawn_with_handle(class.get_worker_pool(), creation).await;
@@ -144,8 +156,10 @@ impl Client {
             }
             entry
         };
-        let entries =
-            futures::stream::iter(request.topics).map(create_entry).buffered(CONCURRENT_OPERATIONS);
+        let entries = futures::stream::iter(request.topics)
+            .enumerate()
+            .map(create_entry)
+            .buffered(CONCURRENT_OPERATIONS);
         CreateTopicsResponse::default().with_topics(entries.collect().await)
     }
 
@@ -158,7 +172,7 @@ impl Client {
             .chain(named)
             .collect();
         let (client, request_id) = (self, request.unknown_tagged_fields.get(&REQUEST_ID_TAG));
-        let delete_entry = |(name, uuid): (Option<TopicName>, Uuid)| async move {
+        let delete_entry = |(index, (name, uuid)): (usize, (Option<TopicName>, Uuid))| async move {
             let key = match name.as_ref().map_or("", |name| name) {
                 name if name.is_empty() != uuid.is_nil() => client.create_key(name, uuid),
                 _ => Err(RequestError::invalid_request("specify either a name or a topic ID")),
@@ -168,7 +182,12 @@ impl Client {
             let (node, mut principal) =
                 (client.node.clone(), client.principal.for_attempt_of(identity));
             principal.attempt.origin.take_if(|_| !uuid.is_nil());
-            let deletion = async move { drop_topic_or_fork(&node, &principal, key?).await };
+            let deletion = async move {
+                if index > 0 && !is_topic {
+                    node.admit_fork_work(&principal, ForkWork::CatalogChange).await;
+                }
+                Box::pin(drop_topic_or_fork(&node, &principal, key?)).await
+            };
             let result = client
                 .node
                 .environment
@@ -184,8 +203,10 @@ impl Client {
             }
             entry
         };
-        let entries =
-            futures::stream::iter(topics).map(delete_entry).buffered(CONCURRENT_OPERATIONS);
+        let entries = futures::stream::iter(topics)
+            .enumerate()
+            .map(delete_entry)
+            .buffered(CONCURRENT_OPERATIONS);
         DeleteTopicsResponse::default().with_responses(entries.collect().await)
     }
 }

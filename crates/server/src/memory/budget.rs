@@ -3,6 +3,8 @@
 use forklog_api::NodeConfig;
 use forklog_env::MemoryUsage;
 
+use super::MemoryUse;
+
 pub(crate) const MIB: u64 = 1 << 20;
 /// Code, threads and a few thousand connections can exceed a lower limit by themselves, so such a
 /// limit only sizes the caches.
@@ -20,10 +22,9 @@ pub(crate) struct MemoryBudget {
     pub replay_cache: u64,
     pub catch_up_cache: u64,
     pub descriptor_cache: u64,
-    pub fork_requests: u64,
     /// Applies only while the memory is exhausted.
     pub fork_connections: u64,
-    pub fork_responses: u64,
+    fork_responses: u64,
     /// The offsets and the members of the groups of agents and forks.
     pub fork_offsets: u64,
     pub fork_members: u64,
@@ -57,7 +58,6 @@ impl MemoryBudget {
             replay_cache: total * 20 / 100,
             catch_up_cache: total * 5 / 100,
             descriptor_cache: total.max(MIN_ENFORCED_LIMIT) * 5 / 100,
-            fork_requests: total.max(MIN_ENFORCED_LIMIT) * 3 / 100,
             fork_connections: total.max(MIN_ENFORCED_LIMIT) * 5 / 100,
             fork_responses: total * 10 / 100,
             fork_offsets: total.max(MIN_ENFORCED_LIMIT) * 10 / 100,
@@ -65,6 +65,20 @@ impl MemoryBudget {
             controller_log: (total / 64).min(disk_share / 4).min(segment_share).min(32 * MIB),
             limit: total.max(MIN_ENFORCED_LIMIT),
         }
+    }
+
+    pub(super) fn get_capacity(&self, memory_use: MemoryUse) -> u64 {
+        let percent = match memory_use {
+            MemoryUse::ForkResponse => return self.fork_responses,
+            MemoryUse::ProductionHttpBody => return (self.limit / 32).max(16 * MIB),
+            MemoryUse::ProductionResponse => 8,
+            MemoryUse::ProductionRequest
+            | MemoryUse::LargeProductionRequest
+            | MemoryUse::ServiceForkRequest
+            | MemoryUse::PartitionQuery => 5,
+            MemoryUse::AgentRequest | MemoryUse::ForkCreation => 3,
+        };
+        self.limit * percent / 100
     }
 
     pub(super) fn is_near_target(&self, resident_bytes: u64) -> bool {

@@ -4,6 +4,7 @@
 mod account;
 mod budget;
 mod connections;
+mod reservations;
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -18,6 +19,10 @@ use tokio::time::sleep;
 pub(crate) use self::account::{Component, register_metrics};
 pub(crate) use self::budget::{MIB, MemoryBudget};
 pub(crate) use self::connections::ConnectionMemory;
+pub(crate) use self::reservations::{
+    ByteBudget, BytePermit, MAX_UNRESERVED_BYTES, MIN_PROGRESS_BYTES,
+};
+pub use self::reservations::{MemoryPermit, MemoryUse};
 use crate::cluster::ClusterView;
 use crate::error::{RequestError, Result};
 use crate::node::Node;
@@ -30,6 +35,9 @@ pub(crate) struct Memory {
     /// Indexed by [`Component`].
     component_bytes: [AtomicU64; Component::NAMES.len()],
     fork_connection_bytes: AtomicU64,
+    /// Indexed by [`MemoryUse`].
+    budgets: [ByteBudget; MemoryUse::ALL.len()],
+    is_under_pressure: AtomicBool,
     is_exhausted: AtomicBool,
 }
 
@@ -39,12 +47,23 @@ impl Memory {
             budget,
             component_bytes: Default::default(),
             fork_connection_bytes: 0.into(),
+            budgets: MemoryUse::ALL.map(|memory_use| memory_use.create_budget(&budget)),
+            is_under_pressure: false.into(),
             is_exhausted: false.into(),
         }
     }
 
     pub fn record(&self, component: Component, byte_count: u64) {
         self.component_bytes[component as usize].store(byte_count, Relaxed);
+    }
+
+    pub fn get_budget(&self, memory_use: MemoryUse) -> &ByteBudget {
+        &self.budgets[memory_use as usize]
+    }
+
+    /// Whether the caches cannot shrink enough for a burst of responses.
+    fn is_under_pressure(&self) -> bool {
+        self.is_under_pressure.load(Relaxed)
     }
 
     /// While it is, the cluster refuses work that would add fork metadata to this node.
@@ -97,7 +116,7 @@ async fn enforce_limit(node: Arc<Node>) {
         );
         let withheld_bytes = memory.budget.write_cache.saturating_sub(allotment.write_cache);
         statistics.withheld_bytes.store(withheld_bytes, Relaxed);
-        node.admission.set_memory_pressure(withheld_bytes > memory.budget.write_cache / 2);
+        memory.is_under_pressure.store(withheld_bytes > memory.budget.write_cache / 2, Relaxed);
         node.segments.set_fork_cache_capacity(allotment.replay_cache);
         if memory.is_exhausted.swap(allotment.is_exhausted, Relaxed) != allotment.is_exhausted {
             tracing::warn!(

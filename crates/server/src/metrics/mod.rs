@@ -304,6 +304,13 @@ fn register_gauges(registry: &mut Registry, node: &Node) {
         ("disk_full", "1 while appends are refused for disk space", disk.is_full.into()),
     ];
     register_constants(registry, gauges);
+    registry.register(
+        "fork_work_cost",
+        "Cost of the fork work that has asked for admission, in response bytes",
+        prometheus_client::metrics::counter::ConstCounter::new(
+            node.admission.pacer.get_admitted_cost(),
+        ),
+    );
 }
 
 fn register_constants<const N: usize>(registry: &mut Registry, gauges: [(&str, &str, u64); N]) {

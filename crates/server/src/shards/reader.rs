@@ -81,6 +81,15 @@ impl ReadPlan {
         Ok(plan)
     }
 
+    /// The memory that reading takes, if no batch exceeds `max_batch_bytes`. Cached batches take none.
+    pub fn estimate_read_bytes(&self, max_batch_bytes: usize) -> usize {
+        let chunk_sizes = self.pieces.iter().map(|piece| match &piece.location {
+            Location::Sealed { chunk, .. } => chunk.byte_count as usize,
+            Location::Cached(_) => 0,
+        });
+        chunk_sizes.sum::<usize>().min(self.byte_count.max(max_batch_bytes))
+    }
+
     /// Returns the batches if they are all in memory and none needs re-encoding.
     pub fn take_cached(&mut self) -> Option<Vec<StoredBatch>> {
         match &mut self.pieces[..] {

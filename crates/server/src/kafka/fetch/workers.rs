@@ -7,18 +7,23 @@ use crate::forks::ForkWork;
 use crate::kafka::Client;
 use crate::kafka::connection::Connection;
 use crate::kafka::{FORK_ADMISSION_TIMEOUT, finish_fork_work};
+use crate::memory::MemoryUse;
 use crate::node::TrafficClass;
 use crate::shards::{LogReader, ReadPlan};
+use crate::topics::MAX_BATCH_BYTES;
 use forklog_core::ShardId;
 use forklog_core::shard::LogSource;
 use forklog_env::Pool;
 use forklog_groups::LogEpoch;
 use forklog_kafka::protocol::ResponseError;
 use futures::future::RemoteHandle;
+use std::collections::VecDeque;
 use std::sync::Arc;
 use tokio::time::Instant;
 
 const MAX_CONCURRENT_READS: usize = 16;
+/// A production response takes this part of the memory that is free for such responses.
+const AVAILABLE_MEMORY_DIVISOR: usize = 4;
 
 impl Client {
     /// Work that misses its deadline goes on, so that the retry finds its blocks in the cache.
@@ -190,7 +195,7 @@ impl Connection {
                     .admit_work(principal_key, ForkWork::Response { byte_count })
                     .await;
             }
-            Ok(node.admission.admit_response(principal_key, byte_count).await)
+            Ok(node.reserve_memory(&principal, MemoryUse::ForkResponse, byte_count).await)
         });
         match finish_fork_work(fork_deadline, admission).await {
             // A production consumer that stalls keeps its connection, so it must hold no fork memory.
@@ -201,17 +206,36 @@ impl Connection {
         }
     }
 
+    /// Reserves memory for the first of `plans` that read segments, and leaves the others for the next
+    /// fetch. So responses shrink as more consumers rewind, and wait only if one partition does not fit.
+    async fn admit_production_reads(&mut self, plans: &mut VecDeque<(usize, ReadPlan)>) {
+        let (node, memory_use) = (&self.client.node, MemoryUse::ProductionResponse);
+        let max_bytes =
+            node.memory.get_budget(memory_use).get_available_bytes() / AVAILABLE_MEMORY_DIVISOR;
+        let max_batch_bytes = self.max_read_batch_bytes.unwrap_or(MAX_BATCH_BYTES as usize);
+        let mut byte_count = 0;
+        plans.retain(|(_, plan)| {
+            let read_bytes = plan.estimate_read_bytes(max_batch_bytes);
+            let is_admitted =
+                read_bytes == 0 || byte_count == 0 || byte_count + read_bytes <= max_bytes;
+            byte_count += if is_admitted { read_bytes } else { 0 };
+            is_admitted
+        });
+        self.response_permit =
+            node.reserve_memory_if_large(&self.client.principal, memory_use, byte_count).await;
+    }
+
     /// A plan only estimates sealed bytes, and a batch is never split. So reads run in windows, and
     /// those that would pass `max_bytes` are left for the next fetch.
     pub(super) async fn read_planned_batches(&mut self, pass: &mut Pass, max_bytes: usize) {
-        let fork_deadline = self.client.get_fork_deadline();
+        let mut fork_deadline = self.client.get_fork_deadline();
         if pass.byte_count > 0 && (self.client.has_fork_traffic || self.client.principal.is_agent())
         {
             let admission_deadline = fork_deadline.min(Instant::now() + FORK_ADMISSION_TIMEOUT);
             Box::pin(self.admit_fork_contents(pass, admission_deadline)).await;
         }
         // Cached batches do not count here, or they could starve a large sealed one.
-        let (mut plans, mut byte_count) = (std::collections::VecDeque::new(), 0);
+        let (mut plans, mut byte_count) = (VecDeque::new(), 0);
         for (position, (_, content)) in pass.contents.iter_mut().enumerate() {
             *content = match std::mem::replace(content, Content::Empty) {
                 Content::Planned(plan) => {
@@ -222,6 +246,14 @@ impl Connection {
                 other => other,
             };
         }
+        if plans.is_empty() {
+            return;
+        }
+        if self.client.get_class() == TrafficClass::Production {
+            Box::pin(self.admit_production_reads(&mut plans)).await;
+            fork_deadline = self.client.get_fork_deadline();
+        }
+        self.max_read_batch_bytes = None;
         while !plans.is_empty() && (byte_count == 0 || byte_count < max_bytes) {
             let start_read = |(position, plan): (usize, ReadPlan)| {
                 let slot_index = pass.contents[position].0;
@@ -239,7 +271,10 @@ impl Connection {
             let reads: Vec<_> =
                 plans.drain(..plans.len().min(MAX_CONCURRENT_READS)).map(start_read).collect();
             for (position, task) in reads {
-                match self.client.join_reader(task, fork_deadline).await {
+                let result = self.client.join_reader(task, fork_deadline).await;
+                let batch_sizes = result.iter().flatten().map(|batch| batch.bytes.len());
+                self.max_read_batch_bytes = self.max_read_batch_bytes.max(batch_sizes.max());
+                match result {
                     Ok(batches)
                         if byte_count > 0 && byte_count + count_bytes(&batches) > max_bytes =>
                     {

@@ -141,6 +141,9 @@ impl Connection {
         let request: ProduceRequest = decode_supported(ApiKey::Produce, &header, body)?;
         let map_version = self.client.node.map.load().version;
         let topics = self.resolve_produce_targets(&request).await;
+        if !self.client.has_production_traffic {
+            self.release_production_memory();
+        }
         // Without a response, a refusal would lose the records.
         let mut metadata_check = (request.acks != 0).then(|| self.client.check_metadata_age());
         let (client, fork_deadline) = (&self.client, self.client.get_fork_deadline());

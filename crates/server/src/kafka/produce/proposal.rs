@@ -4,7 +4,7 @@ use super::ShardAppend;
 use crate::error::{RequestError, Result};
 use crate::fork_uses::ForkUse;
 use crate::forks::create_pin_budget_error;
-use crate::memory::check_fork_memory;
+use crate::memory::{BytePermit, check_fork_memory};
 use crate::node::{Node, TrafficClass};
 use crate::security::TailAppend;
 use crate::shards::ShardMachine;
@@ -18,7 +18,7 @@ use futures::future::Either;
 use smallvec::SmallVec;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
-use tokio::sync::{OwnedSemaphorePermit, oneshot};
+use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout_at};
 
 /// The share of the write cache that unflushed entries may take before appends of a class wait.
@@ -110,7 +110,7 @@ async fn admit_fork_append(
     node: Arc<Node>,
     principal_key: u64,
     mut append: ShardAppend,
-) -> (ShardAppend, OwnedSemaphorePermit) {
+) -> (ShardAppend, BytePermit) {
     let tails = append.items.iter().filter(|item| item.tail_origin.is_some());
     let fork_ids = std::collections::BTreeSet::from_iter(tails.map(|item| item.log_id.owner_id));
     let track_use = |fork_id| node.resolver.uses.track_request(ForkUse::from_id(fork_id));
