@@ -79,10 +79,10 @@ def find_clients(build_directory: Path) -> dict[str, Client]:
     go_arguments = ["-gzip"], ["-timeout=2s"], ["-max-bytes=4000000"]
     if (DEBIAN_GOPATH / "src/github.com/Shopify/sarama").exists():
         driver = build_debian_sarama_driver(build_directory)
-        clients["sarama-debian"] = Client([driver], *go_arguments, can_resequence=True)
+        clients["sarama-debian"] = Client([driver], *go_arguments)
     if driver := os.environ.get("SARAMA_DRIVER"):
-        clients["sarama"] = Client([driver], *go_arguments, can_resequence=True)
-        clients["sarama-safe"] = Client([driver, "-retries=1000"], *go_arguments)
+        clients["sarama"] = Client([driver], *go_arguments)
+        clients["sarama-retries"] = Client([driver, "-retries=1000"], *go_arguments)
     if driver := os.environ.get("FRANZ_GO_DRIVER"):
         clients["franz-go"] = Client([driver], *go_arguments)
     return clients

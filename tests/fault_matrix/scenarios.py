@@ -36,6 +36,7 @@ OUTAGES = [
 
 SCENARIOS = {
     "standard": Scenario(STANDARD_FAULTS),
+    "saturated": Scenario(STANDARD_FAULTS, records_per_s=5000),
     "oversized": Scenario(
         [Faults.send_oversized_records] * 4, uses_proxy=False, records_per_s=20_000
     ),

@@ -3,8 +3,18 @@
 import { createInterface } from "node:readline";
 import { parseArgs } from "node:util";
 import kafkajs from "kafkajs";
+import BrokerPool from "kafkajs/src/cluster/brokerPool.js";
 
 const MAX_MESSAGES_PER_SEND = 100;
+
+// If the seed broker's connection closes during a metadata refresh, kafkajs gives its node ID to
+// another broker, and misroutes records from then on. This only observes that state.
+const { findBroker } = BrokerPool.prototype;
+BrokerPool.prototype.findBroker = async function ({ nodeId }) {
+  const broker = await findBroker.call(this, { nodeId });
+  if (broker.nodeId !== Number(nodeId)) console.log("fatal a broker has another's node ID");
+  return broker;
+};
 
 const { values: options, positionals } = parseArgs({
   allowPositionals: true,
@@ -30,8 +40,6 @@ async function sendMessages(messages) {
     results = await producer.send({ topic, messages, compression });
   } catch (error) {
     for (const { key } of messages) console.log(`failed ${key} ${error.type ?? error.message}`);
-    // kafkajs has confused the IDs of two brokers, and sends one of them only empty requests.
-    if (error.type === "INVALID_REQUEST") console.log(`fatal ${error.type}`);
     return;
   }
   const offsets = new Map(results.map((result) => [result.partition, Number(result.baseOffset)]));
