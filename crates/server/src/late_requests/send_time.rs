@@ -49,10 +49,13 @@ impl Node {
                 || offsets.len().max(1)
                     <= 2 * offsets.filter(|&&offset_ms| is_within_report_lag(offset_ms)).count()
         });
+        // Until a peer has reported, the cluster's time is only this node's clock at its start.
+        let time_us =
+            if view.clock.is_known() { own_time_us.unwrap_or(cluster_time_ms * 1000) } else { 0 };
         let own_index = self.gossip.request_catalog_index.load(Ordering::Relaxed);
         CatalogTime {
             index: own_index.max(view.highest_catalog_index).max(self.map.load().version),
-            time_us: own_time_us.unwrap_or(cluster_time_ms * 1000),
+            time_us,
         }
     }
 

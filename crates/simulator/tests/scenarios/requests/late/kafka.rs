@@ -268,3 +268,21 @@ fn idle_connection_changes_a_topic_that_another_created_for_the_first_time() {
         Ok(send_change(&connections[2], ApiKey::CreateTopics).await?)
     });
 }
+
+#[test]
+fn node_that_starts_isolated_with_a_clock_ahead_refuses_a_late_deletion() {
+    run_scenario(async |scenario| {
+        let node = &scenario.cluster.nodes[2];
+        node.host.kill_process();
+        node.host.set_clock_offset_ms(3_600_000);
+        scenario.cluster.isolate_node(node);
+        node.start_server()?;
+        sleep(Duration::from_secs(3)).await;
+        let sender = Sender::connect(scenario, node).await?;
+        node.host.set_clock_offset_ms(0);
+        scenario.cluster.get_network().heal_links(0.0);
+        scenario.cluster.wait_until_healthy().await?;
+        let delete = async |connection: &Connection| connection.delete_topic(TOPIC).await;
+        sender.expect_one_refusal(delete, recreate_topic(scenario)).await
+    });
+}
