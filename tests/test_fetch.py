@@ -29,7 +29,10 @@ def test_fetch_inside_batch_returns_whole_batch(raw: RawClient, topic: str, vers
 def test_backlog_does_not_wait_for_min_bytes(raw: RawClient, topic: str) -> None:
     batches = [raw.append_values(topic, [bytes(300_000)]) for _ in range(4)]
     limits = {"min_bytes": 1 << 20, "max_bytes": 1 << 20, "max_wait_ms": LONG_POLL_MS}
-    result = raw.connect_leader(topic).fetch_partition(topic, 0, **limits)
+    connection = raw.connect_leader(topic)
+    # A node clamps the wait to 30 s, so a fetch that waits must fail before then.
+    connection.socket.settimeout(29)
+    result = connection.fetch_partition(topic, 0, **limits)
     assert decode_records(result.records) == [batch[0] for batch in batches[:3]]
 
 

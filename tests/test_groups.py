@@ -201,3 +201,23 @@ def test_commits_continue_after_reset_to_timestamp(confluent: ConfluentClient, t
         consumer.consumer.commit(offsets=start, asynchronous=False)
         consumer.commit_offsets()
         assert consumer.consumer.committed(start, TIMEOUT_S)[0].offset == 10
+
+
+def test_classic_member_joins_with_a_missing_topic(cluster: Cluster, topic: str) -> None:
+    """Unlike librdkafka, kafka-python sends the missing name to the coordinator."""
+    servers = cluster.bootstrap_servers
+    first = Consumer({"bootstrap.servers": servers, "group.id": topic})
+    second = kafka.KafkaConsumer(
+        topic, f"{topic}-missing", bootstrap_servers=servers, group_id=topic
+    )
+    with contextlib.closing(first), contextlib.closing(second):
+        first.subscribe([topic])
+        wait_until(lambda: first.poll(0.1) is None and first.assignment(), "the first join")
+
+        def poll_members() -> bool:
+            first.poll(0.1)
+            second.poll(100)
+            # The range assignor prefers the lower member ID, which is kafka-python's.
+            return bool(second.assignment())
+
+        wait_until(poll_members, "the second join")
