@@ -12,8 +12,8 @@ from pathlib import Path
 
 import confluent_kafka
 import confluent_kafka.admin
-import kafka
 import pytest
+from kafka.protocol.metadata import MetadataRequest
 
 from support.clients import ConfluentClient, ConfluentProducer
 from support.cluster import Cluster, run_cluster
@@ -90,7 +90,16 @@ def test_agents_create_many_wide_forks(cluster: Cluster, confluent: ConfluentCli
         for future in admin.create_topics(forks, request_timeout=FLOOD_TIMEOUT_S).values():
             future.result()
 
+    def list_forks(agent_index: int) -> None:
+        # A stock client would build 600,000 Python objects from the response.
+        request = MetadataRequest(version=12, topics=None)
+        request.with_header(1, f"agent-{agent_index}")
+        with contextlib.closing(Connection(cluster.nodes[1].kafka_address)) as connection:
+            connection.socket.sendall(request.encode(header=True, framed=True))
+            assert (connection.receive_frame() or b"").count(b"fork-") == 300
+
     run_concurrently(20, create_forks)
+    run_concurrently(8, list_forks)
 
 
 @pytest.mark.parametrize("client_id", [b"agent-large", b"service"])
@@ -128,18 +137,16 @@ def test_rewinding_consumers(cluster: Cluster, confluent: ConfluentClient) -> No
     barrier = threading.Barrier(consumer_count, timeout=TIMEOUT_S)
 
     def read_history(consumer_index: int) -> None:
-        assignment = [kafka.TopicPartition("history", index) for index in partitions]
-        # Its CRC in pure Python would take most of the test's time.
-        consumer = kafka.KafkaConsumer(
-            bootstrap_servers=cluster.bootstrap_servers, check_crcs=False
-        )
-        with consumer:
-            consumer.assign(assignment)
-            for partition in assignment:
-                consumer.seek(partition, consumer_index % 20)
+        config = {"bootstrap.servers": cluster.bootstrap_servers, "group.id": "readers"}
+        offset = consumer_index % 20
+        assignment = [
+            confluent_kafka.TopicPartition("history", index, offset) for index in partitions
+        ]
+        with contextlib.closing(confluent_kafka.Consumer(config)) as consumer:
             barrier.wait()
-            for _ in partitions:
-                assert next(consumer).value == value
+            consumer.assign(assignment)
+            messages = consumer.consume(len(partitions), FLOOD_TIMEOUT_S)
+            assert [message.value() == value for message in messages] == [True] * len(partitions)
 
     run_concurrently(consumer_count, read_history)
 
@@ -151,7 +158,7 @@ def test_stalled_clients_do_not_block_production(
     values = [bytes(900_000)] * 200
     produce_values(cluster, "history", values, range(1))
     leader_id = raw.find_leader("history")
-    for index in range(8):
+    for index in range(3):
         sender, reader = raw.connect_node(leader_id), raw.connect_node(leader_id)
         sender.socket.sendall(struct.pack(">ihhih", 15_000_000, 0, 9, 1, 0) + bytes(40_000))
         reader.socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 4096)

@@ -2,6 +2,7 @@
 
 use std::io;
 
+use bytes::{BufMut, Bytes, BytesMut};
 use forklog_core::catalog::ClusterMap;
 use forklog_kafka::protocol::ResponseError;
 use forklog_kafka::protocol::messages::describe_cluster_response::DescribeClusterBroker;
@@ -13,7 +14,8 @@ use forklog_kafka::protocol::messages::{
     BrokerId, DescribeClusterRequest, DescribeClusterResponse, MetadataRequest, MetadataResponse,
     TopicName,
 };
-use forklog_kafka::wire::{OutputBuffer, encode_response};
+use forklog_kafka::protocol::protocol::Encodable;
+use forklog_kafka::wire::OutputBuffer;
 
 use super::authorized_operations::{get_cluster_operations, get_topic_operations};
 use super::{Client, finish_fork_work};
@@ -60,6 +62,42 @@ fn describe_partitions(
             ))
     };
     (0..placement.partition_count).map(describe).collect()
+}
+
+/// Encodes `response` with the partitions that `describe` returns for the index of each topic. They
+/// take five times their encoded size, so only one topic's exist at a time.
+fn encode_metadata(
+    correlation_id: i32,
+    version: i16,
+    mut response: MetadataResponse,
+    mut describe: impl FnMut(usize) -> Vec<MetadataResponsePartition>,
+) -> io::Result<OutputBuffer> {
+    fn encode_value(value: &impl Encodable, version: i16) -> io::Result<Bytes> {
+        let mut bytes =
+            BytesMut::with_capacity(value.compute_size(version).map_err(io::Error::other)?);
+        value.encode(&mut bytes, version).map_err(io::Error::other)?;
+        Ok(bytes.freeze())
+    }
+    let placeholder = MetadataResponseTopic::default();
+    let placeholders_size = encode_value(&placeholder, version)?.len() * response.topics.len();
+    let placeholders = vec![placeholder; response.topics.len()];
+    let topics = std::mem::replace(&mut response.topics, placeholders);
+    let tag_count_size = usize::from(version >= 9);
+    let authorized_operations_size = if (8..=10).contains(&version) { 4 } else { 0 };
+    let mut prefix = encode_value(&response, version)?;
+    let suffix = prefix.split_off(prefix.len() - authorized_operations_size - tag_count_size);
+    prefix.truncate(prefix.len() - placeholders_size);
+    let (mut body, mut frame) = (OutputBuffer::default(), OutputBuffer::default());
+    body.put_i32(correlation_id);
+    body.put_bytes(0, tag_count_size);
+    body.push_bytes(prefix);
+    for (index, topic) in topics.into_iter().enumerate() {
+        body.push_bytes(encode_value(&topic.with_partitions(describe(index)), version)?);
+    }
+    body.push_bytes(suffix);
+    frame.put_u32(body.len() as u32);
+    frame.append(body);
+    Ok(frame)
 }
 
 impl Client {
@@ -121,14 +159,15 @@ impl Client {
         if request.include_cluster_authorized_operations {
             response.cluster_authorized_operations = get_cluster_operations(&self.principal);
         }
+        let partition_counts =
+            targets.iter().map(|(_, target)| target.get_placement().partition_count);
+        let max_partition_count = partition_counts.max().unwrap_or(0) as usize;
         let encode = async move {
-            for (index, target) in &targets {
-                response.topics[*index].partitions = describe_partitions(target, &map, &view);
-            }
-            let mut output = OutputBuffer::default();
-            encode_response(&mut output, correlation_id, version, &response)
-                .map(|()| output)
-                .map_err(io::Error::other)
+            let mut targets = targets.iter().peekable();
+            encode_metadata(correlation_id, version, response, |topic_index| {
+                let target = targets.next_if(|(index, _)| *index == topic_index);
+                target.map_or(Vec::new(), |(_, target)| describe_partitions(target, &map, &view))
+            })
         };
         if self.get_class() == TrafficClass::Fork {
             let (node, principal, count) = (&self.node, &self.principal, partition_count as usize);
@@ -138,7 +177,7 @@ impl Client {
                 *response_permit =
                     Some(node.reserve_memory(principal, MemoryUse::ForkResponse, byte_count).await);
             }
-            let byte_count = count * DESCRIBED_PARTITION_BYTES;
+            let byte_count = max_partition_count * DESCRIBED_PARTITION_BYTES;
             let _permit = node
                 .reserve_memory_if_large(principal, MemoryUse::PartitionQuery, byte_count)
                 .await;
@@ -213,5 +252,36 @@ impl Client {
                 DescribeClusterBroker,
                 with_broker_id
             ))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use forklog_kafka::wire::encode_response;
+    use futures::FutureExt;
+
+    use super::*;
+
+    #[test]
+    fn encoding_by_topic_equals_that_of_the_whole_response() {
+        let collect_bytes = |mut output: OutputBuffer| {
+            let mut bytes = Vec::new();
+            output.write_to(&mut bytes).now_or_never().unwrap().unwrap();
+            bytes
+        };
+        let describe = |index| vec![MetadataResponsePartition::default(); index];
+        for (version, topic_count) in (0..=12).flat_map(|version| [(version, 0), (version, 200)]) {
+            let create_topic = |code| MetadataResponseTopic::default().with_error_code(code);
+            let mut response = MetadataResponse::default()
+                .with_brokers(vec![MetadataResponseBroker::default()])
+                .with_topics((0..topic_count).map(create_topic).collect());
+            let actual = encode_metadata(7, version, response.clone(), describe).unwrap();
+            for (index, topic) in response.topics.iter_mut().enumerate() {
+                topic.partitions = describe(index);
+            }
+            let mut expected = OutputBuffer::default();
+            encode_response(&mut expected, 7, version, &response).unwrap();
+            assert!(collect_bytes(actual) == collect_bytes(expected), "version {version}");
+        }
     }
 }

@@ -25,7 +25,10 @@ impl Connection {
         writer: &mut (impl AsyncWrite + Unpin),
         class: TrafficClass,
     ) -> io::Result<()> {
-        let permit = self.response_permit.take();
+        let mut permit = self.response_permit.take();
+        if let Some(permit) = permit.as_mut().filter(|_| class == TrafficClass::Production) {
+            permit.shrink_to(self.output.len());
+        }
         let is_paced = class == TrafficClass::Fork && self.output.len() >= MIN_PACED_SIZE;
         let memory_use = permit.as_ref().map(|permit| permit.memory_use);
         if let Some(memory_use) = memory_use.or(is_paced.then_some(MemoryUse::ForkResponse)) {
