@@ -12,7 +12,7 @@ static ALLOCATOR: Jemalloc = Jemalloc;
 
 /// jemalloc reads this symbol before `main`. The variable `_RJEM_MALLOC_CONF` overrides it.
 ///
-/// - A background thread returns freed pages within 0.5 s, so no request waits for `madvise`.
+/// - A background thread returns freed pages within 0.5 s, so no small request waits for `madvise`.
 /// - With 64 arenas, a fork thread allocates from another arena than a production thread, also on
 ///   a machine of few cores.
 /// - Transparent huge pages would keep 2 MiB resident for each live allocation.
@@ -23,6 +23,19 @@ static OPTIONS: &u8 = &c"background_thread:true,max_background_threads:1,dirty_d
 
 pub const ALLOCATOR_CONTROL: AllocatorControl =
     AllocatorControl { read_memory_usage, release_freed_pages };
+
+/// jemalloc's `oversize_threshold`: allocations of this size come from one separate arena.
+const MIN_OVERSIZE_BYTES: usize = 8 << 20;
+
+/// Makes freeing an oversize allocation return its pages at once. In 0.5 s, a flood of large batches
+/// frees more than the memory limit leaves for freed pages.
+pub fn disable_oversize_decay() {
+    // The first such allocation creates the arena, whose index is `narenas`.
+    drop(std::hint::black_box(Vec::<u8>::with_capacity(MIN_OVERSIZE_BYTES)));
+    // SAFETY: the name ends with a NUL, and the setting is an `ssize_t`.
+    let result = unsafe { tikv_jemalloc_ctl::raw::write(b"arena.64.dirty_decay_ms\0", 0isize) };
+    debug_assert_eq!(result, Ok(()), "jemalloc has no oversize arena at index 64");
+}
 
 /// It skips an arena that the background thread is purging at that moment.
 fn release_freed_pages() {

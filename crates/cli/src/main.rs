@@ -94,6 +94,7 @@ fn build_command() -> clap::Command {
 }
 
 fn main() -> ExitCode {
+    allocator::disable_oversize_decay();
     let arguments = Arguments::from_arg_matches(&build_command().get_matches());
     match run_command(arguments.unwrap_or_else(|error| error.exit()).command) {
         Err(error) if !error.is::<OutputClosed>() => {
