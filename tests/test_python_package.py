@@ -15,6 +15,7 @@ from typing import Any
 
 import forklog
 import pytest
+from forklog._values import decode_model
 
 from support.clients import ConfluentClient
 from support.cluster import Cluster, get_binary
@@ -246,3 +247,12 @@ def test_handle_neither_promotes_nor_drops_a_newer_fork_of_its_name(
                 handle.promote_records()
         created.drop()
     assert (api.read_values(name), api.read_values(fork)) == ([], ["unreviewed"])
+
+
+def test_decodes_the_summary_of_a_node_without_stopped_forks(
+    api: HttpClient, topic: str, fork: str
+) -> None:
+    response = api.create_fork(fork, topic)
+    del response["is_stopped"]
+    summary = decode_model(forklog.ForkSummary, response)
+    assert (summary.name, summary.is_stopped) == (fork, False)

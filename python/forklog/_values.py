@@ -80,7 +80,7 @@ def decode_record(item: dict[str, Any]) -> Record:
 
 
 def decode_model(model: type[T], item: Any) -> T:
-    """Ignores the fields that `model` lacks, which a later server may add."""
+    """Ignores fields that a later server adds, and defaults those that an earlier one lacks."""
     return typing.cast(T, _get_decoder(typing.cast(Any, model))(item))
 
 
@@ -94,7 +94,9 @@ def _get_decoder(annotation: Any) -> typing.Callable[[Any], Any]:
     if dataclasses.is_dataclass(annotation):
         model: Any = annotation
         decoders = [(key, _get_decoder(hint)) for key, hint in typing.get_type_hints(model).items()]
-        return lambda item: model(*[decode(item[name]) for name, decode in decoders])
+        return lambda item: model(
+            **{name: decode(item[name]) for name, decode in decoders if name in item}
+        )
     if typing.get_origin(annotation) is list:
         decode_element = _get_decoder(arguments[0])
         return lambda items: list(map(decode_element, items))

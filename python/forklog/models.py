@@ -29,7 +29,7 @@ class ForkSummary:
     created_at_ms: int
     lease_ms: int
     expires_at_ms: int | None
-    is_stopped: bool
+    is_stopped: bool = False
 
 
 @dataclass(frozen=True)
