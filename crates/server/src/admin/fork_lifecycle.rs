@@ -30,6 +30,7 @@ pub(super) async fn create_fork(
             Ok(Target::Fork { descriptor, .. })
                 if descriptor.request_digest == compute_request_digest(principal, &configs) =>
             {
+                node.confirm_fork_starts(principal, name, None).await?;
                 (descriptor.id, false)
             }
             Err(cause) if cause.is_retriable() && !cause.is_not_found() => return Err(cause),

@@ -4,41 +4,61 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use forklog_api::FORK_HISTORY_MS;
 use forklog_core::catalog::NewFork;
 
 use super::{Access, Principal, Target, query_offsets, retry_on_target};
 use crate::error::{RequestError, Result};
 use crate::node::Node;
 
-/// `proposal` was committed, so an error leaves the outcome of the creation unknown.
 pub(super) async fn wait_for_parent_starts(
     node: &Arc<Node>,
     principal: &Principal,
     proposal: &NewFork,
 ) -> Result<()> {
-    match wait_for_raised_starts(node, principal, proposal).await {
-        Err(error) if error.is_retriable() && !error.is_not_found() => {
-            Err(RequestError::timed_out(error.message))
+    node.confirm_fork_starts(principal, &proposal.name, Some(proposal)).await
+}
+
+impl Node {
+    /// The fork `name` was committed, so an error leaves the outcome of the creation unknown.
+    /// A request that finds the fork of an earlier attempt has no `proposal`.
+    pub(crate) async fn confirm_fork_starts(
+        self: &Arc<Self>,
+        principal: &Principal,
+        name: &str,
+        proposal: Option<&NewFork>,
+    ) -> Result<()> {
+        match wait_for_raised_starts(self, principal, name, proposal).await {
+            Err(error) if error.is_retriable() && !error.is_not_found() => {
+                Err(RequestError::timed_out(error.message))
+            }
+            // Without access to the fork or to its parent, the principal cannot compare them.
+            _ => Ok(()),
         }
-        // Without access to the fork or to its parent, the principal cannot compare them.
-        _ => Ok(()),
     }
 }
 
 async fn wait_for_raised_starts(
     node: &Arc<Node>,
     principal: &Principal,
-    proposal: &NewFork,
+    name: &str,
+    proposal: Option<&NewFork>,
 ) -> Result<()> {
-    let fork = node.resolve_name(principal, &proposal.name, Access::Inspect).await?;
+    let fork = node.resolve_name(principal, name, Access::Inspect).await?;
     let Target::Fork { descriptor, .. } = fork else { return Ok(()) };
+    let proposal = proposal.filter(|fork| fork.created_at_ms == descriptor.created_at_ms);
+    // A history limit can give a start that the parent never reaches.
+    if proposal.is_none() && descriptor.configs.iter().any(|(key, _)| key == FORK_HISTORY_MS) {
+        return Ok(());
+    }
     let mut raised_starts = BTreeMap::new();
     descriptor.prefixes.visit_rows(|partition, prefix| {
-        if prefix.start > proposal.prefixes.get(partition).start {
+        if prefix.start > proposal.map_or(0, |fork| fork.prefixes.get(partition).start) {
             raised_starts.insert(partition, prefix.start);
         }
     });
-    if raised_starts.is_empty() || descriptor.created_at_ms != proposal.created_at_ms {
+    // Only a topic's start advances.
+    if raised_starts.is_empty() || descriptor.parent_id != descriptor.placement.root_id {
         return Ok(());
     }
     let raised_starts = &raised_starts;

@@ -11,7 +11,7 @@ use forklog_kafka::protocol::messages::{
     DescribeLogDirsRequest, DescribeLogDirsResponse, TopicName,
 };
 use forklog_replication::Priority;
-use uuid::Uuid;
+use futures::future::join_all;
 
 use super::Client;
 use crate::error::Result;
@@ -51,14 +51,20 @@ impl Client {
     async fn select_partitions(
         &mut self,
         request: DescribeLogDirsRequest,
-    ) -> Vec<(Target, Vec<u32>)> {
+    ) -> Result<Vec<(Target, Vec<u32>)>> {
         let mut selection = Vec::new();
         if let Some(topics) = request.topics {
-            let keys =
-                Vec::from_iter(topics.iter().map(|t| self.create_key(&t.topic, Uuid::nil())));
-            for (topic, target) in topics.iter().zip(self.resolve_all(keys, Access::Inspect).await)
-            {
-                let Ok(target) = target else { continue };
+            let resolutions = topics.iter().map(|topic| {
+                self.node.resolve_name(&self.principal, &topic.topic, Access::Inspect)
+            });
+            for (topic, target) in topics.iter().zip(join_all(Vec::from_iter(resolutions)).await) {
+                let target = match target {
+                    Ok(target) => target,
+                    Err(error) if error.is_retriable() && !error.is_not_found() => {
+                        return Err(error);
+                    }
+                    Err(_) => continue,
+                };
                 let partitions = topic.partitions.iter().flat_map(|&i| target.check_partition(i));
                 selection.push((target.clone(), partitions.collect()));
             }
@@ -74,7 +80,7 @@ impl Client {
             partitions.retain(|&partition| shards.contains_key(&placement.get_shard_id(partition)));
             !partitions.is_empty()
         });
-        selection
+        Ok(selection)
     }
 
     async fn describe_data_dir(
@@ -82,7 +88,7 @@ impl Client {
         request: DescribeLogDirsRequest,
     ) -> Result<DescribeLogDirsResult> {
         self.principal.require_admin()?;
-        let selection = self.select_partitions(request).await;
+        let selection = self.select_partitions(request).await?;
         let (node, principal) = (self.node.clone(), self.principal.clone());
         let describe = async move {
             let owner_ids = selection.iter().map(|(target, _)| target.get_id());

@@ -2,11 +2,13 @@ use std::pin::pin;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
-use forklog_client::protocol::messages::ApiVersionsRequest;
-use forklog_client::{ForkOptions, PartitionMetadata, ResponseError, TopicPartition};
+use forklog_client::protocol::messages::describe_log_dirs_request::DescribableLogDirTopic;
+use forklog_client::protocol::messages::{ApiVersionsRequest, DescribeLogDirsRequest};
+use forklog_client::{ForkOptions, OffsetQuery, PartitionMetadata, ResponseError, TopicPartition};
 use forklog_simenv::FrameFaults;
 use forklog_simulator::ClusterSettings;
 use futures::future::{join, join3};
+use serde_json::json;
 use tokio::time::{sleep, timeout};
 
 use crate::scenario::*;
@@ -73,6 +75,57 @@ fn fork_that_races_retention_is_refused_or_whole_for_its_lifetime() {
             scenario.check_records(&name, record_ids).await?;
         }
         Ok(())
+    });
+}
+
+#[test]
+fn creation_does_not_succeed_while_the_parent_has_not_applied_its_start() {
+    let mut settings = ClusterSettings { node_count: 7, ..ClusterSettings::default() };
+    settings.node_config.initial_shard_count = Some(7);
+    run_scenario_with(&settings, async |scenario| {
+        let (client, cluster) = (&scenario.client, &scenario.cluster);
+        client.create_topic("wide", 7, &[]).await?;
+        let voters = cluster.nodes[0].get_cluster_status().await?.controller_replicas;
+        let list_non_voters = |row: PartitionMetadata| {
+            let replicas = row.replicas.into_iter().map(i32::cast_unsigned);
+            Vec::from_iter(replicas.filter(|node_id| !voters.contains(node_id)))
+        };
+        let rows = client.get_topic_metadata("wide").await?.partitions.clone();
+        let mut rows = (0..).zip(rows.into_iter().map(list_non_voters));
+        let (index, majority) = rows.find(|(_, ids)| ids.len() >= 2).context("no partition")?;
+        let partition = TopicPartition::new("wide", index);
+        let set_majority_paused = |is_paused| {
+            majority.iter().for_each(|&id| cluster.get_node(id).host.set_paused(is_paused))
+        };
+        scenario.append_batch(&partition, &scenario.prepare_batch(0..100).await?).await?;
+        for start in 1..100 {
+            cluster.wait_until_healthy().await?;
+            sleep(Duration::from_secs(10)).await;
+            let (name, delay_ms) = (format!("fork-{start}"), start as u64 % 6);
+            let request = json!({"name": name, "parent": "wide", "partitions": index.to_string()});
+            let request = serde_json::from_value(json!({"create_fork": request}))?;
+            let admin = scenario.connect(cluster.get_node(voters[0])).await?;
+            let create = async {
+                let mut is_created = false;
+                for _ in 0..2 {
+                    is_created |= admin.execute_admin(&request).await.is_ok();
+                }
+                sleep(Duration::from_secs(1)).await;
+                is_created
+            };
+            let delete = timeout(Duration::from_secs(1), client.delete_records(&partition, start));
+            let pause = run_after(delay_ms, async { set_majority_paused(true) });
+            let (is_created, deletion, ()) = join3(create, delete, pause).await;
+            set_majority_paused(false);
+            client.delete_records(&partition, start).await?;
+            let fork = TopicPartition::new(&name, index);
+            let fork_start = client.list_offset(&fork, OffsetQuery::Earliest).await;
+            if deletion.is_err() && fork_start.is_ok_and(|listed| listed.offset == start) {
+                assert!(!is_created, "{name} was reported before its parent started at {start}");
+                return Ok(());
+            }
+        }
+        anyhow::bail!("no pause fell between the catalog's commit and the shard's")
     });
 }
 
@@ -194,5 +247,22 @@ fn clock_jump_on_one_node_expires_no_lease_and_deletes_no_record() {
         }
         scenario.check_records(TOPIC, 0..end_offset).await?;
         scenario.check_records(FORK, []).await
+    });
+}
+
+#[test]
+fn log_directory_description_omits_no_fork_without_an_error() {
+    run_scenario(async |scenario| {
+        scenario.create_fork(FORK, TOPIC).await?;
+        let node = &scenario.cluster.nodes[0];
+        let connection = scenario.connect(node).await?;
+        scenario.cluster.isolate_node(node);
+        let topic = DescribableLogDirTopic::default()
+            .with_topic(create_topic_name(FORK))
+            .with_partitions(vec![0]);
+        let request = DescribeLogDirsRequest::default().with_topics(Some(vec![topic]));
+        let error = ResponseError::try_from_code(connection.send(&request).await?.error_code);
+        assert!(error.is_some_and(|error| error.is_retriable()), "{error:?}");
+        Ok(())
     });
 }
