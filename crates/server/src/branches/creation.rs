@@ -162,6 +162,10 @@ pub(crate) async fn create_branch(
             if !has_credential(node, &branch, &credential).await {
                 return Err(CatalogError::BranchExists.into());
             }
+            for topic in describe_branch(node, principal, name).await?.topics {
+                let fork_name = format!("{name}{BRANCH_SEPARATOR}{topic}");
+                node.confirm_fork_starts(principal, &fork_name, None).await?;
+            }
         }
         Ok(_) => {}
     }
