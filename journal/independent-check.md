@@ -244,3 +244,43 @@ starts of at most 2 s, and at most 6 s without an append.
 | `d52e4e7` | Weaker: the membership test accepted acknowledgements without an offset. `83582f2` requires the offsets again, and restores its progress checks and, from 8 cores, its load. |
 | `14a2ec9`, `c6613c8`, and the gap test in `e4b2f16` and `59dd549` | As strict. |
 | From `c0531a1` to `cf29b9c` | None is weaker. `d57311f` removes only the variants of removed switches. The expectations that `a9f07c5`, `ee13c69` and `6664917` change follow their new behaviour. |
+
+## Directed check of the fixes after 0.1
+
+Scripts that share only the cluster, proxy and client wrappers with the fixes' tests ran against a development build of `de2349e`,
+with real processes on one busy host. Producers were idempotent, and consumers reset to the earliest offset.
+
+| Case | Result |
+| --- | --- |
+| One sequence for batches that differ in key, header, null against empty, or the boundary of key and value | Both stored; restamped retries got their offsets |
+| `acks=0` beside a fork that refuses, gets oversized batches, or is dropped | 3,000 of 3,000 topic records each |
+| A paused node holds DeleteTopics, DeleteRecords, a config change, CreatePartitions or Produce across a recreation | The new log was unchanged |
+| A link holds the CLI's promotion or drop past its retry, also with the 0.1 CLI | No unreviewed record promoted, no newer fork dropped |
+| 6 to 8 logs of one name, under librdkafka (both group protocols), kafka-python and Java | No record skipped; once 10 were read twice |
+| A 30 s lease, with the link of shard leader and controller leader cut for 120 s | Six kinds of use kept their forks; the idle fork expired |
+| HTTP reads and searches on a cut-off node, after added partitions and recreations | Only 503, and then the new records |
+| Three erased initial nodes of seven; an erased former single node | No second cluster; they rejoined |
+| 600 records with postdated ones, in five layouts | 580 at `-20m`, 60 with an hour of history, and equal children |
+| 1,002 JSON values with large integers and floats through MCP | All unchanged |
+| 3,131 forks beside 1,600 record deletions | None lacked a record of its parent |
+| A Murmur2 writer in the fork, a CRC32 writer in the parent | 40 of 40 promotions refused |
+| Two node-by-node upgrades under 6 producers and 9 groups, with 23 commands of both CLIs on each node in each state | No acknowledged record missing or stored twice; no command failed |
+
+**Fixed.**
+
+- The Python package raised `KeyError` for the fork summary of a 0.1 node.
+- DescribeLogDirs omitted a fork that it could not resolve in time. It showed as one failure of the 0.1 test suite under load.
+- A creation that found its own fork or branch reported success, although the wait for the parent's start had timed out.
+  It now waits again, except with `fork.history.ms`, whose start the parent may never reach.
+
+**Found and left.**
+
+- Two long-lived librdkafka admin clients that take turns get `NOT_CONTROLLER` for 7 of 8 config changes, and for 14 of 16 deletions of a
+  recreated name. Java and kafka-python report it for some config changes, and persistent HTTP connections get 503. New connections got none.
+- Twice in 16 deletions under heavy load, kafka-python's own repetition failed too. The guess was that a prompt retry looks pipelined. But 599 raw
+  retries and 1,600 further deletions did not reproduce it.
+- With `acks=0`, one topic's refusal still drops another topic's records on that connection: 580 of 3,000.
+- A resend in a new epoch that ends before the stored batch's last record is stored again. Release 0.1 refused it.
+- With all three replicas of a shard and of the controller erased, the rejoined shard answered as an empty log.
+- kafka-python's `poll` raised `UnknownBrokerIdError` in one of the two upgrades. In six restarts it did so 10 times on 0.1, and never on this build.
+- A backfilled outlier that is not after its append still decides a fork point, as it does in ListOffsets.
