@@ -145,11 +145,26 @@ async fn run_node(
     Ok(())
 }
 
+/// Sizes the node for its machine or its container.
+fn create_machine_defaults() -> anyhow::Result<NodeConfig> {
+    let mut system = sysinfo::System::new()?;
+    system.refresh_memory();
+    let total_mb =
+        system.cgroup_limits().map_or(system.total_memory(), |limits| limits.total_memory) >> 20;
+    let core_count = std::thread::available_parallelism()?.get();
+    Ok(NodeConfig {
+        memory_limit_mb: (total_mb / 4).clamp(1024, 16_384).min(total_mb * 3 / 4),
+        production_threads: (core_count / 8).clamp(1, 4),
+        fork_threads: (core_count / 2).clamp(2, 8),
+        ..NodeConfig::default()
+    })
+}
+
 fn resolve_config(arguments: &ServerArguments) -> anyhow::Result<NodeConfig> {
-    let mut config = match &arguments.config {
-        Some(path) => read_config_file(path).with_context(|| path.display().to_string())?,
-        None => NodeConfig::default(),
-    };
+    let mut config = create_machine_defaults()?;
+    if let Some(path) = &arguments.config {
+        apply_config_file(&mut config, path).with_context(|| path.display().to_string())?;
+    }
     warn_about_unknown_variables();
     config.apply_variables(|name| std::env::var_os(name)).map_err(|error| anyhow!(error))?;
     for assignment in &arguments.settings {
@@ -176,14 +191,14 @@ fn resolve_config(arguments: &ServerArguments) -> anyhow::Result<NodeConfig> {
     Ok(config)
 }
 
-fn read_config_file(path: &Path) -> anyhow::Result<NodeConfig> {
+fn apply_config_file(config: &mut NodeConfig, path: &Path) -> anyhow::Result<()> {
     let mut content = Vec::new();
     File::open(path)?.take(MAX_CONFIG_BYTES + 1).read_to_end(&mut content)?;
     ensure!(content.len() as u64 <= MAX_CONFIG_BYTES, "the file exceeds {MAX_CONFIG_BYTES} bytes");
     // A byte order mark selects UTF-8 or UTF-16, and is removed.
     let (text, encoding, is_malformed) = encoding_rs::UTF_8.decode(&content);
     ensure!(!is_malformed, "the file is not valid {}", encoding.name());
-    NodeConfig::from_toml(&text).map_err(|error| anyhow!(error))
+    config.apply_toml(&text).map_err(|error| anyhow!(error))
 }
 
 /// Not an error, because Kubernetes sets variables such as `FORKLOG_PORT` for a service of that name.

@@ -31,6 +31,8 @@ use crate::security::Security;
 use crate::shards::{self, ShardFiles};
 
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
+/// The caches and the WAL of a smaller disk are sized as for this one.
+const MIN_DISK_MB: u64 = 64;
 
 /// Recovers the node from its data directory and starts all of its tasks. Call it on
 /// [`Pool::Background`].
@@ -93,7 +95,10 @@ async fn open_node(
     config: NodeConfig,
     security: Security,
 ) -> io::Result<Arc<Node>> {
-    let budget = MemoryBudget::new(&config);
+    let disk_mb = environment.disk.get_space(&config.data_dir).await?.total_bytes / MIB;
+    let disk_mb = disk_mb.max(MIN_DISK_MB);
+    let disk_limit_mb = Some(config.disk_limit_mb.unwrap_or(disk_mb).min(disk_mb));
+    let budget = MemoryBudget::new(&NodeConfig { disk_limit_mb, ..config.clone() });
     let dialer = Dialer {
         tls: security.tls.clone(),
         environment: environment.clone(),

@@ -139,8 +139,13 @@ impl Node {
 
     /// Returns one series of `forklog_memory_bytes`.
     pub fn get_memory_bytes(&self, component: &str) -> Result<u64> {
+        self.get_metric(&format!("memory_bytes{{component=\"{component}\"}}"))
+    }
+
+    /// `series` is the name after `forklog_`, with its labels.
+    pub fn get_metric(&self, series: &str) -> Result<u64> {
         let text = self.get_server()?.1.encode_metrics(&Principal::create_local_admin());
-        let prefix = format!("forklog_memory_bytes{{component=\"{component}\"}} ");
+        let prefix = format!("forklog_{series} ");
         let value = text.lines().find_map(|line| line.strip_prefix(&prefix));
         Ok(value.with_context(|| format!("the metrics lack {prefix}"))?.parse()?)
     }

@@ -13,17 +13,21 @@ pub const VARIABLE_PREFIX: &str = "FORKLOG_";
 impl NodeConfig {
     /// Parses a configuration file. The result is not validated, because overrides can follow.
     pub fn from_toml(text: &str) -> Result<Self, String> {
-        let table = text.parse().map_err(|error| format_toml_error(text, &error))?;
         let mut config = Self::default();
+        config.apply_toml(text).map(|()| config)
+    }
+
+    pub fn apply_toml(&mut self, text: &str) -> Result<(), String> {
+        let table = text.parse().map_err(|error| format_toml_error(text, &error))?;
         let mut seen_keys = BTreeSet::new();
         for (key, value) in flatten_table(table) {
             let key = resolve_key(&key)?;
-            config.set_value(&key, value)?;
+            self.set_value(&key, value)?;
             if !seen_keys.insert(key.clone()) {
                 return Err(format!("{key} is set twice"));
             }
         }
-        Ok(config)
+        Ok(())
     }
 
     /// Fails only if `data_dir` is not valid UTF-8.

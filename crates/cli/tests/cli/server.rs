@@ -37,11 +37,22 @@ fn create_check_command(directory: &Path, content: impl AsRef<[u8]>) -> Command 
     command
 }
 
+fn read_defaults() -> NodeConfig {
+    NodeConfig::from_toml(&expect_success(&mut create_command("server --check"))).unwrap()
+}
+
+#[test]
+fn default_thread_counts_follow_the_cores() {
+    let core_count = std::thread::available_parallelism().unwrap().get();
+    let NodeConfig { production_threads, fork_threads, .. } = read_defaults();
+    assert_eq!((production_threads > 1, fork_threads > 2), (core_count >= 16, core_count >= 6));
+}
+
 #[test]
 fn reads_a_file_with_a_byte_order_mark_and_crlf() {
     let directory = create_directory();
     let text = "\u{feff}node_id = 7\r\n# comment\r\nrack = \"Zürich\"\r\n";
-    let expected = NodeConfig { node_id: 7, rack: Some("Zürich".into()), ..Default::default() };
+    let expected = NodeConfig { node_id: 7, rack: Some("Zürich".into()), ..read_defaults() };
     for content in [text.into(), Vec::from_iter(text.encode_utf16().flat_map(u16::to_le_bytes))] {
         let output = expect_success(&mut create_check_command(directory.path(), content));
         assert_eq!(NodeConfig::from_toml(&output).unwrap(), expected);

@@ -24,6 +24,8 @@ const FORECAST_TIMEOUT: Duration = Duration::from_secs(2);
 /// The WAL and checkpoints need space to commit the deletions that end a shortage.
 const SYSTEM_RESERVE_PERCENT: u64 = 2;
 const MAX_SYSTEM_RESERVE_BYTES: u64 = 1 << 30;
+/// Refused forks resume only with this much more space, or their first appends would stop them again.
+const HYSTERESIS_PERCENT: u64 = 2;
 
 /// One topic in one shard.
 struct TopicSample {
@@ -148,6 +150,9 @@ fn publish_report(
         tracing::warn!(
             are_forks_refused = is_over_fork_budget,
             are_appends_refused = is_full,
+            forecast.free_bytes,
+            forecast.growth_bytes,
+            fork_held_bytes,
             "the disk budget changed state"
         );
         node.gossip.report_changed.notify_one();
@@ -213,9 +218,14 @@ pub(super) async fn measure_disk(node: Arc<Node>) {
     let measure = async {
         let (mut meter, mut trend) = (DiskMeter::default(), FreeSpaceTrend::default());
         loop {
-            if let Some((forecast, used_bytes)) = meter.create_forecast(&node, &directory).await {
+            if let Some((mut forecast, used_bytes)) = meter.create_forecast(&node, &directory).await
+            {
                 trend.record_free_bytes(forecast.free_bytes);
                 let is_full = trend.is_full(forecast.limit_bytes);
+                if node.gossip.disk.load().is_over_fork_budget {
+                    let margin_bytes = forecast.limit_bytes / 100 * HYSTERESIS_PERCENT;
+                    forecast.free_bytes = forecast.free_bytes.saturating_sub(margin_bytes);
+                }
                 publish_report(&node, &forecast, used_bytes, is_full, &forked_ids.load());
                 unsent_forecast.store(Some(Arc::new(forecast)));
             }

@@ -16,6 +16,10 @@ use crate::node::Node;
 const PASS_INTERVAL: Duration = Duration::from_secs(1);
 /// About 70 microseconds on the replication thread.
 const SEGMENTS_PER_PAGE: usize = 4096;
+/// A restart reads the indexes of at least this many of a shard's newest segments.
+const RECONCILED_SEGMENT_COUNT: usize = 16;
+/// Indexes and summaries, relative to the batches.
+const MAX_OVERHEAD_PERCENT: u64 = 5;
 
 pub(super) async fn list_live_segments(node: &Node, shard_id: ShardId) -> Result<Vec<u64>> {
     let mut seal_indexes = Vec::new();
@@ -54,14 +58,36 @@ pub(super) async fn shrink_segment(node: &Node, segment_id: SegmentId) {
     }
 }
 
+/// Whether the shard's files are about as large as its live chunks, so that few dead ones remain.
+async fn has_expected_size(node: &Node, shard_id: ShardId) -> bool {
+    let get_bytes = |machine: &mut ShardMachine| machine.shard.get_segment_bytes();
+    let live_bytes = node.access_shard(Priority::Low, shard_id, get_bytes).await.unwrap_or(0);
+    let expected_bytes = live_bytes..live_bytes / 100 * (100 + MAX_OVERHEAD_PERCENT);
+    let path = node.config.data_dir.join(format!("segments/{shard_id}"));
+    let byte_count = node.environment.disk.measure_directory(&path).await;
+    byte_count.is_ok_and(|byte_count| expected_bytes.contains(&byte_count))
+}
+
 /// After a restart or a snapshot: repeats deletions that were interrupted or never seen, and finds
-/// missing files.
+/// missing files. Only its index shows whether a segment has lost its last chunks, so an old one
+/// without a gap in its ordinals is left to the scrub.
 async fn reconcile_shard(node: Arc<Node>, shard_id: ShardId) {
-    let Ok(seal_indexes) = list_live_segments(&node, shard_id).await else { return };
-    let mut seal_indexes = BTreeSet::from_iter(seal_indexes);
-    seal_indexes.extend(node.segments.list_segments(shard_id).await.unwrap_or_default());
-    for seal_index in seal_indexes {
-        shrink_segment(&node, SegmentId { shard_id, seal_index }).await;
+    let Ok(live) = list_live_segments(&node, shard_id).await else { return };
+    let live = BTreeSet::from_iter(live);
+    let stored =
+        BTreeSet::from_iter(node.segments.list_segments(shard_id).await.unwrap_or_default());
+    let has_expected_size = has_expected_size(&node, shard_id).await;
+    for (age, seal_index) in (&live | &stored).into_iter().rev().enumerate() {
+        let segment_id = SegmentId { shard_id, seal_index };
+        if has_expected_size
+            && age >= RECONCILED_SEGMENT_COUNT
+            && stored.contains(&seal_index)
+            && let Ok(Some(ordinals)) = get_live_ordinals(&node, segment_id).await
+            && ordinals.last().is_some_and(|&last| last as usize + 1 == ordinals.len())
+        {
+            continue;
+        }
+        shrink_segment(&node, segment_id).await;
     }
 }
 

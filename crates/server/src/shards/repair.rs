@@ -55,8 +55,9 @@ pub(super) async fn scrub_files(node: Arc<Node>) {
                 continue;
             };
             let segment_id = SegmentId { shard_id, seal_index };
-            if let Err(error) = verify_segment(&node, segment_id).await {
-                node.report_segment_error(segment_id, error);
+            match verify_segment(&node, segment_id).await {
+                Ok(()) => shrink_segment(&node, segment_id).await,
+                Err(error) => _ = node.report_segment_error(segment_id, error),
             }
         }
         if let Some(controller) = node.controller.get() {

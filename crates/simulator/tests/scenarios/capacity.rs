@@ -1,6 +1,7 @@
 //! The limits on a node's disk and memory use.
 
 mod disk_pressure;
+mod restarts;
 
 use std::time::Duration;
 
