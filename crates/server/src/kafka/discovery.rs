@@ -36,6 +36,11 @@ impl Client {
                 // `forklog cluster status` must reach any node.
                 !self.is_forklog_client
             }
+            // aiokafka starts with ApiVersions 0 too, but fetches with an older version.
+            Fetch => {
+                self.is_forklog_client &= version >= 16;
+                false
+            }
             _ => false,
         };
         let view = self.node.gossip.get_view();
