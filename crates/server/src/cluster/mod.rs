@@ -18,7 +18,9 @@ use std::sync::Arc;
 use forklog_env::Pool;
 
 pub(crate) use self::gossip::Gossip;
-pub(crate) use self::lost_positions::{LostPositions, PositionChanges, PositionKey};
+pub(crate) use self::lost_positions::{
+    LostLogReceiver, LostPositions, PositionChanges, PositionKey,
+};
 pub(crate) use self::map::{
     check_directory_owner, load_map, publish_map, store_map, wait_for_map, wait_for_map_everywhere,
 };

@@ -239,7 +239,8 @@ impl Connection {
             }
             tokio::select! {
                 biased;
-                Some(outcome) = self.pipeline.next() => self.finish_request(outcome)?,
+                // Polling an empty pipeline costs each fetch a cache miss.
+                Some(outcome) = self.pipeline.next(), if !self.pipeline.is_empty() => self.finish_request(outcome)?,
                 result = self.output.write_to(&mut writer), if !self.output.is_empty() => result?,
                 frame = self.client.read_frame(&mut self.frames, &mut self.origin_tracker, &mut self.request_permit, &mut reader), if may_read => {
                     if let Err(error) = frame.and_then(|frame| self.accept_frame(frame)) {

@@ -15,7 +15,7 @@ use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep_until, timeout_at};
 
 use super::{Content, FetchSession, Pass};
-use crate::cluster::{PositionChanges, PositionKey, RELEASE_0_2_VERSION, Request};
+use crate::cluster::{LostLogReceiver, PositionChanges, PositionKey, RELEASE_0_2_VERSION, Request};
 use crate::error::Result;
 use crate::forks::Target;
 use crate::kafka::Client;
@@ -36,7 +36,7 @@ pub(super) struct Announcer {
     class: TrafficClass,
     id: u64,
     client_digest: u64,
-    lost_log_ids: mpsc::Receiver<TopicId>,
+    lost_log_ids: LostLogReceiver,
     digests: BTreeSet<u64>,
     unsent_changes: Vec<(PositionKey, Option<TopicId>)>,
 }
@@ -49,11 +49,16 @@ impl Announcer {
         let (node, class) = (client.node.clone(), client.get_class());
         let id = node.environment.generate_random_u64();
         let (listener, lost_log_ids) = mpsc::channel(MAX_QUEUED_LOG_COUNT);
+        let lost_log_ids = LostLogReceiver::new(lost_log_ids);
         client.node.environment.spawn(class.get_worker_pool(), async move {
             node.lost_positions.serve_listener((client_digest, id), listener).await
         });
         let (node, digests, unsent_changes) = (client.node.clone(), BTreeSet::new(), Vec::new());
         Self { node, class, id, client_digest, lost_log_ids, digests, unsent_changes }
+    }
+
+    async fn receive_log_id(&mut self) -> Option<TopicId> {
+        self.lost_log_ids.receive_log_id(&self.node.lost_positions).await
     }
 
     fn add_change(&mut self, digest: u64, log_id: Option<TopicId>) {
@@ -96,7 +101,7 @@ impl Drop for Announcer {
 impl FetchSession {
     /// Returns the ID of a log that another connection of the client has lost. Cancel-safe.
     pub(in crate::kafka) async fn wait_for_lost_log(&mut self) -> Option<TopicId> {
-        self.announcer.as_mut()?.lost_log_ids.recv().await
+        self.announcer.as_mut()?.receive_log_id().await
     }
 }
 
@@ -119,7 +124,7 @@ impl Connection {
             tokio::select! {
                 biased;
                 change = timeout_at(deadline, changes.recv()) => return change.ok()?,
-                Some(log_id) = announcer.as_mut()?.lost_log_ids.recv() => self.announce_lost_log(log_id),
+                Some(log_id) = announcer.as_mut()?.receive_log_id() => self.announce_lost_log(log_id),
             }
         }
     }

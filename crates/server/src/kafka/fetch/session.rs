@@ -211,6 +211,10 @@ impl FetchSession {
     }
 
     fn find_or_add_topic(&mut self, name: &TopicName, uuid: Uuid) -> usize {
+        // Most sessions have one topic, and this saves them the cache misses of the hash table.
+        if self.topics.first().is_some_and(|topic| topic.uuid == uuid && topic.name == *name) {
+            return 0;
+        }
         if let Some(&index) = self.topic_indexes.get(&(name.clone(), uuid)) {
             return index;
         }
