@@ -48,6 +48,15 @@ pub(crate) struct Committed {
     /// Only [`ControllerRequest::CommitGuarded`] sends it.
     #[serde(skip)]
     catalog_index: u64,
+    /// The command's forks exist with the start offsets that it proposed. Sent like `catalog_index`.
+    #[serde(skip)]
+    pub has_proposed_starts: bool,
+}
+
+fn list_starts(prefixes: &forklog_core::fork::PrefixTable) -> Vec<(u32, i64)> {
+    let mut starts = Vec::new();
+    prefixes.visit_rows(|partition, prefix| starts.push((partition, prefix.start)));
+    starts
 }
 
 impl StateMachine for CatalogMachine {
@@ -59,11 +68,20 @@ impl StateMachine for CatalogMachine {
     }
 
     fn apply(&mut self, index: u64, _term: u64, command: &Bytes) -> Committed {
-        let result = self.0.apply(index, decode(command).expect("a committed entry is a command"));
+        let command: CatalogCommand = decode(command).expect("a committed entry is a command");
+        let proposals = command.list_new_forks().to_vec();
+        let result = self.0.apply(index, command);
+        let has_proposed_starts = proposals.iter().all(|proposal| {
+            self.0.get_fork(&proposal.name).is_some_and(|fork| {
+                fork.descriptor.created_at_ms == proposal.created_at_ms
+                    && list_starts(&fork.descriptor.prefixes) == list_starts(&proposal.prefixes)
+            })
+        });
         Committed {
             result,
             map_version: self.0.get_map().version,
             catalog_index: self.0.get_index(),
+            has_proposed_starts,
         }
     }
 
@@ -215,9 +233,10 @@ pub(crate) async fn commit_command(
             .await;
     }
     let request = ControllerRequest::CommitGuarded { command, is_fork_work };
-    let (catalog_index, committed) = node.call_controller(class, request).await?;
+    let (catalog_index, has_proposed_starts, committed) =
+        node.call_controller(class, request).await?;
     node.record_catalog_index(catalog_index);
-    Ok(committed)
+    Ok(Committed { has_proposed_starts, ..committed })
 }
 
 /// The first voters are the initial nodes with the lowest IDs.

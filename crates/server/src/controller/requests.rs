@@ -41,7 +41,7 @@ pub(crate) enum ControllerRequest {
     MeasureForks { scope: ForkScope, fork_id: Option<TopicId>, limit: u32 },
     /// The checkpoint, from any replica.
     GetSnapshot,
-    /// The catalog index and [`Committed`]. Since protocol version 4.
+    /// The catalog index, `has_proposed_starts` and [`Committed`]. Since protocol version 4.
     CommitGuarded { command: CatalogCommand, is_fork_work: bool },
     /// The time of the lease clock. Since protocol version 4.
     ReportUses(crate::fork_uses::UseReport),
@@ -100,7 +100,9 @@ pub(crate) async fn handle_request(node: &Arc<Node>, request: ControllerRequest)
         }
         ControllerRequest::CommitGuarded { command, is_fork_work } => {
             let result = commit(node, controller, command, is_fork_work).await;
-            encode(&result.map(|committed| (committed.catalog_index, committed)))
+            encode(&result.map(|committed| {
+                (committed.catalog_index, committed.has_proposed_starts, committed)
+            }))
         }
         ControllerRequest::Resolve { validated_index, keys } => {
             encode(&resolve_keys(node, controller, validated_index, keys).await)

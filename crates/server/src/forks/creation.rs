@@ -198,7 +198,9 @@ pub(crate) async fn commit_creation<F: Future<Output = Result<CatalogCommand>>>(
     loop {
         let command = prepare_command().await?;
         let forks = command.list_new_forks().to_vec();
-        match commit_command(node, TrafficClass::Fork, command).await?.result {
+        let committed = commit_command(node, TrafficClass::Fork, command).await?;
+        match committed.result {
+            Ok(id) if committed.has_proposed_starts => return Ok(id),
             // The next query sees the new start, and refuses an explicit offset with the new range.
             Err(CatalogError::BelowStart { .. }) if Instant::now() < deadline => {
                 sleep(RETENTION_RACE_DELAY).await
