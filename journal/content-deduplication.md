@@ -35,7 +35,7 @@ Unless a row has figures, an option was only reasoned about.
 | --- | --- | --- |
 | Other records under a used sequence | A refusal blocks kafkajs for good, since it rewinds again. Appending all that differs duplicates sarama's split retries. | Append, if the first records differ, or the counts are equal and the digests are not. |
 | A rewind past the remembered batches | Appending duplicates a delayed request. A newer timestamp proves nothing, since retries get new ones. | Refuse, until one connection has sent two different batches with that sequence. |
-| A resend in a new epoch | Reading back fails after DeleteRecords. A digest for each stored record is 4 bytes a record. | Keep a fingerprint of each batch's last record, and put those of all records only into an epoch's first entry. [This was rejected before](sequence-gaps.md#epochs-that-the-client-starts) because a resent batch could end inside a stored one. But records expire from the front, so the rest of a batch always fits into one. |
+| A resend in a new epoch | Reading back fails after DeleteRecords. A digest for each stored record is 4 bytes a record. | Keep a fingerprint of each batch's last record, and put those of all records only into an epoch's first entry. [This was rejected before](sequence-gaps.md#epochs-that-the-client-starts) because a resent batch could end inside a stored one. But records expire from the front, so the rest of a batch always fits into one. The independent check found that this had dropped a case that release 0.1 refused, a resent leading part. So the first record's fingerprint is kept too, for 4 more bytes. |
 | The answer to that resend | The original offset would lose a record that is really produced twice. | An error, once. The application's own resend is then stored. |
 | Whether the client got an acknowledgement | A table on each connection costs a lookup for each batch. | A session ID in the entry. It changes with the connection, and after `REQUEST_TIMED_OUT`. |
 | Retries behind 5 later batches | A larger window for every producer costs each checkpoint. | Keep up to 32, but only those of an earlier session or of a reused sequence, until 10 minutes after the last such batch. |

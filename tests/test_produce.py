@@ -194,6 +194,14 @@ def test_acks_zero_refusal_of_a_fork_drops_no_record_of_a_topic(
     assert connection.receive_frame() is None
 
 
+def test_acks_zero_refusal_of_a_topic_drops_no_later_record(raw: RawClient, topic: str) -> None:
+    producer_id, connection = raw.allocate_producer_id(), raw.connect_leader(topic)
+    connection.send_requests(build_produce(topic, build_batch([b"no producer ID"]), acks=0))
+    assert connection.receive_frame() is None
+    connection.send_requests(build_produce(topic, build_batch([b"value"], producer_id, 0), acks=0))
+    wait_until(lambda: raw.find_offset(topic, LATEST_TIMESTAMP) == 1, "the append")
+
+
 def test_snappy_in_both_forms(
     confluent: ConfluentClient, raw: RawClient, topic: str, fork: str
 ) -> None:

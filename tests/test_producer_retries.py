@@ -190,7 +190,8 @@ def test_new_epoch_cannot_repeat_stored_record(
         raw.append_values(topic, [b"parent"] * 5)
         assert produce_values(0, start, range(start, start + 3)) == ErrorCode.NONE
     for start in range(6):
-        assert produce_values(1, 0, range(start, start + 3)) == ErrorCode.INVALID_RECORD
+        for count in (2, 3):
+            assert produce_values(1, 0, range(start, start + count)) == ErrorCode.INVALID_RECORD
     for _ in range(2):
         assert produce_values(1, 0, range(6, 8)) == ErrorCode.NONE
     assert [

@@ -24,6 +24,7 @@ pub struct BatchDigest {
     pub records: NonZeroU64,
     /// Covers the key, value and headers of the first record.
     pub first_record: [u8; 4],
+    pub first_fingerprint: Fingerprint,
     pub last_fingerprint: Fingerprint,
 }
 
@@ -37,7 +38,7 @@ pub struct BatchContent {
 #[derive(Default)]
 pub(super) struct ContentHasher {
     records_hash: u64,
-    first_hash: Option<u64>,
+    first_record: Option<(u64, Fingerprint)>,
     last_fingerprint: Fingerprint,
     fingerprints: Vec<Fingerprint>,
 }
@@ -60,8 +61,8 @@ impl ContentHasher {
         }
         let hash = xxh3_64(content);
         self.records_hash = combine_hashes(self.records_hash, hash);
-        self.first_hash.get_or_insert(hash);
         self.last_fingerprint = truncate_hash(combine_hashes(hash, timestamp as u64));
+        self.first_record.get_or_insert((hash, self.last_fingerprint));
         if header.starts_later_epoch() && self.fingerprints.len() < MAX_FINGERPRINT_COUNT {
             self.fingerprints.push(self.last_fingerprint);
         }
@@ -69,9 +70,11 @@ impl ContentHasher {
 
     /// Returns `None` for a batch without a producer ID.
     pub fn finish(self) -> Option<BatchContent> {
+        let (first_hash, first_fingerprint) = self.first_record?;
         let digest = BatchDigest {
             records: NonZeroU64::new(self.records_hash).unwrap_or(NonZeroU64::MIN),
-            first_record: truncate_hash(self.first_hash?),
+            first_record: truncate_hash(first_hash),
+            first_fingerprint,
             last_fingerprint: self.last_fingerprint,
         };
         Some(BatchContent { digest, fingerprints: self.fingerprints })

@@ -120,7 +120,12 @@ fn count_resent_batches(batches: &[RecentBatch], fingerprints: &[Fingerprint]) -
         Some(batches.len())
     };
     let indexes = 0..fingerprints.len().min(batches[0].record_count as usize);
-    indexes.filter(|&index| batches[0].ends_with(fingerprints[index])).find_map(count_from)
+    let is_leading_part = fingerprints.len() < batches[0].record_count as usize
+        && batches[0]
+            .digest
+            .is_some_and(|digest| fingerprints.first() == Some(&digest.first_fingerprint));
+    let mut end_indexes = indexes.filter(|&index| batches[0].ends_with(fingerprints[index]));
+    end_indexes.find_map(count_from).or(is_leading_part.then_some(0))
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]

@@ -21,13 +21,11 @@ const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(1);
 
 impl Connection {
     /// The end of its connection is the only signal that a client with `acks=0` gets. A fork's refusal
-    /// must cost no topic a record or a reconnection. So it ends only a connection that no topic has
-    /// used, and the node reads on, because a topic's first request can be among those already sent.
+    /// must cost no topic a reconnection, so it ends only a connection that no topic has used. The node
+    /// reads on, because records for other topics can be among those already sent.
     fn signal_refusal(&mut self, error: RequestError, is_of_topic: bool) -> io::Result<()> {
-        let is_closed = is_of_topic
-            || (!self.client.has_production_traffic
-                && self.shutdown_time.get_or_insert_with(Instant::now).elapsed()
-                    > SHUTDOWN_TIMEOUT);
+        let is_closed = (is_of_topic || !self.client.has_production_traffic)
+            && self.shutdown_time.get_or_insert_with(Instant::now).elapsed() > SHUTDOWN_TIMEOUT;
         if is_closed { Err(io::Error::other(error.message)) } else { Ok(()) }
     }
 
