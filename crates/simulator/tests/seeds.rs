@@ -1,26 +1,39 @@
 use std::collections::BTreeSet;
+use std::thread;
 
 use forklog_simulator::{Fault, NetworkFault, RunOptions, RunSummary, run_seed};
 use forklog_verify::Generator;
+use parking_lot::Mutex;
+
+const THREAD_COUNT: usize = 4;
 
 fn check_seed(seed: u64, options: &RunOptions) -> RunSummary {
     run_seed(seed, options).unwrap_or_else(|error| panic!("seed {seed}, {options:?}: {error:#}"))
 }
 
+fn check_in_parallel<T>(cases: impl Iterator<Item = T> + Send, check: impl Fn(T) + Sync) {
+    let cases = Mutex::new(cases);
+    thread::scope(|scope| {
+        for _ in 0..THREAD_COUNT {
+            scope.spawn(|| std::iter::from_fn(|| cases.lock().next()).for_each(&check));
+        }
+    });
+}
+
 #[test]
 fn fixed_seeds_have_no_violation() {
-    for seed in 0..32 {
+    check_in_parallel(0..32, |seed| {
         let progress = check_seed(seed, &RunOptions::default()).progress;
         assert!(progress.get_ok_count("append") > 0, "seed {seed}: {progress:?}");
-    }
+    });
 }
 
 #[test]
 fn each_fault_alone_causes_no_violation() {
-    for (seed, fault) in (1000..).zip(Fault::list_all()) {
+    check_in_parallel((1000..).zip(Fault::list_all()), |(seed, fault)| {
         let options = RunOptions { faults: Some(vec![fault]), ..RunOptions::default() };
         assert!(check_seed(seed, &options).injected_faults.contains(&fault));
-    }
+    });
 }
 
 /// A stale answer needs a request in a window of a few hundred milliseconds, which runs with many

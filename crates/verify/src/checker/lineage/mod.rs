@@ -12,7 +12,7 @@ mod promotions;
 use std::ops::Range;
 
 use self::model::{Entry, Model};
-use super::batches::BatchIndex;
+use super::batches::{BatchIndex, SentBatch};
 use super::names::Incarnation;
 use super::report::{Findings, Promise};
 use crate::history::{ForkSpecification, Operation};
@@ -28,6 +28,7 @@ struct Member<'a> {
 struct Tree<'a, 'f> {
     partition: i32,
     members: Vec<Member<'a>>,
+    incarnations: &'a [Incarnation<'a>],
     batches: &'a BatchIndex<'a>,
     findings: &'f mut Findings,
 }
@@ -57,7 +58,7 @@ pub fn check_tree<'a>(
 ) {
     let members = list_members(root_index, incarnations);
     findings.report.checked_log_count += members.len() as u64;
-    let mut tree = Tree { partition, members, batches, findings };
+    let mut tree = Tree { partition, members, incarnations, batches, findings };
     let (origins, mut models) = (tree.index_origins(), Vec::<Model>::new());
     for number in 0..tree.members.len() {
         let model = tree.build_model(number, &origins, models.first());
@@ -90,6 +91,17 @@ impl<'a> Tree<'a, '_> {
             operations,
             message,
         );
+    }
+
+    /// After several creations of unknown outcome a fork is no member, but can still be promoted.
+    fn is_sent_to_ambiguous_fork(&self, sent: &SentBatch) -> bool {
+        let is_member =
+            |name| self.members.iter().any(|member| &member.incarnation.creation.topic == name);
+        self.incarnations.iter().any(|fork| {
+            fork.parent.is_none()
+                && fork.get_fork_specification().is_some_and(|other| is_member(&other.parent))
+                && sent.find_first_attempt(fork, self.partition).is_some()
+        })
     }
 
     fn is_local(&self, number: usize, entry: &Entry) -> bool {

@@ -130,6 +130,9 @@ impl<'a> Tree<'a, '_> {
         let Some(((sent, index), &(origin, attempt))) =
             found.zip(found.and_then(|(sent, _)| origins.get(&sent.batch.first_record_id)))
         else {
+            if found.is_some_and(|(sent, _)| self.is_sent_to_ambiguous_fork(sent)) {
+                return None;
+            }
             let message = format!("record {id} was refused, or never sent to this partition");
             self.add_violation(Promise::NoUnsentRecord, offset, &[witness], message);
             return None;
