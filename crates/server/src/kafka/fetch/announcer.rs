@@ -189,7 +189,12 @@ impl Connection {
             {
                 let fetch_offset = session.slots[*slot_index as usize].fetch_offset;
                 let digest = self.compute_position_digest(*slot_index, fetch_offset);
-                has_new_position |= self.open_announcer().add_position(digest, log_id);
+                let announcer = self.open_announcer();
+                // The earlier announcement can have missed a node that was down or cut off.
+                if announcer.digests.contains(&digest) {
+                    announcer.add_change(digest, Some(log_id));
+                }
+                has_new_position |= announcer.add_position(digest, log_id);
             }
         }
         if let Some(mut task) =
