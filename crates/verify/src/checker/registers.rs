@@ -91,6 +91,10 @@ pub fn check_registers(
             registers.entry(key).or_default().add_reply(written_value, operation);
         }
     }
+    if incarnation.get_fork_specification().is_some() {
+        // A fork's partition count comes from its parent, and no request writes it.
+        registers.remove(&Key::Setting(Setting::PartitionCount));
+    }
     for (key, register) in registers {
         register.check_reads(key, incarnation, incarnations, findings);
     }
