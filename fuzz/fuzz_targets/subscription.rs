@@ -7,7 +7,7 @@
 mod consumer_protocol;
 
 use bytes::Bytes;
-use consumer_protocol::{PROTOCOL_TYPE, has_assigned_partition, parse_subscription};
+use consumer_protocol::{Assignment, PROTOCOL_TYPE, has_owned_partitions, parse_subscription};
 use forklog_groups::Protocol;
 
 /// The version and the topic count.
@@ -15,9 +15,14 @@ const HEADER_LENGTH: usize = 6;
 
 libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     let protocol = Protocol { name: "range".into(), metadata: Bytes::copy_from_slice(input) };
+    assert!(!has_owned_partitions(std::slice::from_ref(&protocol)) || input.len() > HEADER_LENGTH);
     if let Some(topic_names) = parse_subscription(PROTOCOL_TYPE, &[protocol]) {
         let names_length: usize = topic_names.iter().map(|name| 2 + name.len()).sum();
         assert!(HEADER_LENGTH + names_length <= input.len());
     }
-    assert!(!has_assigned_partition(input) || input.len() >= HEADER_LENGTH + 6);
+    let first_name = Assignment::parse(input).and_then(|parsed| parsed.into_names().next());
+    assert!(first_name.is_none() || input.len() >= HEADER_LENGTH + 6);
+    if let Some(assignment) = Assignment::parse(input) {
+        assert_eq!(assignment.encode_without(&Default::default()), input);
+    }
 });
