@@ -64,3 +64,10 @@ The checker excuses these. Each is counted in its output.
 
 Once, before `1e90393`, franz-go needed 10.1 s on a topic after a pause of two nodes. It refreshes metadata at most every 5 s, and got `NOT_LEADER_OR_FOLLOWER`
 twice from the node that then accepted the batch. The cause is not confirmed, and it did not recur.
+
+## With the default thread priorities
+
+A release build of `39072e7` ran each of the 12 scenarios once, on its own idle machine of 8 vCPUs, without the change of priorities and without sarama 1.22.
+Of 4.5 million acknowledged records none was missing or at another offset, and only kafkajs duplicated any. There was one violation, in `timeouts`: after all nodes were killed,
+one partition of sarama with 1,000 retries delivered nothing for over 10 s. Its sends failed with "circuit breaker is open", which by its source lasts 10 s after three
+failed metadata requests. Nodes that [close connections until they have a majority](client-failover.md) may have contributed; that was not traced.

@@ -112,6 +112,15 @@ seeds 700 to 1099 passed.
 - Two false alarms came from CreateFork: `is_new: false` can answer the request that created the fork, and
   "not found" can mean that the new fork has expired, not that its parent is missing.
 
+## Seeds 0 to 1679 on `6da9afd`
+
+Three failed. Four runs of `verify` of 90 s had no violation.
+
+- 513 and 1445: a late creation found its name taken, and so became the name's latest event. After the drop its node repeated it, and a connection's
+  own event does not count against it. A superseded creation now leaves the event alone, and both seeds pass.
+- 648: both the old and the new leader restarted between the announcement of a lost position and the consumer's fetch, and announcements are only in memory.
+  This is not fixed. It needs the positions in the shard's log, and affects only consumers without a group and without epochs.
+
 ## Not covered
 
 - `IsolatedSuspend` cannot catch 0.1's fault, because simulated timers run during a suspend.

@@ -205,7 +205,11 @@ impl Catalog {
                 Effect::Create { is_name_free } if self.is_name_taken(&subject) => {
                     let is_reuse = is_name_free && self.find_history(&subject).is_some();
                     self.update_history(&guard, &subject, |entry, event| {
-                        entry.change = event;
+                        // A node repeats a creation whose name is dropped meanwhile, so a late one
+                        // must not replace the event that supersedes it.
+                        if !guard.origin.is_some_and(|origin| entry.change.supersedes(&origin)) {
+                            entry.change = event;
+                        }
                         entry.reuse = if is_reuse { event } else { entry.reuse };
                     });
                 }

@@ -46,3 +46,20 @@ fn reuse_is_detected_after_a_burst_of_fork_requests_and_by_either_clock() {
     }
     assert_eq!(check_name("fork-0", 0, 0), Ok(()), "the history is bounded");
 }
+
+#[test]
+fn late_creation_that_found_the_name_taken_stays_refused_after_a_drop() {
+    let (mut cluster, topic_id) = Cluster::with_chunks(0);
+    let create_fork = |connection_id| {
+        let origin = Some(RequestOrigin { connection_id, min_send_time: CatalogTime::default() });
+        let fork = Box::new(describe_fork("what-if", topic_id, &[]));
+        CatalogCommand::Guarded {
+            guard: RequestGuard { origin, ..RequestGuard::default() },
+            command: Box::new(CatalogCommand::CreateFork(fork)),
+        }
+    };
+    cluster.commit(create_fork(2)).unwrap();
+    assert_eq!(cluster.commit(create_fork(1)), Err(CatalogError::AlreadyExists));
+    cluster.commit(CatalogCommand::Drop { name: "what-if".into(), expected_id: None }).unwrap();
+    assert_eq!(cluster.commit(create_fork(1)), Err(CatalogError::Superseded));
+}
