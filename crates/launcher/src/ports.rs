@@ -81,6 +81,9 @@ impl PortRange {
 
 fn reserve_port(port: u16) -> io::Result<UdpSocket> {
     let reservation = UdpSocket::bind((Ipv4Addr::LOCALHOST, port))?;
-    TcpListener::bind((Ipv4Addr::LOCALHOST, port))?;
+    // It must not listen: a child that another thread is starting shares the socket until its exec.
+    let probe = tokio::net::TcpSocket::new_v4()?;
+    probe.set_reuseaddr(true)?;
+    probe.bind((Ipv4Addr::LOCALHOST, port).into())?;
     Ok(reservation)
 }
