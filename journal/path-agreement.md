@@ -24,7 +24,7 @@ records that its new fork lacked. Four creators beside a loop of DeleteRecords s
 | --- | --- |
 | Keep the lower start | Pins below a committed start could grow, so an old pin table would be unsafe. |
 | Refuse at apply, and retry | With 60 leaders that each advance every 2 s, a wide fork could lose every attempt. |
-| Reply once the parent reports the raised start | Chosen. It costs one controller read for each creation, and a wait only after a race. |
+| Reply once the parent reports the raised start | Chosen. It first cost one controller read for each creation. [Now](correctness-cost.md#changes) the read and the wait follow only a race. |
 
 ## A repeated creation
 
