@@ -69,8 +69,12 @@ fn names_the_setting_that_is_invalid() {
         ("initial_nodes=2@a:1", "node_id 1 is not in initial_nodes"),
         ("initial_nodes=1@a:1,1@b:1", "node 1 twice"),
         ("initial_nodes=1@a:1,2@a:1", "address a:1 twice"),
+        ("role=cache", "expected `storage` or `replay`"),
+        ("role=replay", "role=replay needs seed_addresses"),
+        ("role=replay initial_nodes=1@a:1", "initial_nodes must be empty with role=replay"),
+        ("role=replay seed_addresses=a:1 max_protocol_version=3", "needs protocol version 4"),
     ] {
-        let error = apply_assignments(&[assignment]).unwrap_err();
+        let error = apply_assignments(&Vec::from_iter(assignment.split(' '))).unwrap_err();
         assert!(error.contains(expected), "{assignment:?} gave {error:?}");
     }
 }

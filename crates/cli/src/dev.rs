@@ -6,8 +6,10 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use forklog_api::{CLUSTER_FILE_NAME, ClusterFile};
-use forklog_launcher::{ClusterOptions, LocalCluster, PortSelection, read_node_count};
+use forklog_api::{CLUSTER_FILE_NAME, ClusterFile, NodeRole};
+use forklog_launcher::{
+    ClusterOptions, LocalCluster, PortSelection, read_node_count, read_replay_node_count,
+};
 use signal_hook::consts::{SIGINT, SIGTERM};
 
 const DEFAULT_NODE_COUNT: u16 = 3;
@@ -17,11 +19,15 @@ const POLL_INTERVAL: Duration = Duration::from_millis(50);
 #[command(after_help = "\
 Examples:
   forklog dev
+  forklog dev --replay-nodes 2
   forklog dev --nodes 6 --data-dir /var/tmp/forklog --base-port 19092 --set memory_limit_mb=256")]
 pub struct DevArguments {
-    /// The number of nodes [default: 3, or that of the cluster in --data-dir]
+    /// The number of storage nodes [default: 3, or that of the cluster in --data-dir]
     #[arg(long = "nodes", value_name = "COUNT")]
     node_count: Option<u16>,
+    /// The number of replay nodes, which serve agents [default: 0, or that of the cluster in --data-dir]
+    #[arg(long = "replay-nodes", value_name = "COUNT")]
+    replay_node_count: Option<u16>,
     /// The directory for data, configurations, logs and cluster.json; an existing one is reopened
     #[arg(long, value_name = "DIR", default_value = "forklog-dev")]
     data_dir: PathBuf,
@@ -49,6 +55,8 @@ pub fn run_dev(arguments: DevArguments) -> anyhow::Result<()> {
     };
     let mut cluster = LocalCluster::spawn(&ClusterOptions {
         ports: PortSelection::Fixed(arguments.base_port),
+        replay_node_count: (arguments.replay_node_count)
+            .unwrap_or_else(|| read_replay_node_count(&arguments.data_dir)),
         settings: arguments.settings,
         is_secure: arguments.is_secure,
         ..ClusterOptions::new(arguments.data_dir, node_count)
@@ -87,12 +95,18 @@ fn format_instructions(cluster: &LocalCluster) -> String {
         ),
         _ => ("http", String::new()),
     };
+    let agent_line = match nodes.iter().any(|node| node.role == NodeRole::Replay) {
+        true => {
+            format!("\n  For agents         {}", cluster.get_description().agent_bootstrap_servers)
+        }
+        false => String::new(),
+    };
     let directory = cluster.get_directory().display();
     format!(
         "\
 The {}-node cluster is ready. Ctrl-C stops it.
 
-  Bootstrap servers  {}
+  Bootstrap servers  {}{agent_line}
   Metrics of node 1  {scheme}://{http_address}/metrics
   Data and logs      {directory}
 

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, anyhow, ensure};
-use forklog_api::{NodeConfig, VARIABLE_PREFIX};
+use forklog_api::{NodeConfig, NodeRole, VARIABLE_PREFIX};
 use forklog_client::{CA_FILE_VARIABLE, TOKEN_FILE_VARIABLE, TOKEN_VARIABLE};
 use forklog_env::system::{ThreadCounts, create_node_environment};
 use forklog_env::{Environment, Pool};
@@ -46,6 +46,9 @@ pub struct ServerArguments {
     /// The node's ID, from 1 to 65535
     #[arg(long, value_name = "ID")]
     node_id: Option<String>,
+    /// storage, or replay for a node that only serves agents
+    #[arg(long, value_name = "ROLE")]
+    role: Option<String>,
     /// The directory for the node's data
     #[arg(long, value_name = "DIR")]
     data_dir: Option<String>,
@@ -86,6 +89,7 @@ pub fn run_server(arguments: ServerArguments) -> anyhow::Result<()> {
         production: config.production_threads,
         background: BACKGROUND_THREAD_COUNT,
         fork: config.fork_threads,
+        is_fork_priority_idle: !config.is_replay_node(),
     };
     let environment = create_node_environment(thread_counts, ALLOCATOR_CONTROL)
         .context("cannot start threads")?;
@@ -146,32 +150,51 @@ async fn run_node(
 }
 
 /// Sizes the node for its machine or its container.
-fn create_machine_defaults() -> anyhow::Result<NodeConfig> {
+fn create_machine_defaults(role: NodeRole) -> anyhow::Result<NodeConfig> {
     let mut system = sysinfo::System::new()?;
     system.refresh_memory();
     let total_mb =
         system.cgroup_limits().map_or(system.total_memory(), |limits| limits.total_memory) >> 20;
     let core_count = std::thread::available_parallelism()?.get();
+    let (memory_mb, production_threads, fork_threads) = match role {
+        NodeRole::Storage => {
+            ((total_mb / 4).min(16_384), (core_count / 8).clamp(1, 4), (core_count / 2).clamp(2, 8))
+        }
+        NodeRole::Replay => (total_mb / 2, 1, core_count.clamp(2, 1024)),
+    };
     Ok(NodeConfig {
-        memory_limit_mb: (total_mb / 4).clamp(1024, 16_384).min(total_mb * 3 / 4),
-        production_threads: (core_count / 8).clamp(1, 4),
-        fork_threads: (core_count / 2).clamp(2, 8),
+        memory_limit_mb: memory_mb.max(1024).min(total_mb * 3 / 4),
+        production_threads,
+        fork_threads,
         ..NodeConfig::default()
     })
 }
 
 fn resolve_config(arguments: &ServerArguments) -> anyhow::Result<NodeConfig> {
-    let mut config = create_machine_defaults()?;
-    if let Some(path) = &arguments.config {
-        apply_config_file(&mut config, path).with_context(|| path.display().to_string())?;
-    }
+    let format_path = || arguments.config.clone().unwrap_or_default().display().to_string();
+    let text = arguments.config.as_deref().map(read_config_file).transpose();
+    let text = text.with_context(format_path)?.unwrap_or_default();
     warn_about_unknown_variables();
+    let resolve_with_defaults = |role| {
+        let mut config = create_machine_defaults(role)?;
+        config.apply_toml(&text).map_err(|error| anyhow!(error)).with_context(format_path)?;
+        apply_overrides(config, arguments)
+    };
+    // The defaults depend on the role, which any source can set.
+    resolve_with_defaults(resolve_with_defaults(NodeRole::Storage)?.role)
+}
+
+fn apply_overrides(
+    mut config: NodeConfig,
+    arguments: &ServerArguments,
+) -> anyhow::Result<NodeConfig> {
     config.apply_variables(|name| std::env::var_os(name)).map_err(|error| anyhow!(error))?;
     for assignment in &arguments.settings {
         config.apply_assignment(assignment).map_err(|error| anyhow!("--set: {error}"))?;
     }
     let flags = [
         ("node_id", &arguments.node_id),
+        ("role", &arguments.role),
         ("data_dir", &arguments.data_dir),
         ("kafka_address", &arguments.kafka_address),
         ("advertised_kafka_address", &arguments.advertised_kafka_address),
@@ -191,14 +214,14 @@ fn resolve_config(arguments: &ServerArguments) -> anyhow::Result<NodeConfig> {
     Ok(config)
 }
 
-fn apply_config_file(config: &mut NodeConfig, path: &Path) -> anyhow::Result<()> {
+fn read_config_file(path: &Path) -> anyhow::Result<String> {
     let mut content = Vec::new();
     File::open(path)?.take(MAX_CONFIG_BYTES + 1).read_to_end(&mut content)?;
     ensure!(content.len() as u64 <= MAX_CONFIG_BYTES, "the file exceeds {MAX_CONFIG_BYTES} bytes");
     // A byte order mark selects UTF-8 or UTF-16, and is removed.
     let (text, encoding, is_malformed) = encoding_rs::UTF_8.decode(&content);
     ensure!(!is_malformed, "the file is not valid {}", encoding.name());
-    config.apply_toml(&text).map_err(|error| anyhow!(error))
+    Ok(text.into_owned())
 }
 
 /// Not an error, because Kubernetes sets variables such as `FORKLOG_PORT` for a service of that name.

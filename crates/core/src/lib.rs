@@ -6,6 +6,7 @@ mod changes;
 pub mod fork;
 pub mod membership;
 mod placement;
+pub mod replay;
 pub mod shard;
 
 use serde::{Deserialize, Serialize};

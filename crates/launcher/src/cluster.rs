@@ -6,7 +6,7 @@ use std::process::ExitStatus;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
-use forklog_api::{ClusterFile, ClusterFileNode};
+use forklog_api::{ClusterFile, ClusterFileNode, NodeRole};
 use rustix::process::Signal;
 
 use crate::directory::{ClusterDirectory, request_formation};
@@ -21,7 +21,7 @@ const POLL_INTERVAL: Duration = Duration::from_millis(25);
 /// How long a node has between SIGTERM and SIGKILL.
 const STOP_TIMEOUT: Duration = Duration::from_secs(8);
 
-/// A cluster of child processes with the node IDs `1..=node_count`. Dropping it kills them, and so
+/// A cluster of child processes with node IDs from 1. Dropping it kills them, and so
 /// does the end of this process.
 pub struct LocalCluster {
     /// By node index. `None` once the node was killed or its exit was reported.
@@ -69,34 +69,41 @@ impl LocalCluster {
             (1..=MAX_NODE_COUNT).contains(&node_count),
             "the node count must be from 1 to {MAX_NODE_COUNT}, but is {node_count}"
         );
+        let (replay_node_count, total_count) =
+            (options.replay_node_count, options.get_total_node_count());
+        ensure!(
+            replay_node_count <= MAX_NODE_COUNT,
+            "the replay node count must be from 0 to {MAX_NODE_COUNT}, but is {replay_node_count}"
+        );
         let binary = match &options.binary {
             Some(binary) => std::path::absolute(binary)?,
             None => std::env::current_exe().context("cannot find the current executable")?,
         };
-        let mut shared_config = options.resolve_shared_config()?;
-        let directory = ClusterDirectory::open(&options.directory, node_count)?;
-        let ports = PortRange::select(&options.ports, node_count * PORTS_PER_NODE)?;
+        let mut shared_configs = [
+            options.resolve_shared_config(NodeRole::Storage)?,
+            options.resolve_shared_config(NodeRole::Replay)?,
+        ];
+        let directory = ClusterDirectory::open(&options.directory, node_count, replay_node_count)?;
+        let ports = PortRange::select(&options.ports, total_count * PORTS_PER_NODE)?;
 
         let security_path = directory.path.join("security");
         let is_secure = options.is_secure || security_path.exists();
         let security = is_secure.then(|| SecurityFiles::open(&security_path)).transpose()?;
         if let Some(security) = &security {
             let hosts = ["127.0.0.1", "localhost"].map(String::from);
-            security.issue_node_files(
-                "local",
-                &hosts,
-                CERTIFICATE_VALIDITY_DAYS,
-                &mut shared_config,
-            )?;
+            for config in &mut shared_configs {
+                security.issue_node_files("local", &hosts, CERTIFICATE_VALIDITY_DAYS, config)?;
+            }
         }
 
         let mut nodes = Vec::new();
-        for config in options.create_node_configs(&shared_config, &directory.path, ports.base_port)
+        for config in options.create_node_configs(&shared_configs, &directory.path, ports.base_port)
         {
             let config_path = directory.write_node_config(&config)?;
             let command = [to_str(&binary)?, "server", "--config", to_str(&config_path)?];
             nodes.push(ClusterFileNode {
                 node_id: config.node_id,
+                role: config.role,
                 pid: 0,
                 kafka_address: config.kafka_address,
                 http_address: config.http_address,
@@ -104,21 +111,23 @@ impl LocalCluster {
                 command: command.map(String::from).into(),
             });
         }
-        request_formation(&nodes)?;
-        let addresses: Vec<_> = nodes.iter().map(|node| node.kafka_address.as_str()).collect();
+        let (storage_nodes, replay_nodes) = nodes.split_at(node_count.into());
+        request_formation(storage_nodes)?;
+        let agent_nodes = if replay_nodes.is_empty() { storage_nodes } else { replay_nodes };
         let mut cluster = Self {
             processes: nodes.iter().map(|_| None).collect(),
             description: ClusterFile {
-                bootstrap_servers: addresses.join(","),
+                bootstrap_servers: join_kafka_addresses(storage_nodes),
+                agent_bootstrap_servers: join_kafka_addresses(agent_nodes),
                 nodes,
-                ca_file: shared_config.tls_ca_file,
+                ca_file: shared_configs[0].tls_ca_file.clone(),
                 admin_token_file: security.as_ref().map(SecurityFiles::get_admin_token_path),
             },
             ready_timeout: options.ready_timeout,
             directory,
             _ports: ports,
         };
-        for node_id in 1..=node_count {
+        for node_id in 1..=total_count {
             cluster.restart_node(node_id.into())?;
         }
         Ok(cluster)
@@ -248,6 +257,10 @@ impl Drop for LocalCluster {
     fn drop(&mut self) {
         self.directory.remove_cluster_file();
     }
+}
+
+fn join_kafka_addresses(nodes: &[ClusterFileNode]) -> String {
+    Vec::from_iter(nodes.iter().map(|node| node.kafka_address.as_str())).join(",")
 }
 
 fn to_str(path: &Path) -> anyhow::Result<&str> {

@@ -17,7 +17,11 @@ pub(crate) struct ClusterDirectory {
 }
 
 impl ClusterDirectory {
-    pub(crate) fn open(path: &Path, node_count: u16) -> anyhow::Result<Self> {
+    pub(crate) fn open(
+        path: &Path,
+        node_count: u16,
+        replay_node_count: u16,
+    ) -> anyhow::Result<Self> {
         let format_context = || format!("cannot open the directory {}", path.display());
         fs::create_dir_all(path).with_context(format_context)?;
         let path = fs::canonicalize(path).with_context(format_context)?;
@@ -33,6 +37,13 @@ impl ClusterDirectory {
         {
             bail!(
                 "the directory {} holds a cluster of {existing_count} nodes, not {node_count}",
+                path.display()
+            );
+        }
+        let existing_count = read_replay_node_count(&path);
+        if replay_node_count < existing_count {
+            bail!(
+                "the directory {} holds a cluster with {existing_count} replay nodes, not {replay_node_count}",
                 path.display()
             );
         }
@@ -81,6 +92,14 @@ pub fn read_node_count(directory: &Path) -> anyhow::Result<Option<u16>> {
     let config =
         NodeConfig::from_toml(&text).map_err(|error| anyhow!("{}: {error}", path.display()))?;
     Ok(Some(config.get_initial_nodes().len().try_into()?))
+}
+
+/// Returns the number of replay nodes that the cluster in `directory` was last started with.
+pub fn read_replay_node_count(directory: &Path) -> u16 {
+    let read_config = |node_id| {
+        NodeConfig::from_toml(&fs::read_to_string(get_config_path(directory, node_id)).ok()?).ok()
+    };
+    (1..).map_while(read_config).filter(NodeConfig::is_replay_node).count() as u16
 }
 
 fn get_config_path(directory: &Path, node_id: u32) -> PathBuf {

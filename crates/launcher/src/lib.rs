@@ -24,7 +24,7 @@ mod security_files;
 mod termination;
 
 pub use cluster::{LocalCluster, NodeExit};
-pub use directory::read_node_count;
+pub use directory::{read_node_count, read_replay_node_count};
 pub use http::{create_http_agent, fetch_http};
 pub use options::{ClusterOptions, NodeCustomizer};
 pub use ports::{PortRange, PortSelection};

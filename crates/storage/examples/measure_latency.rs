@@ -82,7 +82,7 @@ fn main() -> io::Result<()> {
     let directory = tempfile::tempdir_in(parent)?;
     let path = directory.path().to_owned();
     let environment = create_node_environment(
-        ThreadCounts { production: 1, background: 2, fork: 4 },
+        ThreadCounts { production: 1, background: 2, fork: 4, is_fork_priority_idle: true },
         forklog_env::system::AllocatorControl::NONE,
     )?;
     let task_environment = environment.clone();

@@ -17,17 +17,36 @@ use crate::address::check_connectable;
 pub const NODE_ID_RANGE: RangeInclusive<u32> = 1..=65_535;
 /// The versions of the peer protocol that this build speaks. `docs/operations.md` lists them.
 pub const PROTOCOL_VERSION_RANGE: RangeInclusive<u32> = 2..=4;
+/// The version of the peer protocol that introduced replay nodes.
+pub const REPLAY_PROTOCOL_VERSION: u32 = 4;
 
 /// The administrator whose password is that of `admin_password_hash`.
 pub const CONFIG_ADMIN_NAME: &str = "admin";
 
 const HOUR_MS: u64 = 3_600_000;
 
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum NodeRole {
+    /// Holds replicas, and serves production.
+    #[default]
+    Storage,
+    /// Serves agents from a cache, and holds no replica.
+    Replay,
+}
+
+impl Display for NodeRole {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(&format!("{self:?}").to_lowercase())
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct NodeConfig {
     /// Also the Kafka broker ID.
     pub node_id: u32,
+    pub role: NodeRole,
     pub cluster_id: String,
     pub data_dir: PathBuf,
     pub kafka_address: String,
@@ -100,6 +119,7 @@ impl Default for NodeConfig {
     fn default() -> Self {
         Self {
             node_id: 1,
+            role: NodeRole::Storage,
             cluster_id: "forklog".into(),
             data_dir: "forklog-data".into(),
             kafka_address: "127.0.0.1:9092".into(),
@@ -149,6 +169,10 @@ impl Default for NodeConfig {
 }
 
 impl NodeConfig {
+    pub fn is_replay_node(&self) -> bool {
+        self.role == NodeRole::Replay
+    }
+
     pub fn get_advertised_kafka_address(&self) -> &str {
         self.advertised_kafka_address.as_deref().unwrap_or(&self.kafka_address)
     }

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::fmt::Display;
 use std::ops::RangeInclusive;
 
-use super::{HOUR_MS, NODE_ID_RANGE, NodeConfig, PROTOCOL_VERSION_RANGE};
+use super::{HOUR_MS, NODE_ID_RANGE, NodeConfig, PROTOCOL_VERSION_RANGE, REPLAY_PROTOCOL_VERSION};
 use crate::address::{check_connectable, is_loopback_host, parse_address};
 
 /// The upper limits keep conversions to bytes and additions to a clock far from overflow.
@@ -16,6 +16,7 @@ impl NodeConfig {
     pub fn validate(&self) -> Result<(), String> {
         self.validate_numbers()?;
         self.validate_addresses()?;
+        self.validate_role()?;
         self.validate_initial_nodes()?;
         self.validate_seeds()?;
         self.validate_security()?;
@@ -89,6 +90,27 @@ impl NodeConfig {
             None => check_connectable(&self.kafka_address)
                 .map_err(|error| format!("kafka_address: {error}; set advertised_kafka_address")),
         }
+    }
+
+    fn validate_role(&self) -> Result<(), String> {
+        if self.is_replay_node() && !self.initial_nodes.is_empty() {
+            return Err("initial_nodes must be empty with role=replay: a replay node forms no \
+                        cluster, and joins one through seed_addresses"
+                .into());
+        }
+        if self.is_replay_node() && self.seed_addresses.is_empty() {
+            return Err(
+                "role=replay needs seed_addresses: the peer addresses of storage nodes".into()
+            );
+        }
+        if self.is_replay_node() && self.get_max_protocol_version() < REPLAY_PROTOCOL_VERSION {
+            return Err(format!(
+                "role=replay needs protocol version {REPLAY_PROTOCOL_VERSION}, but \
+                 max_protocol_version is {}",
+                self.get_max_protocol_version()
+            ));
+        }
+        Ok(())
     }
 
     fn validate_seeds(&self) -> Result<(), String> {

@@ -1,13 +1,17 @@
 //! The part of the catalog that every node keeps: all that production needs without the controller.
 
 use std::collections::BTreeMap;
+use std::fmt;
 use std::sync::Arc;
 
-use serde::{Deserialize, Serialize};
+use forklog_api::{NodeRole, REPLAY_PROTOCOL_VERSION};
+use serde::de::{self, SeqAccess, Visitor};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use crate::membership::Topology;
+use crate::membership::{NodeState, Topology, TopologyError};
+use crate::replay::ReplaySet;
 use crate::shard::{IDEMPOTENCY_KEY_LIFETIME_MS, MIN_IDEMPOTENCY_KEY_LIFETIME_MS};
-use crate::{Placement, TopicId};
+use crate::{NodeId, Placement, TopicId};
 
 const DEFAULT_RETENTION_MS: i64 = 7 * 24 * 3_600_000;
 
@@ -56,7 +60,10 @@ impl Topic {
     }
 }
 
+/// `remote` makes the derived functions inherent. They cover the fields of release 0.1, and the traits'
+/// implementations add the later ones.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct ClusterMap {
     /// The catalog index of the last change.
     pub version: u64,
@@ -71,9 +78,71 @@ pub struct ClusterMap {
     pub deleted_topics: Vec<Arc<Topic>>,
     /// By name.
     pub users: Arc<BTreeMap<String, Arc<super::User>>>,
+    /// Encoded since protocol version 4.
+    #[serde(skip)]
+    pub replay: ReplaySet,
+}
+
+impl Serialize for ClusterMap {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        #[derive(Serialize)]
+        struct BaseFields<'map>(#[serde(with = "ClusterMap")] &'map ClusterMap);
+
+        match self.protocol_version >= REPLAY_PROTOCOL_VERSION {
+            true => (BaseFields(self), &self.replay).serialize(serializer),
+            false => (BaseFields(self),).serialize(serializer),
+        }
+    }
+}
+
+impl<'de> Deserialize<'de> for ClusterMap {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        deserializer.deserialize_tuple(2, MapVisitor)
+    }
+}
+
+struct MapVisitor;
+
+impl<'de> Visitor<'de> for MapVisitor {
+    type Value = ClusterMap;
+
+    fn expecting(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("a cluster map")
+    }
+
+    fn visit_seq<A: SeqAccess<'de>>(self, mut parts: A) -> Result<ClusterMap, A::Error> {
+        #[derive(Deserialize)]
+        struct BaseFields(#[serde(with = "ClusterMap")] ClusterMap);
+
+        let create_error = |length| de::Error::invalid_length(length, &self);
+        let BaseFields(mut map) = parts.next_element()?.ok_or_else(|| create_error(0))?;
+        if map.protocol_version >= REPLAY_PROTOCOL_VERSION {
+            map.replay = parts.next_element()?.ok_or_else(|| create_error(1))?;
+        }
+        Ok(map)
+    }
 }
 
 impl ClusterMap {
+    /// The state of a node of either role.
+    pub fn get_node_state(&self, node_id: NodeId) -> Option<NodeState> {
+        let storage_state = self.topology.nodes.get(&node_id).map(|node| node.state);
+        storage_state.or_else(|| Some(self.replay.nodes.get(&node_id)?.state))
+    }
+
+    /// Fails if `node_id` is that of a node of another role than `expected`.
+    pub fn check_node_role(
+        &self,
+        node_id: NodeId,
+        expected: NodeRole,
+    ) -> Result<(), TopologyError> {
+        let (is_in_use, role) = match expected {
+            NodeRole::Storage => (self.replay.nodes.contains_key(&node_id), NodeRole::Replay),
+            NodeRole::Replay => (self.topology.nodes.contains_key(&node_id), NodeRole::Storage),
+        };
+        if is_in_use { Err(TopologyError::OtherRole { node_id, role }) } else { Ok(()) }
+    }
+
     pub fn get_topic(&self, name: &str) -> Option<&Arc<Topic>> {
         self.topics.get(self.topic_ids.get(name)?)
     }

@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 use super::{ClusterMap, NewBranch, RequestGuard, Subject, TailUsage, TopicConfig};
 use crate::fork::PrefixTable;
 use crate::membership::{Topology, TopologyCommand, TopologyError};
+use crate::replay::ReplayCommand;
 use crate::{LogId, TopicId};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -174,6 +175,8 @@ pub enum CatalogCommand {
     FinishStop {
         stop_id: TopicId,
     },
+    /// Since protocol version 4.
+    Replay(ReplayCommand),
 }
 
 impl CatalogCommand {

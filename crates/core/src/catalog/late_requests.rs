@@ -143,6 +143,7 @@ impl Catalog {
             | ChargeTails(_)
             | NoChange
             | Guarded { .. }
+            | Replay(_)
             | CloseRequest { .. } => Vec::new(),
         };
         effects.into_iter().flatten().collect()

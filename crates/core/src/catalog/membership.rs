@@ -3,8 +3,11 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use forklog_api::{NodeRole, REPLAY_PROTOCOL_VERSION};
+
 use super::{Catalog, CatalogError, ClusterMap, ForkEntry, Key};
-use crate::membership::TopologyCommand;
+use crate::membership::{TopologyCommand, TopologyError};
+use crate::replay::{ReplayCommand, ReplaySet};
 use crate::{LogId, ShardId};
 
 /// Far more than the entries by which one replica can lag, each of which takes one ID at most.
@@ -17,10 +20,46 @@ impl Catalog {
         if is_outdated || self.map.topology.shards.is_empty() {
             return Err(CatalogError::Conflict);
         }
+        match command {
+            TopologyCommand::RegisterNode { node_id, .. } => {
+                self.map.check_node_role(node_id, NodeRole::Storage)?
+            }
+            TopologyCommand::SetNodeState { node_id, state }
+                if self.map.replay.nodes.contains_key(&node_id) =>
+            {
+                return self.change_replay_set(|set| set.set_node_state(node_id, state));
+            }
+            _ => {}
+        }
         let mut topology = self.map.topology.clone();
         topology.apply(command)?;
         if topology != self.map.topology {
             self.get_map_mut().topology = topology;
+        }
+        Ok(())
+    }
+
+    pub(super) fn apply_replay_command(
+        &mut self,
+        command: ReplayCommand,
+    ) -> Result<(), CatalogError> {
+        if self.map.protocol_version < REPLAY_PROTOCOL_VERSION {
+            return Err(CatalogError::Conflict);
+        }
+        if let ReplayCommand::RegisterNode { node_id, .. } = command {
+            self.map.check_node_role(node_id, NodeRole::Replay)?;
+        }
+        self.change_replay_set(|set| set.apply(command))
+    }
+
+    fn change_replay_set(
+        &mut self,
+        change: impl FnOnce(&mut ReplaySet) -> Result<(), TopologyError>,
+    ) -> Result<(), CatalogError> {
+        let mut set = self.map.replay.clone();
+        change(&mut set)?;
+        if set != self.map.replay {
+            self.get_map_mut().replay = set;
         }
         Ok(())
     }

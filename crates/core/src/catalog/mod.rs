@@ -108,6 +108,7 @@ impl Catalog {
                 }
             }
             CatalogCommand::Topology(command) => self.change_topology(command)?,
+            CatalogCommand::Replay(command) => self.apply_replay_command(command)?,
             CatalogCommand::RewindShard { shard_id, end_offsets } => {
                 return Ok(self.rewind_shard(shard_id, &end_offsets.into_iter().collect()));
             }

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use forklog_api::NodeRole;
 use serde::{Deserialize, Serialize};
 
 use super::configuration::have_same_nodes;
@@ -57,6 +58,13 @@ pub enum TopologyError {
          {replica_count} replicas; add a node first"
     )]
     TooFewNodes { node_id: NodeId, remaining_count: usize, replica_count: usize },
+    #[error("node_id {node_id} belongs to a node with role={role}; choose an unused node_id")]
+    OtherRole { node_id: NodeId, role: NodeRole },
+    #[error(
+        "node {0} is the last active replay node; add another first, or remove it to return the \
+         agents to the storage nodes"
+    )]
+    LastReplayNode(NodeId),
 }
 
 impl Topology {

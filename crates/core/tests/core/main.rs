@@ -16,6 +16,7 @@ mod producer_digests;
 mod producers;
 mod races;
 mod reads;
+mod replay_nodes;
 mod replica;
 mod retention;
 mod usage;

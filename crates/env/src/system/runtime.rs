@@ -15,6 +15,8 @@ pub struct ThreadCounts {
     pub production: usize,
     pub background: usize,
     pub fork: usize,
+    /// False on a node that serves no production.
+    pub is_fork_priority_idle: bool,
 }
 
 thread_local! {
@@ -35,11 +37,13 @@ impl SystemRuntime {
         thread_counts: ThreadCounts,
         allocator: AllocatorControl,
     ) -> io::Result<Self> {
+        let set_fork_priority: fn() =
+            if thread_counts.is_fork_priority_idle { set_idle_priority } else { || () };
         Ok(Self {
             production: start_pool("production", thread_counts.production, || ())?,
             replication: start_pool("replication", 1, || ())?,
             background: start_pool("background", thread_counts.background, || ())?,
-            fork: start_pool("fork", thread_counts.fork, set_idle_priority)?,
+            fork: start_pool("fork", thread_counts.fork, set_fork_priority)?,
             allocator,
         })
     }
