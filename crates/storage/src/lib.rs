@@ -19,9 +19,10 @@ pub use files::{
     raise_checked_file_version, read_checked_file, retry_while_full, write_checked_file,
 };
 pub use segment::{
-    AppendMark, BlockQuery, ChunkBatch, ChunkId, ClassStatistics, MAX_BLOCK_LENGTH,
-    MAX_TRANSFER_LENGTH, ReadClass, SegmentError, SegmentId, SegmentManifest, SegmentStatistics,
-    SegmentStore, SegmentStoreOptions, TransferClass, build_summary_file,
+    AppendMark, BlockIndex, BlockQuery, ChunkBatch, ChunkId, ChunkIndex, ChunkKey, ChunkReader,
+    ChunkSource, ClassStatistics, MAX_BLOCK_LENGTH, MAX_TRANSFER_LENGTH, ReadClass, SegmentChunk,
+    SegmentError, SegmentId, SegmentManifest, SegmentStatistics, SegmentStore, SegmentStoreOptions,
+    SharedIndex, StoredSummaries, TransferClass, VerifiedBlock, build_summary_file, encode_chunk,
 };
 pub use sync_monitor::SyncMonitor;
 pub use version_check::check_format_versions;

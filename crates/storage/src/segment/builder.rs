@@ -8,8 +8,8 @@ use forklog_env::HashMap;
 use super::blob_map::BlobMap;
 use super::index::{BlockIndex, ChunkIndex, Extent, GroupEntry, Root, build_groups};
 use super::output::SegmentOutput;
-use super::summary::BlockSummary;
-use super::{AppendMark, ChunkBatch, SegmentError, SegmentId};
+use super::summary::{BlockSummary, count_batch_bytes};
+use super::{AppendMark, ChunkBatch, SegmentError, SegmentId, VerifiedBlock};
 use crate::blob::{Blob, StoredBlob};
 use crate::format::serialize_value;
 
@@ -47,6 +47,38 @@ async fn write_block(
     Ok(())
 }
 
+impl ChunkIndex {
+    /// Encodes `batches` into `block_bytes`, and indexes them as a block at `position`.
+    fn add_block(&mut self, position: u64, batches: &[ChunkBatch], block_bytes: &mut Vec<u8>) {
+        block_bytes.clear();
+        let mut max_timestamp = i64::MIN;
+        for ChunkBatch { batch, .. } in batches {
+            batch.encode(block_bytes);
+            max_timestamp = max_timestamp.max(batch.get_max_timestamp());
+        }
+        self.blocks.push(BlockIndex {
+            extent: Extent::new(position, block_bytes),
+            base_offset: batches[0].batch.base_offset,
+            end_offset: batches[batches.len() - 1].batch.get_end_offset(),
+            max_timestamp,
+            summary: BlockSummary::create_if_cheap(batches, block_bytes.len()).map(Box::new),
+        });
+        self.marks.extend(build_marks(batches));
+    }
+}
+
+/// Encodes consecutive batches as a chunk outside any segment.
+pub fn encode_chunk(chunk: &[ChunkBatch]) -> (ChunkIndex, Vec<VerifiedBlock>) {
+    let (mut index, mut blocks, mut position) = (ChunkIndex::default(), Vec::new(), 0);
+    for batches in split_into_blocks(chunk) {
+        let mut block_bytes = Vec::with_capacity(count_batch_bytes(batches));
+        index.add_block(position, batches, &mut block_bytes);
+        position += block_bytes.len() as u64;
+        blocks.push(VerifiedBlock(block_bytes.into()));
+    }
+    (index, blocks)
+}
+
 pub(super) async fn write_chunks(
     output: &mut SegmentOutput<'_>,
     id: SegmentId,
@@ -60,20 +92,8 @@ pub(super) async fn write_chunks(
     for chunk in chunks {
         let mut index = ChunkIndex::default();
         for batches in split_into_blocks(chunk) {
-            block_bytes.clear();
-            let mut max_timestamp = i64::MIN;
-            for ChunkBatch { batch, .. } in batches {
-                batch.encode(&mut block_bytes);
-                max_timestamp = max_timestamp.max(batch.get_max_timestamp());
-            }
-            index.blocks.push(BlockIndex {
-                extent: Extent::new(blob_map.get_logical_end(output.get_position()), &block_bytes),
-                base_offset: batches[0].batch.base_offset,
-                end_offset: batches[batches.len() - 1].batch.get_end_offset(),
-                max_timestamp,
-                summary: BlockSummary::create_if_cheap(batches, block_bytes.len()).map(Box::new),
-            });
-            index.marks.extend(build_marks(batches));
+            let position = blob_map.get_logical_end(output.get_position());
+            index.add_block(position, batches, &mut block_bytes);
             write_block(output, &mut blob_map, &blobs, batches, &block_bytes).await?;
         }
         chunk_indexes.push(serialize_value(&index));

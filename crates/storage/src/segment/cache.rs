@@ -15,7 +15,7 @@ use tokio::time::{Instant, sleep};
 
 use super::blob_map::BlobMap;
 use super::index::{BlockIndex, ChunkIndex, Extent, GroupEntry, Root};
-use super::{AppendMark, SegmentId};
+use super::{AppendMark, ChunkKey, SegmentId, SharedIndex};
 use crate::format::PAGE_SIZE;
 
 const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(250);
@@ -26,7 +26,7 @@ const ENTRY_OVERHEAD_BYTES: usize = 128;
 /// A shorter block is copied out of its read buffer, which is mostly alignment.
 pub(super) const MIN_UNCOPIED_BLOCK_LENGTH: usize = 32 << 10;
 
-pub(super) struct EntryWeighter<V>(fn(&V) -> usize);
+pub(crate) struct EntryWeighter<V>(fn(&V) -> usize);
 
 impl<V> Clone for EntryWeighter<V> {
     fn clone(&self) -> Self {
@@ -41,9 +41,9 @@ impl<K, V> Weighter<K, V> for EntryWeighter<V> {
 }
 
 /// Concurrent misses share one load. If its caller is cancelled or fails, another waiter loads.
-pub(super) type WeightedCache<K, V> = Cache<K, V, EntryWeighter<V>, FixedState>;
+pub(crate) type WeightedCache<K, V> = Cache<K, V, EntryWeighter<V>, FixedState>;
 
-pub(super) fn create_cache<K: Eq + Hash, V: Clone>(
+pub(crate) fn create_cache<K: Eq + Hash, V: Clone>(
     capacity: u64,
     typical_weight: u64,
     get_weight: fn(&V) -> usize,
@@ -62,7 +62,7 @@ fn get_root_weight(root: &Arc<Root>) -> usize {
     ENTRY_OVERHEAD_BYTES + root.groups.capacity() * size_of::<GroupEntry>()
 }
 
-fn get_group_weight(group: &Arc<[ChunkIndex]>) -> usize {
+fn get_group_weight(SharedIndex { group, .. }: &SharedIndex) -> usize {
     let get_chunk_weight = |chunk: &ChunkIndex| {
         size_of::<ChunkIndex>()
             + chunk.blocks.capacity() * size_of::<BlockIndex>()
@@ -94,13 +94,20 @@ fn divide_capacity(capacity: u64, max_capacity: u64) -> [u64; 4] {
     [root_bytes, map_bytes, group_bytes, capacity - root_bytes - map_bytes - group_bytes]
 }
 
+#[derive(Clone, PartialEq, Eq, Hash)]
+pub(super) enum IndexKey {
+    Group(SegmentId, Extent),
+    /// See [`ChunkKey::Content`].
+    Chunk(u128),
+}
+
 pub(super) struct BlockCache {
     /// Keyed by file version.
     pub roots: WeightedCache<(SegmentId, u64), Arc<Root>>,
     /// An extent includes its checksum, so these three caches stay valid when a file is replaced.
     pub blob_maps: WeightedCache<(SegmentId, Extent), Arc<BlobMap>>,
-    pub groups: WeightedCache<(SegmentId, Extent), Arc<[ChunkIndex]>>,
-    pub blocks: WeightedCache<(SegmentId, Extent), Bytes>,
+    pub indexes: WeightedCache<IndexKey, SharedIndex>,
+    pub blocks: WeightedCache<(ChunkKey, Extent), Bytes>,
     /// Any pool may use these two. They are exchanged with the caches at each maintenance.
     pub capacity: AtomicU64,
     pub used_bytes: AtomicU64,
@@ -115,7 +122,7 @@ impl BlockCache {
         Self {
             roots: create_cache(root_bytes, 256, get_root_weight),
             blob_maps: create_cache(map_bytes, 8 << 10, get_blob_map_weight),
-            groups: create_cache(group_bytes, 16 << 10, get_group_weight),
+            indexes: create_cache(group_bytes, 16 << 10, get_group_weight),
             blocks: create_cache(block_bytes, 64 << 10, get_block_weight),
             capacity: capacity.into(),
             used_bytes: 0.into(),
@@ -140,11 +147,11 @@ impl BlockCache {
                 divide_capacity(self.capacity.load(Relaxed), self.max_capacity);
             self.roots.set_capacity(root_bytes);
             self.blob_maps.set_capacity(map_bytes);
-            self.groups.set_capacity(group_bytes);
+            self.indexes.set_capacity(group_bytes);
             self.blocks.set_capacity(block_bytes);
             let used_bytes = self.roots.weight()
                 + self.blob_maps.weight()
-                + self.groups.weight()
+                + self.indexes.weight()
                 + self.blocks.weight();
             self.used_bytes.store(used_bytes, Relaxed);
             sleep(MAINTENANCE_INTERVAL).await;
@@ -155,7 +162,7 @@ impl BlockCache {
         self.is_maintained.store(false, SeqCst);
         self.roots.clear();
         self.blob_maps.clear();
-        self.groups.clear();
+        self.indexes.clear();
         self.blocks.clear();
         self.used_bytes.store(0, Relaxed);
     }

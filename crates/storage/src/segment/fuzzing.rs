@@ -20,7 +20,7 @@ pub fn decode_segment_index(root: &[u8], group: &[u8], ordinal: u32, offset: i64
         assert_eq!(lengths.sum::<u64>(), u64::from(ordinal));
     }
     for chunk in decode_group(id, group).unwrap_or_default() {
-        assert!(chunk.find_blocks(offset, i64::MAX).count() <= chunk.blocks.len());
+        assert!(chunk.find_block_range(&(offset..i64::MAX)).end <= chunk.blocks.len());
     }
     let Ok(root) = Root::decode_page(id, &Format::SEGMENT.encode_envelope(root)) else { return };
     let Ok(entry) = root.find_group(ordinal) else { return };

@@ -1,7 +1,9 @@
 //! A segment's index: a tree of checksums from the root in the first page, through index groups
 //! that each describe consecutive chunks, to blocks of batches.
 
+use std::fmt::Display;
 use std::io;
+use std::ops::Range;
 
 use bytes::{BufMut, Bytes};
 use forklog_env::allocate_aligned;
@@ -38,7 +40,7 @@ impl Extent {
         (self.length, self.checksum) == (other.length, other.checksum)
     }
 
-    pub fn check_content(&self, id: SegmentId, bytes: &[u8]) -> Result<(), SegmentError> {
+    pub fn check_content(&self, id: impl Display, bytes: &[u8]) -> Result<(), SegmentError> {
         if bytes.len() == self.length as usize && compute_checksum(bytes) == self.checksum {
             return Ok(());
         }
@@ -50,38 +52,59 @@ impl Extent {
 }
 
 #[derive(Debug, Serialize, Deserialize)]
-pub(super) struct BlockIndex {
-    pub extent: Extent,
+pub struct BlockIndex {
+    pub(super) extent: Extent,
     pub base_offset: i64,
     pub end_offset: i64,
     pub max_timestamp: i64,
-    pub summary: Option<Box<BlockSummary>>,
+    pub(super) summary: Option<Box<BlockSummary>>,
 }
 
+impl BlockIndex {
+    pub fn get_length(&self) -> usize {
+        self.extent.length as usize
+    }
+}
+
+/// A chunk's content is its blocks, concatenated without padding.
 #[derive(Debug, Default, Serialize, Deserialize)]
-pub(super) struct ChunkIndex {
+pub struct ChunkIndex {
     pub blocks: Vec<BlockIndex>,
     pub marks: Vec<AppendMark>,
 }
 
 impl ChunkIndex {
-    /// Returns the blocks that have a record at or after `start_offset` and start before
-    /// `end_offset`.
-    pub fn find_blocks(
-        &self,
-        start_offset: i64,
-        end_offset: i64,
-    ) -> impl Iterator<Item = &BlockIndex> {
-        let first_index = self.blocks.partition_point(|block| block.end_offset <= start_offset);
-        self.blocks[first_index..].iter().take_while(move |block| block.base_offset < end_offset)
+    /// Returns the index with a version and a checksum, for use outside its segment.
+    pub fn encode(&self) -> Bytes {
+        Format::CHUNK_INDEX.encode_envelope(&serialize_value(self))
     }
 
-    /// Includes the batches that `block` only refers to.
-    pub fn count_batch_bytes(&self, block: &BlockIndex) -> usize {
-        let first_index = self.marks.partition_point(|mark| mark.end_offset <= block.base_offset);
-        let marks =
-            self.marks[first_index..].iter().take_while(|mark| mark.end_offset <= block.end_offset);
-        marks.map(|mark| mark.byte_count as usize).sum()
+    pub fn decode(bytes: &Bytes) -> Result<Self, SegmentError> {
+        let payload = Format::CHUNK_INDEX.decode_envelope(bytes);
+        postcard::from_bytes(&payload.map_err(|error| SegmentError::Corrupt(error.to_string()))?)
+            .map_err(|error| SegmentError::Corrupt(format!("malformed chunk index: {error}")))
+    }
+
+    /// Returns the indexes of the blocks that end after the start of `offsets` and start before
+    /// their end.
+    pub fn find_block_range(&self, offsets: &Range<i64>) -> Range<usize> {
+        let start = self.blocks.partition_point(|block| block.end_offset <= offsets.start);
+        start..start + self.blocks[start..].partition_point(|block| block.base_offset < offsets.end)
+    }
+
+    /// With `0..block_index`, it is the position of that block in the chunk's content.
+    pub fn count_bytes(&self, block_range: Range<usize>) -> usize {
+        self.blocks[block_range].iter().map(BlockIndex::get_length).sum()
+    }
+
+    /// Returns the first blocks of the non-empty `block_range` that fit in `max_bytes`, or the first.
+    pub fn limit_block_range(&self, block_range: Range<usize>, max_bytes: usize) -> Range<usize> {
+        let (start, mut byte_count) = (block_range.start, 0);
+        let fitting_blocks = self.blocks[block_range].iter().take_while(|block| {
+            byte_count += block.get_length();
+            byte_count <= max_bytes
+        });
+        start..start + fitting_blocks.count().max(1)
     }
 }
 

@@ -3,6 +3,8 @@
 mod blob_map;
 mod builder;
 mod cache;
+mod chunk_reader;
+mod chunk_source;
 mod directory;
 mod file;
 #[cfg(fuzzing)]
@@ -21,19 +23,22 @@ use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
-use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
 use forklog_env::{Environment, Pool};
 use forklog_kafka::records::{RecordPosition, StoredBatch};
 use parking_lot::Mutex;
 
-pub use self::builder::MAX_BLOCK_LENGTH;
+pub use self::builder::{MAX_BLOCK_LENGTH, encode_chunk};
+pub use self::chunk_reader::ChunkReader;
+pub use self::chunk_source::{ChunkKey, ChunkSource, SharedIndex, StoredSummaries, VerifiedBlock};
 use self::directory::SegmentDirectory;
 use self::file::{MAX_STEP_LENGTH, SegmentFile};
+pub use self::index::{BlockIndex, ChunkIndex};
 use self::index::{Root, split_into_runs};
 use self::output::{OutputRegistry, SegmentOutput};
 use self::reader::CachedReader;
+pub use self::reader::SegmentChunk;
 pub use self::summary::BlockQuery;
 pub use self::summary_file::build_summary_file;
 use self::transfer::Import;
@@ -54,7 +59,6 @@ pub struct SegmentStore {
     outputs: Mutex<OutputRegistry>,
     catch_up_reader: CachedReader,
     fork_reader: CachedReader,
-    summaries: summary_cache::SummaryCache,
 }
 
 impl SegmentStore {
@@ -64,7 +68,6 @@ impl SegmentStore {
         let create_reader = |pool, bytes| CachedReader::new(directory.clone(), pool, bytes);
         Ok(Self {
             outputs: Mutex::default(),
-            summaries: summary_cache::SummaryCache::new(options.fork_cache_bytes),
             catch_up_reader: create_reader(Pool::Background, options.catch_up_cache_bytes),
             fork_reader: create_reader(Pool::Fork, options.fork_cache_bytes),
             directory,
@@ -143,9 +146,16 @@ impl SegmentStore {
         }
     }
 
-    /// Returns whole batches from the one that holds `offset`, up to `max_bytes` but at least one,
-    /// and none whose base offset is at or above `end_offset`. They are slices of cached blocks.
-    /// After the first block, it returns only blocks that fit whole.
+    /// Returns the chunk as a source for [`Self::get_chunk_reader`] of the same `class`.
+    pub fn open_chunk(&self, class: ReadClass, id: ChunkId) -> SegmentChunk<'_> {
+        SegmentChunk { reader: self.get_reader(class), class, id }
+    }
+
+    pub fn get_chunk_reader(&self, class: ReadClass) -> &ChunkReader {
+        &self.get_reader(class).chunks
+    }
+
+    /// See [`ChunkReader::read_batches`].
     pub async fn read_batches(
         &self,
         class: ReadClass,
@@ -154,10 +164,11 @@ impl SegmentStore {
         end_offset: i64,
         max_bytes: usize,
     ) -> Result<Vec<StoredBatch>, SegmentError> {
-        self.get_reader(class).read_batches(class, chunk, offset..end_offset, max_bytes).await
+        let source = self.open_chunk(class, chunk);
+        self.get_chunk_reader(class).read_batches(&source, offset..end_offset, max_bytes).await
     }
 
-    /// Returns the first record in `offsets` whose timestamp is at or after `timestamp`.
+    /// See [`ChunkReader::find_timestamp`].
     pub async fn find_timestamp(
         &self,
         class: ReadClass,
@@ -165,12 +176,11 @@ impl SegmentStore {
         offsets: Range<i64>,
         timestamp: i64,
     ) -> Result<Option<RecordPosition>, SegmentError> {
-        self.get_reader(class).find_timestamp(class, chunk, offsets, timestamp).await
+        let source = self.open_chunk(class, chunk);
+        self.get_chunk_reader(class).find_timestamp(&source, offsets, timestamp).await
     }
 
-    /// Returns the offsets of each block that overlaps `part` and may have a record for `query`. The
-    /// first call for a `part` reads its blocks that have no stored summary, and adds their
-    /// length to `read_bytes`. `class` must be [`ReadClass::Fork`].
+    /// See [`ChunkReader::select_blocks`]. `class` must be [`ReadClass::Fork`].
     pub async fn select_blocks(
         &self,
         class: ReadClass,
@@ -179,12 +189,11 @@ impl SegmentStore {
         query: &BlockQuery,
         read_bytes: &AtomicUsize,
     ) -> Result<Vec<Range<i64>>, SegmentError> {
-        let blocks = self.summaries.get_or_build(&self.fork_reader, class, chunk, part, read_bytes);
-        Ok(blocks.await?.select_offsets(query))
+        let source = self.open_chunk(class, chunk);
+        self.get_chunk_reader(class).select_blocks(&source, part, query, read_bytes).await
     }
 
-    /// Like [`Self::select_blocks`] for a whole chunk, but returns `None` instead of reading 16 KiB
-    /// of its blocks or more.
+    /// See [`ChunkReader::select_summarized_blocks`].
     pub async fn select_summarized_blocks(
         &self,
         class: ReadClass,
@@ -192,9 +201,8 @@ impl SegmentStore {
         query: &BlockQuery,
         read_bytes: &AtomicUsize,
     ) -> Result<Option<Vec<Range<i64>>>, SegmentError> {
-        let blocks =
-            self.summaries.get_or_load(&self.fork_reader, class, chunk, read_bytes).await?;
-        Ok(blocks.has_all_summaries().then(|| blocks.select_offsets(query)))
+        let source = self.open_chunk(class, chunk);
+        self.get_chunk_reader(class).select_summarized_blocks(&source, query, read_bytes).await
     }
 
     /// Stores the result of [`build_summary_file`] until the segment is removed.
@@ -211,7 +219,8 @@ impl SegmentStore {
         class: ReadClass,
         chunk: ChunkId,
     ) -> Result<Vec<AppendMark>, SegmentError> {
-        Ok(self.get_reader(class).read_chunk_index(class, chunk).await?.marks.clone())
+        let source = self.open_chunk(class, chunk);
+        Ok(self.get_chunk_reader(class).read_index(&source).await?.marks.clone())
     }
 
     /// Verifies the index, the live blocks and the padding on disk, and returns the length of the
@@ -311,13 +320,12 @@ impl SegmentStore {
 
     /// Returns the memory of the catch-up cache and of the fork cache. Takes no lock.
     pub fn get_cache_bytes(&self) -> [u64; 2] {
-        [&self.catch_up_reader, &self.fork_reader]
-            .map(|reader| reader.cache.used_bytes.load(Ordering::Relaxed))
+        [&self.catch_up_reader, &self.fork_reader].map(|reader| reader.chunks.get_cache_bytes())
     }
 
     /// Takes effect within a second, and takes no lock.
     pub fn set_fork_cache_capacity(&self, byte_count: u64) {
-        self.fork_reader.cache.capacity.store(byte_count, Ordering::Relaxed);
+        self.fork_reader.chunks.set_cache_capacity(byte_count);
     }
 
     fn get_reader(&self, class: ReadClass) -> &CachedReader {

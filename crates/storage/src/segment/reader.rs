@@ -1,19 +1,23 @@
-//! Cached reads. Each read class has its own [`CachedReader`], so the classes share no lock.
+//! Local segments as a [`ChunkSource`], with cached file handles, roots and index groups.
 
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
+use async_trait::async_trait;
 use bytes::Bytes;
 use forklog_env::{File, Pool};
-use forklog_kafka::records::{RecordPosition, StoredBatch, split_batches};
 
-use super::cache::{BlockCache, MIN_UNCOPIED_BLOCK_LENGTH, WeightedCache, create_cache};
-use super::directory::SegmentDirectory;
+use super::cache::{IndexKey, WeightedCache, create_cache};
+use super::directory::{Counters, SegmentDirectory};
 use super::file::SegmentFile;
-use super::index::{ChunkIndex, Extent, GroupEntry, Root, decode_group};
-use super::{ChunkId, ReadClass, SegmentError, SegmentId};
+use super::index::{Extent, GroupEntry, Root, decode_group};
+use super::summary_file::read_chunk_summaries;
+use super::{
+    ChunkId, ChunkKey, ChunkReader, ChunkSource, ReadClass, SegmentError, SegmentId, SharedIndex,
+    StoredSummaries, VerifiedBlock,
+};
 use crate::scheduler::Requester;
 
 const MAX_OPEN_FILE_COUNT: u64 = 128;
@@ -31,17 +35,47 @@ struct OpenFiles {
     is_close_scheduled: AtomicBool,
 }
 
-/// One chunk's index, inside its cached group.
-pub(super) struct ChunkIndexHandle {
-    group: Arc<[ChunkIndex]>,
-    index_in_group: usize,
+/// A chunk of a local segment.
+pub struct SegmentChunk<'a> {
+    pub(super) reader: &'a CachedReader,
+    pub(super) class: ReadClass,
+    pub(super) id: ChunkId,
 }
 
-impl std::ops::Deref for ChunkIndexHandle {
-    type Target = ChunkIndex;
+impl SegmentChunk<'_> {
+    fn get_counters(&self) -> &Counters {
+        self.reader.directory.get_counters(Requester::Reader(self.class).get_class())
+    }
+}
 
-    fn deref(&self) -> &ChunkIndex {
-        &self.group[self.index_in_group]
+#[async_trait]
+impl ChunkSource for SegmentChunk<'_> {
+    fn get_key(&self) -> ChunkKey {
+        ChunkKey::Local(self.id)
+    }
+
+    async fn read_index(&self) -> Result<SharedIndex, SegmentError> {
+        self.reader.read_chunk_index(self.class, self.id).await
+    }
+
+    /// Reads one block, which takes one permit of the I/O scheduler.
+    async fn read_blocks(
+        &self,
+        index: &SharedIndex,
+        block_range: Range<usize>,
+    ) -> Result<Vec<VerifiedBlock>, SegmentError> {
+        self.get_counters().cache_miss_count.fetch_add(1, Ordering::Relaxed);
+        let extent = index.blocks[block_range.start].extent;
+        let block = self.reader.read_extent(self.class, self.id.segment_id, extent).await?;
+        Ok(vec![VerifiedBlock(block)])
+    }
+
+    async fn read_summaries(&self) -> Result<StoredSummaries, SegmentError> {
+        read_chunk_summaries(&self.reader.directory, self.class, self.id).await.map(StoredSummaries)
+    }
+
+    fn record_memory_hit(&self, _byte_count: usize) {
+        self.get_counters().cache_hit_count.fetch_add(1, Ordering::Relaxed);
     }
 }
 
@@ -49,7 +83,7 @@ pub(super) struct CachedReader {
     pub directory: Arc<SegmentDirectory>,
     pool: Pool,
     open_files: Arc<OpenFiles>,
-    pub cache: Arc<BlockCache>,
+    pub chunks: ChunkReader,
 }
 
 impl CachedReader {
@@ -58,89 +92,28 @@ impl CachedReader {
             cache: create_cache(MAX_OPEN_FILE_COUNT, 1, |_| 1),
             is_close_scheduled: AtomicBool::new(false),
         };
-        Self {
-            directory,
-            pool,
-            open_files: Arc::new(open_files),
-            cache: Arc::new(BlockCache::new(cache_bytes)),
-        }
+        let chunks = ChunkReader::new(&directory.environment, pool, cache_bytes);
+        Self { directory, pool, open_files: Arc::new(open_files), chunks }
     }
 
-    pub async fn read_batches(
-        &self,
-        class: ReadClass,
-        chunk: ChunkId,
-        offsets: Range<i64>,
-        max_bytes: usize,
-    ) -> Result<Vec<StoredBatch>, SegmentError> {
-        let index = self.read_chunk_index(class, chunk).await?;
-        let mut batches = Vec::new();
-        let mut byte_count = 0;
-        for block in index.find_blocks(offsets.start, offsets.end) {
-            // The caller's next read would need this block again, and the cache may not keep it.
-            if !batches.is_empty() && byte_count + index.count_batch_bytes(block) > max_bytes {
-                break;
-            }
-            let bytes = match self.read_block(class, chunk.segment_id, block.extent).await {
-                // The caller's next read starts at this block, and gets the error.
-                Err(_) if !batches.is_empty() => break,
-                result => result?,
-            };
-            for batch in split_batches(bytes) {
-                let batch = batch?;
-                if batch.get_end_offset() <= offsets.start {
-                    continue;
-                }
-                byte_count += batch.bytes.len();
-                if batch.base_offset >= offsets.end
-                    || (byte_count > max_bytes && !batches.is_empty())
-                {
-                    return Ok(batches);
-                }
-                batches.push(batch);
-            }
-        }
-        Ok(batches)
-    }
-
-    pub async fn find_timestamp(
-        &self,
-        class: ReadClass,
-        chunk: ChunkId,
-        offsets: Range<i64>,
-        timestamp: i64,
-    ) -> Result<Option<RecordPosition>, SegmentError> {
-        let index = self.read_chunk_index(class, chunk).await?;
-        for block in index.find_blocks(offsets.start, offsets.end) {
-            if block.max_timestamp < timestamp {
-                continue;
-            }
-            let bytes = self.read_block(class, chunk.segment_id, block.extent).await?;
-            for batch in split_batches(bytes) {
-                if let Some(position) = batch?.find_timestamp(offsets.clone(), timestamp)? {
-                    return Ok(Some(position));
-                }
-            }
-        }
-        Ok(None)
-    }
-
-    pub async fn read_chunk_index(
+    async fn read_chunk_index(
         &self,
         class: ReadClass,
         ChunkId { segment_id: id, ordinal }: ChunkId,
-    ) -> Result<ChunkIndexHandle, SegmentError> {
-        self.cache.record_use(&self.directory.environment, self.pool);
+    ) -> Result<SharedIndex, SegmentError> {
         let root = self.read_root(class, id).await?;
         let GroupEntry { first_ordinal, extent } = root.find_group(ordinal)?;
-        let load_group =
-            async { decode_group(id, &self.read_extent(class, id, extent).await?).map(Arc::from) };
-        let group = self.cache.groups.get_or_insert_async(&(id, extent), load_group).await?;
+        let load_group = async {
+            let group = decode_group(id, &self.read_extent(class, id, extent).await?);
+            group.map(|group| SharedIndex { group: group.into(), index_in_group: 0 })
+        };
+        let key = IndexKey::Group(id, extent);
+        let group = self.chunks.cache.indexes.get_or_insert_async(&key, load_group).await?.group;
         let index_in_group = (ordinal - first_ordinal) as usize;
         if index_in_group >= group.len() {
             return Err(SegmentError::Corrupt(format!("{id}: the index lacks chunk {ordinal}")));
         }
-        Ok(ChunkIndexHandle { group, index_in_group })
+        Ok(SharedIndex { group, index_in_group })
     }
 
     async fn read_root(&self, class: ReadClass, id: SegmentId) -> Result<Arc<Root>, SegmentError> {
@@ -150,31 +123,7 @@ impl CachedReader {
             root.await.map(Arc::new)
         };
         let root_key = (id, self.directory.get_file_version(id));
-        self.cache.roots.get_or_insert_async(&root_key, load_root).await
-    }
-
-    pub async fn read_block(
-        &self,
-        class: ReadClass,
-        id: SegmentId,
-        extent: Extent,
-    ) -> Result<Bytes, SegmentError> {
-        let counters = self.directory.get_counters(Requester::Reader(class).get_class());
-        let placeholder = match self.cache.blocks.get_value_or_guard_async(&(id, extent)).await {
-            Ok(block) => {
-                counters.cache_hit_count.fetch_add(1, Ordering::Relaxed);
-                return Ok(block);
-            }
-            Err(placeholder) => placeholder,
-        };
-        counters.cache_miss_count.fetch_add(1, Ordering::Relaxed);
-        let mut block = self.read_extent(class, id, extent).await?;
-        if block.len() < MIN_UNCOPIED_BLOCK_LENGTH {
-            block = Bytes::copy_from_slice(&block);
-        }
-        // The insertion fails only if the placeholder was removed; the block is valid either way.
-        let _ = placeholder.insert(block.clone());
-        Ok(block)
+        self.chunks.cache.roots.get_or_insert_async(&root_key, load_root).await
     }
 
     async fn read_extent(
@@ -187,7 +136,7 @@ impl CachedReader {
             if let Some(map_extent) = self.read_root(class, id).await?.blob_map {
                 let (key, load_map) = ((id, map_extent), file.read_blob_map(map_extent));
                 file.blob_map =
-                    Some(self.cache.blob_maps.get_or_insert_async(&key, load_map).await?);
+                    Some(self.chunks.cache.blob_maps.get_or_insert_async(&key, load_map).await?);
             }
             file.read_extent(extent).await
         })

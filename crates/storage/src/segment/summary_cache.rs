@@ -6,10 +6,8 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 
 use super::cache::{WeightedCache, create_cache};
 use super::index::Extent;
-use super::reader::CachedReader;
 use super::summary::{BlockQuery, BlockSummary, MIN_SUMMARIZED_LENGTH};
-use super::summary_file::read_chunk_summaries;
-use super::{ChunkId, ReadClass, SegmentError};
+use super::{ChunkKey, ChunkReader, ChunkSource, SegmentError};
 
 /// The cache has this fraction of the replay cache's capacity, in addition to it.
 const CACHE_DIVISOR: u64 = 8;
@@ -20,6 +18,7 @@ const MAX_DECODED_PART_BYTES: usize = 32 << 20;
 
 #[derive(Clone)]
 struct Block {
+    block_index: usize,
     offsets: Range<i64>,
     extent: Extent,
     summary: Option<BlockSummary>,
@@ -54,22 +53,25 @@ impl Blocks {
 
 /// Reads the blocks that have no summary.
 async fn build_summaries(
-    reader: &CachedReader,
-    class: ReadClass,
-    chunk: ChunkId,
+    reader: &ChunkReader,
+    source: &dyn ChunkSource,
     blocks: &mut [Block],
 ) -> Result<(), SegmentError> {
     let mut remaining_bytes = MAX_DECODED_PART_BYTES;
     for block in blocks.iter_mut().filter(|block| block.summary.is_none()) {
         tokio::task::yield_now().await;
-        let bytes = reader.read_block(class, chunk.segment_id, block.extent).await?;
+        let (index, start) = (reader.read_index(source).await?, block.block_index);
+        if index.blocks.get(start).is_none_or(|indexed| indexed.extent != block.extent) {
+            return Err(SegmentError::Corrupt("the chunk was replaced during a search".into()));
+        }
+        let bytes = reader.read_blocks(source, &index, start..start + 1).await?.remove(0);
         block.summary = Some(BlockSummary::from_block(bytes, &mut remaining_bytes)?);
     }
     Ok(())
 }
 
 /// A key without offsets denotes the whole chunk. Only the fork pool uses it.
-pub(super) struct SummaryCache(WeightedCache<(ChunkId, Option<Range<i64>>), Blocks>);
+pub(super) struct SummaryCache(WeightedCache<(ChunkKey, Option<Range<i64>>), Blocks>);
 
 impl SummaryCache {
     pub fn new(replay_cache_bytes: u64) -> Self {
@@ -80,24 +82,25 @@ impl SummaryCache {
     /// they are too short to have one, and then adds their length to `read_bytes`.
     pub async fn get_or_load(
         &self,
-        reader: &CachedReader,
-        class: ReadClass,
-        chunk: ChunkId,
+        reader: &ChunkReader,
+        source: &dyn ChunkSource,
         read_bytes: &AtomicUsize,
     ) -> Result<Blocks, SegmentError> {
         let load_blocks = async {
-            let index = reader.read_chunk_index(class, chunk).await?;
-            let mut blocks = Vec::from_iter(index.blocks.iter().map(|block| Block {
-                offsets: block.base_offset..block.end_offset,
-                extent: block.extent,
-                summary: block.summary.as_deref().cloned(),
-            }));
+            let index = reader.read_index(source).await?;
+            let mut blocks =
+                Vec::from_iter(index.blocks.iter().zip(0..).map(|(block, block_index)| Block {
+                    block_index,
+                    offsets: block.base_offset..block.end_offset,
+                    extent: block.extent,
+                    summary: block.summary.as_deref().cloned(),
+                }));
             if count_unsummarized_bytes(&blocks) >= MIN_SUMMARIZED_LENGTH {
-                let entries = match read_chunk_summaries(&reader.directory, class, chunk).await {
+                let entries = match source.read_summaries().await {
                     Err(SegmentError::Overloaded) => return Err(SegmentError::Overloaded),
                     result => result.unwrap_or_default(),
                 };
-                for (block, entry) in blocks.iter_mut().zip(entries) {
+                for (block, entry) in blocks.iter_mut().zip(entries.0) {
                     if let Some((extent, summary)) = entry
                         && extent.has_same_content(&block.extent)
                     {
@@ -107,31 +110,30 @@ impl SummaryCache {
             }
             if let byte_count @ ..MIN_SUMMARIZED_LENGTH = count_unsummarized_bytes(&blocks) {
                 read_bytes.fetch_add(byte_count, Ordering::Relaxed);
-                build_summaries(reader, class, chunk, &mut blocks).await?;
+                build_summaries(reader, source, &mut blocks).await?;
             }
             Ok(Blocks(blocks.into()))
         };
-        self.0.get_or_insert_async(&(chunk, None), load_blocks).await
+        self.0.get_or_insert_async(&(source.get_key(), None), load_blocks).await
     }
 
     /// Returns the blocks that overlap `part`, each with a summary.
     pub async fn get_or_build(
         &self,
-        reader: &CachedReader,
-        class: ReadClass,
-        chunk: ChunkId,
+        reader: &ChunkReader,
+        source: &dyn ChunkSource,
         part: Range<i64>,
         read_bytes: &AtomicUsize,
     ) -> Result<Blocks, SegmentError> {
         let build_blocks = async {
-            let stored = self.get_or_load(reader, class, chunk, read_bytes).await?;
+            let stored = self.get_or_load(reader, source, read_bytes).await?;
             let is_in_part =
                 |block: &&Block| block.offsets.start < part.end && block.offsets.end > part.start;
             let mut blocks = Vec::from_iter(stored.0.iter().filter(is_in_part).cloned());
             read_bytes.fetch_add(count_unsummarized_bytes(&blocks), Ordering::Relaxed);
-            build_summaries(reader, class, chunk, &mut blocks).await?;
+            build_summaries(reader, source, &mut blocks).await?;
             Ok(Blocks(blocks.into()))
         };
-        self.0.get_or_insert_async(&(chunk, Some(part.clone())), build_blocks).await
+        self.0.get_or_insert_async(&(source.get_key(), Some(part.clone())), build_blocks).await
     }
 }

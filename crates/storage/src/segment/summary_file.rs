@@ -24,7 +24,7 @@ const FIRST_READ_LENGTH: usize = 64 << 10;
 const MAX_EXPANSION_FACTOR: usize = 64;
 
 /// By block index. The extent identifies the content that was summarized; its position is 0.
-type ChunkSummaries = Vec<Option<(Extent, BlockSummary)>>;
+pub(super) type ChunkSummaries = Vec<Option<(Extent, BlockSummary)>>;
 /// The ordinal of each chunk, and its [`ChunkSummaries`] relative to the end of the table.
 type Table = Vec<(u32, Extent)>;
 
