@@ -59,6 +59,12 @@ pub trait Disk: Send + Sync {
 pub trait File: Send + Sync {
     /// Reads `length` bytes, or fewer at the end of the file.
     async fn read_at(&self, position: u64, length: usize) -> io::Result<Bytes>;
+    /// Reads consecutive ranges of `lengths`, each into a buffer of its own. Those past the end of
+    /// the file are short or empty.
+    async fn read_vectored_at(&self, position: u64, lengths: Vec<usize>) -> io::Result<Vec<Bytes>> {
+        let mut bytes = self.read_at(position, lengths.iter().sum()).await?;
+        Ok(lengths.into_iter().map(|length| bytes.split_to(length.min(bytes.len()))).collect())
+    }
     async fn write_at(&self, position: u64, data: Bytes) -> io::Result<()>;
     /// After an error, durability is unknown: stop the node without retrying.
     async fn sync(&self) -> io::Result<()>;

@@ -59,6 +59,7 @@ impl Format {
     pub const BLOB: Self = Self { name: "blob file", magic: b"FLOGBLOB", version: 1 };
     pub const SUMMARY: Self = Self { name: "summary file", magic: b"FLOGSUMM", version: 1 };
     pub const CHUNK_INDEX: Self = Self { name: "chunk index", magic: b"FLOGCIDX", version: 1 };
+    pub const CACHE_TABLE: Self = Self { name: "cache table", magic: b"FLOGCTBL", version: 1 };
     /// A snapshot is only sent, and never stored. A summary file of a newer version is ignored.
     pub const ALL_FILES: [Self; 5] =
         [Self::STATE_FILE, Self::WAL, Self::CHECKPOINT, Self::SEGMENT, Self::BLOB];

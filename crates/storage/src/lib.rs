@@ -1,8 +1,9 @@
-//! A node's durable state: the write-ahead log, checkpoints, segments and blobs. `docs/formats.md`
-//! specifies the files.
+//! A node's durable state: the write-ahead log, checkpoints, segments and blobs. Also a replay
+//! node's chunk cache. `docs/formats.md` specifies the files.
 
 mod blob;
 mod checkpoint;
+mod chunk_cache;
 mod commit;
 mod deallocation;
 mod files;
@@ -15,6 +16,7 @@ mod wal;
 
 pub use blob::{Blob, BlobLocation, BlobOptions, BlobStore};
 pub use checkpoint::{Change, Checkpoint, CheckpointFile, CheckpointRecovery};
+pub use chunk_cache::{CachedChunk, ChunkCache, ChunkCacheOptions, ChunkCacheStatistics, Lifetime};
 pub use files::{
     raise_checked_file_version, read_checked_file, retry_while_full, write_checked_file,
 };
@@ -28,4 +30,7 @@ pub use sync_monitor::SyncMonitor;
 pub use version_check::check_format_versions;
 pub use wal::{Wal, WalOptions, WalRecovery};
 #[cfg(fuzzing)]
-pub use {segment::fuzzing::decode_segment_index, wal::fuzzing::decode_wal_file};
+pub use {
+    chunk_cache::decode_cache_files, segment::fuzzing::decode_segment_index,
+    wal::fuzzing::decode_wal_file,
+};

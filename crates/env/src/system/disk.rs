@@ -1,6 +1,7 @@
 //! Files on Linux. Operations run on the calling pool's blocking threads, which have its priority.
 
 use std::any::Any;
+use std::os::fd::AsRawFd;
 use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
@@ -206,10 +207,38 @@ fn read_aligned(file: &fs::File, position: u64, length: usize) -> io::Result<Byt
     Ok(buffer.freeze())
 }
 
+fn read_vectored(file: &fs::File, mut position: u64, lengths: &[usize]) -> io::Result<Vec<Bytes>> {
+    let mut buffers = Vec::from_iter(lengths.iter().map(|&length| allocate_aligned(length)));
+    let vectors = Vec::from_iter(buffers.iter_mut().zip(lengths).map(|(buffer, &iov_len)| {
+        libc::iovec { iov_base: buffer.spare_capacity_mut().as_mut_ptr().cast(), iov_len }
+    }));
+    let vector_count = vectors.len().min(libc::UIO_MAXIOV as usize) as i32;
+    // SAFETY: each vector lies in the spare capacity of a buffer that outlives the call.
+    let result =
+        unsafe { libc::preadv(file.as_raw_fd(), vectors.as_ptr(), vector_count, position as i64) };
+    let mut read_length = usize::try_from(result).map_err(|_| io::Error::last_os_error())?;
+    let mut pieces = Vec::with_capacity(lengths.len());
+    for (mut buffer, &length) in buffers.into_iter().zip(lengths) {
+        if length <= read_length {
+            // SAFETY: `preadv` filled this buffer's first `length` bytes.
+            unsafe { buffer.set_len(length) };
+            pieces.push(buffer.freeze());
+        } else {
+            pieces.push(read_aligned(file, position, length)?);
+        }
+        (read_length, position) = (read_length.saturating_sub(length), position + length as u64);
+    }
+    Ok(pieces)
+}
+
 #[async_trait]
 impl File for SystemFile {
     async fn read_at(&self, position: u64, length: usize) -> io::Result<Bytes> {
         self.run(move |file| read_aligned(file, position, length)).await
+    }
+
+    async fn read_vectored_at(&self, position: u64, lengths: Vec<usize>) -> io::Result<Vec<Bytes>> {
+        self.run(move |file| read_vectored(file, position, &lengths)).await
     }
 
     async fn write_at(&self, position: u64, data: Bytes) -> io::Result<()> {

@@ -2,6 +2,7 @@
 
 mod blob;
 mod checkpoint;
+mod chunk_cache;
 mod segment;
 mod segment_faults;
 mod summary_file;

@@ -64,7 +64,7 @@ pub fn build_mixed_chunks() -> Vec<Vec<ChunkBatch>> {
     (0..).zip(shapes).map(|(seed, (count, length))| build_chunk(seed, count, length)).collect()
 }
 
-fn encode_batches<'a>(batches: impl IntoIterator<Item = &'a StoredBatch>) -> Vec<u8> {
+pub fn encode_batches<'a>(batches: impl IntoIterator<Item = &'a StoredBatch>) -> Vec<u8> {
     let mut bytes = Vec::new();
     batches.into_iter().for_each(|batch| batch.encode(&mut bytes));
     bytes

@@ -1,0 +1,112 @@
+//! The cache's resident metadata: where each entry is, and the entries that wait to be written.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use forklog_env::HashMap;
+
+use super::eviction::Usage;
+use super::format::TableRecord;
+
+/// A key and a [`Location`] in B-tree nodes that are two thirds full, and the key in its region.
+const ENTRY_MEMORY_BYTES: u64 = 44;
+
+/// Entries of different lifetimes are in different files.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Lifetime {
+    /// Until it is evicted.
+    Persistent,
+    /// Until it is removed or evicted, or the process ends.
+    Temporary,
+}
+
+#[derive(Clone, Copy)]
+pub(super) struct Location {
+    pub region_id: u32,
+    pub position: u32,
+    pub length: u32,
+}
+
+/// One data file and its table. It is written in sequence, and is the unit of eviction.
+#[derive(Default)]
+pub(super) struct Region {
+    /// Includes those of removed and replaced entries.
+    keys: Vec<u64>,
+    live_count: usize,
+    pub byte_count: u64,
+    pub usage: Usage,
+}
+
+pub(super) fn count_bytes(pieces: &[Bytes]) -> usize {
+    pieces.iter().map(Bytes::len).sum()
+}
+
+#[derive(Default)]
+pub(super) struct Entries {
+    /// A hash table of millions of entries would stall all readers whenever it grows.
+    pub locations: BTreeMap<u64, Location>,
+    /// IDs rise with time.
+    pub regions: BTreeMap<u32, Region>,
+    /// Regions whose last entry was removed.
+    pub emptied_region_ids: Vec<u32>,
+    key_count: u64,
+    pub disk_bytes: u64,
+    pub unwritten: HashMap<u64, Arc<[Bytes]>>,
+    pub unwritten_bytes: usize,
+    /// The keys of `unwritten`, by [`Lifetime`].
+    pub write_queues: [VecDeque<u64>; 2],
+}
+
+impl Entries {
+    pub fn get_table_bytes(&self) -> u64 {
+        self.key_count * ENTRY_MEMORY_BYTES
+    }
+
+    pub fn add_records(&mut self, region_id: u32, records: &[TableRecord], byte_count: u64) {
+        let region = self.regions.entry(region_id).or_default();
+        region.keys.extend(records.iter().map(|record| record.key));
+        region.live_count += records.len();
+        region.byte_count += byte_count;
+        if region.live_count == 0 {
+            self.emptied_region_ids.push(region_id);
+        }
+        self.key_count += records.len() as u64;
+        self.disk_bytes += byte_count;
+        for &TableRecord { key, position, length } in records {
+            self.remove_location(key);
+            self.locations.insert(key, Location { region_id, position, length });
+        }
+    }
+
+    pub fn remove_unwritten(&mut self, key: u64) -> bool {
+        let pieces = self.unwritten.remove(&key);
+        self.unwritten_bytes -= pieces.as_deref().map_or(0, count_bytes);
+        pieces.is_some()
+    }
+
+    pub fn remove_location(&mut self, key: u64) {
+        let Some(Location { region_id, .. }) = self.locations.remove(&key) else { return };
+        let region = self.regions.get_mut(&region_id).expect("a location has a region");
+        region.live_count -= 1;
+        if region.live_count == 0 {
+            self.emptied_region_ids.push(region_id);
+        }
+    }
+
+    pub fn take_empty_region(&mut self) -> Option<u32> {
+        std::iter::from_fn(|| self.emptied_region_ids.pop())
+            .find(|id| self.regions.get(id).is_some_and(|region| region.live_count == 0))
+    }
+
+    pub fn remove_region(&mut self, region_id: u32) {
+        let Some(region) = self.regions.remove(&region_id) else { return };
+        self.key_count -= region.keys.len() as u64;
+        self.disk_bytes -= region.byte_count;
+        for key in region.keys {
+            if self.locations.get(&key).is_some_and(|location| location.region_id == region_id) {
+                self.locations.remove(&key);
+            }
+        }
+    }
+}

@@ -1,0 +1,134 @@
+//! Fetches entries from their origins: each once, however many readers wait for it.
+
+use std::io;
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+use bytes::Bytes;
+use forklog_env::{HashMap, Pool};
+use futures::FutureExt;
+use futures::future::{RemoteHandle, Shared};
+use parking_lot::Mutex;
+use tokio::sync::Semaphore;
+
+use super::Lifetime;
+use super::format::{Head, MAX_PART_LENGTH, get_entry_key};
+use super::store::EntryStore;
+use crate::{ChunkSource, SegmentError, SharedIndex, VerifiedBlock};
+
+/// A miss beyond these fails as overloaded.
+const MAX_QUEUED_FILL_COUNT: usize = 16_384;
+const IDLE_POLL_INTERVAL: Duration = Duration::from_millis(10);
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum FillCause {
+    PointRead,
+    SequentialRead,
+    Prefetch,
+}
+
+#[derive(Clone)]
+pub(super) struct Fill {
+    pub origin: Arc<dyn ChunkSource>,
+    pub lifetime: Lifetime,
+    /// `None` for the head.
+    pub part: Option<(SharedIndex, Range<usize>)>,
+    pub cause: FillCause,
+}
+
+impl Fill {
+    pub fn get_entry_key(&self) -> u64 {
+        get_entry_key(self.origin.get_key(), self.part.as_ref().map(|(_, part)| part.start))
+    }
+
+    async fn fetch_pieces(&self) -> Result<Arc<[Bytes]>, SegmentError> {
+        let Some((index, part)) = &self.part else {
+            let index = self.origin.read_index().await?;
+            let block = match Head::has_block(&index) {
+                true => self.origin.read_blocks(&index, 0..1).await?.pop(),
+                false => None,
+            };
+            return Ok([Head { index, block }.encode(self.origin.get_key())].into());
+        };
+        let mut blocks = Vec::with_capacity(part.len());
+        while blocks.len() < part.len() {
+            blocks
+                .extend(self.origin.read_blocks(index, part.start + blocks.len()..part.end).await?);
+        }
+        Ok(blocks.into_iter().map(VerifiedBlock::into_bytes).collect())
+    }
+}
+
+type FillResult = Result<Arc<[Bytes]>, Arc<SegmentError>>;
+
+fn clone_error(error: &SegmentError) -> SegmentError {
+    match error {
+        SegmentError::Missing => SegmentError::Missing,
+        SegmentError::Overloaded => SegmentError::Overloaded,
+        SegmentError::Corrupt(message) => SegmentError::Corrupt(message.clone()),
+        SegmentError::Io(error) => io::Error::new(error.kind(), error.to_string()).into(),
+    }
+}
+
+pub(super) struct Fills {
+    store: Arc<EntryStore>,
+    /// By entry key. A fill outlives its readers, so that a retry finds the entry.
+    active: Mutex<HashMap<u64, Shared<RemoteHandle<FillResult>>>>,
+    permits: Semaphore,
+    permit_count: usize,
+    pub missed_bytes: AtomicU64,
+}
+
+impl Fills {
+    pub fn new(store: Arc<EntryStore>, buffer_bytes: usize) -> Self {
+        let permit_count = (buffer_bytes / MAX_PART_LENGTH).max(16);
+        let (active, permits) = (Mutex::default(), Semaphore::new(permit_count));
+        Self { store, active, permits, permit_count, missed_bytes: AtomicU64::new(0) }
+    }
+
+    pub fn is_busy(&self) -> bool {
+        self.active.lock().len() >= self.permit_count / 2
+    }
+
+    pub async fn wait_until_idle(&self) {
+        while self.is_busy() || self.store.is_write_queue_long() {
+            tokio::time::sleep(IDLE_POLL_INTERVAL).await;
+        }
+    }
+
+    /// Starts or joins the fetch of an entry. Unless `is_forced`, returns `None` for a stored one.
+    pub fn start_fill(
+        self: &Arc<Self>,
+        fill: &Fill,
+        is_forced: bool,
+    ) -> Option<impl Future<Output = Result<Arc<[Bytes]>, SegmentError>> + use<>> {
+        let key = fill.get_entry_key();
+        let mut active = self.active.lock();
+        if !is_forced && self.store.has_entry(key) {
+            return None;
+        }
+        if !active.contains_key(&key) && active.len() < MAX_QUEUED_FILL_COUNT {
+            let task = self.clone().run_fill(fill.clone());
+            active.insert(key, self.store.environment.spawn_with_handle(Pool::Fork, task).shared());
+        }
+        let result = active.get(&key).cloned().ok_or(SegmentError::Overloaded);
+        Some(async { result?.await.map_err(|error| clone_error(&error)) })
+    }
+
+    async fn run_fill(self: Arc<Self>, fill: Fill) -> FillResult {
+        let _permit = self.permits.acquire().await;
+        let (key, result) = (fill.get_entry_key(), fill.fetch_pieces().await);
+        if let Ok(pieces) = &result {
+            if fill.cause != FillCause::Prefetch {
+                let byte_count: usize = pieces.iter().map(Bytes::len).sum();
+                self.missed_bytes.fetch_add(byte_count as u64, Relaxed);
+            }
+            self.store.wait_for_write_queue().await;
+            self.store.insert_entry(key, pieces.clone(), fill.lifetime);
+        }
+        self.active.lock().remove(&key);
+        result.map_err(Arc::new)
+    }
+}

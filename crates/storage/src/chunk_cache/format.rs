@@ -1,0 +1,116 @@
+//! How a chunk is divided into cache entries, and the table that lists the entries of a file.
+
+use std::ops::Range;
+
+use bytes::{Buf, BufMut, Bytes};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use crate::format::{Format, HEADER_LENGTH, PAGE_SIZE};
+use crate::{ChunkIndex, ChunkKey, MAX_BLOCK_LENGTH, SegmentError, SharedIndex, VerifiedBlock};
+
+/// Only a part of one block is longer.
+pub(super) const MAX_PART_LENGTH: usize = 1 << 20;
+const TABLE_RECORD_LENGTH: usize = 16;
+
+fn get_digest(chunk_key: ChunkKey) -> u128 {
+    match chunk_key {
+        ChunkKey::Content(digest) => digest,
+        ChunkKey::Local(id) => panic!("{id:?} does not identify its content"),
+    }
+}
+
+/// Returns the key of the part that starts with `first_block`, or of the head. A collision is
+/// detected like corruption.
+pub(super) fn get_entry_key(chunk_key: ChunkKey, first_block: Option<usize>) -> u64 {
+    let seed = first_block.map_or(0, |block_index| block_index as u64 + 1);
+    xxh3_64_with_seed(&get_digest(chunk_key).to_le_bytes(), seed)
+}
+
+/// Returns the block ranges that are fetched and stored together.
+pub(super) fn iter_parts(index: &ChunkIndex) -> impl Iterator<Item = Range<usize>> {
+    let mut remaining = usize::from(Head::has_block(index))..index.blocks.len();
+    std::iter::from_fn(move || {
+        let part = (!remaining.is_empty())
+            .then(|| index.limit_block_range(remaining.clone(), MAX_PART_LENGTH))?;
+        remaining.start = part.end;
+        Some(part)
+    })
+}
+
+/// The entry with a chunk's index. A short chunk has no other, and so takes one disk read.
+pub(super) struct Head {
+    pub index: SharedIndex,
+    pub block: Option<VerifiedBlock>,
+}
+
+impl Head {
+    pub fn has_block(index: &ChunkIndex) -> bool {
+        matches!(&index.blocks[..], [block] if block.get_length() <= MAX_BLOCK_LENGTH)
+    }
+
+    pub fn encode(&self, chunk_key: ChunkKey) -> Bytes {
+        let (index, block) = (self.index.encode(), self.block.as_ref());
+        let block = block.map_or(&[][..], |block| &block.0);
+        let digest = xxh3_64_with_seed(&index, (get_digest(chunk_key) >> 64) as u64);
+        [&digest.to_le_bytes()[..], &(index.len() as u32).to_le_bytes(), &index, block]
+            .concat()
+            .into()
+    }
+
+    pub fn decode(chunk_key: ChunkKey, mut bytes: Bytes) -> Result<Self, SegmentError> {
+        let (digest, index_length) = (bytes.try_get_u64_le(), bytes.try_get_u32_le());
+        let index = bytes.split_to((index_length.unwrap_or(0) as usize).min(bytes.len()));
+        if digest != Ok(xxh3_64_with_seed(&index, (get_digest(chunk_key) >> 64) as u64)) {
+            return Err(SegmentError::Corrupt("a cached index has an invalid digest".into()));
+        }
+        let index = ChunkIndex::decode(&index)?;
+        let block = Self::has_block(&index).then(|| index.blocks[0].verify_content(bytes));
+        Ok(Self { block: block.transpose()?, index: index.into() })
+    }
+}
+
+/// In an entry of several pieces, each starts at a page boundary and is padded to one.
+pub(super) fn pad_to_page(length: usize) -> usize {
+    length.next_multiple_of(PAGE_SIZE)
+}
+
+#[derive(Clone, Copy)]
+pub(super) struct TableRecord {
+    pub key: u64,
+    pub position: u32,
+    pub length: u32,
+}
+
+pub(super) fn encode_table_records(records: &[TableRecord], output: &mut Vec<u8>) {
+    for record in records {
+        output.put_u64_le(record.key);
+        output.put_u32_le(record.position);
+        output.put_u32_le(record.length);
+    }
+}
+
+/// A record needs no checksum: a damaged one matches no key, or leads to bytes that fail theirs.
+pub(super) fn decode_table(table: &[u8], data_length: u64) -> impl Iterator<Item = TableRecord> {
+    let records = Format::CACHE_TABLE.check_header(table).map(|()| &table[HEADER_LENGTH..]);
+    let decode_record = |mut record: &[u8]| TableRecord {
+        key: record.get_u64_le(),
+        position: record.get_u32_le(),
+        length: record.get_u32_le(),
+    };
+    let records = records.unwrap_or_default().chunks_exact(TABLE_RECORD_LENGTH).map(decode_record);
+    records
+        .filter(move |record| u64::from(record.position) + u64::from(record.length) <= data_length)
+}
+
+/// The parsers of the cache, for the fuzz target.
+#[cfg(fuzzing)]
+pub fn decode_cache_files(bytes: &[u8]) {
+    let chunk_key = ChunkKey::Content(0);
+    assert!(decode_table(bytes, 1 << 20).all(|record| record.length <= 1 << 20));
+    let _ = Head::decode(chunk_key, Bytes::copy_from_slice(bytes));
+    let Ok(index) = ChunkIndex::decode(&Format::CHUNK_INDEX.encode_envelope(bytes)) else { return };
+    let (has_block, block_count) = (Head::has_block(&index), index.blocks.len());
+    assert!(iter_parts(&index).flatten().eq(usize::from(has_block)..block_count));
+    let head = Head { index: index.into(), block: None }.encode(chunk_key);
+    assert!(Head::decode(chunk_key, head).is_ok() || has_block);
+}
