@@ -2,12 +2,14 @@
 
 use std::time::Duration;
 
-use anyhow::ensure;
+use anyhow::{anyhow, ensure};
 use forklog_client::Client;
 use futures::future::try_join_all;
 
 use crate::credentials::{RunCredentials, SETUP_CLIENT_ID};
-use crate::measurements::Counter;
+use crate::exchange::{Channel, create_exchange_topic, exchange_messages, get_exchange_topic};
+use crate::measurements::{Counter, Measurements};
+use crate::node_counters::sample_node_counters;
 use crate::operations::create_client;
 use crate::plan::{MachineShares, Plan, Share};
 use crate::report::RunResult;
@@ -17,7 +19,7 @@ use crate::setup;
 use crate::target::{LocalRequirements, Target};
 use crate::timeline::{RunClock, Timeline, get_unix_time_ms};
 use crate::worker::{Assignment, Role, WorkerProcess};
-use crate::workload::Workload;
+use crate::workload::{Behavior, ReplayCache, Workload};
 
 /// The history is this many times the memory of all nodes, so that a replay is cold.
 const HISTORY_TO_MEMORY_RATIO: f64 = 3.0;
@@ -27,12 +29,16 @@ const CONNECTIONS_PER_PROCESS: u64 = 6000;
 const INGEST_MB_S_PER_PROCESS: f64 = 200.0;
 const REPLAY_MB_S_PER_PROCESS: f64 = 2500.0;
 const START_DELAY_MS: i64 = 100;
+/// It covers the delivery of the last machine's readiness, and the offsets between the clocks.
+const DISTRIBUTED_START_DELAY_MS: i64 = 1000;
 
 pub struct RunOptions {
     pub workload: Workload,
     pub shares: MachineShares,
-    /// Epoch milliseconds. `None` starts as soon as the workers are ready.
+    /// The earliest start, in epoch milliseconds. The run also waits for the workers of all machines.
     pub start_at: Option<i64>,
+    /// Names a topic that outlasts the run.
+    pub history_at: Option<i64>,
     /// For each role. `None` derives it from the load.
     pub process_count: Option<u32>,
 }
@@ -41,7 +47,8 @@ pub fn get_local_requirements(workload: &Workload) -> LocalRequirements {
     let timeline = Timeline::new(workload);
     let history_mb = workload.history_mb as f64;
     // Compressed history counts as nothing, so the ratio holds whatever the codecs achieve.
-    let memory_mb = history_mb * (1.0 - workload.compressed_share) / HISTORY_TO_MEMORY_RATIO;
+    let stored_mb = history_mb * (1.0 - workload.compressed_share);
+    let memory_mb = stored_mb / HISTORY_TO_MEMORY_RATIO;
     let node_memory_mb = (memory_mb / f64::from(workload.nodes)) as u64;
     let warning = (workload.agents > 0 && node_memory_mb < MIN_NODE_MEMORY_MB).then(|| {
         format!(
@@ -50,7 +57,12 @@ pub fn get_local_requirements(workload: &Workload) -> LocalRequirements {
             workload.nodes
         )
     });
+    let divide_among_replay_nodes = |mb: f64| (mb / f64::from(workload.replay_nodes.max(1))) as u64;
     LocalRequirements {
+        replay_node_count: workload.replay_nodes,
+        replay_memory_limit_mb: Some(divide_among_replay_nodes(memory_mb).max(MIN_NODE_MEMORY_MB)),
+        replay_disk_limit_mb: (workload.replay_cache == ReplayCache::Quarter)
+            .then(|| divide_among_replay_nodes(stored_mb / 4.0).max(1)),
         warning,
         node_count: workload.nodes,
         memory_limit_mb: (workload.agents > 0).then_some(node_memory_mb.max(MIN_NODE_MEMORY_MB)),
@@ -59,48 +71,121 @@ pub fn get_local_requirements(workload: &Workload) -> LocalRequirements {
 }
 
 pub async fn run_workload(target: &Target, options: &RunOptions) -> anyhow::Result<RunResult> {
-    let now_ms = get_unix_time_ms();
-    let run_id = options.start_at.unwrap_or(now_ms);
-    ensure!(run_id >= now_ms, "--start-at {run_id} is before the current time {now_ms}");
+    let (workload, machine) = (&options.workload, options.shares.machine);
+    ensure!(
+        target.is_local()
+            || matches!(workload.replay_cache, ReplayCache::Warm | ReplayCache::Unchanged),
+        "--replay-cache cold and quarter need a temporary cluster; on another, erase the replay \
+         nodes and pass unchanged, or set their disk_limit_mb and pass warm"
+    );
+    ensure!(
+        options.history_at.is_none()
+            || !(workload.has_retention() || workload.behavior == Behavior::Promotion),
+        "--history-at cannot be used with --retention-ms or --behavior promotion, which change \
+         what later runs would read"
+    );
+    let run_id = options.start_at.unwrap_or_else(get_unix_time_ms);
+    let history_id = options.history_at.unwrap_or(run_id);
     let mut plan = Plan {
-        workload: options.workload.clone(),
+        workload: workload.clone(),
         bootstrap_servers: target.bootstrap_servers.clone(),
-        http_addresses: target.metrics_endpoints.iter().map(|e| e.address.clone()).collect(),
-        topic: format!("bench-{run_id}"),
+        agent_bootstrap_servers: target.get_agent_bootstrap_servers().into(),
+        http_addresses: target.list_agent_http_addresses(),
+        run_name: format!("bench-{run_id}"),
+        topic: format!("bench-{history_id}"),
         // An hour back, so that the history is not in the future while a distant start is prepared.
-        history_end_timestamp: run_id - 3_600_000,
+        history_end_timestamp: history_id - 3_600_000,
         supports_forks: false,
         needs_cleanup: !target.is_local(),
     };
     let client = create_client(&plan.bootstrap_servers, SETUP_CLIENT_ID);
     let node_count = setup::create_topic(&client, &plan).await?;
     let result = async {
-        plan.supports_forks =
-            setup::detect_fork_support(&client, &plan, options.shares.machine).await?;
-        if plan.workload.history_mb > 0 {
-            eprintln!("Writing {} MB of history", plan.workload.history_mb);
-            setup::preload_history(&plan, options.shares.machine).await?;
+        create_exchange_topic(&client, &plan).await?;
+        let workers = async {
+            plan.supports_forks = setup::detect_fork_support(&client, &plan, machine).await?;
+            prepare_history(&client, target, options, &plan).await?;
+            start_workers(options, &plan, node_count).await
         }
-        setup::wait_for_history(&client, &plan).await?;
-        run_workers(&client, target, options, &plan, node_count).await
+        .await;
+        let start_unix_ms = agree_on_start(options, &plan, workers.as_ref().err()).await;
+        let (workers, start_unix_ms) = (workers?, start_unix_ms?);
+        let measurements =
+            run_workers(&client, target, &plan, machine, workers, start_unix_ms).await?;
+        let (plan, worker_indexes) = (plan.clone(), vec![machine.index]);
+        Ok(RunResult {
+            plan,
+            start_unix_ms,
+            node_count,
+            worker_indexes,
+            worker_count: machine.count,
+            measurements,
+        })
     }
     .await;
     // With several machines, none knows when the others have finished.
-    if plan.needs_cleanup && options.shares.machine == Share::ALL {
-        setup::delete_topic_or_warn(&client, &plan.topic).await;
+    if plan.needs_cleanup && machine == Share::ALL {
+        setup::delete_topic_or_warn(&client, &get_exchange_topic(&plan)).await;
+        if options.history_at.is_none() {
+            setup::delete_topic_or_warn(&client, &plan.topic).await;
+        }
     }
     result
 }
 
-async fn run_workers(
+/// Writes this machine's part of the history, and brings the replay nodes' caches to their state.
+async fn prepare_history(
     client: &Client,
     target: &Target,
     options: &RunOptions,
     plan: &Plan,
+) -> anyhow::Result<()> {
+    let machine = options.shares.machine;
+    if plan.workload.history_mb > 0 && !setup::has_history(client, plan, machine).await? {
+        eprintln!("Writing {} MB of history", plan.workload.history_mb);
+        setup::preload_history(plan, machine).await?;
+    }
+    setup::wait_for_history(client, plan).await?;
+    let has_replay_nodes = target.replay_bootstrap_servers.is_some();
+    let Some(share) = options.shares.agents.filter(|_| has_replay_nodes) else { return Ok(()) };
+    match plan.workload.replay_cache {
+        ReplayCache::Warm | ReplayCache::Quarter => {
+            eprintln!("Reading the history through the replay nodes");
+            setup::read_history(plan, share).await
+        }
+        ReplayCache::Cold => target.erase_replay_nodes(),
+        ReplayCache::Unchanged => Ok(()),
+    }
+}
+
+/// Waits for the preparation of every machine, and returns the start in epoch milliseconds.
+/// `failure` is this machine's, and ends the run on all.
+async fn agree_on_start(
+    options: &RunOptions,
+    plan: &Plan,
+    failure: Option<&anyhow::Error>,
+) -> anyhow::Result<i64> {
+    let Share { index, count } = options.shares.machine;
+    let delay_ms = if count == 1 { START_DELAY_MS } else { DISTRIBUTED_START_DELAY_MS };
+    let readiness = match failure {
+        Some(error) => Err(format!("the preparation of worker {index} failed: {error:#}")),
+        None => Ok(get_unix_time_ms() + delay_ms),
+    };
+    let messages = exchange_messages(plan, Channel::Readiness, vec![readiness], count as usize);
+    let mut start_unix_ms = options.start_at.unwrap_or(0);
+    for message in messages.await? {
+        start_unix_ms = start_unix_ms.max(message.map_err(|message| anyhow!(message))?);
+    }
+    Ok(start_unix_ms)
+}
+
+async fn start_workers(
+    options: &RunOptions,
+    plan: &Plan,
     node_count: usize,
-) -> anyhow::Result<RunResult> {
+) -> anyhow::Result<Vec<WorkerProcess>> {
     eprintln!("Connecting the consumer groups and the agents");
-    let start_workers = |role, share: Option<Share>| {
+    let start_role = |role, share: Option<Share>| {
         let split_share = move |share: Share| {
             share.split(count_processes(options, role, share, node_count as u64))
         };
@@ -115,28 +200,36 @@ async fn run_workers(
         })
     };
     // Agents come first, so that the groups do not idle through the creation of the forks.
-    let mut workers = try_join_all(start_workers(Role::Agents, options.shares.agents)).await?;
-    workers.extend(try_join_all(start_workers(Role::Production, options.shares.production)).await?);
+    let mut workers = try_join_all(start_role(Role::Agents, options.shares.agents)).await?;
+    workers.extend(try_join_all(start_role(Role::Production, options.shares.production)).await?);
+    Ok(workers)
+}
 
-    let earliest_start_ms = get_unix_time_ms() + START_DELAY_MS;
-    let start_unix_ms = options.start_at.unwrap_or(earliest_start_ms);
-    ensure!(
-        start_unix_ms >= earliest_start_ms,
-        "the preparation ended {} ms after --start-at; choose a later time",
-        earliest_start_ms - start_unix_ms
-    );
+async fn run_workers(
+    client: &Client,
+    target: &Target,
+    plan: &Plan,
+    machine: Share,
+    mut workers: Vec<WorkerProcess>,
+    start_unix_ms: i64,
+) -> anyhow::Result<Measurements> {
     let (timeline, clock) = (Timeline::new(&plan.workload), RunClock::new(start_unix_ms));
-    let servers =
+    // The merged report adds the machines' samples, so only the first samples the servers.
+    let target = if machine.index == 0 { target } else { &Target::default() };
+    let storage_nodes =
         target.server_processes.iter().map(|source| (Counter::ServerCpuMs, source.clone()));
+    let replay_nodes =
+        target.replay_processes.iter().map(|source| (Counter::ReplayNodeCpuMs, source.clone()));
     let generators = workers.iter().map(|worker| match worker.role {
         Role::Production => (Counter::ProductionGeneratorCpuMs, ProcessSource::Pid(worker.pid)),
         Role::Agents => (Counter::AgentGeneratorCpuMs, ProcessSource::Pid(worker.pid)),
     });
-    let sources: Vec<_> = servers.chain(generators).collect();
+    let sources: Vec<_> = storage_nodes.chain(replay_nodes).chain(generators).collect();
     let sample_interval = Duration::from_secs(plan.workload.sample_interval_s.into());
-    let (parts, mut measurements, server_samples, ()) = tokio::try_join!(
+    let (parts, mut measurements, node_counters, server_samples, ()) = tokio::try_join!(
         try_join_all(workers.iter_mut().map(|worker| worker.run(start_unix_ms))),
         async { Ok(sample_resources(&sources, &timeline, clock).await) },
+        async { Ok(sample_node_counters(target, &timeline, clock).await) },
         async {
             Ok(sample_servers(
                 &target.metrics_endpoints,
@@ -161,10 +254,8 @@ async fn run_workers(
         },
     )?;
     measurements.server_samples = server_samples;
-    parts.iter().for_each(|part| measurements.merge(part));
-    let Share { index, count: worker_count } = options.shares.machine;
-    let plan = plan.clone();
-    Ok(RunResult { plan, node_count, worker_indexes: vec![index], worker_count, measurements })
+    parts.iter().chain([&node_counters]).for_each(|part| measurements.merge(part));
+    Ok(measurements)
 }
 
 fn count_processes(options: &RunOptions, role: Role, share: Share, node_count: u64) -> u32 {

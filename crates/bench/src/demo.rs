@@ -40,6 +40,7 @@ pub fn run_demo(arguments: DemoArguments) -> anyhow::Result<()> {
         workload,
         shares: MachineShares::new(Share::ALL, 0),
         start_at: None,
+        history_at: None,
         process_count: None,
     };
     let target_arguments = TargetArguments { data_dir, base_port, ..Default::default() };

@@ -64,6 +64,9 @@ pub struct ForkArguments {
     /// Nodes of the local cluster
     #[arg(long, default_value_t = 3)]
     nodes: u16,
+    /// Replay nodes of the local cluster, in addition to --nodes
+    #[arg(long, default_value_t = 0)]
+    replay_nodes: u16,
     /// Forks created for each latency figure
     #[arg(long, default_value_t = 500, value_parser = value_parser!(u32).range(5..))]
     samples: u32,
@@ -99,14 +102,14 @@ pub fn run_fork_benchmarks(arguments: &ForkArguments) -> anyhow::Result<()> {
     let history_mb = if has_history { arguments.history_mb } else { 0 };
     let data_mb = (history_mb + DEPTH_HISTORY_MB + 3 * WIDE_HISTORY_MB) as f64;
     let requirements = LocalRequirements {
-        warning: None,
         node_count: arguments.nodes,
-        memory_limit_mb: None,
+        replay_node_count: arguments.replay_nodes,
         data_mb,
+        ..Default::default()
     };
     let run_benchmarks = async |target: &Target| {
         let create_agent =
-            |index| create_client(&target.bootstrap_servers, &format!("agent-{index}"));
+            |index| create_client(target.get_agent_bootstrap_servers(), &format!("agent-{index}"));
         let mut runner = Runner {
             arguments,
             target,
@@ -183,7 +186,9 @@ impl Runner<'_> {
                 ..Profile::Freight.get_workload()
             },
             bootstrap_servers: self.target.bootstrap_servers.clone(),
+            agent_bootstrap_servers: self.target.get_agent_bootstrap_servers().into(),
             http_addresses: Vec::new(),
+            run_name: self.prefix.clone(),
             topic: self.allocate_names(1).remove(0),
             history_end_timestamp: get_unix_time_ms(),
             supports_forks: true,

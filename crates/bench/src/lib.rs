@@ -2,19 +2,22 @@
 //! and checks every record. `docs/benchmark.md` describes the method.
 //!
 //! The `coordinator` preloads the `history` and starts `worker` processes, which run `production`
-//! or `agents`. They pass each record to a `checker`, and their `measurements` merge into a
-//! `report`.
+//! or `agents` through one of the `drivers`. They pass each record to a `checker`, and their
+//! `measurements` merge into a `report`.
 
 mod agents;
 mod checker;
 mod coordinator;
 mod credentials;
 mod demo;
+mod drivers;
+mod exchange;
 mod fork_benchmarks;
 mod histogram;
 mod history;
 mod http;
 mod measurements;
+mod node_counters;
 mod operations;
 mod plan;
 mod production;
@@ -59,6 +62,10 @@ pub struct BenchArguments {
     /// Print the report as JSON, with the histograms that `bench merge` needs
     #[arg(long)]
     json: bool,
+    /// Keep the topic bench-<TIME in epoch milliseconds>, whose history ends an hour before TIME,
+    /// and reuse it if an earlier run with the same history flags has written it
+    #[arg(long, value_name = "TIME", value_parser = forklog_api::parse_timestamp)]
+    history_at: Option<i64>,
     #[command(flatten)]
     target: TargetArguments,
     #[command(flatten)]
@@ -80,7 +87,8 @@ struct DistributionArguments {
     /// The last N machines run only agents, and the others only production; with 0 each runs both
     #[arg(long, value_name = "N", default_value_t = 0)]
     agent_workers: u32,
-    /// When the warm-up starts, in epoch milliseconds or RFC 3339; the same on every machine
+    /// The earliest start of the warm-up, in epoch milliseconds or RFC 3339; it names the run, so it
+    /// is the same on every machine
     #[arg(long, value_name = "TIME", value_parser = forklog_api::parse_timestamp)]
     start_at: Option<i64>,
     /// Processes on this machine for production, and as many for agents [default: by load]
@@ -133,12 +141,22 @@ fn run_profile(arguments: &BenchArguments) -> anyhow::Result<()> {
         "--agent-workers must be below --worker-count {count}, but is {agent_workers}"
     );
     let shares = MachineShares::new(Share { index, count }, agent_workers);
-    let options = RunOptions { workload, shares, start_at, process_count: processes };
+    let options = RunOptions {
+        workload,
+        shares,
+        start_at,
+        history_at: arguments.history_at,
+        process_count: processes,
+    };
     let requirements = get_local_requirements(&options.workload);
     run_with_target(&arguments.target, &requirements, async |target| {
         ensure!(
             options.workload.behavior != workload::Behavior::Stall || !target.is_secure(),
             "--behavior stall uses bare sockets, so it cannot run with TLS or authentication"
+        );
+        ensure!(
+            options.workload.client == workload::ClientLibrary::Builtin || !target.is_secure(),
+            "--client librdkafka cannot run with TLS or authentication"
         );
         let indexes =
             shares.agents.iter().flat_map(|share| share.select_items(options.workload.agents));

@@ -9,6 +9,7 @@ use parking_lot::{Mutex, MutexGuard};
 use serde::{Deserialize, Serialize};
 
 use crate::histogram::LatencyHistogram;
+use crate::node_counters::NodeCounters;
 use crate::series::ServerSample;
 use crate::timeline::Timeline;
 
@@ -49,6 +50,8 @@ pub enum Latency {
 pub enum Counter {
     AcknowledgedBytes,
     ProductionErrors,
+    /// Deliveries that were checked but not timed, because another process sent them.
+    UntimedDeliveries,
     /// Keys and values.
     ReplayBytes,
     /// The batches as they were fetched.
@@ -58,11 +61,18 @@ pub enum Counter {
     /// Iterations of the loop of an abusive behavior.
     AbuseOperations,
     TasksStarted,
+    /// Like `TasksRefused`, in the phase in which the task was due.
     TasksDone,
+    TasksRefused,
+    /// In the phase in which the task ended.
+    TaskCompletions,
+    /// Of the storage nodes, like `ServerPeakMemoryBytes`.
     ServerCpuMs,
+    ReplayNodeCpuMs,
     ServerPeakMemoryBytes,
     ProductionGeneratorCpuMs,
     AgentGeneratorCpuMs,
+    GeneratorStolenMs,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -71,6 +81,8 @@ pub struct PhaseMeasurements {
     pub counters: BTreeMap<Counter, u64>,
     /// Delivery latency in each `INTERVAL_LENGTH` of scheduled send time.
     pub delivery_intervals: Vec<LatencyHistogram>,
+    /// By HTTP address.
+    pub nodes: BTreeMap<String, NodeCounters>,
 }
 
 impl PhaseMeasurements {
@@ -93,6 +105,9 @@ impl PhaseMeasurements {
         }
         for (name, count) in &other.counters {
             self.add_count(*name, *count);
+        }
+        for (address, counters) in &other.nodes {
+            self.nodes.entry(address.clone()).or_default().merge(counters);
         }
         for (index, histogram) in other.delivery_intervals.iter().enumerate() {
             get_or_extend(&mut self.delivery_intervals, index).merge(histogram);
@@ -135,6 +150,7 @@ pub struct Measurements {
     pub violations: MessageLog,
     pub production_errors: MessageLog,
     pub agent_errors: MessageLog,
+    pub fork_refusals: MessageLog,
     pub server_samples: Vec<ServerSample>,
 }
 
@@ -153,6 +169,7 @@ impl Measurements {
         self.violations.merge(&other.violations);
         self.production_errors.merge(&other.production_errors);
         self.agent_errors.merge(&other.agent_errors);
+        self.fork_refusals.merge(&other.fork_refusals);
     }
 }
 

@@ -41,7 +41,23 @@ pub async fn create_fork(client: &Client, name: &str, options: &ForkOptions) -> 
         {
             Ok(())
         }
-        result => result.map(drop).context("cannot create a fork"),
+        result => result
+            .map(drop)
+            .map_err(|error| classify_creation_error(error.get_code(), error.into())),
+    }
+}
+
+/// The context of an error with which the cluster explicitly refused a new fork.
+#[derive(Debug, thiserror::Error)]
+#[error("the cluster refused a fork")]
+pub struct ForkRefusal;
+
+pub fn classify_creation_error(code: Option<ResponseError>, error: anyhow::Error) -> anyhow::Error {
+    match code {
+        Some(ResponseError::PolicyViolation | ResponseError::ThrottlingQuotaExceeded) => {
+            error.context(ForkRefusal)
+        }
+        _ => error.context("cannot create a fork"),
     }
 }
 

@@ -10,8 +10,13 @@ use crate::workload::Workload;
 pub struct Plan {
     pub workload: Workload,
     pub bootstrap_servers: String,
+    /// The replay nodes, or `bootstrap_servers` if there is none.
+    pub agent_bootstrap_servers: String,
+    /// Of the same nodes as `agent_bootstrap_servers`.
     pub http_addresses: Vec<String>,
-    /// The production topic, and the prefix of every fork name and group ID.
+    /// The prefix of every fork name and group ID.
+    pub run_name: String,
+    /// The production topic.
     pub topic: String,
     /// Epoch milliseconds after the last preloaded record.
     pub history_end_timestamp: i64,

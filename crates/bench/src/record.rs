@@ -34,7 +34,7 @@ static BODY_TEXT: LazyLock<Vec<u8>> = LazyLock::new(|| {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Source {
     History,
-    /// A production producer, by its index in the process that writes the partition.
+    /// A production producer, by its index among those that write the partition.
     Producer(u32),
     /// The writer of one fork, by an ID that no other fork of the run has.
     Fork(u64),

@@ -4,9 +4,10 @@ use std::path::PathBuf;
 
 use anyhow::{Context, bail, ensure};
 use clap::Args;
-use forklog_api::ClusterFile;
+use forklog_api::{ClusterFile, NodeRole};
 use forklog_client::{CredentialArguments, Credentials};
 use forklog_launcher::{ClusterOptions, LocalCluster, PortSelection, listen_for_termination};
+use parking_lot::Mutex;
 use tempfile::TempDir;
 
 use crate::resources::{MetricsEndpoint, ProcessSource, read_total_usage};
@@ -20,6 +21,9 @@ pub struct TargetArguments {
     /// Use this Kafka-protocol cluster instead of a temporary local one
     #[arg(long, value_name = "HOST:PORT")]
     pub bootstrap_server: Option<String>,
+    /// Replay nodes of that cluster, to which the agents connect
+    #[arg(long, value_name = "HOST:PORT", requires = "bootstrap_server")]
+    pub agent_bootstrap_server: Option<String>,
     /// Use the cluster and the process IDs in this cluster.json
     #[arg(long, value_name = "FILE", conflicts_with = "bootstrap_server")]
     pub cluster_file: Option<PathBuf>,
@@ -30,6 +34,10 @@ pub struct TargetArguments {
     #[arg(long, value_name = "URL,...", value_delimiter = ',', requires = "bootstrap_server",
         value_parser = MetricsEndpoint::parse_url)]
     pub metrics_urls: Vec<MetricsEndpoint>,
+    /// The same for the replay nodes
+    #[arg(long, value_name = "URL,...", value_delimiter = ',', requires = "agent_bootstrap_server",
+        value_parser = MetricsEndpoint::parse_url)]
+    pub replay_metrics_urls: Vec<MetricsEndpoint>,
     /// Where the local cluster's temporary directory is created [default: $TMPDIR]
     #[arg(long, value_name = "DIR", conflicts_with_all = ["bootstrap_server", "cluster_file"])]
     pub data_dir: Option<PathBuf>,
@@ -49,6 +57,7 @@ pub struct TargetArguments {
 }
 
 /// What a local cluster must provide.
+#[derive(Default)]
 pub struct LocalRequirements {
     /// Printed if a local cluster is started.
     pub warning: Option<String>,
@@ -57,16 +66,25 @@ pub struct LocalRequirements {
     pub memory_limit_mb: Option<u64>,
     /// Before replication.
     pub data_mb: f64,
+    pub replay_node_count: u16,
+    /// `--set` overrides these too.
+    pub replay_memory_limit_mb: Option<u64>,
+    pub replay_disk_limit_mb: Option<u64>,
 }
 
+#[derive(Default)]
 pub struct Target {
     pub bootstrap_servers: String,
     /// An administrator's, if the cluster requires authentication.
     pub credentials: Credentials,
     pub server_processes: Vec<ProcessSource>,
     pub metrics_endpoints: Vec<MetricsEndpoint>,
+    /// The fields above describe only the storage nodes.
+    pub replay_bootstrap_servers: Option<String>,
+    pub replay_processes: Vec<ProcessSource>,
+    pub replay_metrics_endpoints: Vec<MetricsEndpoint>,
     /// The cluster is declared first, so that it ends before its directory is removed.
-    local: Option<(LocalCluster, TempDir)>,
+    local: Option<(Mutex<LocalCluster>, TempDir)>,
 }
 
 impl Target {
@@ -81,6 +99,14 @@ impl Target {
                 credentials: arguments.credentials.read_credentials()?,
                 server_processes,
                 metrics_endpoints,
+                replay_bootstrap_servers: arguments.agent_bootstrap_server.clone(),
+                replay_processes: arguments
+                    .replay_metrics_urls
+                    .iter()
+                    .cloned()
+                    .map(ProcessSource::Metrics)
+                    .collect(),
+                replay_metrics_endpoints: arguments.replay_metrics_urls.clone(),
                 local: None,
             }
         } else if let Some(path) = &arguments.cluster_file {
@@ -97,18 +123,25 @@ impl Target {
             token_file: description.admin_token_file.clone(),
             ca_file: description.ca_file.clone(),
         };
-        let pids = description.nodes.iter().map(|node| ProcessSource::Pid(node.pid));
-        let bootstrap_servers = description.bootstrap_servers.clone();
-        let endpoints = description.nodes.iter().map(|node| MetricsEndpoint {
-            address: node.http_address.to_string(),
-            path: "/metrics".into(),
-        });
-        Ok(Self {
-            bootstrap_servers,
-            credentials: files.read_files()?,
-            server_processes: pids.collect(),
+        let list_nodes = |role| description.nodes.iter().filter(move |node| node.role == role);
+        let list_processes =
+            |role| list_nodes(role).map(|node| ProcessSource::Pid(node.pid)).collect();
+        let list_endpoints = |role| {
             // The sampler speaks plain HTTP.
-            metrics_endpoints: endpoints.filter(|_| files.ca_file.is_none()).collect(),
+            let nodes = list_nodes(role).filter(|_| files.ca_file.is_none());
+            let addresses = nodes.map(|node| node.http_address.clone());
+            addresses.map(|address| MetricsEndpoint { address, path: "/metrics".into() }).collect()
+        };
+        let has_replay_nodes = list_nodes(NodeRole::Replay).next().is_some();
+        Ok(Self {
+            bootstrap_servers: description.bootstrap_servers.clone(),
+            credentials: files.read_files()?,
+            server_processes: list_processes(NodeRole::Storage),
+            metrics_endpoints: list_endpoints(NodeRole::Storage),
+            replay_bootstrap_servers: has_replay_nodes
+                .then(|| description.agent_bootstrap_servers.clone()),
+            replay_processes: list_processes(NodeRole::Replay),
+            replay_metrics_endpoints: list_endpoints(NodeRole::Replay),
             local: None,
         })
     }
@@ -124,7 +157,9 @@ impl Target {
         let space = rustix::fs::statvfs(directory.path())?;
         let available_mb = (space.f_bavail * space.f_frsize) as f64 / BYTES_PER_MB;
         let node_count = requirements.node_count;
-        let required_mb = requirements.data_mb * f64::from(node_count.min(REPLICA_COUNT));
+        // The replay nodes together cache one more copy.
+        let copy_count = node_count.min(REPLICA_COUNT) + requirements.replay_node_count.min(1);
+        let required_mb = requirements.data_mb * f64::from(copy_count);
         ensure!(
             required_mb < available_mb,
             "the run writes about {required_mb:.0} MB, but {} has {available_mb:.0} MB free; \
@@ -135,15 +170,35 @@ impl Target {
         let mut options = ClusterOptions::new(directory.path(), node_count);
         options.is_secure = arguments.is_secure;
         options.ports = arguments.base_port.map(PortSelection::Fixed).unwrap_or_default();
-        let memory_setting = requirements.memory_limit_mb.map(|mb| format!("memory_limit_mb={mb}"));
-        options.settings = memory_setting.into_iter().chain(arguments.settings.clone()).collect();
+        let list_settings = |limits: &[(&str, Option<u64>)]| {
+            let limits = limits.iter().filter_map(|(key, mb)| Some(format!("{key}={}", (*mb)?)));
+            limits.chain(arguments.settings.clone()).collect()
+        };
+        options.settings = list_settings(&[("memory_limit_mb", requirements.memory_limit_mb)]);
+        options.replay_node_count = requirements.replay_node_count;
+        options.replay_settings = list_settings(&[
+            ("memory_limit_mb", requirements.replay_memory_limit_mb),
+            ("disk_limit_mb", requirements.replay_disk_limit_mb),
+        ]);
         if let Some(warning) = &requirements.warning {
             eprintln!("warning: {warning}");
         }
         eprintln!("Starting {node_count} nodes in {}", directory.path().display());
         let cluster = LocalCluster::start(&options)?;
         let target = Self::from_description(cluster.get_description())?;
-        Ok(Self { local: Some((cluster, directory)), ..target })
+        Ok(Self { local: Some((cluster.into(), directory)), ..target })
+    }
+
+    pub fn get_agent_bootstrap_servers(&self) -> &str {
+        self.replay_bootstrap_servers.as_ref().unwrap_or(&self.bootstrap_servers)
+    }
+
+    pub fn list_agent_http_addresses(&self) -> Vec<String> {
+        let endpoints = match self.replay_bootstrap_servers {
+            Some(_) => &self.replay_metrics_endpoints,
+            None => &self.metrics_endpoints,
+        };
+        endpoints.iter().map(|endpoint| endpoint.address.clone()).collect()
     }
 
     pub fn is_secure(&self) -> bool {
@@ -154,9 +209,24 @@ impl Target {
         self.local.is_some()
     }
 
+    /// Restarts the replay nodes of a local cluster with empty disks.
+    pub fn erase_replay_nodes(&self) -> anyhow::Result<()> {
+        let mut cluster =
+            self.local.as_ref().context("the cluster is not a temporary one")?.0.lock();
+        let nodes = cluster.get_description().nodes.clone();
+        for node in nodes.iter().filter(|node| node.role == NodeRole::Replay) {
+            cluster.kill_node(node.node_id)?;
+            std::fs::remove_dir_all(&node.data_dir)
+                .with_context(|| format!("cannot remove {}", node.data_dir.display()))?;
+            cluster.restart_node(node.node_id)?;
+        }
+        cluster.wait_until_ready()
+    }
+
     /// Reports the nodes that ended by themselves. Their logs outlast the data after any failure.
     fn close(self, has_failed: bool) {
-        let Some((mut cluster, directory)) = self.local else { return };
+        let Some((cluster, directory)) = self.local else { return };
+        let mut cluster = cluster.into_inner();
         let exits = cluster.collect_exits();
         exits.iter().for_each(|exit| eprintln!("warning: {exit}"));
         if has_failed || !exits.is_empty() {

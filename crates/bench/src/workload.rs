@@ -63,6 +63,40 @@ pub enum Behavior {
     Promotion,
 }
 
+/// The Kafka client of production and of the agents' tasks.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum ClientLibrary {
+    /// forklog's own, which sends many partitions in one request.
+    Builtin,
+    /// librdkafka on its defaults; needs a build with `--features librdkafka`.
+    Librdkafka,
+}
+
+/// The partitions to which a production producer writes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum ProducerScope {
+    /// All, by key.
+    Topic,
+    /// Those that the groups of its process read, as in release 0.1.
+    Process,
+}
+
+/// The state of the replay nodes' caches when the run starts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum ReplayCache {
+    /// The whole history has been read through them once.
+    Warm,
+    /// Erased after the preload; needs a temporary cluster.
+    Cold,
+    /// Like `warm`, with room for a quarter of the history; needs a temporary cluster.
+    Quarter,
+    /// As the run finds them.
+    Unchanged,
+}
+
 /// Declares each parameter once, as a field of `Workload` and as an optional flag.
 macro_rules! define_workload {
     ($($(#[$attribute:meta])* $name:ident: $type:ty,)*) => {
@@ -88,12 +122,20 @@ macro_rules! define_workload {
 define_workload! {
     /// Nodes of the local cluster
     nodes: u16,
+    /// Replay nodes of the local cluster, in addition to --nodes
+    replay_nodes: u16,
+    /// State of the replay nodes' caches at the start
+    replay_cache: ReplayCache,
+    /// Kafka client of production and of the agents' tasks
+    client: ClientLibrary,
     /// Partitions of the production topic
     partitions: u32,
     /// Production rate of keys and values, in MB/s
     ingest_mb_s: f64,
-    /// Producers; each production process has at least one
+    /// Producers; each production process needs at least one
     producers: u32,
+    /// Partitions to which each producer writes
+    producer_scope: ProducerScope,
     /// How long a producer waits for more records
     linger_ms: u64,
     /// Size of every record; 0 means 200 B to 10 KB with a mean of 1 KB
@@ -163,9 +205,13 @@ define_workload! {
 
 const FREIGHT: Workload = Workload {
     nodes: 6,
+    replay_nodes: 0,
+    replay_cache: ReplayCache::Warm,
+    client: ClientLibrary::Builtin,
     partitions: 2000,
     ingest_mb_s: 15.0,
     producers: 8,
+    producer_scope: ProducerScope::Topic,
     linger_ms: 1,
     record_bytes: 0,
     keys: 100_000,
@@ -320,6 +366,7 @@ impl Workload {
             "--record-bytes must be 0 or in {RECORD_SIZE_RANGE:?}, but is {}",
             self.record_bytes
         );
+        crate::drivers::select_driver(self.client)?;
         if self.has_retention() {
             ensure!(
                 RETENTION_MS_RANGE.contains(&self.retention_ms),
@@ -353,7 +400,7 @@ impl Workload {
         f64::from(key_index + 1).powf(-self.zipf_exponent)
     }
 
-    /// A block is a range of partitions that `fan_out` groups read and one process writes.
+    /// A block is a range of partitions that `fan_out` groups of one process read.
     pub fn get_block_count(&self) -> u32 {
         self.partitions.div_ceil(self.partitions_per_group)
     }

@@ -1,6 +1,8 @@
-//! The `process_*` metrics that Prometheus client libraries conventionally export.
+//! The `process_*` metrics that Prometheus client libraries conventionally export, and the
+//! machine's stolen CPU time.
 
 use procfs::process::Process;
+use procfs::{CurrentSI, KernelStats};
 use prometheus_client::encoding::text::encode_registry;
 use prometheus_client::metrics::counter::ConstCounter;
 use prometheus_client::metrics::gauge::ConstGauge;
@@ -23,7 +25,17 @@ fn collect_process_metrics() -> procfs::ProcResult<Registry> {
     let cpu_seconds = (statistics.utime + statistics.stime) as f64 / ticks_per_second as f64;
     let start_time_seconds = procfs::boot_time_secs()? + statistics.starttime / ticks_per_second;
 
-    let mut registry = Registry::with_prefix("process");
+    let mut root = Registry::default();
+    if let Some(stolen_ms) = KernelStats::current().ok().and_then(|kernel| kernel.total.steal_ms())
+    {
+        let help = "CPU time that the hypervisor took from this machine";
+        root.register(
+            "forklog_stolen_cpu_seconds",
+            help,
+            ConstCounter::new(stolen_ms as f64 / 1000.0),
+        );
+    }
+    let registry = root.sub_registry_with_prefix("process");
     registry.register("cpu_seconds", "User and system CPU time", ConstCounter::new(cpu_seconds));
     let gauges = [
         ("resident_memory_bytes", "Resident memory", statistics.rss * procfs::page_size()),
@@ -40,5 +52,5 @@ fn collect_process_metrics() -> procfs::ProcResult<Registry> {
     for (name, help, value) in gauges {
         registry.register(name, help, ConstGauge::new(i64::try_from(value).unwrap_or(i64::MAX)));
     }
-    Ok(registry)
+    Ok(root)
 }

@@ -67,7 +67,7 @@ impl AgentEvents {
             let is_wide = mix_bits(number.into()) as f64 / (u64::MAX as f64) < workload.wide_share;
             let partitions = (!is_wide).then(|| vec![(number % workload.partitions) as i32]);
             let options = ForkOptions { partitions, ..ForkOptions::new(topic) };
-            (format!("{topic}-burst-{number}"), options)
+            (format!("{}-burst-{number}", self.shared.plan.run_name), options)
         };
         let numbers = (self.index..workload.burst_forks).step_by(workload.agents as usize);
         numbers.map(describe_fork).collect()

@@ -22,9 +22,10 @@ use tokio::time::timeout_at;
 use events::AgentEvents;
 
 use crate::checker::{Digest, ExpectedLog, ReplayChecker, Violation};
+use crate::drivers::{Driver, select_driver};
 use crate::history::HistoryLayout;
 use crate::measurements::{Counter, Latency, Recorder};
-use crate::operations::{LogEnd, check_records, classify_read_error, create_client};
+use crate::operations::{ForkRefusal, LogEnd, check_records, classify_read_error, create_client};
 use crate::plan::{Plan, Share};
 use crate::record::{RecordFormat, mix_bits};
 use crate::timeline::{AgentPeriod, RunClock, Timeline};
@@ -36,6 +37,8 @@ const POLL_INTERVAL: Duration = Duration::from_secs(5);
 
 struct Shared {
     plan: Plan,
+    /// Of the tasks.
+    driver: &'static dyn Driver,
     format: RecordFormat,
     layout: HistoryLayout,
     recorder: Arc<Recorder>,
@@ -47,13 +50,15 @@ impl Shared {
         let is_production = self.plan.workload.behavior == Behavior::Backfill;
         let client_id =
             format!("{}-{agent_index}", if is_production { "backfill" } else { "agent" });
-        create_client(&self.plan.bootstrap_servers, &client_id)
+        create_client(&self.plan.agent_bootstrap_servers, &client_id)
     }
 
     fn record_error(&self, error: anyhow::Error) {
         let mut measurements = self.recorder.lock();
         if error.is::<Violation>() {
             measurements.violations.add(error);
+        } else if error.is::<ForkRefusal>() {
+            measurements.fork_refusals.add(error);
         } else {
             measurements.agent_errors.add(error);
         }
@@ -112,7 +117,9 @@ impl AgentLoad {
         let indexes = share.select_items(plan.workload.agents);
         let (format, layout) = (plan.get_record_format(), plan.get_history_layout());
         let partition_distribution = retention::create_partition_distribution(&plan.workload);
-        let shared = Arc::new(Shared { plan, format, layout, recorder, partition_distribution });
+        let driver = select_driver(plan.workload.client)?;
+        let shared =
+            Arc::new(Shared { plan, driver, format, layout, recorder, partition_distribution });
         let preparations = stream::iter(indexes).map(async |index| {
             let mut agent = Agent::new(shared.clone(), index);
             let preparation = async move { agent.prepare_forks().await.map(|()| agent) };
@@ -193,9 +200,13 @@ impl Agent {
                 match result.context("a task was not done when the drain ended").flatten() {
                     Ok(()) => {
                         recorder.add_count(time, Counter::TasksDone, 1);
+                        recorder.add_count(clock.get_time(), Counter::TaskCompletions, 1);
                         recorder.record_latency(time, Latency::Task, clock.get_time() - time);
                     }
                     Err(error) => {
+                        if error.is::<ForkRefusal>() {
+                            recorder.add_count(time, Counter::TasksRefused, 1);
+                        }
                         self.shared.record_error(error);
                         if workload.has_retention() {
                             // Its lease can end during a slow task, and then every later task

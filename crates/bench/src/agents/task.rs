@@ -4,19 +4,20 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use anyhow::Context;
-use forklog_client::{Client, ForkOptions, Producer, ProducerConfig, TopicPartition};
+use forklog_client::{Client, Compression, ForkOptions, Producer, TopicPartition};
 use rand::Rng;
 
 use super::{Agent, ForkModel};
 use crate::checker::{Digest, ExpectedLog, ReplayChecker, Violation};
+use crate::drivers::{BuiltinDriver, Driver, create_agent_producer};
 use crate::measurements::{Counter, Latency};
 use crate::operations::{
-    LogEnd, ReadProgress, check_records, create_fork, fetch_first_batch, get_end_offset,
-    read_and_check, send_record,
+    ForkRefusal, LogEnd, ReadProgress, check_records, create_fork, fetch_first_batch,
+    get_end_offset,
 };
 use crate::record::{RecordIdentity, Source, select_compression};
 use crate::timeline::RunClock;
-use crate::workload::Behavior;
+use crate::workload::{Behavior, ClientLibrary};
 
 /// The records that each agent's first fork gets, so that it has a tail.
 const INITIAL_RECORD_COUNT: u32 = 10;
@@ -52,7 +53,7 @@ impl Agent {
         if workload.has_retention() {
             self.resolve_replay_start(&client, &mut request.fork).await?;
         }
-        self.write_records(&client, &mut request, INITIAL_RECORD_COUNT).await?;
+        self.write_records(&BuiltinDriver, &client, &mut request, INITIAL_RECORD_COUNT).await?;
         self.activate_fork(&client, request.fork).await;
 
         let mut idle_forks = Vec::new();
@@ -92,14 +93,19 @@ impl Agent {
                 .await;
         }
 
-        let creation_time = clock.get_time();
-        create_fork(&client, &request.fork.name, &request.options).await?;
+        let creation = shared.driver.create_fork(&client, &request.fork.name, &request.options);
+        let latency = creation.await.inspect_err(|error| {
+            if error.is::<ForkRefusal>() {
+                self.fork_names.pop();
+            }
+        })?;
+        let creation_time = clock.get_time().saturating_sub(latency);
         let name = match (request.fork.is_wide, request.options.timestamp) {
             (false, _) => Latency::NarrowForkCreation,
             (true, None) => Latency::WideForkCreation,
             (true, Some(_)) => Latency::TimestampForkCreation,
         };
-        recorder.record_latency(time, name, clock.get_time() - creation_time);
+        recorder.record_latency(time, name, latency);
         let renewals = self.renew_forks(&request.fork);
         let times = TaskTimes { time, start_time, creation_time };
         tokio::select! {
@@ -131,28 +137,47 @@ impl Agent {
             self.replay_pinned_prefixes(client, clock).await?;
         } else {
             let start_offset = self.get_replay_start(request.fork.fork_offset);
-            let partition =
-                TopicPartition::new(&request.fork.name, request.fork.log.partition as i32);
-            let first_records = fetch_first_batch(client, &partition, start_offset).await?;
-            recorder.record_latency(
-                time,
-                Latency::ForkFirstRecord,
-                clock.get_time() - creation_time,
-            );
+            let record_first_latency = || {
+                let latency = clock.get_time() - creation_time;
+                recorder.record_latency(time, Latency::ForkFirstRecord, latency);
+            };
+            // Only the built-in client can fetch one batch before the fork point is known.
+            let mut first_records = None;
+            if workload.client == ClientLibrary::Builtin {
+                let partition =
+                    TopicPartition::new(&request.fork.name, request.fork.log.partition as i32);
+                first_records = Some(fetch_first_batch(client, &partition, start_offset).await?);
+                record_first_latency();
+            }
+            let mut has_first_record = first_records.is_some();
+            let mut on_progress = |progress| {
+                if !std::mem::replace(&mut has_first_record, true) {
+                    record_first_latency();
+                }
+                self.record_replay(clock, progress);
+            };
 
             self.resolve_fork_offset(client, request).await?;
-            let mut checker =
-                ReplayChecker::new(shared.format, request.fork.log.clone(), start_offset);
-            self.record_replay(clock, check_records(first_records, &mut checker, LogEnd::Exact)?);
-            let mut checkers = [checker];
-            self.replay(client, clock, &request.fork.name, &mut checkers, LogEnd::Exact).await?;
+            let mut checkers =
+                [ReplayChecker::new(shared.format, request.fork.log.clone(), start_offset)];
+            if let Some(records) = first_records {
+                on_progress(check_records(records, &mut checkers[0], LogEnd::Exact)?);
+            }
+            let name = &request.fork.name;
+            shared
+                .driver
+                .read_and_check(client, name, &mut checkers, LogEnd::Exact, &mut on_progress)
+                .await?;
             self.compare_with_topic(client, &request.fork.log, start_offset, &checkers[0]).await?;
         }
 
         let (mut checkers, byte_count) =
-            self.write_records(client, request, workload.fork_records).await?;
+            self.write_records(shared.driver, client, request, workload.fork_records).await?;
         recorder.add_count(clock.get_time(), Counter::ForkAppendBytes, byte_count);
-        read_and_check(client, &request.fork.name, &mut checkers, LogEnd::Exact, drop).await?;
+        shared
+            .driver
+            .read_and_check(client, &request.fork.name, &mut checkers, LogEnd::Exact, &mut drop)
+            .await?;
         recorder.add_count(time, Counter::AgentRecordsChecked, workload.fork_records.into());
         Ok(())
     }
@@ -160,7 +185,8 @@ impl Agent {
     /// Returns a new fork's name, which is registered for the cleanup, and its writer ID.
     pub(super) fn allocate_fork_name(&mut self) -> (String, Source) {
         self.fork_count += 1;
-        let name = format!("{}-agent-{}-{}", self.shared.plan.topic, self.index, self.fork_count);
+        let name =
+            format!("{}-agent-{}-{}", self.shared.plan.run_name, self.index, self.fork_count);
         if self.uses_forks() {
             self.fork_names.push(name.clone());
         }
@@ -294,8 +320,8 @@ impl Agent {
         checkers: &mut [ReplayChecker],
         log_end: LogEnd,
     ) -> anyhow::Result<()> {
-        let on_progress = |progress| self.record_replay(clock, progress);
-        read_and_check(client, topic, checkers, log_end, on_progress).await
+        let mut on_progress = |progress| self.record_replay(clock, progress);
+        self.shared.driver.read_and_check(client, topic, checkers, log_end, &mut on_progress).await
     }
 
     fn record_replay(&self, clock: RunClock, progress: ReadProgress) {
@@ -320,7 +346,8 @@ impl Agent {
         }
         let mut checkers =
             [ReplayChecker::new(self.shared.format, log.fork_at(end_offset), start_offset)];
-        read_and_check(client, &self.shared.plan.topic, &mut checkers, LogEnd::Open, drop).await?;
+        let (driver, topic) = (self.shared.driver, &self.shared.plan.topic);
+        driver.read_and_check(client, topic, &mut checkers, LogEnd::Open, &mut drop).await?;
         if checkers[0].production_digest != replayed.production_digest {
             let context = format!("partition {} of a fork and of its topic", log.partition);
             return Err(Violation::Diverged { end_offset }).context(context);
@@ -328,54 +355,55 @@ impl Agent {
         Ok(())
     }
 
+    fn get_compression(&self) -> Compression {
+        select_compression(self.index, self.get_workload().compressed_share)
+    }
+
     pub(super) fn create_producer(&self, client: &Client) -> Producer {
-        let compression = select_compression(self.index, self.get_workload().compressed_share);
-        let linger = Duration::from_millis(5);
-        let config =
-            ProducerConfig { compression, linger, buffer_memory: 4 << 20, ..Default::default() };
-        Producer::new(client, config)
+        create_agent_producer(client, self.get_compression())
     }
 
     /// Writes to the inherited partitions and extends the fork's model. Returns a checker of each
     /// new tail, and the payload size.
     async fn write_records(
         &mut self,
+        driver: &dyn Driver,
         client: &Client,
         request: &mut ForkRequest,
         record_count: u32,
     ) -> anyhow::Result<(Vec<ReplayChecker>, u64)> {
         let (format, partition_count) = (self.shared.format, self.get_workload().partitions);
-        let (fork, producer) = (&mut request.fork, self.create_producer(client));
-        let mut deliveries = BTreeMap::<u32, Vec<_>>::new();
-        let (mut value, mut byte_count) = (Vec::new(), 0);
+        let (compression, fork) = (self.get_compression(), &mut request.fork);
+        // The indexes in `identities` of each partition's records.
+        let (mut identities, mut indexes) = (Vec::new(), BTreeMap::<u32, Vec<usize>>::new());
         for _ in 0..record_count {
             let partition = if fork.is_wide {
                 self.random.random_range(0..partition_count)
             } else {
                 fork.log.partition
             };
-            let deliveries = deliveries.entry(partition).or_default();
-            let identity = RecordIdentity::new(request.source, partition, deliveries.len() as u64);
-            deliveries.push(
-                send_record(&producer, &fork.name, format, &identity, None, &mut value).await?,
-            );
-            byte_count += format.get_size(&identity);
+            let indexes = indexes.entry(partition).or_default();
+            let identity = RecordIdentity::new(request.source, partition, indexes.len() as u64);
+            indexes.push(identities.len());
+            identities.push(identity);
         }
-        producer.flush().await.context("cannot write to a fork")?;
+        let byte_count = identities.iter().map(|identity| format.get_size(identity)).sum();
+        let offsets = driver.append_records(client, &fork.name, compression, format, &identities);
+        let offsets = offsets.await.context("cannot write to a fork")?;
 
         let mut checkers = Vec::new();
-        for (partition, deliveries) in deliveries {
+        for (partition, indexes) in indexes {
             let mut other_log;
             let log = if partition == fork.log.partition {
                 &mut fork.log
             } else {
-                other_log = ExpectedLog::new(partition, 0, deliveries[0].clone().await?);
+                other_log = ExpectedLog::new(partition, 0, offsets[indexes[0]]);
                 &mut other_log
             };
             let start_offset = log.get_end_offset();
-            log.append_tail(request.source, deliveries.len() as i64);
-            for (expected, delivery) in (start_offset..).zip(deliveries) {
-                let actual = delivery.await?;
+            log.append_tail(request.source, indexes.len() as i64);
+            for (expected, index) in (start_offset..).zip(indexes) {
+                let actual = offsets[index];
                 if actual != expected {
                     let context = format!("an append to partition {partition} of {}", fork.name);
                     return Err(Violation::WrongOffset { expected, actual }).context(context);

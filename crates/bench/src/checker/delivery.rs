@@ -4,13 +4,14 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 
 use forklog_kafka::records::Record;
+use serde::{Deserialize, Serialize};
 
 use super::continuous::PromotionChecker;
 use super::{Digest, PartitionCursor, Violation};
 use crate::record::{RecordFormat, RecordIdentity, Source};
 
 /// What one producer sent to one partition.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct SendLog {
     /// The sequence after the last acknowledged one.
     acknowledged_end: u64,
@@ -67,10 +68,6 @@ impl DeliveryChecker {
 
     pub fn accept_promotions(&mut self) {
         self.promotions = Some(PromotionChecker::default());
-    }
-
-    pub fn get_next_offset(&self) -> i64 {
-        self.cursor.next_offset
     }
 
     pub fn check_record(&mut self, record: &Record<'_>) -> Result<RecordIdentity, Violation> {

@@ -9,6 +9,7 @@ mod tests;
 use std::ops::RangeInclusive;
 
 use forklog_kafka::records::Record;
+use serde::{Deserialize, Serialize};
 
 pub use continuous::FollowerChecker;
 pub use delivery::{DeliveryChecker, SendLog};
@@ -56,7 +57,7 @@ impl Violation {
 }
 
 /// A hash of a sequence of values that depends on their order.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Digest(u64);
 
 impl Digest {

@@ -4,15 +4,15 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, ensure};
-use forklog_client::{FetchedRecords, GroupConfig, GroupConsumer, StartOffset};
+use anyhow::Context;
+use forklog_kafka::records::Record;
 use tokio::sync::watch;
 use tokio::time::timeout;
 
-use super::SendLogs;
-use crate::checker::{DeliveryChecker, Violation};
-use crate::measurements::Recorder;
-use crate::operations::create_client;
+use super::{ProducerSet, SendLogs};
+use crate::checker::DeliveryChecker;
+use crate::drivers::{GroupMember, GroupOptions, ReceiveError, select_driver};
+use crate::measurements::{Counter, Recorder};
 use crate::plan::Plan;
 use crate::record::Source;
 use crate::timeline::RunClock;
@@ -23,56 +23,42 @@ const JOIN_TIMEOUT: Duration = Duration::from_secs(180);
 const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(60);
 
 pub struct GroupReader {
-    consumer: GroupConsumer,
+    member: Box<dyn GroupMember>,
+    producers: Arc<ProducerSet>,
     /// By partition.
     checkers: BTreeMap<u32, DeliveryChecker>,
 }
 
 impl GroupReader {
-    /// Joins the group that is the `copy`-th reader of `block`, and starts after the history.
+    /// Joins the group that is the `copy`-th reader of `block`, and starts at its end.
     pub async fn join(
         plan: &Plan,
         block: u32,
         copy: u32,
-        producer_count: u32,
+        producers: Arc<ProducerSet>,
     ) -> anyhow::Result<Self> {
-        let (format, layout) = (plan.get_record_format(), plan.get_history_layout());
-        let partitions = plan.workload.get_block_partitions(block);
-        let group_id = format!("{}-group-{block}-{copy}", plan.topic);
-        let config = GroupConfig {
-            partitions: Some(partitions.clone().map(|partition| partition as i32).collect()),
-            initial_offset: StartOffset::Latest,
-            commit_interval: Some(Duration::from_millis(plan.workload.commit_interval_ms)),
-            ..GroupConfig::new(&group_id, vec![plan.topic.clone()])
+        let options = GroupOptions {
+            client_id: format!("consumer-{block}-{copy}"),
+            group_id: format!("{}-group-{block}-{copy}", plan.run_name),
+            partitions: plan.workload.get_block_partitions(block),
         };
-        let client = create_client(&plan.bootstrap_servers, &format!("consumer-{block}-{copy}"));
-        let mut consumer = GroupConsumer::new(&client, config);
-        let assignment = async {
-            let positions = consumer.wait_for_assignment().await?;
-            let (expected, actual) = (partitions.len(), positions.len());
-            ensure!(
-                actual == expected,
-                "expected {expected} readable partitions, but got {actual}"
-            );
-            // Without a commit, a member that must rejoin would start at the end again.
-            while consumer.commit().await.is_err() {
-                tokio::time::sleep(Duration::from_millis(100)).await;
-            }
-            Ok(())
-        };
-        let result =
-            timeout(JOIN_TIMEOUT, assignment).await.unwrap_or_else(|error| Err(error.into()));
-        result.with_context(|| format!("cannot join the group {group_id}"))?;
-        client.close_connections();
-        let create_checker = |partition| {
-            let start_offset = layout.get_record_count(partition);
-            let mut checker = DeliveryChecker::new(format, partition, start_offset, producer_count);
+        let joining = select_driver(plan.workload.client)?.join_group(plan, &options);
+        let result = timeout(JOIN_TIMEOUT, joining).await.unwrap_or_else(|error| Err(error.into()));
+        let (member, positions) =
+            result.with_context(|| format!("cannot join the group {}", options.group_id))?;
+        let (format, writer_count) = (plan.get_record_format(), producers.writer_count);
+        let create_checker = |(partition, start_offset)| {
+            let mut checker = DeliveryChecker::new(format, partition, start_offset, writer_count);
             if plan.workload.behavior == Behavior::Promotion {
                 checker.accept_promotions();
             }
             (partition, checker)
         };
-        Ok(Self { consumer, checkers: partitions.map(create_checker).collect() })
+        Ok(Self {
+            member,
+            producers,
+            checkers: positions.into_iter().map(create_checker).collect(),
+        })
     }
 
     /// Reads until `send_logs` has a value and all its acknowledged records have arrived.
@@ -94,7 +80,7 @@ impl GroupReader {
                 let _ = timeout(CATCH_UP_TIMEOUT, catching_up).await;
             }
         }
-        if let Err(error) = self.consumer.close().await {
+        if let Err(error) = self.member.commit_and_close().await {
             let message = format_args!("the last offset commit failed: {error}");
             recorder.record_production_error(clock.get_time(), message);
         }
@@ -107,39 +93,37 @@ impl GroupReader {
 
     /// Returns whether the consumer can continue. Cancel-safe.
     async fn receive_records(&mut self, clock: RunClock, recorder: &Recorder) -> bool {
-        match self.consumer.receive().await {
-            Ok(records) => {
-                self.check_records(records, clock.get_time(), recorder);
-                true
-            }
-            Err(error) => {
-                recorder.record_production_error(clock.get_time(), &error);
-                error.partition.is_some()
-            }
-        }
-    }
-
-    fn check_records(&mut self, mut records: FetchedRecords, now: Duration, recorder: &Recorder) {
-        let partition = records.partition.partition as u32;
-        let report_violation = |violation: Violation| {
-            recorder.lock().violations.add(format_args!("partition {partition}: {violation}"));
-        };
-        let checker = self.checkers.get_mut(&partition).expect("the group assigned its block");
-        // After a rebalance, delivery restarts at the committed offset.
-        if self.consumer.get_assignment_count() > 1 {
-            records.start_offset = records.start_offset.max(checker.get_next_offset());
-        }
-        let result = records.for_each_record(|record| match checker.check_record(&record) {
+        let mut receipt_time = None;
+        let mut check_record = |partition, record: &Record<'_>| {
+            let now = *receipt_time.get_or_insert_with(|| clock.get_time());
+            let checker = self.checkers.get_mut(&partition).expect("the group assigned its block");
+            let identity = match checker.check_record(record) {
+                Ok(identity) => identity,
+                Err(violation) => {
+                    return recorder
+                        .lock()
+                        .violations
+                        .add(format_args!("partition {partition}: {violation}"));
+                }
+            };
             // A promoted record has no scheduled time.
-            Ok(identity) if matches!(identity.source, Source::Fork(_)) => {}
-            Ok(identity) => {
-                let scheduled_time = Duration::from_nanos(identity.scheduled_ns);
+            let Source::Producer(source) = identity.source else { return };
+            let scheduled_time = Duration::from_nanos(identity.scheduled_ns);
+            // Another process's clock can differ from this one by more than the latency.
+            if self.producers.local_sources.contains(&source) {
                 recorder.record_delivery(scheduled_time, now.saturating_sub(scheduled_time));
+            } else {
+                recorder.add_count(scheduled_time, Counter::UntimedDeliveries, 1);
             }
-            Err(violation) => report_violation(violation),
-        });
-        if let Err(error) = result {
-            report_violation(Violation::Unreadable(error.to_string()));
+        };
+        let result = self.member.receive_records(&mut check_record).await;
+        match &result {
+            Ok(()) => {}
+            Err(ReceiveError::Violation(violation)) => recorder.lock().violations.add(violation),
+            Err(ReceiveError::Transient(message) | ReceiveError::Fatal(message)) => {
+                recorder.record_production_error(clock.get_time(), message);
+            }
         }
+        !matches!(result, Err(ReceiveError::Fatal(_)))
     }
 }

@@ -1,7 +1,8 @@
-//! The production load of one process: open-loop producers, and consumer groups on their partitions.
+//! The production load of one process: open-loop producers, and consumer groups.
 
 mod arrivals;
 mod group;
+mod producer_set;
 mod senders;
 
 use std::collections::BTreeMap;
@@ -11,6 +12,7 @@ use futures::future::try_join_all;
 use tokio::sync::watch;
 
 use group::GroupReader;
+use producer_set::ProducerSet;
 use senders::Senders;
 
 use crate::checker::{DeliveryChecker, SendLog};
@@ -22,6 +24,8 @@ use crate::timeline::RunClock;
 type SendLogs = BTreeMap<u32, Vec<SendLog>>;
 
 pub struct ProductionLoad {
+    plan: Plan,
+    producers: Arc<ProducerSet>,
     senders: Senders,
     groups: Vec<GroupReader>,
     recorder: Arc<Recorder>,
@@ -36,23 +40,24 @@ impl ProductionLoad {
     ) -> anyhow::Result<Self> {
         let workload = &plan.workload;
         let blocks = share.select_items(workload.get_block_count());
-        let partitions = blocks.clone().flat_map(|block| workload.get_block_partitions(block));
-        let senders = Senders::connect(&plan, share, partitions, recorder.clone()).await?;
+        let producers = Arc::new(ProducerSet::new(workload, share)?);
+        let senders = Senders::connect(&plan, &producers, recorder.clone()).await?;
         let groups = blocks.flat_map(|block| (0..workload.fan_out).map(move |copy| (block, copy)));
-        let producer_count = senders.get_producer_count();
         let joins =
-            groups.map(|(block, copy)| GroupReader::join(&plan, block, copy, producer_count));
-        Ok(Self { senders, groups: try_join_all(joins).await?, recorder })
+            groups.map(|(block, copy)| GroupReader::join(&plan, block, copy, producers.clone()));
+        let groups = try_join_all(joins).await?;
+        Ok(Self { plan, producers, senders, groups, recorder })
     }
 
     pub async fn run(self, clock: RunClock) -> anyhow::Result<()> {
-        let Self { senders, groups, recorder } = self;
+        let Self { plan, producers, senders, groups, recorder } = self;
         let (log_sender, log_receiver) = watch::channel(None);
         let start_reader = |group: GroupReader| {
             tokio::spawn(group.read_records(clock, recorder.clone(), log_receiver.clone()))
         };
         let readers: Vec<_> = groups.into_iter().map(start_reader).collect();
-        let send_logs = Arc::new(senders.send_records(clock).await?);
+        let local_logs = senders.send_records(clock).await?;
+        let send_logs = Arc::new(producers.collect_send_logs(&plan, local_logs).await?);
         log_sender.send_replace(Some(send_logs.clone()));
 
         let mut first_checkers = BTreeMap::<u32, DeliveryChecker>::new();

@@ -6,22 +6,20 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use anyhow::Context;
-use forklog_client::{BatchReport, Producer, ProducerConfig};
 use futures::future::{join_all, try_join_all};
 use parking_lot::Mutex;
 
-use super::SendLogs;
 use super::arrivals::{Arrival, generate_arrivals};
+use super::{ProducerSet, SendLogs};
 use crate::checker::SendLog;
+use crate::drivers::{ProducerOptions, RecordSender, SendOutcome, select_driver};
 use crate::measurements::{Counter, Latency, Recorder};
-use crate::operations::{create_client, send_record};
-use crate::plan::{Plan, Share};
+use crate::plan::Plan;
 use crate::record::{RecordIdentity, Source, select_compression};
 use crate::timeline::{RunClock, Timeline};
 
 /// A record that full buffers have delayed by this much is counted as failed, and not sent.
 const MAX_SCHEDULING_DELAY: Duration = Duration::from_secs(30);
-const DELIVERY_TIMEOUT: Duration = Duration::from_secs(60);
 
 struct PendingRecord {
     scheduled_time: Duration,
@@ -55,15 +53,16 @@ impl Tracker {
         sequence
     }
 
-    fn complete_batch(&self, producer_index: usize, report: &BatchReport<'_>) {
+    fn complete_records(&self, producer_index: usize, outcome: SendOutcome) {
         let now = self.clock.get().expect("the run has started").get_time();
         let recorder = &self.recorder;
-        let state = &mut *self.partitions[&(report.partition.partition as u32)].lock();
+        let state = &mut *self.partitions[&outcome.partition].lock();
         let send_log = &mut state.send_logs[producer_index];
-        for (index, record) in (0..).zip(state.pending[producer_index].drain(..report.record_count))
+        for (index, record) in
+            (0..).zip(state.pending[producer_index].drain(..outcome.record_count))
         {
             let time = record.scheduled_time;
-            match report.result {
+            match &outcome.result {
                 Ok(base_offset) => {
                     send_log.add_acknowledgement(base_offset + index);
                     recorder.record_latency(time, Latency::Acknowledgement, now - time);
@@ -85,7 +84,9 @@ impl Tracker {
 
 pub struct Senders {
     plan: Plan,
-    producers: Vec<Producer>,
+    producers: Vec<Box<dyn RecordSender>>,
+    /// The `Source::Producer` index of each producer.
+    sources: Vec<u32>,
     tracker: Arc<Tracker>,
     arrivals: Box<dyn Iterator<Item = Arrival> + Send>,
 }
@@ -93,62 +94,46 @@ pub struct Senders {
 impl Senders {
     pub async fn connect(
         plan: &Plan,
-        share: Share,
-        partitions: impl Iterator<Item = u32>,
+        set: &ProducerSet,
         recorder: Arc<Recorder>,
     ) -> anyhow::Result<Self> {
-        let workload = &plan.workload;
-        let producer_ids: Vec<_> =
-            share.select_items(workload.producers.max(share.count)).collect();
+        let (workload, driver) = (&plan.workload, select_driver(plan.workload.client)?);
         let create_state = || PartitionState {
             last_acknowledgement_time: Duration::ZERO,
-            pending: producer_ids.iter().map(|_| VecDeque::new()).collect(),
-            send_logs: vec![SendLog::default(); producer_ids.len()],
+            pending: set.local_ids.iter().map(|_| VecDeque::new()).collect(),
+            send_logs: vec![SendLog::default(); set.local_ids.len()],
         };
-        let partitions = partitions.map(|partition| (partition, create_state().into())).collect();
+        let partitions =
+            set.partitions.iter().map(|partition| (*partition, create_state().into())).collect();
         let tracker = Arc::new(Tracker { partitions, clock: OnceLock::new(), recorder });
-        let create_producer = |(index, id): (usize, &u32)| {
+        let start_producer = |(index, id): (usize, &u32)| {
             let tracker = tracker.clone();
-            let config = ProducerConfig {
-                linger: Duration::from_millis(workload.linger_ms),
+            let options = ProducerOptions {
+                client_id: format!("producer-{id}"),
                 compression: select_compression(*id, workload.compressed_share),
-                delivery_timeout: DELIVERY_TIMEOUT,
-                on_delivery: Some(Arc::new(move |report| tracker.complete_batch(index, report))),
-                ..Default::default()
+                on_outcome: Arc::new(move |outcome| tracker.complete_records(index, outcome)),
             };
-            Producer::new(
-                &create_client(&plan.bootstrap_servers, &format!("producer-{id}")),
-                config,
-            )
+            driver.start_producer(plan, options)
         };
-        let producers: Vec<_> = producer_ids.iter().enumerate().map(create_producer).collect();
-        let preparations = producers.iter().map(|producer| producer.prepare_topic(&plan.topic));
-        try_join_all(preparations).await.context("cannot start a producer")?;
-
+        let producers = try_join_all(set.local_ids.iter().enumerate().map(start_producer)).await;
         let mean_record_size = plan.get_record_format().get_mean_size();
-        let is_selected = |partition| tracker.partitions.contains_key(&partition);
-        let arrivals = generate_arrivals(workload, mean_record_size, is_selected, producers.len())?;
         Ok(Self {
             plan: plan.clone(),
-            producers,
-            arrivals: Box::new(arrivals),
-            tracker: tracker.clone(),
+            producers: producers.context("cannot start a producer")?,
+            sources: set.local_sources.clone(),
+            arrivals: Box::new(generate_arrivals(workload, mean_record_size, set)?),
+            tracker,
         })
     }
 
-    pub fn get_producer_count(&self) -> u32 {
-        self.producers.len() as u32
-    }
-
-    /// Sends until the end of the timeline, and waits for the outcome of every record.
+    /// Sends until the end of the timeline, and waits for the outcome of every record. The logs
+    /// are those of the local producers.
     pub async fn send_records(self, clock: RunClock) -> anyhow::Result<SendLogs> {
-        let (producers, tracker) = (self.producers.clone(), self.tracker.clone());
+        let tracker = self.tracker.clone();
         tracker.clock.get_or_init(|| clock);
         let runtime = tokio::runtime::Handle::current();
         tokio::task::spawn_blocking(move || runtime.block_on(self.follow_schedule(clock)))
             .await??;
-        // The callbacks have recorded the errors.
-        join_all(producers.iter().map(Producer::flush)).await;
         let partitions = tracker.partitions.iter();
         Ok(partitions
             .map(|(partition, state)| (*partition, state.lock().send_logs.clone()))
@@ -158,10 +143,9 @@ impl Senders {
     /// Blocks its thread between sends, because Tokio's timer has a resolution of 1 ms.
     async fn follow_schedule(self, clock: RunClock) -> anyhow::Result<()> {
         rustix::thread::set_current_timer_slack(NonZeroU64::new(1))?;
-        let Self { plan, producers, tracker, arrivals } = self;
+        let Self { plan, mut producers, sources, tracker, arrivals } = self;
         let (format, end_time) =
             (plan.get_record_format(), Timeline::new(&plan.workload).get_end());
-        let mut value = Vec::new();
         for arrival in arrivals.take_while(|arrival| arrival.time < end_time) {
             let Arrival { time, key_index, partition, producer_index } = arrival;
             clock.block_until(time);
@@ -172,16 +156,16 @@ impl Senders {
                 tracker.recorder.record_production_error(time, message);
                 continue;
             }
-            let source = Source::Producer(producer_index as u32);
+            let source = Source::Producer(sources[producer_index]);
             let scheduled_ns = time.as_nanos() as u64;
             let create_identity =
                 |sequence| RecordIdentity { source, partition, sequence, key_index, scheduled_ns };
             let sequence = tracker
                 .add_pending(&arrival, |sequence| format.get_size(&create_identity(sequence)));
-            let (producer, identity) = (&producers[producer_index], create_identity(sequence));
-            let timestamp = Some(clock.to_unix_ms(time));
-            send_record(producer, &plan.topic, format, &identity, timestamp, &mut value).await?;
+            let (identity, timestamp) = (create_identity(sequence), clock.to_unix_ms(time));
+            producers[producer_index].send_record(&identity, timestamp).await?;
         }
+        join_all(producers.iter().map(|producer| producer.wait_for_outcomes())).await;
         Ok(())
     }
 }

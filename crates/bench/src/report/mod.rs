@@ -1,5 +1,6 @@
 //! The result of a run, and the figures that follow from it.
 
+mod nodes;
 mod table;
 
 use std::collections::BTreeMap;
@@ -7,6 +8,7 @@ use std::collections::BTreeMap;
 use anyhow::{Context, ensure};
 use serde::{Deserialize, Serialize};
 
+use nodes::NodeSummary;
 pub use table::{format_columns, format_figure};
 
 use crate::histogram::{LatencyHistogram, LatencySummary};
@@ -20,6 +22,8 @@ use crate::workload::BYTES_PER_MB;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct RunResult {
     pub plan: Plan,
+    /// When the warm-up started.
+    pub start_unix_ms: i64,
     pub node_count: usize,
     pub worker_indexes: Vec<u32>,
     pub worker_count: u32,
@@ -34,8 +38,8 @@ impl RunResult {
         for result in results {
             let (expected, actual) = (&merged.plan, &result.plan);
             ensure!(
-                (&expected.topic, &expected.workload, merged.worker_count)
-                    == (&actual.topic, &actual.workload, result.worker_count),
+                (&expected.run_name, &expected.workload, merged.worker_count)
+                    == (&actual.run_name, &actual.workload, result.worker_count),
                 "the results of workers {:?} and {:?} differ in start time, workload or worker count",
                 merged.worker_indexes,
                 result.worker_indexes
@@ -71,11 +75,23 @@ pub struct PhaseSummary {
     pub abuse_operations_per_s: f64,
     pub tasks_started: u64,
     pub tasks_done: u64,
+    /// Explicitly, at the creation of their fork.
+    pub tasks_refused: u64,
     pub tasks_failed: u64,
+    /// Of the tasks that ended in this phase. The counts above are of those that were due in it.
+    pub tasks_finished_per_s: f64,
+    /// Of the storage nodes.
     pub server_cpu_cores: Option<f64>,
+    /// `server_cpu_cores` minus that of the control phases.
+    pub storage_agent_cpu_cores: Option<f64>,
+    pub replay_node_cpu_cores: f64,
+    #[serde(flatten)]
+    pub nodes: NodeSummary,
     pub server_peak_memory_mb: Option<f64>,
     pub production_generator_cpu_cores: f64,
     pub agent_generator_cpu_cores: f64,
+    /// The sum over the generator's machines.
+    pub generator_stolen_cores: f64,
 }
 
 impl PhaseSummary {
@@ -95,6 +111,7 @@ impl PhaseSummary {
         let latencies = total.latencies.iter();
         let tasks_started = total.get_count(Counter::TasksStarted);
         let tasks_done = total.get_count(Counter::TasksDone);
+        let tasks_refused = total.get_count(Counter::TasksRefused);
         Self {
             kind,
             duration_s,
@@ -112,12 +129,25 @@ impl PhaseSummary {
             abuse_operations_per_s: get_rate(Counter::AbuseOperations),
             tasks_started,
             tasks_done,
-            tasks_failed: tasks_started.saturating_sub(tasks_done),
+            tasks_refused,
+            tasks_failed: tasks_started.saturating_sub(tasks_done + tasks_refused),
+            tasks_finished_per_s: get_rate(Counter::TaskCompletions),
+            storage_agent_cpu_cores: None,
+            replay_node_cpu_cores: get_rate(Counter::ReplayNodeCpuMs) / 1000.0,
+            nodes: NodeSummary::new(&total, duration_s.max(f64::EPSILON)),
+            generator_stolen_cores: get_rate(Counter::GeneratorStolenMs) / 1000.0,
             server_cpu_cores: peak_bytes.map(|_| get_rate(Counter::ServerCpuMs) / 1000.0),
             server_peak_memory_mb: peak_bytes.map(|bytes| bytes as f64 / BYTES_PER_MB),
             production_generator_cpu_cores: get_rate(Counter::ProductionGeneratorCpuMs) / 1000.0,
             agent_generator_cpu_cores: get_rate(Counter::AgentGeneratorCpuMs) / 1000.0,
         }
+    }
+
+    fn compare_with_control(mut self, control: &Self) -> Self {
+        let cores = self.server_cpu_cores.zip(control.server_cpu_cores);
+        self.storage_agent_cpu_cores =
+            cores.filter(|_| self.kind == PhaseKind::Agents).map(|(own, control)| own - control);
+        self
     }
 
     pub fn get_delivery_p99_ms(&self) -> Option<f64> {
@@ -150,16 +180,22 @@ impl Report {
             PhaseSummary::new(kind, duration_s, &selected.collect::<Vec<_>>())
         };
         let control = summarize_kind(PhaseKind::Control, raw.plan.workload.get_control_s());
-        let agents = (raw.plan.workload.agents > 0)
-            .then(|| summarize_kind(PhaseKind::Agents, raw.plan.workload.phase_s));
+        let agents = (raw.plan.workload.agents > 0).then(|| {
+            summarize_kind(PhaseKind::Agents, raw.plan.workload.phase_s)
+                .compare_with_control(&control)
+        });
         let agents_p99_ms = agents.as_ref().and_then(PhaseSummary::get_delivery_p99_ms);
         let summaries = phases().map(|(phase, measurements)| {
             let duration_s = (phase.span.end - phase.span.start).as_secs_f64();
             PhaseSummary::new(phase.kind, duration_s, &[measurements])
+                .compare_with_control(&control)
         });
+        let phases = summaries.collect();
         let count_records = |phase: &PhaseMeasurements| {
             let delivery = phase.latencies.get(&Latency::Delivery).and_then(|all| all.summarize());
-            delivery.map_or(0, |all| all.count) + phase.get_count(Counter::AgentRecordsChecked)
+            delivery.map_or(0, |all| all.count)
+                + phase.get_count(Counter::UntimedDeliveries)
+                + phase.get_count(Counter::AgentRecordsChecked)
         };
         Self {
             p99_ratio: agents_p99_ms.zip(control.get_delivery_p99_ms()).map(|(a, b)| a / b),
@@ -169,7 +205,7 @@ impl Report {
             disk_release: timeline.drop_time.and_then(|time| {
                 DiskRelease::find(&raw.measurements.server_samples, time.as_secs_f64())
             }),
-            phases: summaries.collect(),
+            phases,
             raw,
         }
     }
@@ -218,13 +254,22 @@ mod tests {
             http_addresses: Vec::new(),
             workload,
             bootstrap_servers: String::new(),
+            agent_bootstrap_servers: String::new(),
+            run_name: "bench".into(),
             topic: "bench".into(),
             history_end_timestamp: 0,
             supports_forks: true,
             needs_cleanup: false,
         };
         let (worker_indexes, measurements) = (vec![worker_index], recorder.collect_measurements());
-        RunResult { plan, node_count: 3, worker_indexes, worker_count: 2, measurements }
+        RunResult {
+            plan,
+            start_unix_ms: 0,
+            node_count: 3,
+            worker_indexes,
+            worker_count: 2,
+            measurements,
+        }
     }
 
     #[test]
@@ -238,7 +283,7 @@ mod tests {
     #[test]
     fn merge_refuses_missing_repeated_and_foreign_results() {
         let mut foreign = create_result(1, 1, 1);
-        foreign.plan.topic = "other".into();
+        foreign.plan.run_name = "other".into();
         for others in [vec![], vec![create_result(0, 1, 1)], vec![foreign]] {
             assert!(RunResult::merge([vec![create_result(0, 1, 1)], others].concat()).is_err());
         }

@@ -30,7 +30,7 @@ const LATENCY_ROWS: [(&str, Latency, &[Statistic]); 13] = [
     ("drop start to idle fork's drop", Latency::IdleForkDrop, &[P50, MAX]),
 ];
 
-const FIGURE_ROWS: [Figure; 14] = [
+const FIGURE_ROWS: [Figure; 25] = [
     ("delivery p99, worst 5 s (ms)", |phase| phase.worst_interval_p99_ms),
     ("ingest (MB/s)", |phase| Some(phase.ingest_mb_s)),
     ("production errors", |phase| Some(phase.production_errors as f64)),
@@ -40,9 +40,20 @@ const FIGURE_ROWS: [Figure; 14] = [
     ("abusive operations (1/s)", |phase| omit_zero(phase.abuse_operations_per_s)),
     ("agent tasks started", |phase| omit_zero(phase.tasks_started as f64)),
     ("agent tasks done", |phase| (phase.tasks_started > 0).then_some(phase.tasks_done as f64)),
+    ("agent tasks refused", |phase| omit_zero(phase.tasks_refused as f64)),
     ("agent tasks failed", |phase| (phase.tasks_started > 0).then_some(phase.tasks_failed as f64)),
+    ("agent tasks finished (1/s)", |phase| omit_zero(phase.tasks_finished_per_s)),
     ("server CPU (cores)", |phase| phase.server_cpu_cores),
     ("server peak memory (MB)", |phase| phase.server_peak_memory_mb),
+    ("server CPU for agents (cores)", |phase| phase.storage_agent_cpu_cores),
+    ("sent for agents (MB/s)", |phase| omit_zero(phase.nodes.storage_agent_mb_s?)),
+    ("sent for agents / appended", |phase| omit_zero(phase.nodes.storage_sends_per_appended_byte?)),
+    ("replay node requests (1/s)", |phase| omit_zero(phase.nodes.replay_node_requests_per_s?)),
+    ("replay node CPU (cores)", |phase| omit_zero(phase.replay_node_cpu_cores)),
+    ("replay node hit rate (%)", |phase| phase.nodes.replay_node_hit_percent),
+    ("stolen, worst server (cores)", |phase| phase.nodes.storage_stolen_cores),
+    ("stolen, worst replay node (cores)", |phase| phase.nodes.replay_node_stolen_cores),
+    ("stolen, all generators (cores)", |phase| Some(phase.generator_stolen_cores)),
     ("generator CPU, production (cores)", |phase| omit_zero(phase.production_generator_cpu_cores)),
     ("generator CPU, agents (cores)", |phase| omit_zero(phase.agent_generator_cpu_cores)),
 ];
@@ -70,6 +81,7 @@ pub(super) fn format_report(report: &Report) -> String {
     }
     lines.push(format_columns(&list_rows(report)));
     let logs = [
+        ("refusal", &measurements.fork_refusals),
         ("agent error", &measurements.agent_errors),
         ("production error", &measurements.production_errors),
         ("FAILED CHECK", &measurements.violations),
@@ -125,7 +137,11 @@ pub(super) fn format_headline(report: &Report) -> String {
         ("ingest_mb_s", Some(phase.ingest_mb_s)),
         ("replay_mb_s", report.agents.as_ref().map(|agents| agents.replay_mb_s)),
         ("tasks_done_percent", (phase.tasks_started > 0).then_some(done_percent)),
+        ("tasks_refused", omit_zero(phase.tasks_refused as f64)),
+        ("tasks_per_s", (phase.tasks_started > 0).then_some(phase.tasks_finished_per_s)),
         ("server_cores", phase.server_cpu_cores),
+        ("replay_node_cores", omit_zero(phase.replay_node_cpu_cores)),
+        ("hit_percent", phase.nodes.replay_node_hit_percent),
         (
             "released_mb",
             report.disk_release.map(|release| release.released_bytes as f64 / BYTES_PER_MB),

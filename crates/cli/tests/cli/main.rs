@@ -1,6 +1,7 @@
 //! Tests of the `forklog` binary, with real processes, sockets and disks.
 
 mod authorization;
+mod bench;
 mod commands;
 mod demo;
 mod dev;

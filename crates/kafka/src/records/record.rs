@@ -20,7 +20,7 @@ pub struct RecordHeader<'a> {
 }
 
 /// An iterator over the headers of a record.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct RecordHeaders<'a> {
     input: &'a [u8],
 }

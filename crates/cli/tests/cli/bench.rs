@@ -1,0 +1,74 @@
+//! `forklog bench` with several generators.
+
+use serde_json::Value;
+
+use crate::support::*;
+
+const WORKLOAD: &str = "bench --json --history-mb 2 --replay-mb 0.2 --agents 4 --idle-forks 0 \
+    --fork-records 20 --warmup-s 0 --phase-s 1 --ramp-s 0 --drain-s 2 --history-at 1700000000000";
+
+/// Runs two generators at once, and returns their merged report.
+fn run_generators(cluster: &TestCluster, flags: &str) -> Value {
+    let directory = create_directory();
+    let paths = [0, 1].map(|index| directory.path().join(format!("{index}.json")));
+    std::thread::scope(|scope| {
+        for (index, path) in paths.iter().enumerate() {
+            let arguments = format!("{WORKLOAD} {flags} --worker-count 2 --worker-index {index}");
+            let runner = &cluster.runner;
+            scope.spawn(move || std::fs::write(path, runner.run_text(&arguments)).unwrap());
+        }
+    });
+    serde_json::from_str(&expect_success(create_command("bench merge --json").args(paths))).unwrap()
+}
+
+fn count_untimed_deliveries(report: &Value) -> u64 {
+    let phases = report["raw"]["measurements"]["phases"].as_array().unwrap();
+    phases.iter().filter_map(|phase| phase["counters"]["untimed_deliveries"].as_u64()).sum()
+}
+
+#[test]
+fn generators_check_each_others_records_and_reuse_a_history() {
+    let cluster = TestCluster::start(&[]);
+    let report = run_generators(&cluster, "--start-at 1700000000001");
+    assert!(count_untimed_deliveries(&report) > 0);
+    assert!(report["control"]["latencies"]["delivery"]["count"].as_u64().unwrap() > 0);
+
+    let report = run_generators(&cluster, "--start-at 1700000000002 --producer-scope process");
+    assert_eq!(count_untimed_deliveries(&report), 0);
+    assert!(report["records_checked"].as_u64().unwrap() > 0);
+}
+
+#[test]
+fn failed_preparation_ends_the_run_on_every_generator() {
+    let cluster = TestCluster::start(&[]);
+    let arguments = format!(
+        "{WORKLOAD} --start-at 1700000000001 --worker-count 2 --producers 2 --partitions-per-group 5"
+    );
+    std::thread::scope(|scope| {
+        for flags in ["--worker-index 0", "--worker-index 1 --processes 2"] {
+            let (runner, arguments) = (&cluster.runner, format!("{arguments} {flags}"));
+            scope.spawn(move || {
+                let output = runner.create_command(&arguments).output().unwrap();
+                let stderr = String::from_utf8_lossy(&output.stderr);
+                assert!(
+                    !output.status.success() && stderr.contains("role Production ended"),
+                    "{stderr}"
+                );
+            });
+        }
+    });
+}
+
+#[test]
+#[cfg(feature = "librdkafka")]
+fn librdkafka_passes_the_checks() {
+    let cluster = TestCluster::start(&[]);
+    let report = run_generators(&cluster, "--start-at 1700000000001 --client librdkafka");
+    assert!(count_untimed_deliveries(&report) > 0);
+}
+
+#[test]
+#[cfg(not(feature = "librdkafka"))]
+fn missing_librdkafka_names_the_build_flag() {
+    expect_error(&mut create_command("bench --client librdkafka"), "--features librdkafka");
+}
