@@ -22,7 +22,7 @@ Each figure is one run on a busy host. In the second column each node had a cgro
 
 ## Design
 
-`Node::admit_fork_work` charges time, and `Node::reserve_memory` charges bytes. Every front end calls these two.
+`LogAccess::admit_fork_work` charges time, and `LogAccess::reserve_memory` charges bytes. Every front end calls these two.
 
 | Option | Assessment |
 | --- | --- |

@@ -25,7 +25,7 @@ the connection instead, which clients retry.
 
 ## Where authorization happens
 
-Every name and topic ID becomes a target in `Node::resolve`, which now takes the principal and the kind of access.
+Every name and topic ID becomes a target in `NameResolver::resolve`, which now takes the principal and the kind of access.
 A branch's renaming happens there too, so the HTTP API, promotion and the consumer group protocol needed almost no
 code for branches. Administration requests take an administrator unless they are on one list.
 

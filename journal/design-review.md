@@ -28,7 +28,7 @@ constants. Most of the repeated logic below was found by reading, because its co
 | Finding | Change |
 | --- | --- |
 | The pacer of replica moves repeated the arithmetic of the quotas' rate limiter. | One `RateLimiter`. The `Pacer` of `isolation` stays, since it follows the probe schedule and makes up for late timers. |
-| The server queried readable offsets, the prefixes of all partitions, and resolved fork points in two places each. | One function for each, in `forks/points.rs`. |
+| The server queried readable offsets, the prefixes of all partitions, and resolved fork points in two places each. | One function for each, in `operations/src/forks/points.rs`. |
 | The `fork.*` configs were built in `api`, in `client` and in `cli`. | All use `ForkRequest::to_configs`. |
 | Two macros and three hand-written matches unwrapped an administration response. | One `execute_admin!`, in `api`. |
 | `NodeState`, the traffic class, the JSON form of bytes, the signal listener, the check of a healthy shard and the constructor of a policy error each stood twice. | One of each. |

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use axum::Router;
 use axum::extract::Request;
-use forklog_env::{Environment, Pool};
+use forklog_env::{Environment, Pool, Stream};
 use forklog_security::NodeTls;
 use forklog_server::{BacklogMonitor, CatalogTime, NodeHandle, RequestOrigin, TrafficClass};
 use futures::FutureExt;
@@ -17,7 +17,6 @@ use futures::future::{BoxFuture, poll_fn};
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioIo, TokioTimer};
-use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpListener;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::{Instant, timeout};
@@ -85,28 +84,8 @@ pub(crate) async fn accept_connections(
                 let (tls, router, get_time, task_environment) =
                     (tls.clone(), router.clone(), get_time.clone(), environment.clone());
                 environment.spawn(Pool::Background, async move {
-                    let Some(tls) = tls else {
-                        return serve_connection(
-                            task_environment,
-                            stream,
-                            slot,
-                            router,
-                            origin,
-                            get_time,
-                        );
-                    };
-                    match timeout(TLS_HANDSHAKE_TIMEOUT, tls.accept_client(Box::new(stream))).await
-                    {
-                        Ok(Ok(stream)) => serve_connection(
-                            task_environment,
-                            stream,
-                            slot,
-                            router,
-                            origin,
-                            get_time,
-                        ),
-                        Ok(Err(error)) => tracing::debug!(%error, "TLS for HTTP failed"),
-                        Err(_) => {}
+                    if let Some(stream) = accept_tls(tls, Box::new(stream)).await {
+                        serve_connection(task_environment, stream, slot, router, origin, get_time);
                     }
                 });
             }
@@ -118,9 +97,16 @@ pub(crate) async fn accept_connections(
     }
 }
 
+/// Returns `stream` itself without `tls`, and `None` if the handshake fails.
+async fn accept_tls(tls: Option<NodeTls>, stream: Box<dyn Stream>) -> Option<Box<dyn Stream>> {
+    let Some(tls) = tls else { return Some(stream) };
+    let result = timeout(TLS_HANDSHAKE_TIMEOUT, tls.accept_client(stream)).await.ok()?;
+    result.inspect_err(|error| tracing::debug!(%error, "TLS for HTTP failed")).ok()
+}
+
 fn serve_connection(
     environment: Environment,
-    stream: impl AsyncRead + AsyncWrite + Send + 'static,
+    stream: Box<dyn Stream>,
     slot: OwnedSemaphorePermit,
     router: Router,
     origin: RequestOrigin,

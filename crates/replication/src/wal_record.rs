@@ -38,7 +38,7 @@ enum RecordHeader {
     /// Precedes a `Group` header whose entries omit these blobs.
     Blobs { group_id: GroupId, references: Vec<BlobReference> },
     /// Written every second.
-    Witnesses { positions: BTreeMap<NodeId, DiskPosition>, wall_time_ms: i64 },
+    PeerPositions { positions: BTreeMap<NodeId, DiskPosition>, wall_time_ms: i64 },
     /// The replica was deleted, which voids its earlier records.
     Removal { group_id: GroupId },
 }
@@ -73,11 +73,14 @@ pub(crate) async fn encode_blob_record(
     parts
 }
 
-pub(crate) fn encode_witness_record(
-    witnesses: &BTreeMap<NodeId, DiskPosition>,
+pub(crate) fn encode_peer_positions(
+    peer_positions: &BTreeMap<NodeId, DiskPosition>,
     wall_time_ms: i64,
 ) -> Vec<Bytes> {
-    vec![encode_header(&RecordHeader::Witnesses { positions: witnesses.clone(), wall_time_ms })]
+    vec![encode_header(&RecordHeader::PeerPositions {
+        positions: peer_positions.clone(),
+        wall_time_ms,
+    })]
 }
 
 pub(crate) fn encode_removal_record(group_id: GroupId) -> Vec<Bytes> {
@@ -100,8 +103,8 @@ pub(crate) struct StoredGroup {
 #[derive(Default)]
 pub(crate) struct WalContents {
     pub groups: BTreeMap<GroupId, StoredGroup>,
-    pub witnesses: BTreeMap<NodeId, DiskPosition>,
-    pub witness_sequence: Option<u64>,
+    pub peer_positions: BTreeMap<NodeId, DiskPosition>,
+    pub peer_positions_sequence: Option<u64>,
     pub last_wall_time_ms: i64,
 }
 
@@ -109,9 +112,9 @@ impl WalContents {
     pub fn replay_record(&mut self, sequence: u64, record: &[u8]) -> io::Result<()> {
         let (header, mut data) = postcard::take_from_bytes(record).map_err(io::Error::other)?;
         match header {
-            RecordHeader::Witnesses { positions, wall_time_ms } => {
-                (self.witnesses, self.last_wall_time_ms) = (positions, wall_time_ms);
-                self.witness_sequence = Some(sequence);
+            RecordHeader::PeerPositions { positions, wall_time_ms } => {
+                (self.peer_positions, self.last_wall_time_ms) = (positions, wall_time_ms);
+                self.peer_positions_sequence = Some(sequence);
             }
             RecordHeader::Removal { group_id } => drop(self.groups.remove(&group_id)),
             RecordHeader::Blobs { group_id, references } => {

@@ -3,38 +3,43 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use forklog_access::Principal;
+use forklog_admission::{ForkWork, MemoryPermit, MemoryUse};
 use forklog_api::{AdminError, AdminRequest, AdminResponse};
+use forklog_cluster::TrafficClass;
+use forklog_cluster::protocol::TopicKey;
+use forklog_core::catalog::CatalogTime;
+use forklog_logs::Target;
+use forklog_membership::check_readiness;
+use forklog_operations::execute_admin;
 use forklog_replication::Host;
 use tokio::time::{Instant, sleep};
 
-use crate::admin;
-use crate::controller::TopicKey;
-use crate::forks::{ForkWork, Principal, Target};
-use crate::memory::{MemoryPermit, MemoryUse};
-use crate::node::{Node, TrafficClass};
+use crate::metrics::encode_metrics;
+use crate::services::Services;
 
 const REMOVAL_POLL_INTERVAL: Duration = Duration::from_millis(250);
 const HANDOVER_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(Clone)]
-pub struct NodeHandle(pub(crate) Arc<Node>);
+pub struct NodeHandle(pub(crate) Arc<Services>);
 
 impl NodeHandle {
     /// A node is ready when its replicas have caught up and it knows a leader for every shard.
     pub fn check_readiness(&self) -> Result<(), String> {
-        admin::check_readiness(&self.0)
+        check_readiness(&self.0.membership)
     }
 
     /// A node that was removed from the cluster holds no replica, and its process should end.
     pub async fn wait_until_removed(&self) {
-        while !self.0.map.load().topology.is_removed(self.0.config.node_id) {
+        while !self.0.cluster.map.load().topology.is_removed(self.0.cluster.config.node_id) {
             sleep(REMOVAL_POLL_INTERVAL).await;
         }
     }
 
     /// Returns OpenMetrics text, which names only the groups that `principal` may use.
     pub fn encode_metrics(&self, principal: &Principal) -> String {
-        self.0.metrics.encode(&self.0, principal)
+        encode_metrics(&self.0, principal)
     }
 
     /// Returns the sender of an HTTP request. `client_name` counts only without a `bearer_token`,
@@ -44,7 +49,7 @@ impl NodeHandle {
         bearer_token: Option<&str>,
         client_name: &str,
     ) -> Result<Principal, AdminError> {
-        Ok(self.0.authenticate_token(bearer_token, client_name).await?)
+        Ok(self.0.access.security.authenticate_token(bearer_token, client_name).await?)
     }
 
     pub async fn execute_admin(
@@ -52,17 +57,17 @@ impl NodeHandle {
         principal: &Principal,
         request: AdminRequest,
     ) -> Result<AdminResponse, AdminError> {
-        admin::execute(&self.0, principal, request).await
+        execute_admin(&self.0.operations, principal, request).await
     }
 
     /// Returns a time that is not too late, for a [`RequestOrigin`](crate::RequestOrigin).
-    pub fn get_catalog_time(&self) -> crate::CatalogTime {
-        self.0.get_catalog_time()
+    pub fn get_catalog_time(&self) -> CatalogTime {
+        self.0.cluster.get_catalog_time()
     }
 
     /// Whether an append to `name`, or an unfiltered read of it, is in the production class.
     pub fn is_production_work(&self, principal: &Principal, name: &str) -> bool {
-        let topic = self.0.find_topic(&TopicKey::Name(name.to_owned()));
+        let topic = self.0.access.directory.find_topic(&TopicKey::Name(name.to_owned()));
         topic.is_some_and(|topic| {
             principal.get_class(&Target::Topic(topic)) == TrafficClass::Production
         })
@@ -70,7 +75,7 @@ impl NodeHandle {
 
     /// Waits until the principal may do `work`. Call it on the fork pool.
     pub async fn admit_fork_work(&self, principal: &Principal, work: ForkWork) {
-        self.0.admit_fork_work(principal, work).await;
+        self.0.access.admit_fork_work(principal, work).await;
     }
 
     /// Waits until `byte_count` bytes may be allocated. Cancel-safe.
@@ -80,19 +85,20 @@ impl NodeHandle {
         memory_use: MemoryUse,
         byte_count: usize,
     ) -> MemoryPermit {
-        self.0.reserve_memory(principal, memory_use, byte_count).await
+        self.0.access.reserve_memory(principal, memory_use, byte_count).await
     }
 
     /// Hands over the leaderships that have a successor. All acknowledged data is already durable,
     /// so the process can exit at any time.
     pub async fn shut_down(&self) {
-        let node = &self.0;
-        node.shards.start_shutdown();
-        let controller_host = node.controller.get().map(|controller| &controller.host);
+        let services = &self.0;
+        services.shards.host.start_shutdown();
+        let controller_host = services.controller.get_replica().map(|controller| &controller.host);
         controller_host.inspect(|host| host.start_shutdown());
         let deadline = Instant::now() + HANDOVER_TIMEOUT;
         let can_hand_over = || {
-            let tables = [Some(node.shards.get_status()), controller_host.map(Host::get_status)];
+            let tables =
+                [Some(services.shards.host.get_status()), controller_host.map(Host::get_status)];
             tables
                 .iter()
                 .flatten()

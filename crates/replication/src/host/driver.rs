@@ -17,14 +17,14 @@ use crate::checkpointer::{Job, RestoredMachine};
 use crate::identity::{DiskIdentity, DiskPosition};
 use crate::replica::{Context, ReplicaOptions, TICKS_PER_ELECTION_TIMEOUT, TICKS_PER_HEARTBEAT};
 use crate::transport::{GroupMessage, LinkEvent, Outbox, RaftFrame};
-use crate::wal_record::{StoredGroup, WalContents, encode_witness_record};
+use crate::wal_record::{StoredGroup, WalContents, encode_peer_positions};
 use crate::{GroupId, NodeId, Replica, ReplicaError, StateMachine};
 
 const MAX_EVENTS_PER_ITERATION: usize = 512;
 /// A slice of low-priority calls ends at either limit. Production waits for one slice at most.
 const MAX_LOW_PRIORITY_CALLS_PER_ITERATION: usize = 16;
 const MAX_LOW_PRIORITY_SLICE: Duration = Duration::from_micros(100);
-const WITNESS_INTERVAL: Duration = Duration::from_secs(1);
+const PEER_POSITIONS_INTERVAL: Duration = Duration::from_secs(1);
 /// Election timeouts without a completed sync after which the disk counts as hung.
 const DISK_STALL_TIMEOUTS: u32 = 2;
 
@@ -35,17 +35,17 @@ pub(super) struct Queues<M: StateMachine> {
 }
 
 /// What this host remembers of its peers' disks.
-pub(super) struct Witnesses {
+pub(super) struct PeerPositions {
     positions: BTreeMap<NodeId, DiskPosition>,
     /// The WAL record that holds them.
     pub sequence: Option<u64>,
     written_at: Instant,
 }
 
-impl Witnesses {
+impl PeerPositions {
     pub fn append_record(&mut self, context: &mut Context) {
         self.written_at = context.now;
-        let record = encode_witness_record(&self.positions, context.environment.get_wall_time_ms());
+        let record = encode_peer_positions(&self.positions, context.environment.get_wall_time_ms());
         context.last_appended_sequence = context.wal.append(record);
         self.sequence = Some(context.last_appended_sequence);
     }
@@ -57,7 +57,7 @@ pub struct Replicas<M: StateMachine> {
     pub(super) replicas: BTreeMap<GroupId, Replica<M>>,
     pub(super) checkpointers: BTreeMap<GroupId, CheckpointerHandle>,
     pub(super) context: Context,
-    pub(super) witnesses: Witnesses,
+    pub(super) peer_positions: PeerPositions,
     pub(super) durable_sequence: u64,
     /// (the sequence that must be durable first, the argument of `Wal::release_before`)
     pub(super) pending_release: Option<(u64, u64)>,
@@ -98,9 +98,9 @@ impl<M: StateMachine> Replicas<M> {
             replicas: BTreeMap::new(),
             checkpointers: BTreeMap::new(),
             context,
-            witnesses: Witnesses {
-                positions: contents.witnesses,
-                sequence: contents.witness_sequence,
+            peer_positions: PeerPositions {
+                positions: contents.peer_positions,
+                sequence: contents.peer_positions_sequence,
                 written_at: now,
             },
             durable_sequence: last_sequence,
@@ -192,7 +192,7 @@ impl<M: StateMachine> Replicas<M> {
                 // process was paused in between.
                 self.context.now = Instant::now();
                 if let Some(floor) = self.handle_link_event(event) {
-                    self.distrust_disk(floor).await;
+                    self.handle_disk_rollback(floor).await;
                 }
             }
             self.context.now = Instant::now();
@@ -228,7 +228,7 @@ impl<M: StateMachine> Replicas<M> {
         for replica in self.replicas.values_mut().filter(|replica| replica.is_poll_required) {
             replica.poll(&mut self.context);
         }
-        // Records of witnesses count too. They keep an idle disk's position rising, so that any peer
+        // Records of peer positions count too. They keep an idle disk's position rising, so that any peer
         // can recognize a copy of it that is a few seconds old.
         self.context
             .outbox
@@ -261,7 +261,7 @@ impl<M: StateMachine> Replicas<M> {
             self.disk_progress_time = now;
         }
         let stall_timeout = self.replica_options.election_timeout * DISK_STALL_TIMEOUTS;
-        self.context.is_unfit_to_lead =
+        self.context.is_leadership_disabled =
             self.is_shutting_down || now > self.disk_progress_time + stall_timeout;
         self.context.heartbeat_phase = (self.context.heartbeat_phase + 1) % TICKS_PER_HEARTBEAT;
         self.context.catch_up_limits.tick(now);
@@ -270,11 +270,11 @@ impl<M: StateMachine> Replicas<M> {
         for replica in self.replicas.values_mut() {
             replica.tick(&mut self.context);
         }
-        let is_witness_due = now >= self.witnesses.written_at + WITNESS_INTERVAL;
-        if is_witness_due
-            && self.witnesses.sequence.is_none_or(|last| last <= self.durable_sequence)
+        let is_record_due = now >= self.peer_positions.written_at + PEER_POSITIONS_INTERVAL;
+        if is_record_due
+            && self.peer_positions.sequence.is_none_or(|last| last <= self.durable_sequence)
         {
-            self.witnesses.append_record(&mut self.context);
+            self.peer_positions.append_record(&mut self.context);
         }
         self.poll_replicas();
         self.reclaim_memory();
@@ -300,7 +300,7 @@ impl<M: StateMachine> Replicas<M> {
                 let generation =
                     self.inbound_links.get(&peer).map_or(0, |(generation, _)| generation + 1);
                 self.inbound_links.insert(peer, (generation, close));
-                let _ = reply.send((generation, self.witnesses.positions.get(&peer).copied()));
+                let _ = reply.send((generation, self.peer_positions.positions.get(&peer).copied()));
             }
             LinkEvent::Closed { peer } => {
                 self.replicas.values_mut().for_each(|replica| replica.advance_election(peer));
@@ -322,7 +322,7 @@ impl<M: StateMachine> Replicas<M> {
     }
 
     fn handle_frame(&mut self, peer: NodeId, frame: RaftFrame) {
-        let remembered = self.witnesses.positions.entry(peer).or_default();
+        let remembered = self.peer_positions.positions.entry(peer).or_default();
         if frame.sender_position.supersedes(remembered) {
             *remembered = frame.sender_position;
         }
@@ -347,7 +347,7 @@ impl<M: StateMachine> Replicas<M> {
 
     /// Nothing is sent before the new incarnation is durable: the next frame overwrites the
     /// evidence that the peer holds.
-    async fn distrust_disk(&mut self, incarnation_floor: u64) {
+    async fn handle_disk_rollback(&mut self, incarnation_floor: u64) {
         if let Err(error) = self.identity.renew(incarnation_floor).await {
             let environment = self.context.environment.clone();
             return environment

@@ -131,12 +131,12 @@ impl<M: StateMachine> Replicas<M> {
                 replica.propose_checkpoint();
             }
         }
-        if is_old(self.witnesses.sequence) {
-            self.witnesses.append_record(context);
+        if is_old(self.peer_positions.sequence) {
+            self.peer_positions.append_record(context);
         }
         let needed = self.replicas.values().filter_map(Replica::get_oldest_needed_sequence);
         if let Some(oldest) =
-            needed.chain(self.witnesses.sequence).min().filter(|&s| s >= end_sequence)
+            needed.chain(self.peer_positions.sequence).min().filter(|&s| s >= end_sequence)
         {
             // The records that replace the released ones may not be durable yet.
             self.pending_release = Some((context.last_appended_sequence, oldest));

@@ -99,7 +99,7 @@ impl<M: StateMachine> Replica<M> {
     }
 
     pub(super) fn can_lead(&self, context: &Context) -> bool {
-        !context.is_unfit_to_lead
+        !context.is_leadership_disabled
             && self.recovery.is_none()
             && !self.is_installing_snapshot()
             && (!self.is_checkpoint_damaged

@@ -61,7 +61,7 @@ pub(crate) struct Context {
     pub incarnation: u64,
     pub last_appended_sequence: u64,
     /// A WAL write has been pending for too long, or the node is shutting down.
-    pub is_unfit_to_lead: bool,
+    pub is_leadership_disabled: bool,
     /// Applied bytes after which a leader proposes a checkpoint.
     pub checkpoint_bytes: u64,
     /// Unflushed entries take less than 40% of the budget.
@@ -83,7 +83,7 @@ impl Context {
             heartbeat_phase: 0,
             incarnation,
             last_appended_sequence: 0,
-            is_unfit_to_lead: false,
+            is_leadership_disabled: false,
             checkpoint_bytes: u64::MAX,
             has_spare_memory: true,
             has_status_changed: true,

@@ -112,6 +112,12 @@ impl SegmentStore {
         self.directory.list_segments(shard_id).await
     }
 
+    /// Returns the bytes that a shard's files take on disk.
+    pub async fn measure_shard(&self, shard_id: u32) -> io::Result<u64> {
+        let path = self.directory.get_shard_path(shard_id);
+        self.directory.environment.disk.measure_directory(&path).await
+    }
+
     /// Returns the shards that have a directory, which can be empty.
     pub async fn list_shards(&self) -> io::Result<Vec<u32>> {
         let names = self.directory.environment.disk.list_directory(&self.directory.path).await?;

@@ -1,0 +1,69 @@
+//! Appends one batch for a client that is not a Kafka producer. Any node forwards it to the leader.
+
+use bytes::Bytes;
+use forklog_cluster::protocol::{DirectAppend, PartitionAddress};
+use forklog_cluster::{RequestError, Result};
+use forklog_core::shard::{AppendCondition, AppendError, AppendItem, AppendResult};
+use forklog_kafka::records::validate_batch;
+use forklog_logs::{FORK_WORK_TIMEOUT, ShardAppend, Target};
+use smallvec::smallvec;
+use tokio::time::{Instant, timeout_at};
+
+use crate::log_access::LogAccess;
+use crate::principal::Principal;
+
+impl LogAccess {
+    /// Appends one encoded batch, if `condition` holds.
+    /// A batch with a producer ID is also deduplicated. The caller has authorized the write.
+    ///
+    /// The inner error is the shard's decision, and nothing was appended. After the outer error
+    /// REQUEST_TIMED_OUT the outcome is unknown.
+    pub async fn append_batch(
+        &self,
+        principal: &Principal,
+        target: &Target,
+        partition: impl Into<i64>,
+        batch: Bytes,
+        condition: AppendCondition,
+    ) -> Result<AppendResult> {
+        let partition = target.check_partition(partition)?;
+        target.check_batch_size(&batch)?;
+        let (_, batch) = validate_batch(batch)
+            .map_err(|error| RequestError::new(error.get_error_code(), error))?;
+        let address = principal.create_address(target, target.get_source(partition).into());
+        let PartitionAddress { class, shard_id, .. } = address;
+        self.cluster
+            .call_shard_leader(class, shard_id, DirectAppend { address, batch, condition })
+            .await
+    }
+}
+
+pub async fn handle_direct_append(
+    access: &LogAccess,
+    append: DirectAppend,
+) -> Result<AppendResult> {
+    let DirectAppend { address, batch, condition } = append;
+    let deadline = Instant::now() + FORK_WORK_TIMEOUT;
+    let PartitionAddress { class, principal_key, shard_id, source, catalog_index } =
+        access.open_partition(address).resolve_source().await?.address;
+    let byte_count = batch.len();
+    let shard_append = ShardAppend {
+        items: smallvec![AppendItem::new(&source, catalog_index, &batch)],
+        batches: smallvec![batch],
+        byte_count,
+        condition: Some(condition),
+        ..ShardAppend::default()
+    };
+    let pending = access
+        .appender
+        .start_append(class, principal_key, shard_id, shard_append, deadline)
+        .await?;
+    match timeout_at(deadline + FORK_WORK_TIMEOUT, pending.wait_for_results()).await??[0] {
+        Err(error @ AppendError::StaleCatalog) => Err(error.into()),
+        result => {
+            let appended_bytes = if result.is_ok() { byte_count as u64 } else { 0 };
+            access.metrics.get_class(class).appended_bytes.inc_by(appended_bytes);
+            Ok(result)
+        }
+    }
+}

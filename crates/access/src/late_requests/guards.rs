@@ -1,0 +1,136 @@
+//! Tells the catalog where a request comes from, and how it ended.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use forklog_api::{AdminError, AdminErrorKind};
+use forklog_cluster::protocol::{CheckNameNotReused, RELEASE_0_2_VERSION};
+use forklog_cluster::{Cluster, RequestError, Result, TrafficClass, commit_command};
+use forklog_core::TopicId;
+use forklog_core::catalog::{
+    CatalogCommand, CatalogError, CatalogResult, RequestGuard, RequestOrigin, Subject,
+};
+use forklog_logs::Target;
+use tokio::time::timeout;
+
+use crate::principal::Principal;
+
+/// After this long without the controller, a request for a topic is refused. Its retry needs no check.
+const TOPIC_CHECK_TIMEOUT: Duration = Duration::from_millis(200);
+
+pub struct RequestGuards {
+    pub(crate) cluster: Arc<Cluster>,
+}
+
+impl RequestGuards {
+    pub fn guards_requests(&self) -> bool {
+        self.cluster.map.load().protocol_version >= RELEASE_0_2_VERSION
+    }
+
+    /// Returns `None` while the cluster has nodes that cannot apply a guard.
+    pub fn create_guard(&self, principal: &Principal, class: TrafficClass) -> Option<RequestGuard> {
+        self.guards_requests().then(|| RequestGuard {
+            origin: principal.attempt.origin,
+            is_bound_to_id: principal.attempt.expected_id.is_some(),
+            request_digest: principal.attempt.digest,
+            time_us: self.cluster.get_change_time_us(),
+            is_production: class == TrafficClass::Production,
+        })
+    }
+
+    /// Returns `command` with the condition that the principal's request is not late.
+    pub(crate) fn guard_command(
+        &self,
+        principal: &Principal,
+        class: TrafficClass,
+        command: CatalogCommand,
+    ) -> CatalogCommand {
+        let Some(guard) = self.create_guard(principal, class) else { return command };
+        CatalogCommand::Guarded { guard, command: Box::new(command) }
+    }
+
+    /// Commits that the principal's request has its final answer. Send that only afterwards.
+    pub async fn close_request(
+        &self,
+        principal: &Principal,
+        class: TrafficClass,
+        subject: Option<Subject>,
+        outcome: Result<(), AdminErrorKind>,
+    ) -> Result<CatalogResult> {
+        if subject.is_none() && principal.attempt.digest.is_none() {
+            return Ok(Ok(0));
+        }
+        let class = if principal.is_agent() { TrafficClass::Fork } else { class };
+        let Some(guard) = self.create_guard(principal, class) else { return Ok(Ok(0)) };
+        let command = CatalogCommand::CloseRequest { guard, subject, outcome };
+        Ok(commit_command(&self.cluster, class, command).await?.result)
+    }
+
+    /// Returns `result` of a request that needs `name` to exist. If that is a final refusal, no other
+    /// attempt of the request can succeed afterwards.
+    pub async fn commit_refusal<T, E: Clone + Into<AdminError> + From<RequestError>>(
+        &self,
+        principal: &Principal,
+        class: TrafficClass,
+        name: Option<Subject>,
+        result: Result<T, E>,
+    ) -> Result<T, E> {
+        let kind = result.as_ref().err().map(|error| error.clone().into().kind);
+        if let Some(kind) = kind.filter(|kind| !kind.is_retriable()) {
+            let missing_name = name.filter(|_| kind == AdminErrorKind::NotFound);
+            // The only refusal is that another attempt has closed the request.
+            let _ = self.close_request(principal, class, missing_name, Err(kind)).await?;
+        }
+        result
+    }
+
+    /// For a request that changes `target` outside the catalog. It asks the controller only about a
+    /// target that is newer than the connection's last response.
+    pub async fn check_name_not_reused(
+        &self,
+        principal: &Principal,
+        target: &Target,
+    ) -> Result<()> {
+        let is_target_newer = |RequestOrigin { min_send_time, .. }: &RequestOrigin| match target {
+            // Reusing a name raises its epoch base.
+            Target::Topic(topic) => {
+                topic.epoch_base > 0
+                    && topic.created_at_ms >= min_send_time.time_us / 1000
+                    && !self.is_topic_known_at(topic.placement.root_id, min_send_time.index)
+            }
+            Target::Fork { descriptor, .. } => {
+                descriptor.epoch_base > 0
+                    && descriptor.created_at_ms >= min_send_time.time_us / 1000
+            }
+        };
+        match principal.attempt.origin.filter(is_target_newer) {
+            Some(origin) if self.guards_requests() => {
+                Box::pin(self.query_name_reuse(principal.get_class(target), origin, target)).await
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Whether this node's map shows that the topic existed at the catalog index `index`.
+    fn is_topic_known_at(&self, topic_id: TopicId, index: u64) -> bool {
+        let map = self.cluster.map.load();
+        map.version <= index && map.get_topic_by_id(topic_id).is_some()
+    }
+
+    async fn query_name_reuse(
+        &self,
+        class: TrafficClass,
+        origin: RequestOrigin,
+        target: &Target,
+    ) -> Result<()> {
+        let query = CheckNameNotReused { origin, name: target.get_name().into() };
+        let call = self.cluster.call_controller(class, query);
+        let response: Result<(Result<(), CatalogError>, u64)> = match class {
+            TrafficClass::Production => async { timeout(TOPIC_CHECK_TIMEOUT, call).await? }.await,
+            TrafficClass::Fork => call.await,
+        };
+        let (result, index) = response.map_err(|error| RequestError::not_leader(error.message))?;
+        self.cluster.record_catalog_index(index);
+        Ok(result?)
+    }
+}

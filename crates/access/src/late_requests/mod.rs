@@ -1,0 +1,11 @@
+//! Keeps a request from taking effect after its sender gave up. See `journal/late-requests.md`.
+
+mod audit;
+mod classification;
+mod guards;
+mod send_time;
+
+pub use self::audit::AuditedAction;
+pub use self::classification::{GuardedRequest, classify_request};
+pub use self::guards::RequestGuards;
+pub use self::send_time::{BacklogMonitor, OriginTracker};

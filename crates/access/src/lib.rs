@@ -1,0 +1,29 @@
+//! A principal's access to logs: who is asking, what its names denote, what it may do, and how much
+//! of it.
+
+mod accounts;
+mod admission;
+mod authorization;
+mod direct_append;
+mod followed_sources;
+mod late_requests;
+mod log_access;
+mod map_confirmation;
+mod metrics;
+mod name_syntax;
+mod names;
+mod principal;
+mod security;
+
+pub use self::authorization::Permission;
+pub use self::direct_append::handle_direct_append;
+pub use self::late_requests::{
+    AuditedAction, BacklogMonitor, GuardedRequest, OriginTracker, RequestGuards, classify_request,
+};
+pub use self::log_access::LogAccess;
+pub use self::map_confirmation::{MapConfirmer, MapDependence};
+pub use self::metrics::{TrafficMetrics, iter_append_buckets};
+pub use self::name_syntax::{check_name, check_patterns, check_reference};
+pub use self::names::NameResolver;
+pub use self::principal::{Principal, RequestAttempt};
+pub use self::security::{ConnectionSlot, Login, Security, SecuritySettings, load_tls};

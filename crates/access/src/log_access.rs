@@ -1,0 +1,66 @@
+//! The components through which an operation or a front end reaches logs.
+
+use std::sync::Arc;
+
+use forklog_admission::Admission;
+use forklog_cluster::Cluster;
+use forklog_cluster::protocol::PartitionAddress;
+use forklog_logs::{LogAppender, LogDirectory, LogReader, PartitionReader};
+use prometheus_client::registry::Registry;
+
+use crate::late_requests::RequestGuards;
+use crate::map_confirmation::MapConfirmer;
+use crate::metrics::TrafficMetrics;
+use crate::names::NameResolver;
+use crate::security::{Security, SecuritySettings};
+
+/// A function that needs only one of these components takes that one.
+pub struct LogAccess {
+    pub cluster: Arc<Cluster>,
+    pub admission: Arc<Admission>,
+    /// It authorizes nothing. A client's name or ID goes through `names`.
+    pub directory: Arc<LogDirectory>,
+    pub names: NameResolver,
+    pub security: Arc<Security>,
+    pub confirmer: MapConfirmer,
+    pub guards: RequestGuards,
+    pub reader: Arc<dyn LogReader>,
+    pub appender: Arc<dyn LogAppender>,
+    pub metrics: TrafficMetrics,
+}
+
+impl LogAccess {
+    /// Starts the tasks that confirm the map, and that close connections.
+    pub fn start(
+        cluster: Arc<Cluster>,
+        admission: Arc<Admission>,
+        directory: Arc<LogDirectory>,
+        reader: Arc<dyn LogReader>,
+        appender: Arc<dyn LogAppender>,
+        settings: SecuritySettings,
+    ) -> Self {
+        let (security, watcher) = Security::new(cluster.clone(), admission.clone(), settings);
+        watcher.spawn_tasks(&security);
+        Self {
+            names: NameResolver { cluster: cluster.clone(), directory: directory.clone() },
+            confirmer: MapConfirmer::start(cluster.clone()),
+            guards: RequestGuards { cluster: cluster.clone() },
+            metrics: TrafficMetrics::default(),
+            cluster,
+            admission,
+            directory,
+            security,
+            reader,
+            appender,
+        }
+    }
+
+    pub fn open_partition(&self, address: PartitionAddress) -> PartitionReader<'_> {
+        PartitionReader { logs: &*self.reader, admission: &self.admission, address }
+    }
+
+    pub fn register_metrics(&self, registry: &mut Registry) {
+        self.security.metrics.register_metrics(registry);
+        self.metrics.register_metrics(registry);
+    }
+}

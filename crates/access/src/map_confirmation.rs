@@ -1,0 +1,195 @@
+//! Keeps an old cluster map from producing a final answer. See `journal/map-confirmation.md`.
+//!
+//! A success that a shard or the catalog has validated needs no confirmation, so production needs
+//! no controller. A refusal, and an answer that states the map's content, is sent only if a
+//! controller read that began after the request shows that the map was current.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use forklog_api::{AdminError, AdminErrorKind, AdminRequest};
+use forklog_cluster::protocol::{GetMapVersion, GetReport};
+use forklog_cluster::{Cluster, RequestError, Result, TrafficClass, wait_for_map};
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use tokio::sync::{mpsc, oneshot};
+use tokio::time::timeout;
+
+use crate::principal::Principal;
+
+/// About two elections of the controller.
+const ROUND_TIMEOUT: Duration = Duration::from_secs(3);
+/// A refusal holds up the later responses of its Kafka connection for this long at most.
+const DATA_PATH_TIMEOUT: Duration = Duration::from_millis(200);
+const MAX_WAITERS_PER_ROUND: usize = 4096;
+
+type Waiter = oneshot::Sender<Result<()>>;
+
+pub struct MapConfirmer {
+    cluster: Arc<Cluster>,
+    /// The requests that wait for the next round, by [`TrafficClass`].
+    queues: [mpsc::UnboundedSender<Waiter>; 2],
+}
+
+/// All requests that are waiting share one controller read.
+async fn run_rounds(
+    cluster: Arc<Cluster>,
+    class: TrafficClass,
+    mut queue: mpsc::UnboundedReceiver<Waiter>,
+) {
+    let mut waiters = Vec::new();
+    while queue.recv_many(&mut waiters, MAX_WAITERS_PER_ROUND).await > 0 {
+        waiters.retain(|waiter| !waiter.is_closed());
+        if waiters.is_empty() {
+            continue;
+        }
+        let request = GetMapVersion;
+        let result = async {
+            let version = timeout(ROUND_TIMEOUT, cluster.call_controller(class, request)).await??;
+            wait_for_map(&cluster, version).await
+        };
+        let result = result.await;
+        waiters.drain(..).for_each(|waiter| drop(waiter.send(result.clone())));
+    }
+}
+
+/// Which outcomes of a request an old map can make wrong.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum MapDependence {
+    /// It reports or repairs one node's knowledge, also without a controller.
+    None,
+    /// A shard or the catalog validates its success.
+    Refusal,
+    /// Like `Refusal`, but see [`MapConfirmer::confirm_configs`].
+    AppendRefusal,
+    AnyOutcome,
+}
+
+impl MapDependence {
+    pub fn from_request(request: &AdminRequest) -> Self {
+        use AdminRequest::*;
+        match request {
+            ClusterStatus | GetTraffic { .. } | InitCluster | RecoverCluster { .. } => Self::None,
+            AppendRecords(_) => Self::AppendRefusal,
+            ReadRecords(_)
+            | WaitForRecords { .. }
+            | GetGroupLag { .. }
+            | CreateFork(_)
+            | DropFork { .. }
+            | RenewFork { .. }
+            | DescribeFork { .. } => Self::Refusal,
+            _ => Self::AnyOutcome,
+        }
+    }
+}
+
+fn get_class(principal: &Principal) -> TrafficClass {
+    if principal.is_agent() { TrafficClass::Fork } else { TrafficClass::Production }
+}
+
+fn create_unconfirmed_error() -> RequestError {
+    RequestError::not_leader(
+        "the controller has not confirmed that this node's topics and users are current; retry",
+    )
+}
+
+impl MapConfirmer {
+    pub(crate) fn start(cluster: Arc<Cluster>) -> Self {
+        let start_rounds = |class: TrafficClass| {
+            let (sender, queue) = mpsc::unbounded_channel();
+            let rounds = run_rounds(cluster.clone(), class, queue);
+            cluster.environment.spawn(class.get_worker_pool(), rounds);
+            sender
+        };
+        Self { queues: [TrafficClass::Production, TrafficClass::Fork].map(start_rounds), cluster }
+    }
+
+    /// Returns once the map has every change that was committed before the call. Fails if one of
+    /// them has changed `principal`.
+    pub async fn confirm_map(&self, principal: &Principal) -> Result<()> {
+        let (waiter, result) = oneshot::channel();
+        let _ = self.queues[get_class(principal) as usize].send(waiter);
+        if !matches!(timeout(ROUND_TIMEOUT, result).await, Ok(Ok(Ok(())))) {
+            return Err(create_unconfirmed_error());
+        }
+        if principal.identity.is_revoked(&self.cluster) {
+            return Err(RequestError::not_leader(format!("{} has changed; retry", principal.name)));
+        }
+        Ok(())
+    }
+
+    /// [`Self::confirm_map`] for the Kafka data path, which waits for no election.
+    pub async fn confirm_grants(&self, principal: &Principal) -> Result<()> {
+        self.cluster.gossip.get_view().controller_leader.ok_or_else(create_unconfirmed_error)?;
+        let result = timeout(DATA_PATH_TIMEOUT, self.confirm_map(principal)).await;
+        result.map_err(|_| create_unconfirmed_error())?
+    }
+
+    /// Fails unless `map_version` is current. Without the controller, most nodes having no newer map
+    /// is enough: the retries of a record that breaks its topic's configs would block its producer.
+    pub async fn confirm_configs(&self, principal: &Principal, map_version: u64) -> Result<()> {
+        let is_confirmed = self.confirm_grants(principal).await.is_ok()
+            || timeout(
+                DATA_PATH_TIMEOUT,
+                self.has_majority_without_newer_map(principal, map_version),
+            )
+            .await
+                == Ok(true);
+        let is_current = is_confirmed && self.cluster.map.load().version == map_version;
+        is_current.then_some(()).ok_or_else(create_unconfirmed_error)
+    }
+
+    async fn has_majority_without_newer_map(
+        &self,
+        principal: &Principal,
+        map_version: u64,
+    ) -> bool {
+        let query_report =
+            |(node_id, _)| self.cluster.call(node_id, get_class(principal), GetReport);
+        let mut calls = FuturesUnordered::from_iter(
+            self.cluster.map.load().topology.iter_members().map(query_report),
+        );
+        let mut missing_count = calls.len() / 2 + 1;
+        while missing_count > 0 {
+            match calls.next().await {
+                Some(Ok((report, _))) if report.map_version <= map_version => missing_count -= 1,
+                Some(Err(_)) => {}
+                _ => return false,
+            }
+        }
+        true
+    }
+
+    /// Runs `attempt`, and once more if it gave a refusal from a map that proves to be old.
+    pub async fn run_on_confirmed_map<T, E, F>(
+        &self,
+        principal: &Principal,
+        dependence: MapDependence,
+        attempt: impl Fn() -> F,
+    ) -> Result<T, E>
+    where
+        F: Future<Output = Result<T, E>>,
+        E: Clone + Into<AdminError> + From<RequestError>,
+    {
+        use AdminErrorKind::*;
+        if dependence == MapDependence::AnyOutcome {
+            self.confirm_map(principal).await?;
+        }
+        let map_version = self.cluster.map.load().version;
+        let error = match (attempt().await, dependence) {
+            (Err(error), MapDependence::Refusal | MapDependence::AppendRefusal) => error,
+            (result, _) => return result,
+        };
+        let confirmation = match error.clone().into().kind {
+            // A shard's quorum has decided these.
+            Conflict | IdempotencyKeyReused | OutOfRange => return Err(error),
+            kind if kind.is_retriable() => return Err(error),
+            TooLarge | InvalidArgument if dependence == MapDependence::AppendRefusal => {
+                self.confirm_configs(principal, map_version).await
+            }
+            _ => self.confirm_map(principal).await,
+        };
+        confirmation?;
+        if self.cluster.map.load().version == map_version { Err(error) } else { attempt().await }
+    }
+}

@@ -1,0 +1,93 @@
+//! Resolves a principal's names and IDs, and authorizes their use.
+
+use std::sync::Arc;
+
+use forklog_cluster::protocol::{ListForksOf, TopicKey};
+use forklog_cluster::{Cluster, RequestError, Result, TrafficClass};
+use forklog_core::TopicId;
+use forklog_logs::{LogDirectory, Target};
+
+use crate::authorization::Permission;
+use crate::principal::Principal;
+
+pub struct NameResolver {
+    pub(crate) cluster: Arc<Cluster>,
+    pub(crate) directory: Arc<LogDirectory>,
+}
+
+impl NameResolver {
+    /// The one place where a principal's name or ID becomes a target, and where `permission` is
+    /// authorized. Starts resolving at once, so that a caller can start many and then await them.
+    pub fn resolve(
+        &self,
+        principal: &Principal,
+        key: TopicKey,
+        permission: Permission,
+    ) -> impl Future<Output = Result<Target>> + use<> {
+        let is_id = matches!(key, TopicKey::Id(_));
+        let key = match key {
+            TopicKey::Name(name) => TopicKey::Name(principal.get_stored_name(name)),
+            key => key,
+        };
+        let (principal, lookup) = (
+            principal.clone(),
+            self.directory.look_up(key, permission.is_use().then(|| principal.get_fork_scope())),
+        );
+        let directory = permission.is_use().then(|| self.directory.clone());
+        async move {
+            let target = lookup.await.map_err(|error| principal.strip_branch_name_from(error))?;
+            // An ID must not reveal a name.
+            if is_id && principal.authorize(Permission::Inspect, &target).is_err() {
+                return Err(TopicKey::Id(target.get_id()).create_missing_error());
+            }
+            principal.authorize(permission, &target)?;
+            match directory {
+                Some(directory) if permission == Permission::Write => {
+                    directory.owners_over_quota.check_append(&target)?
+                }
+                Some(directory) => {
+                    principal.authorize_followed_sources(&directory, &target).await?
+                }
+                None => {}
+            }
+            Ok(target)
+        }
+    }
+
+    pub fn list_visible_topics(&self, principal: &Principal) -> Vec<Target> {
+        let map = self.cluster.map.load();
+        let topics = map.iter_topics().cloned().map(Target::Topic);
+        topics.filter(|topic| principal.authorize(Permission::Inspect, topic).is_ok()).collect()
+    }
+
+    /// The forks that all-topic Metadata lists, and that patterns match under both group protocols: a
+    /// branch's, or those outside branches that an agent owns or has accepted. Sharing needs no consent,
+    /// so it alone must not feed a subscription.
+    pub async fn list_own_forks(&self, principal: &Principal) -> Result<Vec<Target>> {
+        if !principal.is_agent() {
+            return Ok(Vec::new());
+        }
+        let request =
+            ListForksOf { owner: principal.name.to_string(), scope: principal.get_fork_scope() };
+        let fork_ids: Vec<TopicId> =
+            self.cluster.call_controller(TrafficClass::Fork, request).await?;
+        let resolve = |fork_id| self.resolve(principal, TopicKey::Id(fork_id), Permission::Inspect);
+        let results = futures::future::join_all(fork_ids.into_iter().map(resolve)).await;
+        results
+            .into_iter()
+            .filter(|result| match result {
+                Ok(Target::Fork { descriptor, .. }) => principal.has_accepted(descriptor),
+                result => !result.as_ref().is_err_and(RequestError::is_not_found),
+            })
+            .collect()
+    }
+
+    pub async fn resolve_name(
+        &self,
+        principal: &Principal,
+        name: &str,
+        permission: Permission,
+    ) -> Result<Target> {
+        self.resolve(principal, TopicKey::Name(name.to_owned()), permission).await
+    }
+}

@@ -1,0 +1,226 @@
+//! Turns a user name and a proof of its password into a principal. A user needs only the cluster
+//! map, and a branch needs the controller.
+
+use std::sync::Arc;
+
+use forklog_api::{BRANCH_USER_PREFIX, CONFIG_ADMIN_NAME, Credential, Role, Secret};
+use forklog_cluster::protocol::{FindBranch, GetUserVersion};
+use forklog_cluster::{RequestError, Result, TrafficClass};
+use forklog_core::catalog::Branch;
+use forklog_env::Pool;
+use forklog_kafka::protocol::ResponseError;
+use forklog_security::sasl::{ClientLogin, SaslError};
+use forklog_security::{PasswordHash, generate_password};
+
+use super::state::Security;
+use crate::principal::{Identity, Principal};
+
+const PASSWORD_LENGTH_RANGE: std::ops::RangeInclusive<usize> = 16..=256;
+const MAX_REMEMBERED_PASSWORDS: usize = 20_000;
+/// Between the user name and the password of an HTTP token.
+const TOKEN_SEPARATOR: char = ':';
+
+/// A claim to be a user or a branch, which may not exist.
+pub struct Login {
+    user_name: String,
+    pub hash: PasswordHash,
+    identity: Option<Identity>,
+}
+
+impl Security {
+    /// Returns the principal of a client of a cluster that does not require authentication.
+    pub fn identify_client(&self, client_id: &str) -> Principal {
+        let principal = Principal::from_client_id(client_id);
+        if principal.is_agent() { self.attach_account(principal) } else { principal }
+    }
+
+    pub(crate) fn create_principal(&self, identity: Identity) -> Principal {
+        let (name, role) = match &identity {
+            Identity::User(user) => (user.settings.name.clone(), user.settings.role),
+            Identity::Branch(branch) => {
+                (format!("{BRANCH_USER_PREFIX}{}", branch.name), Role::Agent)
+            }
+            Identity::Unauthenticated => {
+                unreachable!("a client without a credential has a client ID")
+            }
+        };
+        self.attach_account(Principal::new(&name, role, identity))
+    }
+
+    fn attach_account(&self, principal: Principal) -> Principal {
+        Principal {
+            account: Some(self.accounts.open_account(principal.get_owner_name())),
+            ..principal
+        }
+    }
+
+    /// Fails only with a retriable error, if this node cannot tell whether `user_name` exists.
+    pub async fn start_login(&self, user_name: &str) -> Result<Login> {
+        let found = match user_name.strip_prefix(BRANCH_USER_PREFIX) {
+            Some(name) => {
+                let branch: Option<Arc<Branch>> =
+                    self.cluster.query_catalog(FindBranch { name: name.into() }).await?;
+                branch.map(|branch| (branch.password_hash.0.parse(), Identity::Branch(branch)))
+            }
+            None => self
+                .cluster
+                .find_user(user_name)
+                .map(|user| (user.password_hash.0.parse(), Identity::User(user))),
+        };
+        match found {
+            Some((Ok(hash), identity)) => {
+                Ok(Login { user_name: user_name.into(), hash, identity: Some(identity) })
+            }
+            // A client gives up after a wrong credential, so a node with an empty disk must not say so.
+            _ if self.cluster.map.load().version == 0 => {
+                Err(RequestError::not_leader("this node has not received the users yet"))
+            }
+            _ => {
+                let secret = self.cluster.config.admin_password_hash.clone().unwrap_or_default();
+                Ok(Login {
+                    hash: PasswordHash::create_placeholder(secret.0.as_bytes(), user_name),
+                    user_name: user_name.into(),
+                    identity: None,
+                })
+            }
+        }
+    }
+
+    /// Returns the error for a password that does not match `login.hash`. Clients give up after
+    /// "wrong credential", so it is retriable unless the controller has the same user as this node.
+    pub async fn refuse_credential(&self, login: Login) -> RequestError {
+        let Login { user_name: name, identity, .. } = login;
+        if name == CONFIG_ADMIN_NAME || name.starts_with(BRANCH_USER_PREFIX) {
+            return SaslError::WrongCredential.into();
+        }
+        let local_version = match identity {
+            Some(Identity::User(user)) => Some(user.version),
+            _ => None,
+        };
+        match self.cluster.query_catalog(GetUserVersion { name }).await {
+            Ok(version) if version == local_version => SaslError::WrongCredential.into(),
+            _ => RequestError::not_leader("this node's users may be outdated; retry"),
+        }
+    }
+
+    /// Call it once the client has proved that it knows the password of `login.hash`.
+    pub fn finish_login(&self, login: Login) -> Result<Principal> {
+        let identity = login.identity.filter(|identity| !identity.is_revoked(&self.cluster));
+        Ok(self.create_principal(identity.ok_or(SaslError::WrongCredential)?))
+    }
+
+    pub async fn authenticate_password(
+        &self,
+        user_name: &str,
+        password: &str,
+    ) -> Result<Principal> {
+        let login = self.start_login(user_name).await?;
+        let class = match &login.identity {
+            Some(Identity::User(user)) if user.settings.role != Role::Agent => {
+                TrafficClass::Production
+            }
+            _ => TrafficClass::Fork,
+        };
+        if !self.verify_password(class, &login.hash, password).await {
+            return Err(self.refuse_credential(login).await);
+        }
+        self.finish_login(login)
+    }
+
+    pub async fn authenticate_token(
+        &self,
+        token: Option<&str>,
+        client_name: &str,
+    ) -> Result<Principal> {
+        let result = match token.map(|token| token.split_once(TOKEN_SEPARATOR)) {
+            None if !self.cluster.config.is_authentication_required() => {
+                return Ok(self.identify_client(client_name));
+            }
+            Some(Some((user_name, password))) => {
+                self.authenticate_password(user_name, password).await
+            }
+            _ => Err(RequestError::new(
+                ResponseError::SaslAuthenticationFailed,
+                "expected the header `Authorization: Bearer USER:PASSWORD`",
+            )),
+        };
+        result.inspect_err(|error| self.metrics.record_failed_login("HTTP", error))
+    }
+
+    pub async fn verify_password(
+        &self,
+        class: TrafficClass,
+        hash: &PasswordHash,
+        password: &str,
+    ) -> bool {
+        let (verified, fingerprint) =
+            (&self.passwords.verified[class as usize], hash.compute_fingerprint(password));
+        if verified.lock().contains(&fingerprint) {
+            return true;
+        }
+        let (hash, password) = (hash.clone(), password.to_owned());
+        if !self.run_hashing(class, move || hash.verify_password(&password)).await {
+            return false;
+        }
+        let mut verified = verified.lock();
+        if verified.len() >= MAX_REMEMBERED_PASSWORDS {
+            verified.clear();
+        }
+        verified.insert(fingerprint);
+        true
+    }
+
+    /// Runs milliseconds of computation where it delays neither production nor the controller.
+    async fn run_hashing<T: Send + 'static>(
+        &self,
+        class: TrafficClass,
+        compute: impl FnOnce() -> T + Send + 'static,
+    ) -> T {
+        let _permit = self.passwords.hashing[class as usize].acquire().await;
+        let pool = if class == TrafficClass::Fork { Pool::Fork } else { Pool::Dedicated };
+        self.cluster.environment.spawn_with_handle(pool, async move { compute() }).await
+    }
+
+    /// Returns the credential of `user_name` with `password` or a generated one, and its hash.
+    pub async fn create_credential(
+        &self,
+        class: TrafficClass,
+        user_name: String,
+        password: Option<Secret>,
+    ) -> Result<(Credential, Secret)> {
+        let password = password.map_or_else(generate_password, |password| password.0);
+        if !PASSWORD_LENGTH_RANGE.contains(&password.len())
+            || !password.bytes().all(|byte| byte.is_ascii_graphic())
+        {
+            let (min, max) = PASSWORD_LENGTH_RANGE.into_inner();
+            return Err(RequestError::invalid_config(format!(
+                "a password has {min} to {max} printable ASCII characters, without spaces"
+            )));
+        }
+        let view = self.cluster.gossip.get_view().clone();
+        let addresses: Vec<_> =
+            view.live_nodes.values().map(|report| &*report.kafka_address).collect();
+        let protocol = if self.tls.is_some() { "SASL_SSL" } else { "SASL_PLAINTEXT" };
+        let properties = [
+            ("bootstrap.servers", &*addresses.join(",")),
+            ("security.protocol", protocol),
+            ("sasl.mechanism", ClientLogin::MECHANISM.get_name()),
+            ("sasl.username", &user_name),
+            ("sasl.password", &password),
+        ];
+        let authorities = self.authorities_pem.as_deref().map(|pem| ("ssl.ca.pem", pem));
+        let properties = properties.into_iter().chain(authorities);
+        let credential = Credential {
+            kafka_config: properties
+                .map(|(key, value)| (key.into(), Secret(value.into())))
+                .collect(),
+            token: Secret(format!("{user_name}{TOKEN_SEPARATOR}{password}")),
+            user_name,
+            password: Secret(password.clone()),
+        };
+        // From the environment, so that a simulation replays.
+        let salt = std::array::from_fn(|_| self.cluster.environment.generate_random_u64() as u8);
+        let hash = self.run_hashing(class, move || PasswordHash::with_salt(&password, salt)).await;
+        Ok((credential, Secret(hash.encode_text())))
+    }
+}

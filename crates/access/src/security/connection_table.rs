@@ -1,0 +1,61 @@
+//! The counts and the state of the open Kafka connections.
+
+use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::{Arc, OnceLock, Weak};
+
+use forklog_core::TopicId;
+use futures::task::AtomicWaker;
+use tokio::sync::mpsc;
+
+use crate::principal::{Identity, Principal};
+
+pub(crate) struct ConnectionState {
+    pub(crate) identity: Identity,
+    pub(crate) close_reason: OnceLock<&'static str>,
+    /// One task both reads and writes the stream.
+    pub(crate) waker: AtomicWaker,
+    /// The stream was read or written since the last check.
+    pub(crate) was_active: AtomicBool,
+}
+
+impl ConnectionState {
+    pub fn new(principal: &Principal) -> Arc<Self> {
+        Arc::new(ConnectionState {
+            identity: principal.identity.clone(),
+            close_reason: OnceLock::new(),
+            waker: AtomicWaker::new(),
+            was_active: AtomicBool::new(true),
+        })
+    }
+
+    pub(crate) fn close_connection(&self, reason: &'static str) {
+        let _ = self.close_reason.set(reason);
+        self.waker.wake();
+    }
+}
+
+pub(crate) struct ConnectionTable {
+    /// Includes connections that have not authenticated yet.
+    pub(crate) connection_count: AtomicU64,
+    pub(crate) agent_connection_count: AtomicU64,
+    pub(crate) all_connections: mpsc::UnboundedSender<Weak<ConnectionState>>,
+    pub(crate) branch_connections: mpsc::UnboundedSender<(TopicId, Weak<ConnectionState>)>,
+}
+
+pub(crate) struct ConnectionWatcher {
+    pub(crate) all_connections: mpsc::UnboundedReceiver<Weak<ConnectionState>>,
+    pub(crate) branch_connections: mpsc::UnboundedReceiver<(TopicId, Weak<ConnectionState>)>,
+}
+
+impl ConnectionTable {
+    pub fn new() -> (Self, ConnectionWatcher) {
+        let (all, branches) = (mpsc::unbounded_channel(), mpsc::unbounded_channel());
+        let table = Self {
+            connection_count: 0.into(),
+            agent_connection_count: 0.into(),
+            all_connections: all.0,
+            branch_connections: branches.0,
+        };
+        (table, ConnectionWatcher { all_connections: all.1, branch_connections: branches.1 })
+    }
+}

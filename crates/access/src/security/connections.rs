@@ -1,0 +1,139 @@
+//! Counts Kafka connections against the limits of the node and of their principals, and makes the
+//! stream of a closed one fail.
+
+use std::io;
+use std::pin::Pin;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::task::{Context, Poll};
+
+use forklog_cluster::Result;
+use forklog_env::{Stream, forward_writes};
+use forklog_kafka::protocol::ResponseError;
+use tokio::io::{AsyncRead, ReadBuf};
+
+use super::connection_table::ConnectionState;
+use super::state::Security;
+use crate::accounts::Account;
+use crate::principal::Principal;
+
+fn try_increment(count: &AtomicU64, limit: u64) -> bool {
+    count
+        .fetch_update(Ordering::Relaxed, Ordering::Relaxed, |count| {
+            (count < limit).then(|| count + 1)
+        })
+        .is_ok()
+}
+
+/// A connection's share of the limits, until it is dropped.
+pub struct ConnectionSlot {
+    security: Arc<Security>,
+    is_agent: bool,
+    account: Option<Arc<Account>>,
+}
+
+impl ConnectionSlot {
+    /// Returns `None` if the node has `max_connections`.
+    pub fn reserve(security: &Arc<Security>) -> Option<Self> {
+        let limit = security.cluster.config.max_connections;
+        if !try_increment(&security.connections.connection_count, limit) {
+            security
+                .metrics
+                .record_refused_connection(&format!("the node has max_connections={limit}"));
+            return None;
+        }
+        Some(Self { security: security.clone(), is_agent: false, account: None })
+    }
+
+    /// Counts the connection against the limits of `principal`. Call it once.
+    pub fn assign_principal(&mut self, principal: &Principal) -> Result<()> {
+        let (security, owner) = (&self.security, principal.get_owner_name());
+        let refuse = |message: String| {
+            security.metrics.record_refused_connection(&message);
+            Err(security
+                .admission
+                .record_quota_error(ResponseError::SaslAuthenticationFailed, message))
+        };
+        if let Some(account) = &principal.account {
+            let limit = security.cluster.get_quotas(owner).connections.unwrap_or(u64::MAX);
+            if !try_increment(&account.connection_count, limit) {
+                return refuse(format!(
+                    "{owner:.100} would exceed its quota connections={limit} on this node"
+                ));
+            }
+            self.account = Some(account.clone());
+        }
+        if principal.is_agent() {
+            let limit = security.cluster.config.max_connections / 4 * 3;
+            if !try_increment(&security.connections.agent_connection_count, limit) {
+                return refuse(format!(
+                    "agents have {limit} connections to this node, their share of max_connections"
+                ));
+            }
+            self.is_agent = true;
+        }
+        Ok(())
+    }
+
+    /// Returns `stream`, which fails once it is idle or the credential of `principal` has ended.
+    pub fn guard_stream(self, principal: &Principal, stream: Box<dyn Stream>) -> Box<dyn Stream> {
+        let state = ConnectionState::new(principal);
+        let table = &self.security.connections;
+        let _ = table.all_connections.send(Arc::downgrade(&state));
+        if let Some(branch) = principal.get_branch() {
+            let _ = table.branch_connections.send((branch.id, Arc::downgrade(&state)));
+        }
+        Box::new(GuardedStream::new(stream, state, self))
+    }
+}
+
+impl Drop for ConnectionSlot {
+    fn drop(&mut self) {
+        let table = &self.security.connections;
+        table.connection_count.fetch_sub(1, Ordering::Relaxed);
+        table.agent_connection_count.fetch_sub(self.is_agent.into(), Ordering::Relaxed);
+        if let Some(account) = &self.account {
+            account.connection_count.fetch_sub(1, Ordering::Relaxed);
+        }
+    }
+}
+
+pub(crate) struct GuardedStream {
+    stream: Box<dyn Stream>,
+    state: Arc<ConnectionState>,
+    _slot: ConnectionSlot,
+}
+
+impl GuardedStream {
+    pub fn new(stream: Box<dyn Stream>, state: Arc<ConnectionState>, slot: ConnectionSlot) -> Self {
+        Self { stream, state, _slot: slot }
+    }
+
+    fn get_open_stream(&mut self, context: &Context<'_>) -> io::Result<&mut Box<dyn Stream>> {
+        self.state.waker.register(context.waker());
+        if let Some(reason) = self.state.close_reason.get() {
+            return Err(io::Error::new(io::ErrorKind::ConnectionAborted, *reason));
+        }
+        self.state.was_active.store(true, Ordering::Relaxed);
+        Ok(&mut self.stream)
+    }
+}
+
+impl AsyncRead for GuardedStream {
+    fn poll_read(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        target: &mut ReadBuf<'_>,
+    ) -> Poll<io::Result<()>> {
+        Pin::new(self.get_open_stream(context)?).poll_read(context, target)
+    }
+}
+
+impl Stream for GuardedStream {
+    fn move_to_current_pool(mut self: Box<Self>) -> io::Result<Box<dyn Stream>> {
+        self.stream = self.stream.move_to_current_pool()?;
+        Ok(self)
+    }
+}
+
+forward_writes!(GuardedStream, |stream, context| stream.get_open_stream(context)?);

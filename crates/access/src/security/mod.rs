@@ -1,0 +1,15 @@
+//! Authentication, and the limits on connections and replay.
+
+mod authentication;
+mod connection_guard;
+mod connection_table;
+mod connections;
+mod metrics;
+mod quotas;
+mod state;
+mod tls;
+
+pub use self::authentication::Login;
+pub use self::connections::ConnectionSlot;
+pub use self::state::{Security, SecuritySettings};
+pub use self::tls::load_tls;

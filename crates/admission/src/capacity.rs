@@ -1,0 +1,63 @@
+//! Refuses work for which the reports of the nodes show no disk space or memory.
+
+use forklog_cluster::{Cluster, ClusterView, RequestError, Result, TrafficClass};
+use forklog_core::{NodeId, ShardId};
+use forklog_kafka::protocol::ResponseError;
+
+pub fn create_pin_budget_error(error: ResponseError, node_id: NodeId) -> RequestError {
+    let message = format!(
+        "the pin budget of node {node_id} is exhausted: its remaining disk space is reserved for production. \
+         Drop forks (see `forklog fork usage`), shorten retention, or add disk space"
+    );
+    RequestError::new(error, message)
+}
+
+/// Fails with `code` if one of `node_ids` has no memory for more fork metadata.
+pub fn check_fork_memory(
+    view: &ClusterView,
+    node_ids: impl IntoIterator<Item = NodeId>,
+    code: ResponseError,
+) -> Result<()> {
+    let is_exhausted = |node_id: &NodeId| {
+        view.live_nodes.get(node_id).is_some_and(|report| report.is_memory_exhausted)
+    };
+    node_ids.into_iter().find(is_exhausted).map_or(Ok(()), |node_id| {
+        let message = format!(
+            "the memory of node {node_id} is exhausted: the rest of its memory_limit_mb is reserved for production. \
+             Drop forks, close connections, or raise memory_limit_mb"
+        );
+        Err(RequestError::new(code, message))
+    })
+}
+
+pub fn check_replica_capacity(
+    cluster: &Cluster,
+    class: TrafficClass,
+    shard_id: ShardId,
+) -> Result<()> {
+    let (map, view) = (cluster.map.load(), cluster.gossip.get_view());
+    let replicas = map.topology.get_replicas(shard_id);
+    if class == TrafficClass::Fork
+        && let Some(node_id) = view.find_node_over_fork_budget(replicas.iter().copied())
+    {
+        return Err(create_pin_budget_error(ResponseError::KafkaStorageError, node_id));
+    }
+    if class == TrafficClass::Fork {
+        check_fork_memory(&view, replicas.iter().copied(), ResponseError::KafkaStorageError)?;
+    }
+    let full_replicas = || {
+        replicas
+            .iter()
+            .filter(|id| view.live_nodes.get(id).is_some_and(|report| report.disk.is_full))
+    };
+    match full_replicas()
+        .find(|&&node_id| node_id == cluster.config.node_id)
+        .or(full_replicas().nth(1))
+    {
+        Some(node_id) => Err(RequestError::new(
+            ResponseError::KafkaStorageError,
+            format!("the disk of node {node_id} is full"),
+        )),
+        None => Ok(()),
+    }
+}

@@ -1,0 +1,17 @@
+//! What bounds a node's work: the pacing of fork work, memory budgets, and the capacity of replicas.
+
+mod admission;
+mod capacity;
+mod memory;
+mod rate_limiter;
+mod work_pacer;
+
+pub use self::admission::Admission;
+pub use self::capacity::{check_fork_memory, check_replica_capacity, create_pin_budget_error};
+pub use self::memory::{
+    BytePermit, CacheUsage, Component, ConnectionMemory, ElasticCaches, MAX_UNRESERVED_BYTES, MIB,
+    MIN_PROGRESS_BYTES, Memory, MemoryBudget, MemoryPermit, MemoryUse, enforce_memory_limit,
+    register_memory_metrics,
+};
+pub use self::rate_limiter::RateLimiter;
+pub use self::work_pacer::{ForkWork, WorkPacer};

@@ -1,0 +1,50 @@
+//! Accounts for the state of fork connections, which grows with a backlog of fork work.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+
+use super::limit::Memory;
+
+/// The task, the stream and their buffers.
+const CONNECTION_BYTES: u64 = 16 << 10;
+/// One partition of a fetch session, with its prefix and the plan of a read.
+const SESSION_PARTITION_BYTES: u64 = 512;
+
+/// One connection's part of the estimate, until it is dropped.
+pub struct ConnectionMemory {
+    memory: Arc<Memory>,
+    byte_count: u64,
+}
+
+impl ConnectionMemory {
+    pub fn new(memory: Arc<Memory>) -> Self {
+        Self { memory, byte_count: 0 }
+    }
+
+    /// Fork connections can pass their budget while the caches can shrink for them. Once the memory is
+    /// exhausted they can only grow within it, which lets agents read and drop forks if metadata is
+    /// the cause.
+    pub fn reserve_partitions(&mut self, partition_count: usize) -> Result<(), String> {
+        let byte_count = CONNECTION_BYTES + partition_count as u64 * SESSION_PARTITION_BYTES;
+        if byte_count <= self.byte_count {
+            return Ok(());
+        }
+        let added_bytes = byte_count - std::mem::replace(&mut self.byte_count, byte_count);
+        let (memory, budget) = (&self.memory, self.memory.budget.fork_connections);
+        let total_bytes =
+            memory.fork_connection_bytes.fetch_add(added_bytes, Relaxed) + added_bytes;
+        if memory.is_exhausted() && total_bytes > budget {
+            return Err(format!(
+                "the memory is exhausted, and fork connections take {total_bytes} bytes, above their \
+                 share of memory_limit_mb, which is {budget} bytes"
+            ));
+        }
+        Ok(())
+    }
+}
+
+impl Drop for ConnectionMemory {
+    fn drop(&mut self) {
+        self.memory.fork_connection_bytes.fetch_sub(self.byte_count, Relaxed);
+    }
+}

@@ -1,0 +1,312 @@
+//! DescribeConfigs, AlterConfigs and IncrementalAlterConfigs.
+
+use std::sync::Arc;
+
+use forklog_access::{LogAccess, Permission, Principal};
+use forklog_api::{
+    FORK_EXPIRES_AT_MS, FORK_LEASE_MS, FORK_MODE, FORK_OFFSETS, FORK_PARENT, FORK_PARTITIONS,
+    FORK_PROMOTE_ENABLE, FORK_STOPPED, MAX_MESSAGE_BYTES, NodeConfig,
+    PRODUCER_IDEMPOTENCE_REQUIRED, RETENTION_BYTES, RETENTION_MS, format_fork_offsets,
+    format_partitions,
+};
+use forklog_cluster::{RequestError, Result, TrafficClass};
+use forklog_core::fork::ForkDescriptor;
+use forklog_kafka::protocol::ResponseError;
+use forklog_kafka::protocol::messages::describe_configs_response::{
+    DescribeConfigsResourceResult, DescribeConfigsResult,
+};
+use forklog_kafka::protocol::messages::{
+    AlterConfigsRequest, AlterConfigsResponse, DescribeConfigsRequest, DescribeConfigsResponse,
+    IncrementalAlterConfigsRequest, IncrementalAlterConfigsResponse, alter_configs_response,
+    incremental_alter_configs_response,
+};
+use forklog_kafka::protocol::protocol::StrBytes;
+use forklog_logs::{Target, get_mode, list_inherited_partitions};
+use forklog_operations::{FIXED_CONFIGS, alter_topic, resolve_fork_points, summarize_fork};
+
+use crate::client::Client;
+use crate::responses::{split_admin_error, split_error};
+
+/// A wide fork's `fork.offsets` has tens of kilobytes.
+const MAX_DESCRIBED_RESOURCES: usize = 2000;
+const TOPIC_RESOURCE: i8 = 2;
+const BROKER_RESOURCE: i8 = 4;
+const DYNAMIC_TOPIC_SOURCE: i8 = 1;
+const DEFAULT_SOURCE: i8 = 5;
+const SET_OPERATION: i8 = 0;
+const DELETE_OPERATION: i8 = 1;
+
+fn create_entry(
+    name: &str,
+    value: impl ToString,
+    is_default: bool,
+    is_read_only: bool,
+) -> DescribeConfigsResourceResult {
+    DescribeConfigsResourceResult::default()
+        .with_name(name.to_owned().into())
+        .with_value(Some(value.to_string().into()))
+        .with_config_source(if is_default { DEFAULT_SOURCE } else { DYNAMIC_TOPIC_SOURCE })
+        .with_read_only(is_read_only)
+        .with_documentation(None)
+}
+
+/// An empty list of `keys` requests all configs.
+fn is_requested(keys: &[StrBytes], name: &str) -> bool {
+    keys.is_empty() || keys.iter().any(|key| key.as_str() == name)
+}
+
+/// Leaves out the configs that are costly to derive and not among `keys`.
+async fn describe_fork(
+    access: &LogAccess,
+    principal: &Principal,
+    target: &Target,
+    fork: &ForkDescriptor,
+    keys: &[StrBytes],
+) -> Result<Vec<(String, String)>> {
+    let (mut configs, partitions) = (fork.configs.clone(), list_inherited_partitions(fork));
+    // The caller reports the limit in effect.
+    configs.retain(|(name, _)| name != MAX_MESSAGE_BYTES);
+    if !configs.iter().any(|(name, _)| name == FORK_PARTITIONS) {
+        configs.push((FORK_PARTITIONS.into(), format_partitions(&partitions)));
+    }
+    configs.push((FORK_PARENT.into(), principal.strip_branch_name(&fork.parent_name).into()));
+    configs.push((FORK_MODE.into(), get_mode(fork).to_string()));
+    if is_requested(keys, FORK_OFFSETS) {
+        let offsets = resolve_fork_points(access, principal, target, partitions).await?;
+        configs.push((FORK_OFFSETS.into(), format_fork_offsets(&offsets)));
+    }
+    if [FORK_STOPPED, FORK_LEASE_MS, FORK_EXPIRES_AT_MS].iter().any(|name| is_requested(keys, name))
+    {
+        let summary = summarize_fork(&access.cluster, principal, fork.id).await?;
+        if fork.prefixes.is_continuous() {
+            configs.push((FORK_STOPPED.into(), summary.is_stopped.to_string()));
+        }
+        configs.push((FORK_LEASE_MS.into(), summary.lease_ms.to_string()));
+        configs.push((FORK_EXPIRES_AT_MS.into(), summary.expires_at_ms.unwrap_or(-1).to_string()));
+    }
+    Ok(configs)
+}
+
+async fn describe_topic(
+    access: Arc<LogAccess>,
+    principal: Principal,
+    name: String,
+    keys: Vec<StrBytes>,
+) -> Result<Vec<DescribeConfigsResourceResult>> {
+    let target = access.names.resolve_name(&principal, &name, Permission::Inspect).await?;
+    let idempotence = target.get_idempotence_override();
+    let is_required = idempotence.unwrap_or(access.cluster.config.producer_idempotence_required);
+    let mut entries = vec![
+        create_entry(
+            PRODUCER_IDEMPOTENCE_REQUIRED,
+            is_required,
+            idempotence.is_none(),
+            target.is_fork(),
+        ),
+        create_entry(
+            MAX_MESSAGE_BYTES,
+            target.get_max_batch_size(),
+            !matches!(&target, Target::Topic(topic) if topic.config.max_batch_bytes.is_some()),
+            target.is_fork(),
+        ),
+    ];
+    entries.extend(FIXED_CONFIGS.map(|(name, value)| create_entry(name, value, true, true)));
+    match &target {
+        Target::Topic(topic) => {
+            let config = &topic.config;
+            entries.push(create_entry(
+                RETENTION_MS,
+                config.get_retention_ms().unwrap_or(-1),
+                config.retention_ms.is_none(),
+                false,
+            ));
+            let accepts_promotions = config.accepts_promotions;
+            entries.push(create_entry(
+                FORK_PROMOTE_ENABLE,
+                accepts_promotions,
+                !accepts_promotions,
+                false,
+            ));
+            entries.push(create_entry(
+                RETENTION_BYTES,
+                config.retention_bytes.unwrap_or(-1),
+                config.retention_bytes.is_none(),
+                false,
+            ));
+        }
+        Target::Fork { descriptor, .. } => {
+            let configs = describe_fork(&access, &principal, &target, descriptor, &keys).await?;
+            entries
+                .extend(configs.iter().map(|(name, value)| create_entry(name, value, false, true)));
+        }
+    }
+    Ok(entries)
+}
+
+/// The settings that clients ask for. The Python package finds the HTTP API through these.
+fn describe_broker(config: &NodeConfig, name: &str) -> Result<Vec<DescribeConfigsResourceResult>> {
+    if name.is_empty() {
+        // The empty name denotes the cluster-wide dynamic settings.
+        return Ok(Vec::new());
+    }
+    if name.parse() != Ok(config.node_id) {
+        let message = format!("node {} cannot describe the broker {name:.20}", config.node_id);
+        return Err(RequestError::invalid_request(message));
+    }
+    let entries = [
+        ("advertised.http.address", config.get_advertised_http_address()),
+        ("auto.create.topics.enable", false.to_string()),
+        ("broker.id", config.node_id.to_string()),
+    ];
+    Ok(entries.map(|(name, value)| create_entry(name, value, true, true)).into())
+}
+
+/// Kafka refuses a null value with `error`, which depends on the API.
+pub(crate) fn require_value<'a>(
+    name: &str,
+    value: Option<&'a str>,
+    error: ResponseError,
+) -> Result<&'a str> {
+    value.ok_or_else(|| RequestError::new(error, format!("the value of {name:.80} is null")))
+}
+
+/// Returns the change that sets `name` to `value`.
+fn parse_assignment<'a>(
+    name: &'a str,
+    value: Option<&'a str>,
+) -> Result<(&'a str, Option<&'a str>)> {
+    Ok((name, Some(require_value(name, value, ResponseError::InvalidRequest)?)))
+}
+
+fn check_topic_resource(resource_type: i8) -> Result<()> {
+    if resource_type != TOPIC_RESOURCE {
+        return Err(RequestError::new(
+            ResponseError::InvalidRequest,
+            "only topics have configs; a node's settings are in its config file",
+        ));
+    }
+    Ok(())
+}
+
+impl Client {
+    pub(crate) async fn describe_configs(
+        &self,
+        request: DescribeConfigsRequest,
+    ) -> DescribeConfigsResponse {
+        let mut response = DescribeConfigsResponse::default();
+        let has_topic = request.resources.iter().any(|r| r.resource_type == TOPIC_RESOURCE);
+        let confirmation = if has_topic {
+            self.access.confirmer.confirm_map(&self.principal).await
+        } else {
+            Ok(())
+        };
+        for (index, resource) in request.resources.into_iter().enumerate() {
+            let keys = resource.configuration_keys.unwrap_or_default();
+            let result = match check_topic_resource(resource.resource_type) {
+                _ if index >= MAX_DESCRIBED_RESOURCES => {
+                    let message =
+                        format!("a request describes at most {MAX_DESCRIBED_RESOURCES} resources");
+                    Err(RequestError::new(ResponseError::InvalidRequest, message))
+                }
+                Ok(()) if confirmation.is_err() => confirmation.clone().map(|()| Vec::new()),
+                Ok(()) => {
+                    let name = resource.resource_name.to_string();
+                    let class = if self.access.cluster.map.load().get_topic(&name).is_some() {
+                        self.get_class()
+                    } else {
+                        TrafficClass::Fork
+                    };
+                    let description = describe_topic(
+                        self.access.clone(),
+                        self.principal.clone(),
+                        name,
+                        keys.clone(),
+                    );
+                    self.access
+                        .cluster
+                        .environment
+                        .spawn_with_handle(class.get_worker_pool(), description)
+                        .await
+                }
+                Err(_) if resource.resource_type == BROKER_RESOURCE => {
+                    describe_broker(&self.access.cluster.config, &resource.resource_name)
+                }
+                Err(error) => Err(error),
+            };
+            let mut entry = DescribeConfigsResult::default()
+                .with_resource_type(resource.resource_type)
+                .with_resource_name(resource.resource_name);
+            (entry.error_code, entry.error_message) = split_error(&result);
+            entry.configs = result.unwrap_or_default();
+            entry.configs.retain(|config| is_requested(&keys, &config.name));
+            response.results.push(entry);
+        }
+        response
+    }
+
+    pub(crate) async fn replace_configs(
+        &self,
+        request: AlterConfigsRequest,
+    ) -> AlterConfigsResponse {
+        let mut response = AlterConfigsResponse::default();
+        for resource in request.resources {
+            let alter = async {
+                check_topic_resource(resource.resource_type)?;
+                let changes = resource
+                    .configs
+                    .iter()
+                    .map(|config| parse_assignment(&config.name, config.value.as_deref()));
+                let changes = changes.collect::<Result<Vec<_>>>()?;
+                alter_topic(
+                    &self.access,
+                    &self.principal,
+                    &resource.resource_name,
+                    &changes,
+                    false,
+                    request.validate_only,
+                )
+                .await
+            };
+            let mut entry = alter_configs_response::AlterConfigsResourceResponse::default()
+                .with_resource_type(resource.resource_type);
+            (entry.error_code, entry.error_message) = split_admin_error(&alter.await);
+            response.responses.push(entry.with_resource_name(resource.resource_name));
+        }
+        response
+    }
+
+    pub(crate) async fn update_configs(
+        &self,
+        request: IncrementalAlterConfigsRequest,
+    ) -> IncrementalAlterConfigsResponse {
+        let mut response = IncrementalAlterConfigsResponse::default();
+        for resource in request.resources {
+            let alter = async {
+                check_topic_resource(resource.resource_type)?;
+                let changes = resource.configs.iter().map(|config| match config.config_operation {
+                    SET_OPERATION => parse_assignment(&config.name, config.value.as_deref()),
+                    DELETE_OPERATION => Ok((config.name.as_str(), None)),
+                    _ => Err(RequestError::invalid_config(
+                        "no config is a list, so only SET and DELETE are supported",
+                    )),
+                });
+                let changes = changes.collect::<Result<Vec<_>>>()?;
+                alter_topic(
+                    &self.access,
+                    &self.principal,
+                    &resource.resource_name,
+                    &changes,
+                    true,
+                    request.validate_only,
+                )
+                .await
+            };
+            let mut entry =
+                incremental_alter_configs_response::AlterConfigsResourceResponse::default()
+                    .with_resource_type(resource.resource_type);
+            (entry.error_code, entry.error_message) = split_admin_error(&alter.await);
+            response.responses.push(entry.with_resource_name(resource.resource_name));
+        }
+        response
+    }
+}

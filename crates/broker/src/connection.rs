@@ -1,0 +1,158 @@
+//! One client connection. Consecutive Produce, CreateTopics or DeleteTopics requests overlap their
+//! commits; any other request waits for the earlier responses, so a connection holds one large
+//! response at most.
+
+use std::collections::VecDeque;
+use std::io;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use forklog_access::OriginTracker;
+use forklog_admission::{ConnectionMemory, MemoryPermit};
+use forklog_cluster::TrafficClass;
+use forklog_core::catalog::CatalogTime;
+use forklog_env::HashSet;
+use forklog_groups::ConnectionLogs;
+use forklog_kafka::protocol::messages::{ApiKey, RequestHeader};
+use forklog_kafka::protocol::protocol::Decodable;
+use forklog_kafka::wire::{FrameReader, OutputBuffer, decode_request, decode_request_header};
+use futures::StreamExt;
+use futures::future::BoxFuture;
+use futures::stream::FuturesOrdered;
+use tokio::time::Instant;
+
+use crate::client::Client;
+use crate::session::{FetchSession, ProduceOutcome, ProduceState};
+use crate::versions::is_supported;
+
+pub(crate) const MAX_REQUEST_SIZE: usize = 64 << 20;
+
+pub(crate) struct TopicOutcome {
+    pub(crate) names: Vec<String>,
+    pub(crate) response: io::Result<OutputBuffer>,
+}
+
+pub(crate) enum Outcome {
+    Produce(ProduceOutcome),
+    Topics(TopicOutcome),
+}
+
+pub(crate) struct Connection {
+    pub client: Client,
+    pub output: OutputBuffer,
+    pub fetch_session: FetchSession,
+    pub group_logs: Arc<ConnectionLogs>,
+    pub produce_state: ProduceState,
+    /// When the node shut down its own direction, to signal a refusal with `acks=0`.
+    pub shutdown_time: Option<Instant>,
+    /// The memory that `output` holds.
+    pub response_permit: Option<MemoryPermit>,
+    /// The largest batch that the last reads from segments returned.
+    pub max_read_batch_bytes: Option<usize>,
+    pub frames: FrameReader,
+    pub origin_tracker: OriginTracker,
+    /// The memory that the frame being read, or `next_request`, holds.
+    pub request_permit: Option<MemoryPermit>,
+    memory: ConnectionMemory,
+    /// Requests of one API key, whose commits overlap.
+    pub(crate) pipeline: FuturesOrdered<BoxFuture<'static, Outcome>>,
+    /// The size of each request in `pipeline`, and its memory.
+    request_sizes: VecDeque<(usize, Option<MemoryPermit>)>,
+    pub(crate) pipelined_key: Option<i16>,
+    /// The topics and forks that `pipeline` is creating or deleting.
+    pub pipelined_names: HashSet<String>,
+    pub(crate) pipelined_bytes: usize,
+    /// A request that was read on another pool.
+    pub next_request: Option<(RequestHeader, Bytes)>,
+}
+
+impl Connection {
+    pub fn new(client: Client, min_connect_time: CatalogTime) -> Self {
+        Self {
+            origin_tracker: OriginTracker::new(
+                &client.access.cluster.environment,
+                min_connect_time,
+            ),
+            request_permit: None,
+            memory: ConnectionMemory::new(client.access.admission.memory.clone()),
+            client,
+            output: OutputBuffer::default(),
+            fetch_session: FetchSession::default(),
+            group_logs: Arc::default(),
+            produce_state: ProduceState::default(),
+            shutdown_time: None,
+            response_permit: None,
+            max_read_batch_bytes: None,
+            frames: FrameReader::new(MAX_REQUEST_SIZE),
+            pipeline: FuturesOrdered::new(),
+            request_sizes: VecDeque::new(),
+            pipelined_key: None,
+            pipelined_names: HashSet::default(),
+            pipelined_bytes: 0,
+            next_request: None,
+        }
+    }
+
+    /// Call it for a fork connection whose fetch session has `partition_count` partitions.
+    pub(crate) fn reserve_memory(&mut self, partition_count: usize) -> io::Result<()> {
+        let result = self.memory.reserve_partitions(partition_count);
+        result.map_err(|reason| self.client.refuse_connection(reason))
+    }
+
+    /// Call it before a request that has been read may wait for fork work.
+    pub(crate) fn release_production_memory(&mut self) {
+        self.request_permit
+            .take_if(|permit| permit.memory_use.get_class() == TrafficClass::Production);
+    }
+
+    pub(crate) fn decode_frame(
+        &mut self,
+        frame: Option<Bytes>,
+    ) -> io::Result<(RequestHeader, Bytes)> {
+        let mut frame = frame.ok_or(io::ErrorKind::UnexpectedEof)?;
+        let header = decode_request_header(&mut frame).map_err(create_protocol_error)?;
+        self.client.set_client_id(header.client_id.as_deref().unwrap_or_default());
+        self.client.principal.attempt.origin = Some(self.origin_tracker.get_origin());
+        Ok((header, frame))
+    }
+
+    pub fn push_request(&mut self, key: ApiKey, size: usize, outcome: BoxFuture<'static, Outcome>) {
+        (self.pipelined_key, self.pipelined_bytes) =
+            (Some(key as i16), self.pipelined_bytes + size);
+        self.request_sizes.push_back((size, self.request_permit.take()));
+        self.pipeline.push_back(outcome);
+    }
+
+    pub async fn drain_pipeline(&mut self) -> io::Result<()> {
+        while let Some(outcome) = self.pipeline.next().await {
+            self.finish_request(outcome)?;
+        }
+        self.pipelined_key = None;
+        Ok(())
+    }
+
+    pub(crate) fn finish_request(&mut self, outcome: Outcome) -> io::Result<()> {
+        self.pipelined_bytes -= self.request_sizes.pop_front().expect("each request has a size").0;
+        self.origin_tracker.record_response(&self.client.access.cluster);
+        match outcome {
+            Outcome::Produce(outcome) => self.finish_produce(outcome),
+            Outcome::Topics(outcome) => self.finish_topic_request(outcome),
+        }
+    }
+}
+
+pub(crate) fn decode_supported<T: Decodable>(
+    key: ApiKey,
+    header: &RequestHeader,
+    mut body: Bytes,
+) -> io::Result<T> {
+    let version = header.request_api_version;
+    if !is_supported(key, version) {
+        return Err(create_protocol_error(format!("unsupported {key:?} version {version}")));
+    }
+    decode_request(&mut body, version).map_err(create_protocol_error)
+}
+
+pub(crate) fn create_protocol_error(error: impl ToString) -> io::Error {
+    io::Error::new(io::ErrorKind::InvalidData, error.to_string())
+}

@@ -1,0 +1,8 @@
+//! Fetch.
+
+mod announcements;
+mod forks;
+mod pass;
+mod request;
+mod response;
+mod workers;

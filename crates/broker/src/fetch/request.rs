@@ -1,0 +1,246 @@
+//! Fetch: long polling over a connection's session.
+
+use std::io;
+use std::time::Duration;
+
+use forklog_access::Permission;
+use forklog_cluster::TrafficClass;
+use forklog_kafka::protocol::messages::FetchRequest;
+use forklog_kafka::wire::encode_fetch_response;
+use forklog_logs::{FetchContext, SlotResult, SlotState, Target};
+use smallvec::SmallVec;
+use tokio::time::{Instant, sleep_until};
+
+use super::pass::{Content, Pass, count_bytes};
+use crate::connection::Connection;
+
+const MAX_PRODUCTION_RESPONSE_BYTES: usize = 16 << 20;
+/// A connection's first fork response is about one block, so that its first record comes quickly. The
+/// limit then grows with the bytes that the connection has fetched.
+const FORK_RESPONSE_BYTES: (usize, usize) = (128 << 10, 1 << 20);
+const MAX_WAIT: Duration = Duration::from_secs(30);
+/// Bounds the time that one read of slots takes on the replication thread.
+const MAX_SLOTS_PER_READ: usize = 256;
+/// Slots that have records are not watched, so a wait for `min_bytes` polls.
+const MIN_BYTES_POLL_INTERVAL: Duration = Duration::from_millis(5);
+
+impl Connection {
+    pub(crate) async fn handle_fetch(
+        &mut self,
+        correlation_id: i32,
+        version: i16,
+        request: FetchRequest,
+    ) -> io::Result<()> {
+        let environment = &self.client.access.cluster.environment;
+        let is_full = match self
+            .fetch_session
+            .update(&request, || (environment.generate_random_u64() >> 33) as i32 | 1)
+        {
+            Ok(is_full) => is_full,
+            Err(error) => {
+                encode_fetch_response(
+                    &mut self.output,
+                    correlation_id,
+                    version,
+                    error.code(),
+                    0,
+                    &[],
+                    &[],
+                );
+                return Ok(());
+            }
+        };
+        let deadline =
+            Instant::now() + Duration::from_millis(request.max_wait_ms.max(0) as u64).min(MAX_WAIT);
+        let (max_bytes, min_bytes) =
+            (request.max_bytes.max(0) as usize, request.min_bytes.max(0) as usize);
+        drop(request);
+        self.resolve_session_topics().await;
+        let _uses = self.track_fetched_forks();
+        if self.client.get_class() == TrafficClass::Fork {
+            self.reserve_memory(self.fetch_session.count_partitions())?;
+        }
+        self.open_announcer();
+        let max_bytes = max_bytes.min(match self.client.get_class() {
+            TrafficClass::Production => MAX_PRODUCTION_RESPONSE_BYTES,
+            TrafficClass::Fork => (self.fetch_session.sent_bytes * 4)
+                .clamp(FORK_RESPONSE_BYTES.0, FORK_RESPONSE_BYTES.1),
+        });
+
+        self.fetch_session.check_leases(&self.client.access.cluster.environment);
+        self.fetch_session.check_change_flags();
+        let mut pass = self.read_dirty_slots(max_bytes).await;
+        let mut has_waited = false;
+        while pass.byte_count < min_bytes.min(max_bytes.max(1)) && !pass.has_failure_or_surplus {
+            if pass.byte_count > 0 {
+                if Instant::now() >= deadline {
+                    break;
+                }
+                sleep_until(deadline.min(Instant::now() + MIN_BYTES_POLL_INTERVAL)).await;
+            } else if self.fetch_session.dirty_slots.is_empty() {
+                has_waited |= Instant::now() < deadline;
+                match self.wait_for_change(deadline).await {
+                    Some(change) => self.fetch_session.accept_change(change),
+                    _ if std::mem::take(&mut has_waited) => {
+                        // After a wait that is longer than a lease, a valid lease shows a quorum
+                        // round since the request, even if this machine's clocks were frozen before.
+                        self.fetch_session.check_leases(&self.client.access.cluster.environment);
+                        // A fork's drop ends no wait, and the next fetch may go to its successor's leader.
+                        if self.client.has_fork_traffic
+                            && self.fetch_session.has_exposed_fork_position()
+                        {
+                            self.resolve_session_topics().await
+                        }
+                    }
+                    _ => break,
+                }
+            }
+            let mut unchanged = std::mem::take(&mut pass.contents);
+            self.requeue_slots(&unchanged);
+            pass = self.read_dirty_slots(max_bytes).await;
+            // Offsets that an earlier pass learned are still news to the client.
+            unchanged.retain(|(_, content)| matches!(content, Content::Empty));
+            if !unchanged.is_empty() {
+                let read_again: forklog_env::HashSet<_> =
+                    pass.contents.iter().map(|(index, _)| *index).collect();
+                unchanged.retain(|(index, _)| !read_again.contains(index));
+            }
+            pass.contents.append(&mut unchanged);
+        }
+        self.read_planned_batches(&mut pass, max_bytes).await;
+        if pass.has_failure_or_surplus {
+            Box::pin(self.announce_lost_positions(&pass)).await;
+        }
+        self.fetch_session.sent_bytes += pass.byte_count;
+        self.requeue_slots(&pass.contents);
+        self.report_stopped_forks(&mut pass);
+        self.encode_fetch(correlation_id, version, is_full, pass.contents);
+        Ok(())
+    }
+
+    async fn resolve_session_topics(&mut self) {
+        let map = self.client.access.cluster.map.load_full();
+        let (mut topic_indexes, mut keys) = (SmallVec::<[usize; 4]>::new(), Vec::new());
+        for (index, topic) in
+            self.fetch_session.topics.iter().enumerate().filter(|(_, topic)| topic.member_count > 0)
+        {
+            // A topic that is still in the map still has its name, but can have more partitions.
+            if !matches!(&topic.target, Ok(Target::Topic(known)) if map.get_topic_by_id(known.placement.root_id).is_some_and(|current| current.placement == known.placement))
+            {
+                topic_indexes.push(index);
+                keys.push(self.client.create_key(&topic.name, topic.uuid));
+            }
+        }
+        if !keys.is_empty() {
+            for (index, target) in topic_indexes
+                .into_iter()
+                .zip(Box::pin(self.client.resolve_all(keys, Permission::Use)).await)
+            {
+                if let Ok(target) = &target {
+                    let name = self.client.principal.get_visible_name(target);
+                    self.fetch_session.set_resolved_name(index, name);
+                }
+                self.fetch_session.set_target(index, target);
+            }
+        }
+    }
+
+    /// Slots that are still dirty go behind those that were not served, which is fair to all.
+    fn requeue_slots(&mut self, contents: &[(u32, Content)]) {
+        let session = &mut self.fetch_session;
+        for (slot_index, content) in contents {
+            match content {
+                Content::Empty => {}
+                Content::Batches(batches) if batches.is_empty() => {
+                    session.dirty_slots.push_front(*slot_index)
+                }
+                _ => session.dirty_slots.push_back(*slot_index),
+            }
+        }
+    }
+
+    /// Serves each dirty slot from the batches that its shard has sent, or else asks the shard.
+    async fn read_dirty_slots(&mut self, max_bytes: usize) -> Pass {
+        let session = &mut self.fetch_session;
+        while let Ok(change) = session.changes.try_recv() {
+            session.accept_change(change);
+        }
+        let mut context = FetchContext {
+            subscriber: session.subscriber.clone(),
+            remaining_bytes: max_bytes,
+            is_response_empty: true,
+        };
+        let (mut pass, mut deferred, mut unknown) = (Pass::default(), Vec::new(), Vec::new());
+        while let Some(slot_index) = session.dirty_slots.pop_front() {
+            let slot = &mut session.slots[slot_index as usize];
+            match slot.read_tail(slot.max_bytes.min(context.remaining_bytes)) {
+                None => unknown.push(slot_index),
+                Some(batches) if batches.is_empty() => pass.add_clean_slot(slot_index, slot),
+                Some(batches) if context.reserve_bytes(count_bytes(&batches)) => {
+                    pass.byte_count += count_bytes(&batches);
+                    // A tail that does not fit is dropped.
+                    pass.has_failure_or_surplus |= slot.tail.is_none();
+                    pass.contents.push((slot_index, Content::Batches(batches)));
+                }
+                Some(_) => deferred.push(slot_index),
+            }
+        }
+        for slot_indexes in unknown.chunks(MAX_SLOTS_PER_READ) {
+            // Boxed, so that the common path has a small future.
+            let reads = Box::pin(self.prepare_reads(slot_indexes, &mut pass)).await;
+            let (reader, class) = (&self.client.access.reader, self.client.get_class());
+            let results = reader.read_slots(class, &mut context, reads).await;
+            for result in results {
+                if let (read, Err(error)) = &result {
+                    Box::pin(self.client.access.cluster.delay_refusal(
+                        read.address.class,
+                        read.address.shard_id,
+                        error,
+                    ))
+                    .await;
+                }
+                self.accept_result(result, &mut pass, &mut deferred);
+            }
+        }
+        pass.has_failure_or_surplus |= !deferred.is_empty();
+        self.fetch_session.dirty_slots.extend(deferred);
+        pass
+    }
+
+    fn accept_result(
+        &mut self,
+        (read, result): SlotResult,
+        pass: &mut Pass,
+        deferred: &mut Vec<u32>,
+    ) {
+        let (offsets, state) = match result {
+            Ok(outcome) => outcome,
+            Err(error) => return pass.add_failure(read.slot_index, error),
+        };
+        let session = &mut self.fetch_session;
+        let slot = &mut session.slots[read.slot_index as usize];
+        slot.offsets = offsets;
+        let was_end_reported = session.stopped_slots.remove(&read.slot_index) == Some(true);
+        match state {
+            SlotState::AtEnd { lease, flags, is_stopped } => {
+                if is_stopped {
+                    session.stopped_slots.insert(read.slot_index, was_end_reported);
+                }
+                session.change_flags.extend(flags.map(|flags| (read.slot_index, flags)));
+                (slot.is_watched, slot.tail) = (true, Some(Default::default()));
+                pass.add_clean_slot(read.slot_index, slot);
+                // An earlier term's lease stays listed until its slots are read again.
+                session.leases.entry(read.address.shard_id).or_insert(lease);
+            }
+            SlotState::Readable(mut plan) => {
+                pass.byte_count += plan.byte_count;
+                pass.has_failure_or_surplus |= plan.is_full;
+                pass.contents.push((
+                    read.slot_index,
+                    plan.take_cached().map_or_else(|| Content::Planned(plan), Content::Batches),
+                ));
+            }
+            SlotState::Deferred => deferred.push(read.slot_index),
+        }
+    }
+}

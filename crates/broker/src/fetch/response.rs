@@ -1,0 +1,125 @@
+//! Encodes what a fetch has read.
+
+use forklog_cluster::TrafficClass;
+use forklog_core::catalog::ClusterMap;
+use forklog_kafka::protocol::ResponseError;
+use forklog_kafka::protocol::messages::fetch_response::NodeEndpoint;
+use forklog_kafka::wire::{FetchedPartition, encode_fetch_response};
+
+use super::pass::{Content, count_bytes};
+use crate::connection::Connection;
+use crate::responses::describe_brokers;
+
+impl Connection {
+    fn describe_slot(
+        &mut self,
+        slot_index: u32,
+        content: Content,
+        map: &ClusterMap,
+    ) -> FetchedPartition {
+        let slot = &mut self.fetch_session.slots[slot_index as usize];
+        let topic = &self.fetch_session.topics[slot.topic_index];
+        let class = topic
+            .target
+            .as_ref()
+            .map_or(self.client.get_class(), |target| self.client.principal.get_class(target));
+        let metrics = self.client.access.metrics.get_class(class);
+        let mut partition = FetchedPartition {
+            topic_name: topic.name.clone(),
+            topic_id: topic.uuid,
+            partition: slot.partition,
+            high_watermark: slot.offsets.end,
+            log_start_offset: slot.offsets.start,
+            ..FetchedPartition::default()
+        };
+        slot.reported_offsets = Some(slot.offsets.clone());
+        match content {
+            Content::Batches(mut batches) => {
+                if let Some(last_batch) = batches.last() {
+                    slot.record_position(last_batch.get_end_offset());
+                }
+                if let Some(epoch) =
+                    topic.target.as_ref().ok().and_then(|log| log.get_log_epoch(map))
+                {
+                    batches.iter_mut().for_each(|batch| batch.leader_epoch = epoch.get_value());
+                }
+                let byte_count = count_bytes(&batches) as u64;
+                metrics.fetched_bytes.inc_by(byte_count);
+                if class == TrafficClass::Fork {
+                    self.client.access.security.charge_replay(&self.client.principal, byte_count);
+                }
+                partition.batches = batches;
+            }
+            Content::Failed(error) => {
+                metrics.fetch_errors.record_error(&error);
+                (partition.error_code, partition.high_watermark, partition.log_start_offset) =
+                    (error.code, -1, -1);
+                slot.reported_offsets = None;
+                if let (Ok(target), Some((shard_id, _)), true) =
+                    (&topic.target, &slot.source, error.is(ResponseError::NotLeaderOrFollower))
+                {
+                    partition.current_leader = self.client.find_other_leader(target, *shard_id);
+                }
+            }
+            Content::Empty | Content::Planned(_) => {}
+        }
+        partition
+    }
+
+    /// Gives one partition the error that makes the client refresh its metadata, if that is due.
+    fn request_metadata_refresh(&mut self, contents: &mut Vec<(u32, Content)>) {
+        let Err(error) = self.client.check_metadata_age() else { return };
+        if contents.is_empty() {
+            let slot_index = self.fetch_session.slots.iter().position(|slot| slot.is_member);
+            contents.extend(slot_index.map(|slot_index| (slot_index as u32, Content::Empty)));
+        }
+        let mut contents = contents.iter_mut().map(|(_, content)| content);
+        if let Some(content) = contents.find(|content| !matches!(content, Content::Failed(_))) {
+            *content = Content::Failed(error);
+        }
+    }
+
+    /// A full response lists every partition; an incremental one, those with news.
+    pub(crate) fn encode_fetch(
+        &mut self,
+        correlation_id: i32,
+        version: i16,
+        is_full: bool,
+        mut contents: Vec<(u32, Content)>,
+    ) {
+        self.request_metadata_refresh(&mut contents);
+        if is_full {
+            let mut by_slot: forklog_env::HashMap<_, _> = contents.drain(..).collect();
+            let members = self.fetch_session.full_request.iter();
+            contents.extend(members.map(|slot_index| {
+                (*slot_index, by_slot.remove(slot_index).unwrap_or(Content::Empty))
+            }));
+        } else {
+            contents.sort_by_key(|(slot_index, _)| {
+                self.fetch_session.slots[*slot_index as usize].topic_index
+            });
+        }
+        let map = self.client.access.cluster.map.load();
+        let partitions: Vec<_> = contents
+            .into_iter()
+            .map(|(slot_index, content)| self.describe_slot(slot_index, content, &map))
+            .collect();
+        let mut endpoints = Vec::new();
+        if partitions.iter().any(|partition| partition.current_leader.is_some()) {
+            endpoints = describe_brokers!(
+                self.client.access.cluster.gossip.get_view(),
+                NodeEndpoint,
+                with_node_id
+            );
+        }
+        encode_fetch_response(
+            &mut self.output,
+            correlation_id,
+            version,
+            0,
+            self.fetch_session.id,
+            &partitions,
+            &endpoints,
+        );
+    }
+}

@@ -1,0 +1,288 @@
+//! Connects the group coordinators to the shards. A group's coordinator is its shard's leader.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use forklog_access::{LogAccess, Permission, Principal};
+use forklog_admission::ForkWork;
+use forklog_cluster::protocol::TopicKey;
+use forklog_cluster::{RequestError, TrafficClass, find_group_shard};
+use forklog_core::catalog::ForkScope;
+use forklog_core::shard::ShardCommand;
+use forklog_env::Pool;
+use forklog_groups::{
+    BackendError, ConsumerSettings, Coordinator, GroupBackend, GroupCommand, GroupKey, GroupQuota,
+    GroupStore, PartitionId, ResolvedLog, TopicReference,
+};
+use forklog_kafka::protocol::ResponseError;
+use forklog_logs::Target;
+use forklog_operations::get_initial_offsets;
+use futures::future::BoxFuture;
+use tokio::sync::oneshot;
+use uuid::Uuid;
+
+use crate::replicas::{GroupRead, GroupStorage};
+use crate::responses::encode_topic_id;
+
+pub(crate) struct Backend {
+    access: Arc<LogAccess>,
+    storage: Arc<dyn GroupStorage>,
+    class: TrafficClass,
+}
+
+pub(crate) struct Coordinators {
+    production: Arc<Coordinator<Backend>>,
+    agents: Arc<Coordinator<Backend>>,
+}
+
+impl Coordinators {
+    pub fn new(access: &Arc<LogAccess>, storage: &Arc<dyn GroupStorage>) -> Self {
+        let settings = ConsumerSettings {
+            heartbeat_interval: Duration::from_millis(
+                access.cluster.config.group_consumer_heartbeat_interval_ms,
+            ),
+            session_timeout: Duration::from_millis(
+                access.cluster.config.group_consumer_session_timeout_ms,
+            ),
+        };
+        let create = |pool, class| {
+            Coordinator::new(
+                access.cluster.environment.clone(),
+                pool,
+                settings,
+                Backend { access: access.clone(), storage: storage.clone(), class },
+            )
+        };
+        Self {
+            production: create(Pool::Production, TrafficClass::Production),
+            agents: create(Pool::Fork, TrafficClass::Fork),
+        }
+    }
+
+    pub fn select(&self, principal: &Principal) -> &Coordinator<Backend> {
+        if principal.is_agent() { &self.agents } else { &self.production }
+    }
+}
+
+/// Returns the result of `read`, which `queue_read` passes to the storage.
+async fn run_read<T: Send + 'static>(
+    read: impl FnOnce(&GroupStore) -> T + Send + 'static,
+    queue_read: impl FnOnce(GroupRead),
+) -> Result<T, BackendError> {
+    let (reply, result) = oneshot::channel();
+    queue_read(Box::new(move |store| drop(reply.send(read(store)))));
+    result.await.map_err(|_| BackendError::NotCoordinator)
+}
+
+impl Backend {
+    /// Returns each target that the principal can see, and whether it has `permission` to it.
+    async fn resolve_keys(
+        &self,
+        principal: &Principal,
+        keys: impl Iterator<Item = TopicKey>,
+        permission: Permission,
+    ) -> Result<Vec<Option<(Target, bool)>>, BackendError> {
+        let is_forbidden = |error: &RequestError| error.is(ResponseError::TopicAuthorizationFailed);
+        let resolutions: Vec<_> = keys
+            .map(|key| (self.access.names.resolve(principal, key.clone(), permission), key))
+            .collect();
+        let (mut targets, mut has_refusal) = (Vec::new(), false);
+        for (resolution, key) in resolutions {
+            let (result, has_access) = match resolution.await {
+                Err(error) if is_forbidden(&error) => {
+                    has_refusal = true;
+                    (self.access.names.resolve(principal, key, Permission::Inspect).await, false)
+                }
+                result => (result, true),
+            };
+            targets.push(match result {
+                Ok(target) => Some((target, has_access)),
+                Err(error) if error.is_not_found() || is_forbidden(&error) => None,
+                Err(_) => return Err(BackendError::Unavailable),
+            });
+        }
+        if has_refusal {
+            self.confirm_grants(principal).await?;
+        }
+        Ok(targets)
+    }
+}
+
+#[async_trait]
+impl GroupBackend for Backend {
+    type Principal = Principal;
+
+    fn get_shard_id(&self, key: &GroupKey) -> Option<u32> {
+        find_group_shard(&self.access.cluster.map.load().topology, key)
+    }
+
+    fn get_leader_term(&self, shard_id: u32) -> Option<u64> {
+        self.access.cluster.check_cluster_time().ok()?;
+        self.storage.get_leader_term(shard_id)
+    }
+
+    fn list_led_shards(&self) -> Vec<u32> {
+        self.storage.list_led_shards()
+    }
+
+    async fn read_store<T: Send + 'static>(
+        &self,
+        shard_id: u32,
+        term: u64,
+        read: impl FnOnce(&GroupStore) -> T + Send + 'static,
+    ) -> Result<T, BackendError> {
+        run_read(read, |read| self.storage.read_confirmed(self.class, shard_id, term, read)).await
+    }
+
+    async fn peek_store<T: Send + 'static>(
+        &self,
+        shard_id: u32,
+        _term: u64,
+        read: impl FnOnce(&GroupStore) -> T + Send + 'static,
+    ) -> Result<T, BackendError> {
+        run_read(read, |read| self.storage.read_local(shard_id, read)).await
+    }
+
+    /// Divides the node's budget by its share of the shards that hold groups. All replicas keep
+    /// offsets, while most of a member's state is on the leader.
+    fn get_quota(&self) -> GroupQuota {
+        let (topology, budget) =
+            (&self.access.cluster.map.load().topology, &self.access.admission.memory.budget);
+        let node_count = topology.iter_members().count().max(1);
+        let led_shard_count = (topology.initial_shard_count as usize).div_ceil(node_count).max(1);
+        GroupQuota {
+            offset_bytes: budget.fork_offsets as usize / (led_shard_count * node_count.min(3)),
+            member_bytes: budget.fork_members as usize / led_shard_count,
+        }
+    }
+
+    fn charge_write(&self, principal: &Principal, byte_count: usize) {
+        self.access.admission.pacer.charge_work(principal.key, ForkWork::Append { byte_count });
+    }
+
+    fn list_topic_ids(&self) -> Vec<u64> {
+        self.access.cluster.map.load().iter_topics().map(|topic| topic.placement.root_id).collect()
+    }
+
+    fn commit_command(
+        &self,
+        shard_id: u32,
+        term: u64,
+        command: GroupCommand,
+    ) -> BoxFuture<'static, Result<(), BackendError>> {
+        let view = self.access.cluster.gossip.get_view();
+        let time_ms = match command {
+            GroupCommand::ExpireGroups => view.clock.get_expiry_time_ms().unwrap_or(0),
+            _ => view.clock.get_append_time_ms(),
+        };
+        let command = ShardCommand::Group { time_ms, command };
+        self.storage.commit_command(self.class, shard_id, term, &command)
+    }
+
+    fn get_topics_version(&self) -> u64 {
+        self.access.cluster.map.load().version
+    }
+
+    fn record_use(&self, principal: &Principal, name: &str) {
+        if self.find_topic_id(&principal.get_stored_name(name.into())).is_none() {
+            self.access.directory.uses.record_use(principal.create_fork_use(Some(name)));
+        }
+    }
+
+    fn find_topic_id(&self, name: &str) -> Option<u64> {
+        Some(self.access.cluster.map.load().get_topic(name)?.placement.root_id)
+    }
+
+    fn list_topic_names(&self, filter: impl Fn(&str) -> bool) -> Vec<String> {
+        let map = self.access.cluster.map.load();
+        map.iter_topics().map(|topic| &topic.name).filter(|name| filter(name)).cloned().collect()
+    }
+
+    fn can_use_group(&self, principal: &Principal, group_id: &str) -> bool {
+        principal.can_use_group(group_id)
+    }
+
+    async fn confirm_grants(&self, principal: &Principal) -> Result<(), BackendError> {
+        self.access.confirmer.confirm_grants(principal).await.map_err(|_| BackendError::Unavailable)
+    }
+
+    fn is_topic_forbidden(&self, principal: &Principal, name: &str) -> bool {
+        let key = TopicKey::Name(principal.get_stored_name(name.to_owned()));
+        let topic = self.access.directory.find_topic(&key).map(Target::Topic);
+        topic.is_some_and(|topic| {
+            principal
+                .authorize(Permission::Use, &topic)
+                .is_err_and(|error| error.is(ResponseError::TopicAuthorizationFailed))
+        })
+    }
+
+    fn can_see_all_forks(&self, principal: &Principal) -> bool {
+        matches!(principal.get_fork_scope(), ForkScope::All)
+    }
+
+    async fn list_fork_names(&self, principal: &Principal) -> Result<Vec<String>, BackendError> {
+        let forks = self
+            .access
+            .names
+            .list_own_forks(principal)
+            .await
+            .map_err(|_| BackendError::Unavailable)?;
+        Ok(forks.iter().map(|fork| principal.get_visible_name(fork).into()).collect())
+    }
+
+    async fn get_initial_offsets(
+        &self,
+        principal: &Principal,
+        group_id: &str,
+    ) -> Result<Vec<(PartitionId, i64)>, BackendError> {
+        let Some(branch) = principal.get_branch() else { return Ok(Vec::new()) };
+        let groups =
+            get_initial_offsets(&self.access, principal, branch.id, Some(group_id.into())).await;
+        Ok(groups.map_err(|_| BackendError::Unavailable)?.into_values().flatten().collect())
+    }
+
+    fn encode_topic_id(&self, topic_id: u64) -> Uuid {
+        encode_topic_id(&self.access.cluster, topic_id)
+    }
+
+    async fn resolve_topics(
+        &self,
+        principal: &Principal,
+        names: &[&str],
+    ) -> Result<Vec<Option<ResolvedLog>>, BackendError> {
+        let keys: Vec<_> = names.iter().map(|name| TopicKey::Name((*name).to_owned())).collect();
+        let to_reference = |target: &Target| TopicReference {
+            id: target.get_id(),
+            // A branch's forks are its topics, so its groups have one scope, like production's.
+            is_fork: target.is_fork() && principal.get_branch().is_none(),
+            partition_count: target.get_placement().partition_count,
+        };
+        let targets = self.resolve_keys(principal, keys.into_iter(), Permission::Use).await?;
+        for (target, _) in targets.iter().flatten() {
+            let result = self.access.guards.check_name_not_reused(principal, target).await;
+            result.map_err(|_| BackendError::Unavailable)?;
+        }
+        let map = self.access.cluster.map.load();
+        let to_log = |(target, is_readable): (Target, bool)| ResolvedLog {
+            is_readable,
+            topic: to_reference(&target),
+            epoch: target.get_log_epoch(&map),
+        };
+        Ok(targets.into_iter().map(|target| target.map(to_log)).collect())
+    }
+
+    async fn resolve_topic_names(
+        &self,
+        principal: &Principal,
+        ids: &[u64],
+    ) -> Result<Vec<Option<String>>, BackendError> {
+        let targets = self
+            .resolve_keys(principal, ids.iter().copied().map(TopicKey::Id), Permission::Inspect)
+            .await?;
+        Ok(targets
+            .into_iter()
+            .map(|target| Some(principal.get_visible_name(&target?.0).to_owned()))
+            .collect())
+    }
+}

@@ -1,0 +1,293 @@
+//! Metadata and DescribeCluster, from this node's map and view.
+
+use std::io;
+
+use bytes::{BufMut, Bytes, BytesMut};
+use forklog_access::Permission;
+use forklog_admission::{ForkWork, MemoryPermit, MemoryUse};
+use forklog_cluster::{ClusterView, TrafficClass};
+use forklog_core::catalog::ClusterMap;
+use forklog_kafka::protocol::ResponseError;
+use forklog_kafka::protocol::messages::describe_cluster_response::DescribeClusterBroker;
+use forklog_kafka::protocol::messages::metadata_request::MetadataRequestTopic;
+use forklog_kafka::protocol::messages::metadata_response::{
+    MetadataResponseBroker, MetadataResponsePartition, MetadataResponseTopic,
+};
+use forklog_kafka::protocol::messages::{
+    BrokerId, DescribeClusterRequest, DescribeClusterResponse, MetadataRequest, MetadataResponse,
+    TopicName,
+};
+use forklog_kafka::protocol::protocol::Encodable;
+use forklog_kafka::wire::OutputBuffer;
+use forklog_logs::Target;
+
+use crate::authorized_operations::{get_cluster_operations, get_topic_operations};
+use crate::client::Client;
+use crate::deadlines::finish_fork_work;
+use crate::responses::describe_brokers;
+
+/// A larger response is built away from the production threads.
+const MAX_INLINE_PARTITIONS: u32 = 64;
+const MAX_RESPONSE_PARTITIONS: u32 = 1_000_000;
+/// A partition's entry with its lists of replicas, and its encoding.
+const DESCRIBED_PARTITION_BYTES: usize = 256;
+const ENCODED_PARTITION_BYTES: usize = 48;
+/// A socket's buffer takes a smaller response, which therefore does not wait behind replays.
+const MIN_RESERVED_RESPONSE_BYTES: usize = 256 << 10;
+const BROKER_ENDPOINT_TYPE: i8 = 1;
+
+fn describe_partitions(
+    target: &Target,
+    map: &ClusterMap,
+    view: &ClusterView,
+) -> Vec<MetadataResponsePartition> {
+    let placement = target.get_placement();
+    let to_brokers = |node_ids: &mut dyn Iterator<Item = &u32>| {
+        node_ids.map(|&id| BrokerId(id as i32)).collect()
+    };
+    let describe = |partition: u32| {
+        let shard_id = placement.get_shard_id(partition);
+        let (shard, replicas) = (view.get_shard(shard_id), map.topology.get_replicas(shard_id));
+        MetadataResponsePartition::default()
+            .with_partition_index(partition as i32)
+            .with_error_code(if shard.leader.is_some() {
+                0
+            } else {
+                ResponseError::LeaderNotAvailable.code()
+            })
+            .with_leader_id(BrokerId(shard.leader.map_or(-1, |leader| leader as i32)))
+            .with_leader_epoch(target.get_leader_epoch(map, shard.term))
+            .with_replica_nodes(to_brokers(&mut replicas.iter()))
+            .with_isr_nodes(to_brokers(&mut shard.in_sync_replicas.iter()))
+            .with_offline_replicas(to_brokers(
+                &mut replicas.iter().filter(|id| !view.live_nodes.contains_key(id)),
+            ))
+    };
+    (0..placement.partition_count).map(describe).collect()
+}
+
+/// Encodes `response` with the partitions that `describe` returns for the index of each topic. They
+/// take five times their encoded size, so only one topic's exist at a time.
+fn encode_metadata(
+    correlation_id: i32,
+    version: i16,
+    mut response: MetadataResponse,
+    mut describe: impl FnMut(usize) -> Vec<MetadataResponsePartition>,
+) -> io::Result<OutputBuffer> {
+    fn encode_value(value: &impl Encodable, version: i16) -> io::Result<Bytes> {
+        let mut bytes =
+            BytesMut::with_capacity(value.compute_size(version).map_err(io::Error::other)?);
+        value.encode(&mut bytes, version).map_err(io::Error::other)?;
+        Ok(bytes.freeze())
+    }
+    let placeholder = MetadataResponseTopic::default();
+    let placeholders_size = encode_value(&placeholder, version)?.len() * response.topics.len();
+    let placeholders = vec![placeholder; response.topics.len()];
+    let topics = std::mem::replace(&mut response.topics, placeholders);
+    let tag_count_size = usize::from(version >= 9);
+    let authorized_operations_size = if (8..=10).contains(&version) { 4 } else { 0 };
+    let mut prefix = encode_value(&response, version)?;
+    let suffix = prefix.split_off(prefix.len() - authorized_operations_size - tag_count_size);
+    prefix.truncate(prefix.len() - placeholders_size);
+    let (mut body, mut frame) = (OutputBuffer::default(), OutputBuffer::default());
+    body.put_i32(correlation_id);
+    body.put_bytes(0, tag_count_size);
+    body.push_bytes(prefix);
+    for (index, topic) in topics.into_iter().enumerate() {
+        body.push_bytes(encode_value(&topic.with_partitions(describe(index)), version)?);
+    }
+    body.push_bytes(suffix);
+    frame.put_u32(body.len() as u32);
+    frame.append(body);
+    Ok(frame)
+}
+
+impl Client {
+    /// The topics that the principal has a grant for, and an agent's own forks. Other forks are left
+    /// out, so that a pattern subscription never picks one up.
+    ///
+    /// Fails only without a map or for a branch, since clients take an empty list for deleted topics.
+    async fn list_visible_targets(&mut self) -> io::Result<Vec<Target>> {
+        if self.access.cluster.map.load().version == 0 {
+            return Err(io::Error::other(self.broker.operations.control.explain_missing_map()));
+        }
+        let mut targets = self.access.names.list_visible_topics(&self.principal);
+        if self.principal.is_agent() {
+            let forks = self.access.names.list_own_forks(&self.principal);
+            match finish_fork_work(self.get_fork_deadline(), forks).await {
+                Err(error) if self.principal.get_branch().is_some() => {
+                    return Err(io::Error::other(error.message));
+                }
+                forks => targets.extend(forks.into_iter().flatten()),
+            }
+        }
+        Ok(targets)
+    }
+
+    pub(crate) async fn describe_metadata(
+        &mut self,
+        correlation_id: i32,
+        version: i16,
+        request: MetadataRequest,
+        response_permit: &mut Option<MemoryPermit>,
+    ) -> io::Result<OutputBuffer> {
+        let (mut targets, mut topics) =
+            self.resolve_metadata_topics(version, request.topics).await?;
+        let mut partition_count = 0;
+        targets.retain(|(index, target)| {
+            let topic = &mut topics[*index];
+            (topic.name, topic.topic_id) = (
+                Some(TopicName(self.principal.get_visible_name(target).to_owned().into())),
+                self.encode_topic_id(target.get_id()),
+            );
+            if request.include_topic_authorized_operations {
+                topic.topic_authorized_operations = get_topic_operations(&self.principal, target);
+            }
+            partition_count = MAX_RESPONSE_PARTITIONS
+                .saturating_add(1)
+                .min(partition_count + target.get_placement().partition_count);
+            if partition_count > MAX_RESPONSE_PARTITIONS {
+                topic.error_code = ResponseError::PolicyViolation.code();
+            }
+            topic.error_code == 0
+        });
+        let (map, view) =
+            (self.access.cluster.map.load_full(), self.access.cluster.gossip.get_view().clone());
+        let mut response = MetadataResponse::default()
+            .with_brokers(describe_brokers!(view, MetadataResponseBroker, with_node_id))
+            .with_cluster_id(Some(self.access.cluster.config.cluster_id.clone().into()))
+            // Every node accepts the requests that clients send to the controller.
+            .with_controller_id(BrokerId(self.access.cluster.config.node_id as i32))
+            .with_topics(topics);
+        if request.include_cluster_authorized_operations {
+            response.cluster_authorized_operations = get_cluster_operations(&self.principal);
+        }
+        let partition_counts =
+            targets.iter().map(|(_, target)| target.get_placement().partition_count);
+        let max_partition_count = partition_counts.max().unwrap_or(0) as usize;
+        let encode = async move {
+            let mut targets = targets.iter().peekable();
+            encode_metadata(correlation_id, version, response, |topic_index| {
+                let target = targets.next_if(|(index, _)| *index == topic_index);
+                target.map_or(Vec::new(), |(_, target)| describe_partitions(target, &map, &view))
+            })
+        };
+        if self.get_class() == TrafficClass::Fork {
+            let (access, principal, count) =
+                (&self.access, &self.principal, partition_count as usize);
+            access.admission.pacer.charge_work(principal.key, ForkWork::Partitions { count });
+            let byte_count = count * ENCODED_PARTITION_BYTES;
+            if byte_count >= MIN_RESERVED_RESPONSE_BYTES {
+                *response_permit = Some(
+                    access.reserve_memory(principal, MemoryUse::ForkResponse, byte_count).await,
+                );
+            }
+            let byte_count = max_partition_count * DESCRIBED_PARTITION_BYTES;
+            let _permit = access
+                .reserve_memory_if_large(principal, MemoryUse::PartitionQuery, byte_count)
+                .await;
+            return encode.await;
+        }
+        if partition_count <= MAX_INLINE_PARTITIONS {
+            return encode.await;
+        }
+        self.access
+            .cluster
+            .environment
+            .spawn_with_handle(TrafficClass::Production.get_worker_pool(), encode)
+            .await
+    }
+
+    /// Returns the entries of the response, and each resolved target with the index of its entry.
+    async fn resolve_metadata_topics(
+        &mut self,
+        version: i16,
+        requested: Option<Vec<MetadataRequestTopic>>,
+    ) -> io::Result<(Vec<(usize, Target)>, Vec<MetadataResponseTopic>)> {
+        let (mut targets, mut topics) = (Vec::new(), Vec::new());
+        match requested.filter(|topics| version > 0 || !topics.is_empty()) {
+            None => targets.extend(self.list_visible_targets().await?.into_iter().enumerate()),
+            Some(mut requested) => {
+                let mut seen = forklog_env::HashSet::default();
+                requested.retain(|topic| seen.insert((topic.name.clone(), topic.topic_id)));
+                let create_key = |topic: &MetadataRequestTopic| match &topic.name {
+                    Some(name) if !name.is_empty() => self.create_key(name, uuid::Uuid::nil()),
+                    _ => self.create_key("", topic.topic_id),
+                };
+                let keys: Vec<_> = requested.iter().map(create_key).collect();
+                for (topic, target) in
+                    requested.into_iter().zip(self.resolve_all(keys, Permission::Inspect).await)
+                {
+                    let mut entry = MetadataResponseTopic::default().with_topic_id(topic.topic_id);
+                    entry.name = topic.name.or_else(|| (version < 12).then(TopicName::default));
+                    match target {
+                        Ok(target) => targets.push((topics.len(), target)),
+                        Err(error) if error.is(ResponseError::NotLeaderOrFollower) => {
+                            entry.error_code = ResponseError::LeaderNotAvailable.code()
+                        }
+                        Err(error) => entry.error_code = error.code,
+                    }
+                    topics.push(entry);
+                }
+            }
+        }
+        topics.resize(topics.len().max(targets.len()), MetadataResponseTopic::default());
+        Ok((targets, topics))
+    }
+
+    pub(crate) fn describe_cluster(
+        &self,
+        request: DescribeClusterRequest,
+    ) -> DescribeClusterResponse {
+        if request.endpoint_type != BROKER_ENDPOINT_TYPE {
+            return DescribeClusterResponse::default()
+                .with_error_code(ResponseError::MismatchedEndpointType.code())
+                .with_error_message(Some(
+                    "the controller has no listener; use bootstrap.servers".into(),
+                ));
+        }
+        let mut response = DescribeClusterResponse::default();
+        if request.include_cluster_authorized_operations {
+            response.cluster_authorized_operations = get_cluster_operations(&self.principal);
+        }
+        response
+            .with_cluster_id(self.access.cluster.config.cluster_id.clone().into())
+            .with_controller_id(BrokerId(self.access.cluster.config.node_id as i32))
+            .with_brokers(describe_brokers!(
+                self.access.cluster.gossip.get_view(),
+                DescribeClusterBroker,
+                with_broker_id
+            ))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use forklog_kafka::wire::encode_response;
+    use futures::FutureExt;
+
+    use super::*;
+
+    #[test]
+    fn encoding_by_topic_equals_that_of_the_whole_response() {
+        let collect_bytes = |mut output: OutputBuffer| {
+            let mut bytes = Vec::new();
+            output.write_to(&mut bytes).now_or_never().unwrap().unwrap();
+            bytes
+        };
+        let describe = |index| vec![MetadataResponsePartition::default(); index];
+        for (version, topic_count) in (0..=12).flat_map(|version| [(version, 0), (version, 200)]) {
+            let create_topic = |code| MetadataResponseTopic::default().with_error_code(code);
+            let mut response = MetadataResponse::default()
+                .with_brokers(vec![MetadataResponseBroker::default()])
+                .with_topics((0..topic_count).map(create_topic).collect());
+            let actual = encode_metadata(7, version, response.clone(), describe).unwrap();
+            for (index, topic) in response.topics.iter_mut().enumerate() {
+                topic.partitions = describe(index);
+            }
+            let mut expected = OutputBuffer::default();
+            encode_response(&mut expected, 7, version, &response).unwrap();
+            assert!(collect_bytes(actual) == collect_bytes(expected), "version {version}");
+        }
+    }
+}

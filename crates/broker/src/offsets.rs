@@ -1,0 +1,331 @@
+//! ListOffsets, OffsetForLeaderEpoch and DeleteRecords. Each answer is confirmed by a quorum.
+
+use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
+
+use forklog_access::Permission;
+use forklog_cluster::protocol::PartitionAddress;
+use forklog_cluster::{RequestError, Result, TrafficClass};
+use forklog_core::ShardId;
+use forklog_core::fork::Prefix;
+use forklog_groups::LogEpoch;
+use forklog_kafka::protocol::ResponseError;
+use forklog_kafka::protocol::messages::delete_records_response::{
+    DeleteRecordsPartitionResult, DeleteRecordsTopicResult,
+};
+use forklog_kafka::protocol::messages::list_offsets_response::{
+    ListOffsetsPartitionResponse, ListOffsetsTopicResponse,
+};
+use forklog_kafka::protocol::messages::offset_for_leader_epoch_response::{
+    EpochEndOffset, OffsetForLeaderTopicResult,
+};
+use forklog_kafka::protocol::messages::{
+    DeleteRecordsRequest, DeleteRecordsResponse, ListOffsetsRequest, ListOffsetsResponse,
+    OffsetForLeaderEpochRequest, OffsetForLeaderEpochResponse, TopicName,
+};
+use forklog_kafka::records::RecordPosition;
+use forklog_logs::{PartitionReader, Target};
+use futures::StreamExt;
+use uuid::Uuid;
+
+use crate::client::Client;
+use crate::deadlines::finish_fork_work;
+use crate::responses::split_error;
+
+const LATEST: i64 = -1;
+const EARLIEST: i64 = -2;
+const MAX_TIMESTAMP: i64 = -3;
+const EARLIEST_LOCAL: i64 = -4;
+/// The first version of ListOffsets that returns a leader epoch.
+const FIRST_LISTED_EPOCH_VERSION: i16 = 4;
+const CONCURRENT_LOOKUPS: usize = 32;
+
+/// A partition's records, as its leader has confirmed them.
+struct ConfirmedLog {
+    target: Target,
+    address: PartitionAddress,
+    contents: Prefix,
+}
+
+/// Returns `None` if no record matches.
+async fn look_up_offset(
+    reader: &PartitionReader<'_>,
+    contents: Prefix,
+    timestamp: i64,
+) -> Result<Option<RecordPosition>> {
+    let contents = reader.resolve_prefix(contents).await?;
+    let find = async |timestamp| reader.find_timestamp(&contents, contents.start, timestamp).await;
+    match timestamp {
+        LATEST => Ok(Some(RecordPosition { offset: contents.end, timestamp: -1 })),
+        EARLIEST | EARLIEST_LOCAL => {
+            Ok(Some(RecordPosition { offset: contents.start, timestamp: -1 }))
+        }
+        MAX_TIMESTAMP => {
+            // Bisects for the highest time at or after which there is a record.
+            let (mut best, mut upper_bound) = (find(-1).await?, i64::MAX);
+            while let Some(lower_bound) =
+                best.as_ref().map(|record| record.timestamp).filter(|&time| time < upper_bound)
+            {
+                let middle = (lower_bound + 1).midpoint(upper_bound);
+                match find(middle).await? {
+                    Some(record) => best = Some(record),
+                    None => upper_bound = middle - 1,
+                }
+            }
+            Ok(best)
+        }
+        ..0 => {
+            Err(RequestError::new(ResponseError::UnsupportedVersion, "unknown special timestamp"))
+        }
+        _ => find(timestamp).await,
+    }
+}
+
+impl Client {
+    /// Returns one result for each partition of each topic, in order.
+    async fn confirm_logs(
+        &mut self,
+        topics: Vec<(&TopicName, Vec<i32>)>,
+    ) -> Vec<Result<ConfirmedLog>> {
+        let keys: Vec<_> =
+            topics.iter().map(|(name, _)| self.create_key(name, Uuid::nil())).collect();
+        let targets = self.resolve_all(keys, Permission::Use).await;
+        let mut seen = forklog_env::HashSet::default();
+        let mut logs = Vec::new();
+        for (target, (_, partitions)) in targets.into_iter().zip(topics) {
+            for partition in partitions {
+                let log = target.clone().and_then(|target| {
+                    let partition = target.check_partition(partition)?;
+                    if !seen.insert((target.get_id(), partition)) {
+                        return Err(RequestError::new(
+                            ResponseError::InvalidRequest,
+                            "duplicate partition",
+                        ));
+                    }
+                    let source = target.get_source(partition).into();
+                    Ok((self.principal.create_address(&target, source), target))
+                });
+                logs.push(log);
+            }
+        }
+        let addresses = logs.iter().flatten().map(|(address, _)| address.clone()).collect();
+        let mut contents =
+            self.access.reader.confirm_contents(self.get_class(), addresses).await.into_iter();
+        let add_contents = |log: Result<(PartitionAddress, Target)>| {
+            let (address, target) = log?;
+            let contents = contents.next().expect("each address has a result")?;
+            Ok(ConfirmedLog { target, address, contents })
+        };
+        logs.into_iter().map(add_contents).collect()
+    }
+
+    async fn look_up_offsets(
+        &self,
+        logs: Vec<Result<ConfirmedLog>>,
+        timestamps: Vec<i64>,
+    ) -> Vec<Result<Option<RecordPosition>>> {
+        let fork_deadline = self.get_fork_deadline();
+        let look_up = |(log, timestamp): (Result<ConfirmedLog>, i64)| async move {
+            let ConfirmedLog { address, contents, .. } = log?;
+            let (access, class) = (self.access.clone(), address.class);
+            let is_immediate = contents.is_resolved() && matches!(timestamp, LATEST | EARLIEST);
+            let lookup = async move {
+                look_up_offset(&access.open_partition(address), contents, timestamp).await
+            };
+            match class {
+                _ if is_immediate => lookup.await,
+                TrafficClass::Production => {
+                    self.access
+                        .cluster
+                        .environment
+                        .spawn_with_handle(class.get_worker_pool(), lookup)
+                        .await
+                }
+                TrafficClass::Fork => {
+                    finish_fork_work(
+                        fork_deadline,
+                        self.access
+                            .cluster
+                            .environment
+                            .spawn_with_handle(class.get_worker_pool(), lookup),
+                    )
+                    .await
+                }
+            }
+        };
+        futures::stream::iter(logs.into_iter().zip(timestamps))
+            .map(look_up)
+            .buffered(CONCURRENT_LOOKUPS)
+            .collect()
+            .await
+    }
+
+    fn list_log_epochs(&self, logs: &[Result<ConfirmedLog>]) -> Vec<Option<LogEpoch>> {
+        let map = self.access.cluster.map.load();
+        logs.iter().map(|log| log.as_ref().ok()?.target.get_log_epoch(&map)).collect()
+    }
+
+    pub(crate) async fn list_offsets(
+        &mut self,
+        version: i16,
+        request: ListOffsetsRequest,
+    ) -> ListOffsetsResponse {
+        let topics = request
+            .topics
+            .iter()
+            .map(|t| (&t.name, t.partitions.iter().map(|p| p.partition_index).collect()))
+            .collect();
+        let timestamps = request
+            .topics
+            .iter()
+            .flat_map(|topic| &topic.partitions)
+            .map(|partition| partition.timestamp)
+            .collect();
+        let logs = self.confirm_logs(topics).await;
+        let epochs = self.list_log_epochs(&logs);
+        let mut results = self.look_up_offsets(logs, timestamps).await.into_iter().zip(epochs);
+        let mut response = ListOffsetsResponse::default();
+        for topic in request.topics {
+            let partitions =
+                topic.partitions.iter().zip(&mut results).map(|(partition, (result, epoch))| {
+                    let mut entry = ListOffsetsPartitionResponse::default()
+                        .with_partition_index(partition.partition_index);
+                    entry.error_code = split_error(&result).0;
+                    if let Ok(Some(record)) = result {
+                        (entry.offset, entry.timestamp) = (record.offset, record.timestamp);
+                        let epoch = epoch.filter(|_| version >= FIRST_LISTED_EPOCH_VERSION);
+                        entry.leader_epoch = epoch.map_or(-1, LogEpoch::get_value);
+                    }
+                    entry
+                });
+            response.topics.push(
+                ListOffsetsTopicResponse::default()
+                    .with_partitions(partitions.collect())
+                    .with_name(topic.name),
+            );
+        }
+        response
+    }
+
+    /// Clients only ever saw committed records, so an epoch extends to the end of the log. That of an
+    /// earlier log of the name ends at this one's start, where the client then continues.
+    pub(crate) async fn find_epoch_ends(
+        &mut self,
+        request: OffsetForLeaderEpochRequest,
+    ) -> OffsetForLeaderEpochResponse {
+        let topics = request
+            .topics
+            .iter()
+            .map(|t| (&t.topic, t.partitions.iter().map(|p| p.partition).collect()))
+            .collect();
+        let logs = self.confirm_logs(topics).await;
+        let partitions = request.topics.iter().flat_map(|topic| &topic.partitions);
+        let (timestamps, epochs): (_, Vec<_>) = (partitions.zip(self.list_log_epochs(&logs)))
+            .map(|(partition, epoch)| match epoch {
+                Some(epoch) if epoch.supersedes(partition.leader_epoch) => {
+                    (EARLIEST, epoch.get_value())
+                }
+                _ => (LATEST, partition.leader_epoch.max(0)),
+            })
+            .unzip();
+        let mut results = self.look_up_offsets(logs, timestamps).await.into_iter().zip(epochs);
+        let mut response = OffsetForLeaderEpochResponse::default();
+        for topic in request.topics {
+            let partitions =
+                topic.partitions.iter().zip(&mut results).map(|(partition, (result, epoch))| {
+                    let mut entry = EpochEndOffset::default()
+                        .with_partition(partition.partition)
+                        .with_error_code(split_error(&result).0);
+                    if let Ok(Some(end)) = result {
+                        (entry.end_offset, entry.leader_epoch) = (end.offset, epoch);
+                    }
+                    entry
+                });
+            response.topics.push(
+                OffsetForLeaderTopicResult::default()
+                    .with_partitions(partitions.collect())
+                    .with_topic(topic.topic),
+            );
+        }
+        response
+    }
+
+    fn check_new_start(&self, log: &ConfirmedLog, offset: i64) -> Result<i64> {
+        if log.target.is_fork() {
+            return Err(RequestError::new(
+                ResponseError::PolicyViolation,
+                "a fork's records stay while it exists",
+            ));
+        }
+        self.principal.authorize(Permission::Manage, &log.target)?;
+        match offset {
+            LATEST => Ok(log.contents.end),
+            _ if (0..=log.contents.end).contains(&offset) => Ok(offset.max(log.contents.start)),
+            _ => Err(RequestError::new(ResponseError::OffsetOutOfRange, "")),
+        }
+    }
+
+    pub(crate) async fn delete_records(
+        &mut self,
+        request: DeleteRecordsRequest,
+    ) -> DeleteRecordsResponse {
+        let topics = request
+            .topics
+            .iter()
+            .map(|t| (&t.name, t.partitions.iter().map(|p| p.partition_index).collect()))
+            .collect();
+        let logs = self.confirm_logs(topics).await;
+        let (mut name_checks, mut is_relative) = (BTreeMap::new(), false);
+        let (mut starts, mut results) = (BTreeMap::<ShardId, Vec<_>>::new(), Vec::new());
+        for (log, partition) in
+            logs.into_iter().zip(request.topics.iter().flat_map(|topic| &topic.partitions))
+        {
+            if let Ok(ConfirmedLog { target, .. }) = &log
+                && let Entry::Vacant(entry) = name_checks.entry(target.get_id())
+            {
+                entry.insert(self.check_name_not_reused(target).await);
+            }
+            is_relative |= partition.offset == LATEST;
+            results.push(log.and_then(|log| {
+                name_checks[&log.target.get_id()].clone()?;
+                let start = self.check_new_start(&log, partition.offset)?;
+                let PartitionAddress { shard_id, source, .. } = log.address;
+                starts.entry(shard_id).or_default().push((source.log_id, start));
+                Ok(start)
+            }));
+        }
+        // A late deletion up to the end would take records that followed its retry.
+        let guard = self
+            .access
+            .guards
+            .create_guard(&self.principal, TrafficClass::Production)
+            .filter(|_| is_relative);
+        // After any failure the catalog may have the new starts, which the shards then adopt.
+        let commit = if starts.is_empty() {
+            Ok(())
+        } else {
+            self.access.appender.delete_records(guard, starts).await
+        };
+        let commit = commit.map_err(|error| RequestError::timed_out(error.message));
+        let mut results = results
+            .into_iter()
+            .map(|result| result.and_then(|start| commit.clone().map(|()| start)));
+        let mut response = DeleteRecordsResponse::default();
+        for topic in request.topics {
+            let partitions =
+                topic.partitions.iter().zip(&mut results).map(|(partition, result)| {
+                    let entry = DeleteRecordsPartitionResult::default()
+                        .with_partition_index(partition.partition_index);
+                    entry
+                        .with_error_code(split_error(&result).0)
+                        .with_low_watermark(result.unwrap_or(-1))
+                });
+            response.topics.push(
+                DeleteRecordsTopicResult::default()
+                    .with_partitions(partitions.collect())
+                    .with_name(topic.name),
+            );
+        }
+        response
+    }
+}

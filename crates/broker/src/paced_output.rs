@@ -1,0 +1,78 @@
+//! Writes large responses in slices, so that production's packets and tasks get in between.
+
+use std::io;
+use std::time::Duration;
+
+use forklog_admission::{ForkWork, MIN_PROGRESS_BYTES, MemoryUse};
+use forklog_cluster::TrafficClass;
+use tokio::io::AsyncWrite;
+use tokio::time::{Instant, timeout};
+
+use crate::connection::Connection;
+
+const SLICE_SIZE: usize = MIN_PROGRESS_BYTES;
+/// A fork reader that takes no slice for this long loses its connection, and so returns its share of
+/// the response memory.
+pub(crate) const FORK_WRITE_TIMEOUT: Duration = Duration::from_secs(10);
+/// A shorter response is covered by the cost of its request.
+const MIN_PACED_SIZE: usize = 4 << 10;
+
+impl Connection {
+    /// `class` is that of the pool that runs the connection.
+    pub(crate) async fn write_response(
+        &mut self,
+        writer: &mut (impl AsyncWrite + Unpin),
+        class: TrafficClass,
+    ) -> io::Result<()> {
+        let mut permit = self.response_permit.take();
+        if let Some(permit) = permit.as_mut().filter(|_| class == TrafficClass::Production) {
+            permit.shrink_to(self.output.len());
+        }
+        let is_paced = class == TrafficClass::Fork && self.output.len() >= MIN_PACED_SIZE;
+        let memory_use = permit.as_ref().map(|permit| permit.memory_use);
+        if let Some(memory_use) = memory_use.or(is_paced.then_some(MemoryUse::ForkResponse)) {
+            Box::pin(self.write_reserved_response(writer, memory_use, is_paced)).await?;
+        }
+        drop(permit);
+        while self.output.len() > SLICE_SIZE {
+            self.output.write_until(writer, self.output.len() - SLICE_SIZE).await?;
+            tokio::task::yield_now().await;
+        }
+        self.output.write_to(writer).await
+    }
+
+    /// Fails if the client does not read, and others wait for the memory of `memory_use`.
+    async fn write_reserved_response(
+        &mut self,
+        writer: &mut (impl AsyncWrite + Unpin),
+        memory_use: MemoryUse,
+        is_paced: bool,
+    ) -> io::Result<()> {
+        let (access, output) = (&self.client.access, &mut self.output);
+        let (interval, response_size) = (memory_use.get_progress_interval(), output.len());
+        while !output.is_empty() {
+            let byte_count = output.len().min(SLICE_SIZE);
+            if is_paced {
+                let work = ForkWork::Response { byte_count };
+                access.admission.pacer.admit_work(self.client.principal.key, work).await;
+            } else if output.len() < response_size {
+                tokio::task::yield_now().await;
+            }
+            let (remaining_size, start_time) = (output.len() - byte_count, Instant::now());
+            while timeout(interval, output.write_until(writer, remaining_size))
+                .await
+                .ok()
+                .transpose()?
+                .is_none()
+            {
+                if access.admission.memory.get_budget(memory_use).has_waiters()
+                    || (memory_use == MemoryUse::ForkResponse
+                        && start_time.elapsed() >= FORK_WRITE_TIMEOUT)
+                {
+                    return Err(io::ErrorKind::TimedOut.into());
+                }
+            }
+        }
+        Ok(())
+    }
+}

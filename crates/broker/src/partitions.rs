@@ -1,0 +1,39 @@
+//! CreatePartitions.
+
+use forklog_cluster::{RequestError, Result};
+use forklog_kafka::protocol::ResponseError;
+use forklog_kafka::protocol::messages::create_partitions_request::CreatePartitionsTopic;
+use forklog_kafka::protocol::messages::create_partitions_response::CreatePartitionsTopicResult;
+use forklog_kafka::protocol::messages::{CreatePartitionsRequest, CreatePartitionsResponse};
+use forklog_operations::add_partitions;
+
+use crate::client::Client;
+use crate::responses::split_admin_error;
+
+impl Client {
+    async fn grow_topic(&self, topic: &CreatePartitionsTopic, is_dry_run: bool) -> Result<()> {
+        if topic.assignments.as_ref().is_some_and(|assignments| !assignments.is_empty()) {
+            return Err(RequestError::new(
+                ResponseError::InvalidReplicaAssignment,
+                "manual replica assignment is not supported",
+            ));
+        }
+        let partition_count = topic.count.max(0) as u32;
+        add_partitions(&self.access, &self.principal, &topic.name, partition_count, is_dry_run)
+            .await
+    }
+
+    pub(crate) async fn create_partitions(
+        &self,
+        request: CreatePartitionsRequest,
+    ) -> CreatePartitionsResponse {
+        let mut response = CreatePartitionsResponse::default();
+        for topic in request.topics {
+            let result = self.grow_topic(&topic, request.validate_only).await;
+            let mut entry = CreatePartitionsTopicResult::default().with_name(topic.name);
+            (entry.error_code, entry.error_message) = split_admin_error(&result);
+            response.results.push(entry);
+        }
+        response
+    }
+}

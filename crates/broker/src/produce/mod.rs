@@ -1,0 +1,6 @@
+//! Produce.
+
+mod request;
+mod response;
+mod sequence_only;
+mod sources;

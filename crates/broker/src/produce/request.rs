@@ -1,0 +1,321 @@
+//! Produce. A request becomes one Raft entry in each shard that it touches.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::time::Duration;
+
+use bytes::Bytes;
+use forklog_access::Permission;
+use forklog_cluster::protocol::RELEASE_0_2_VERSION;
+use forklog_cluster::{RequestError, Result, TrafficClass};
+use forklog_core::ShardId;
+use forklog_core::shard::{AppendItem, Appended, BatchEvidence, FirstSequence, SessionId};
+use forklog_kafka::protocol::ResponseError;
+use forklog_kafka::protocol::messages::{ApiKey, ProduceRequest, RequestHeader, TopicName};
+use forklog_kafka::records::{BatchContent, BatchHeader, validate_produced_batch};
+use forklog_logs::{MAX_VALIDATION_AGE, ShardAppend, Target};
+use futures::future::BoxFuture;
+use smallvec::SmallVec;
+use tokio::time::{Instant, timeout_at};
+use uuid::Uuid;
+
+use super::sources::ResolvedSources;
+use crate::client::Client;
+use crate::connection::{Connection, Outcome, decode_supported};
+use crate::session::{PartitionAppend, ProduceOutcome, RetryHistory, TrackedBatch};
+
+/// A request's fork batches start a new entry past this size.
+const MAX_FORK_ENTRY_SIZE: usize = 128 << 10;
+
+/// The batches of one request that one shard appends in one entry.
+#[derive(Default)]
+struct ShardEntry {
+    append: ShardAppend,
+    /// For each batch, the index of its [`PartitionAppend`].
+    partition_indexes: SmallVec<[usize; 2]>,
+}
+
+impl Connection {
+    async fn resolve_produce_targets(
+        &mut self,
+        request: &ProduceRequest,
+    ) -> Vec<(TopicName, Result<Target>)> {
+        let client = &mut self.client;
+        let (map, known_forks) =
+            (client.access.cluster.map.load_full(), &mut self.produce_state.targets);
+        let find_known = |name: &str| {
+            let topic = map.get_topic(name).cloned().map(Target::Topic);
+            topic
+                .filter(|topic| client.principal.authorize(Permission::Write, topic).is_ok())
+                .or_else(|| known_forks.get(name).cloned())
+        };
+        let known: Vec<_> =
+            request.topic_data.iter().map(|topic| find_known(&topic.name)).collect();
+        for target in known.iter().flatten() {
+            client.record_use(target);
+        }
+        let unknown = request.topic_data.iter().zip(&known).filter(|(_, target)| target.is_none());
+        let keys: Vec<_> =
+            unknown.map(|(topic, _)| client.create_key(&topic.name, Uuid::nil())).collect();
+        let mut resolved = client.resolve_all(keys, Permission::Write).await.into_iter();
+        let targets = request.topic_data.iter().zip(known).map(|(topic, known)| {
+            let target = known.map(Ok).unwrap_or_else(|| {
+                let target = resolved.next().expect("each unknown name was resolved")?;
+                known_forks.insert(topic.name.to_string(), target.clone());
+                Ok(target)
+            });
+            (topic.name.clone(), target)
+        });
+        let mut targets: Vec<_> = targets.collect();
+        // Without a response, a refusal would lose the records.
+        for (_, result) in targets.iter_mut().filter(|_| request.acks != 0) {
+            if let Ok(target) = result
+                && let Err(error) = client.check_name_not_reused(target).await
+            {
+                *result = Err(error);
+            }
+        }
+        targets
+    }
+
+    /// Returns once the batches are queued in their shards, which fixes their order.
+    pub(crate) async fn start_produce(
+        &mut self,
+        header: RequestHeader,
+        body: Bytes,
+    ) -> io::Result<BoxFuture<'static, Outcome>> {
+        let start_time = Instant::now();
+        let request: ProduceRequest = decode_supported(ApiKey::Produce, &header, body)?;
+        let map_version = self.client.access.cluster.map.load().version;
+        let topics = self.resolve_produce_targets(&request).await;
+        if !self.client.has_production_traffic {
+            self.release_production_memory();
+        }
+        // Without a response, a refusal would lose the records.
+        let mut metadata_check = (request.acks != 0).then(|| self.client.check_metadata_age());
+        let (client, fork_deadline) = (&self.client, self.client.get_fork_deadline());
+        let fork_timeout = fork_deadline - Instant::now();
+        // The appends need the other half of the time, or each retry would only repeat the reads.
+        let read_deadline = fork_deadline - fork_timeout / 2;
+        let sources = ResolvedSources::look_up(client, &request, &topics, read_deadline).await;
+        let (mut partitions, api_version) = (Vec::new(), header.request_api_version);
+        let has_digests = client.access.cluster.map.load().protocol_version >= RELEASE_0_2_VERSION;
+        let session_id = *self.produce_state.session_id.get_or_insert_with(|| {
+            SessionId(
+                (client.access.cluster.environment.generate_random_u64() as u32).to_le_bytes(),
+            )
+        });
+        // Production sorts first, so it is queued before any wait for fork admission.
+        let mut appends = BTreeMap::<(TrafficClass, ShardId), SmallVec<[ShardEntry; 1]>>::new();
+        for (topic_index, topic) in request.topic_data.into_iter().enumerate() {
+            for data in topic.partition_data {
+                let result = Err(RequestError::timed_out(""));
+                let (partition, records) = (data.index, data.records.unwrap_or_default());
+                let header = BatchHeader::parse(&records).ok();
+                let retries = &mut self.produce_state.retries;
+                let history = header.map_or_else(RetryHistory::default, |header| {
+                    retries.record_arrival(TrackedBatch {
+                        name: &topic.name,
+                        partition,
+                        header,
+                        api_version,
+                        arrival_time: start_time,
+                    })
+                });
+                let (digest, stored_digest) = (None, None);
+                let mut append = PartitionAppend {
+                    topic_index,
+                    partition,
+                    header,
+                    digest,
+                    stored_digest,
+                    result,
+                };
+                let preparation = async {
+                    check_request(request.acks, request.transactional_id.is_some())?;
+                    // Only an idempotent producer keeps its order across a retry.
+                    if header.is_some_and(|header| header.producer_id >= 0) {
+                        metadata_check.take().transpose()?;
+                    }
+                    let target = &topics[topic_index].1;
+                    let (key, item, batch, content) = client
+                        .prepare_batch((target, partition), records, history, &sources, has_digests)
+                        .await?;
+                    let ShardEntry { append: shard_append, partition_indexes } =
+                        select_entry(appends.entry(key).or_default(), key.0, &batch);
+                    let evidence = content.map(|content| {
+                        append.digest = Some(content.digest);
+                        shard_append.byte_count += size_of_val(&content.fingerprints[..]);
+                        let RetryHistory { may_skip_sequences, stored_digest, .. } = history;
+                        BatchEvidence { content, session_id, may_skip_sequences, stored_digest }
+                    });
+                    shard_append.evidence.extend(has_digests.then_some(evidence));
+                    shard_append.byte_count += batch.len();
+                    shard_append.items.push(item);
+                    shard_append.batches.push(batch);
+                    partition_indexes.push(partitions.len());
+                    Ok(())
+                };
+                if let Err(error) = preparation.await {
+                    append.result = Err(error);
+                }
+                partitions.push(append);
+            }
+        }
+        let mut proposals = SmallVec::<[_; 1]>::new();
+        for ((class, shard_id), ShardEntry { append, partition_indexes }) in appends
+            .into_iter()
+            .flat_map(|(key, entries)| entries.into_iter().map(move |entry| (key, entry)))
+        {
+            let proposal = client
+                .access
+                .appender
+                .start_append(class, client.principal.key, shard_id, append, fork_deadline)
+                .await;
+            proposals.push((class, shard_id, partition_indexes, proposal));
+        }
+        let deadline =
+            start_time + Duration::from_millis(request.timeout_ms.clamp(1000, 60_000) as u64);
+        let is_response_expected = request.acks != 0;
+        if start_time.elapsed() > MAX_VALIDATION_AGE {
+            // Resolving is what renews a lease, and the buffered requests can each wait as long.
+            self.produce_state.forget_targets();
+        }
+        let (access, principal_key) = (self.client.access.clone(), self.client.principal.key);
+        let refused_principal = (is_response_expected
+            && partitions.iter().any(|append| append.breaks_topic_config(&topics)))
+        .then(|| Box::new(self.client.principal.clone()));
+        Ok(Box::pin(async move {
+            if let Some(principal) = refused_principal
+                && let Err(error) =
+                    Box::pin(access.confirmer.confirm_configs(&principal, map_version)).await
+            {
+                let refused =
+                    partitions.iter_mut().filter(|append| append.breaks_topic_config(&topics));
+                refused.for_each(|append| append.result = Err(error.clone()));
+            }
+            for (class, shard_id, partition_indexes, proposal) in proposals {
+                let results =
+                    async { timeout_at(deadline, proposal?.wait_for_results()).await? }.await;
+                if let Err(error) = &results {
+                    Box::pin(access.cluster.delay_refusal(class, shard_id, error)).await;
+                }
+                for (position, index) in partition_indexes.into_iter().enumerate() {
+                    let append = &mut partitions[index];
+                    append.result = results
+                        .as_ref()
+                        .map_err(Clone::clone)
+                        .and_then(|results| Ok(results[position]?));
+                    if let Ok(appended @ Appended { is_unverified: true, .. }) = append.result
+                        && let Ok(target) = &topics[append.topic_index].1
+                    {
+                        let deadline = if class == TrafficClass::Fork {
+                            Instant::now() + fork_timeout
+                        } else {
+                            deadline
+                        };
+                        let comparison = append.compare_with_original(
+                            &access,
+                            (class, principal_key),
+                            (target, appended),
+                            deadline,
+                        );
+                        append.result = Box::pin(comparison).await;
+                    }
+                }
+            }
+            Outcome::Produce(ProduceOutcome {
+                header,
+                is_response_expected,
+                start_time,
+                topics,
+                partitions,
+            })
+        }))
+    }
+}
+
+impl PartitionAppend {
+    /// Whether a config in the cluster map has refused the batch. A fork's configs never change.
+    fn breaks_topic_config(&self, topics: &[(TopicName, Result<Target>)]) -> bool {
+        self.result.as_ref().is_err_and(|error| {
+            error.is(ResponseError::MessageTooLarge) || error.is(ResponseError::PolicyViolation)
+        }) && matches!(topics[self.topic_index].1, Ok(Target::Topic(_)))
+    }
+}
+
+fn check_request(acks: i16, is_transactional: bool) -> Result<()> {
+    if is_transactional {
+        return Err(RequestError::new(
+            ResponseError::TransactionalIdAuthorizationFailed,
+            "transactions are not supported",
+        ));
+    }
+    if !(-1..=1).contains(&acks) {
+        return Err(RequestError::new(
+            ResponseError::InvalidRequiredAcks,
+            format!("acks must be -1, 0 or 1, but is {acks}"),
+        ));
+    }
+    Ok(())
+}
+
+impl Client {
+    async fn prepare_batch(
+        &self,
+        (target, partition): (&Result<Target>, i32),
+        records: Bytes,
+        history: RetryHistory,
+        sources: &ResolvedSources,
+        has_digests: bool,
+    ) -> Result<((TrafficClass, ShardId), AppendItem, Bytes, Option<BatchContent>)> {
+        if let Ok(target) = target {
+            target.check_batch_size(&records)?;
+        }
+        let (header, batch, content) = validate_produced_batch(records)
+            .map_err(|error| RequestError::new(error.get_error_code(), error))?;
+        let target = target.as_ref().map_err(Clone::clone)?;
+        let partition = target.check_partition(partition)?;
+        if header.producer_id < 0
+            && target
+                .get_idempotence_override()
+                .unwrap_or(self.access.cluster.config.producer_idempotence_required)
+        {
+            self.broker.metrics.record_non_idempotent_batch(&self.client_id);
+            let message = "a batch without a producer ID could be duplicated by a retry: set enable.idempotence=true on the \
+                           producer, or producer.idempotence.required=false on the topic";
+            return Err(RequestError::new(ResponseError::PolicyViolation, message));
+        }
+        let shard_id = target.get_placement().get_shard_id(partition);
+        let source = sources.get_source(target, partition)?;
+        let mut item = AppendItem::new(&source, target.get_catalog_index(), &batch);
+        if history.is_gap_confirmed {
+            item.first_sequence = match target.may_have_replaced_log_of(header.producer_id) {
+                true => FirstSequence::Any,
+                false => FirstSequence::AnyIfExpired,
+            };
+        }
+        let class = self.principal.get_class(target);
+        if !has_digests && header.starts_later_epoch() {
+            let appender = &self.access.appender;
+            item.compared_offset =
+                appender.find_earlier_epoch_end(class, shard_id, source.log_id, header).await?;
+        }
+        Ok(((class, shard_id), item, batch, content))
+    }
+}
+
+/// Returns the last of a shard's `entries`, or a new one if `batch` would make that too large.
+fn select_entry<'a>(
+    entries: &'a mut SmallVec<[ShardEntry; 1]>,
+    class: TrafficClass,
+    batch: &Bytes,
+) -> &'a mut ShardEntry {
+    let is_full = |entry: &ShardEntry| {
+        class == TrafficClass::Fork && entry.append.byte_count + batch.len() > MAX_FORK_ENTRY_SIZE
+    };
+    if entries.last().is_none_or(is_full) {
+        entries.push(ShardEntry::default());
+    }
+    entries.last_mut().expect("an entry was just added")
+}

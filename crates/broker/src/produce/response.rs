@@ -1,0 +1,122 @@
+//! Answers Produce requests, in their order.
+
+use std::io;
+use std::time::Duration;
+
+use forklog_cluster::{RequestError, TrafficClass};
+use forklog_kafka::protocol::ResponseError;
+use forklog_kafka::protocol::messages::produce_response::{
+    LeaderIdAndEpoch, NodeEndpoint, PartitionProduceResponse, TopicProduceResponse,
+};
+use forklog_kafka::protocol::messages::{ProduceResponse, TopicName};
+use forklog_kafka::wire::encode_response;
+use tokio::time::Instant;
+
+use crate::connection::Connection;
+use crate::responses::{describe_brokers, split_error};
+use crate::session::{ProduceOutcome, TrackedBatch};
+
+/// A client that never reads does not notice a shutdown of the node's direction.
+const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(1);
+
+impl Connection {
+    /// The end of its connection is the only signal that a client with `acks=0` gets. A fork's refusal
+    /// must cost no topic a reconnection, so it ends only a connection that no topic has used. The node
+    /// reads on, because records for other topics can be among those already sent.
+    fn signal_refusal(&mut self, error: RequestError, is_of_topic: bool) -> io::Result<()> {
+        let is_closed = (is_of_topic || !self.client.has_production_traffic)
+            && self.shutdown_time.get_or_insert_with(Instant::now).elapsed() > SHUTDOWN_TIMEOUT;
+        if is_closed { Err(io::Error::other(error.message)) } else { Ok(()) }
+    }
+
+    pub(crate) fn finish_produce(&mut self, outcome: ProduceOutcome) -> io::Result<()> {
+        let (header, topics) = (&outcome.header, &outcome.topics);
+        let api_version = header.request_api_version;
+        let create_topic =
+            |(name, _): &(TopicName, _)| TopicProduceResponse::default().with_name(name.clone());
+        let mut response =
+            ProduceResponse::default().with_responses(topics.iter().map(create_topic).collect());
+        let (mut first_error, mut has_topic_error, mut has_leader_hint) = (None, false, false);
+        let mut last_class = self.client.get_class();
+        for mut append in outcome.partitions {
+            let (name, target) = &topics[append.topic_index];
+            if let Some(header) = append.header {
+                let (partition, arrival_time) = (append.partition, outcome.start_time);
+                let batch = TrackedBatch { name, partition, header, api_version, arrival_time };
+                self.produce_state.retries.record_result(
+                    batch,
+                    append.stored_digest,
+                    &mut append.result,
+                );
+            }
+            last_class = target
+                .as_ref()
+                .map_or(last_class, |target| self.client.principal.get_class(target));
+            let metrics = self.client.access.metrics.get_class(last_class);
+            let mut partition = PartitionProduceResponse::default()
+                .with_index(append.partition)
+                .with_base_offset(-1);
+            (partition.error_code, partition.error_message) = split_error(&append.result);
+            match append.result {
+                Ok(appended) => {
+                    metrics
+                        .appended_bytes
+                        .inc_by(append.header.map_or(0, |header| header.size as u64));
+                    (partition.base_offset, partition.log_start_offset) =
+                        (appended.base_offset, appended.start_offset);
+                }
+                Err(error) => {
+                    metrics.append_errors.record_error(&error);
+                    if error.is(ResponseError::RequestTimedOut) {
+                        self.produce_state.session_id = None;
+                    }
+                    if let Ok(target) = target
+                        && api_version >= 10
+                        && error.is(ResponseError::NotLeaderOrFollower)
+                        && let shard_id =
+                            target.get_placement().get_shard_id(append.partition as u32)
+                        && let Some((leader, epoch)) =
+                            self.client.find_other_leader(target, shard_id)
+                    {
+                        partition.current_leader = LeaderIdAndEpoch::default()
+                            .with_leader_id(leader.into())
+                            .with_leader_epoch(epoch);
+                        has_leader_hint = true;
+                    }
+                    has_topic_error |= target.is_ok() && last_class == TrafficClass::Production;
+                    first_error.get_or_insert(error);
+                }
+            }
+            response.responses[append.topic_index].partition_responses.push(partition);
+        }
+        let (access, latency) = (&self.client.access, outcome.start_time.elapsed());
+        access.metrics.get_class(last_class).append_seconds.observe(latency.as_secs_f64());
+        if last_class == TrafficClass::Production && first_error.is_none() {
+            access.admission.pacer.record_production_append(outcome.start_time, latency);
+        }
+        if !outcome.is_response_expected {
+            return first_error.map_or(Ok(()), |error| self.signal_refusal(error, has_topic_error));
+        }
+        if topics.is_empty() {
+            // kafkajs sends such a request after confusing two brokers, and takes a response without
+            // an error as the success of the records that it left out.
+            let partition = PartitionProduceResponse::default()
+                .with_index(-1)
+                .with_base_offset(-1)
+                .with_error_code(ResponseError::InvalidRequest.code())
+                .with_error_message(Some("the Produce request names no topic".into()));
+            response
+                .responses
+                .push(TopicProduceResponse::default().with_partition_responses(vec![partition]));
+        }
+        if has_leader_hint {
+            response.node_endpoints = describe_brokers!(
+                self.client.access.cluster.gossip.get_view(),
+                NodeEndpoint,
+                with_node_id
+            );
+        }
+        encode_response(&mut self.output, header.correlation_id, api_version, &response)
+            .map_err(io::Error::other)
+    }
+}

@@ -1,0 +1,212 @@
+//! Serves a connection: its handshake, its moves between pools, and its loop of requests.
+
+use std::io;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use forklog_access::ConnectionSlot;
+use forklog_admission::{ForkWork, MemoryUse};
+use forklog_cluster::TrafficClass;
+use forklog_core::catalog::CatalogTime;
+use forklog_env::{Pool, Stream};
+use forklog_kafka::protocol::messages::{ApiKey, RequestHeader};
+use forklog_kafka::wire::OutputBuffer;
+use futures::StreamExt;
+use tokio::io::{AsyncWrite, AsyncWriteExt};
+use tokio::time::{Instant, timeout};
+
+use crate::broker::Broker;
+use crate::client::Client;
+use crate::connection::Connection;
+use crate::paced_output::FORK_WRITE_TIMEOUT;
+
+/// librdkafka sends one partition in each request.
+const MAX_PIPELINED_REQUESTS: usize = 1024;
+const MAX_PIPELINED_BYTES: usize = 16 << 20;
+const MAX_BUFFERED_OUTPUT: usize = 64 << 10;
+
+impl Broker {
+    pub fn serve_client(
+        self: &Arc<Self>,
+        stream: Box<dyn Stream>,
+        remote_address: String,
+        min_connect_time: CatalogTime,
+    ) {
+        let access = &self.operations.access;
+        let Some(slot) = ConnectionSlot::reserve(&access.security) else { return };
+        let client = Client {
+            broker: self.clone(),
+            access: access.clone(),
+            principal: access.security.identify_client(""),
+            client_id: "".into(),
+            remote_address,
+            has_production_traffic: false,
+            has_fork_traffic: false,
+            is_forklog_client: false,
+            accept_time: Instant::now(),
+            reported_loss_time: access.cluster.gossip.get_view().silent_loss_time,
+        };
+        // The first request decides the pool, so that agents' connections never reach production.
+        let connection = Connection::new(client, min_connect_time);
+        access.cluster.environment.spawn(Pool::Background, connection.start(stream, slot));
+    }
+}
+
+impl Connection {
+    pub async fn start(mut self, stream: Box<dyn Stream>, slot: ConnectionSlot) {
+        match Box::pin(self.perform_handshake(stream, slot)).await {
+            Ok(stream) => self.move_to_pool(stream),
+            Err(error) => self.log_end(&error),
+        }
+    }
+
+    /// Continues the connection on the threads of its class.
+    fn move_to_pool(mut self, stream: Box<dyn Stream>) {
+        let (access, class) = (self.client.access.clone(), self.client.get_class());
+        let pool = if class == TrafficClass::Fork { Pool::Fork } else { Pool::Production };
+        access.cluster.environment.clone().spawn(pool, async move {
+            let connections = &access.metrics.get_class(class).connections;
+            connections.inc();
+            let result = async { self.serve(stream.move_to_current_pool()?, class).await }.await;
+            connections.dec();
+            match result {
+                Ok(stream) => self.move_to_pool(stream),
+                Err(error) => self.log_end(&error),
+            }
+        });
+    }
+
+    fn log_end(&self, error: &io::Error) {
+        if error.kind() == io::ErrorKind::InvalidData {
+            self.client.broker.metrics.malformed_requests.inc();
+        }
+        tracing::debug!(client_id = &*self.client.client_id, self.client.remote_address, %error, "a connection ended");
+    }
+
+    fn accept_frame(&mut self, frame: Option<Bytes>) -> io::Result<()> {
+        self.next_request = Some(self.decode_frame(frame)?);
+        Ok(())
+    }
+
+    /// Returns the stream when the connection belongs to another class than `class`.
+    async fn serve(
+        &mut self,
+        stream: Box<dyn Stream>,
+        class: TrafficClass,
+    ) -> io::Result<Box<dyn Stream>> {
+        if self.client.principal.is_agent() {
+            self.reserve_memory(0)?;
+        }
+        let (mut reader, mut writer) = tokio::io::split(stream);
+        let mut is_shut_down = false;
+        loop {
+            if self.shutdown_time.is_some() {
+                if !std::mem::replace(&mut is_shut_down, true) {
+                    // After a move to another pool, it is already shut down.
+                    let _ = timeout(FORK_WRITE_TIMEOUT, writer.shutdown()).await?;
+                }
+                self.output = OutputBuffer::default();
+                self.next_request
+                    .take_if(|(header, _)| header.request_api_key != ApiKey::Produce as i16);
+            }
+            let next_key = self.next_request.as_ref().map(|(header, _)| header.request_api_key);
+            if next_key.is_some_and(|key| key != ApiKey::Produce as i16) {
+                self.release_production_memory();
+            }
+            let is_misplaced = self.client.get_class() != class;
+            if is_misplaced || next_key.is_some_and(|key| Some(key) != self.pipelined_key) {
+                self.drain_pipeline().await?;
+                match self.request_permit {
+                    Some(_) => self.write_with_timeout(&mut writer).await?,
+                    None => self.output.write_to(&mut writer).await?,
+                }
+                if is_misplaced {
+                    return Ok(reader.unsplit(writer));
+                }
+            }
+            if let Some(work) =
+                next_key.filter(|_| class == TrafficClass::Fork).and_then(classify_request)
+            {
+                let _uses = self.track_fetched_forks();
+                Box::pin(self.client.access.admit_fork_work(&self.client.principal, work)).await;
+            }
+            match self.next_request.take() {
+                Some((header, body)) if header.request_api_key == ApiKey::Produce as i16 => {
+                    let size = body.len();
+                    let append = self.start_produce(header, body).await?;
+                    // The write cache now accounts for it, and a stalled shard must not block others.
+                    self.request_permit
+                        .take_if(|permit| permit.memory_use == MemoryUse::ProductionRequest);
+                    self.push_request(ApiKey::Produce, size, append);
+                }
+                Some((header, body)) if header.request_api_key == ApiKey::CreateTopics as i16 => {
+                    self.start_creation(header, body).await?;
+                }
+                Some((header, body)) if header.request_api_key == ApiKey::DeleteTopics as i16 => {
+                    self.start_deletion(header, body).await?;
+                }
+                Some((header, body)) => {
+                    // It can drop a fork that the next request names.
+                    self.produce_state.forget_targets();
+                    let permit = self.request_permit.take().filter(|_| !is_long_poll(&header));
+                    self.handle_request(header, body).await?;
+                    drop(permit);
+                    self.origin_tracker.record_response(&self.client.access.cluster);
+                    self.write_response(&mut writer, class).await?;
+                }
+                None => {}
+            }
+            if !self.frames.has_buffered_frame() {
+                self.produce_state.forget_targets();
+            }
+            let has_capacity = self.pipeline.len().max(self.pipelined_names.len())
+                < MAX_PIPELINED_REQUESTS
+                && self.pipelined_bytes < MAX_PIPELINED_BYTES
+                && self.output.len() < MAX_BUFFERED_OUTPUT;
+            // Only reading a frame enforces the timeout on the memory that it holds.
+            let may_read = has_capacity || self.request_permit.is_some();
+            if self.client.get_class() != class {
+                continue;
+            }
+            tokio::select! {
+                biased;
+                // Polling an empty pipeline costs each fetch a cache miss.
+                Some(outcome) = self.pipeline.next(), if !self.pipeline.is_empty() => self.finish_request(outcome)?,
+                result = self.output.write_to(&mut writer), if !self.output.is_empty() => result?,
+                frame = self.client.read_frame(&mut self.frames, &mut self.origin_tracker, &mut self.request_permit, &mut reader), if may_read => {
+                    if let Err(error) = frame.and_then(|frame| self.accept_frame(frame)) {
+                        self.request_permit = None;
+                        // A client that has closed only its own direction still gets its responses.
+                        self.drain_pipeline().await?;
+                        self.write_with_timeout(&mut writer).await?;
+                        return Err(error);
+                    }
+                }
+                Some(log_id) = self.fetch_session.wait_for_lost_log() => self.announce_lost_log(log_id),
+            }
+        }
+    }
+
+    async fn write_with_timeout(
+        &mut self,
+        writer: &mut (impl AsyncWrite + Unpin),
+    ) -> io::Result<()> {
+        timeout(FORK_WRITE_TIMEOUT, self.output.write_to(writer)).await?
+    }
+}
+
+/// The client chooses how long such a request takes, so it must not keep others from request memory.
+fn is_long_poll(header: &RequestHeader) -> bool {
+    let key = ApiKey::try_from(header.request_api_key);
+    matches!(key, Ok(ApiKey::Fetch | ApiKey::JoinGroup | ApiKey::SyncGroup))
+}
+
+/// An append is admitted by its size, once it is validated. Each further entry of a request that
+/// creates or deletes is admitted when it starts.
+fn classify_request(api_key: i16) -> Option<ForkWork> {
+    match ApiKey::try_from(api_key) {
+        Ok(ApiKey::Produce) => None,
+        Ok(ApiKey::CreateTopics | ApiKey::DeleteTopics) => Some(ForkWork::CatalogChange),
+        _ => Some(ForkWork::Request),
+    }
+}

@@ -1,0 +1,63 @@
+//! The parts that several responses share.
+
+use std::sync::Arc;
+
+use forklog_cluster::{Cluster, ClusterView, NodeReport, Result};
+use forklog_core::TopicId;
+use forklog_kafka::protocol::ResponseError;
+use forklog_kafka::protocol::protocol::StrBytes;
+use uuid::Uuid;
+
+/// The live nodes: ID, host, port and rack. A node without a majority may itself be cut off, so
+/// it also lists the absent ones.
+pub(crate) fn list_brokers(view: &ClusterView) -> Vec<(i32, StrBytes, i32, Option<StrBytes>)> {
+    let describe = |(node_id, report): (&u32, &Arc<NodeReport>)| {
+        let (host, port) = report.kafka_address.rsplit_once(':')?;
+        let host = host.trim_start_matches('[').trim_end_matches(']');
+        Some((
+            *node_id as i32,
+            host.to_owned().into(),
+            port.parse().ok()?,
+            report.rack.clone().map(Into::into),
+        ))
+    };
+    let absent = view.absent_nodes.iter().filter(|_| !view.has_majority);
+    let absent = absent.map(|(node_id, absence)| (node_id, &absence.last_report));
+    view.live_nodes.iter().chain(absent).filter_map(describe).collect()
+}
+
+pub(crate) fn encode_topic_id(cluster: &Cluster, topic_id: TopicId) -> Uuid {
+    Uuid::from_u64_pair(cluster.map.load().cluster_uid, topic_id)
+}
+
+/// Kafka has a type with these four fields for each response that lists brokers.
+macro_rules! describe_brokers {
+    ($view:expr, $type:ty, $with_id:ident) => {{
+        let describe = |(id, host, port, rack): (i32, _, _, _)| {
+            <$type>::default().$with_id(id.into()).with_host(host).with_port(port).with_rack(rack)
+        };
+        $crate::responses::list_brokers(&$view).into_iter().map(describe).collect()
+    }};
+}
+pub(crate) use describe_brokers;
+
+/// The error code and message of a response.
+pub(crate) fn split_error<T>(result: &Result<T>) -> (i16, Option<StrBytes>) {
+    result
+        .as_ref()
+        .err()
+        .map_or((0, None), |error| (error.code, Some(error.message.clone().into())))
+}
+
+/// Admin clients look for another node on NOT_CONTROLLER, and give up on NOT_LEADER_OR_FOLLOWER.
+pub(crate) fn split_admin_error<T>(result: &Result<T>) -> (i16, Option<StrBytes>) {
+    let (code, message) = split_error(result);
+    (
+        if code == ResponseError::NotLeaderOrFollower.code() {
+            ResponseError::NotController.code()
+        } else {
+            code
+        },
+        message,
+    )
+}

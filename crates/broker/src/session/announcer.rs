@@ -1,0 +1,93 @@
+//! Sends a connection's announcements of lost positions, and receives those of its client.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use forklog_cluster::protocol::{
+    ChangeLostPositions, PositionChanges, PositionKey, RELEASE_0_2_VERSION,
+};
+use forklog_cluster::{Cluster, TrafficClass};
+use forklog_core::{TopicId, compute_digest};
+use futures::future::{RemoteHandle, join_all};
+use tokio::sync::mpsc;
+
+use crate::client::Client;
+use crate::lost_positions::{LostLogReceiver, LostPositions};
+
+const MAX_POSITIONS_PER_CONNECTION: usize = 4096;
+
+const MAX_QUEUED_LOG_COUNT: usize = 64;
+
+/// One connection's announcements.
+pub(crate) struct Announcer {
+    cluster: Arc<Cluster>,
+    positions: Arc<LostPositions>,
+    class: TrafficClass,
+    id: u64,
+    pub client_digest: u64,
+    lost_log_ids: LostLogReceiver,
+    pub digests: BTreeSet<u64>,
+    pub unsent_changes: Vec<(PositionKey, Option<TopicId>)>,
+}
+
+impl Announcer {
+    pub fn new(client: &Client) -> Self {
+        let host = client.remote_address.rsplit_once(':').map(|(host, _)| host);
+        let identity = (&*client.principal.name, &*client.client_id, host);
+        let client_digest = u64::from_le_bytes(compute_digest(&identity));
+        let (cluster, class) = (client.access.cluster.clone(), client.get_class());
+        let positions = client.broker.lost_positions.clone();
+        let id = cluster.environment.generate_random_u64();
+        let (listener, lost_log_ids) = mpsc::channel(MAX_QUEUED_LOG_COUNT);
+        let lost_log_ids = LostLogReceiver::new(lost_log_ids);
+        let task_positions = positions.clone();
+        cluster.environment.spawn(class.get_worker_pool(), async move {
+            task_positions.serve_listener((client_digest, id), listener).await
+        });
+        let (digests, unsent_changes) = (BTreeSet::new(), Vec::new());
+        Self { cluster, positions, class, id, client_digest, lost_log_ids, digests, unsent_changes }
+    }
+
+    pub async fn receive_log_id(&mut self) -> Option<TopicId> {
+        self.lost_log_ids.receive_log_id(&self.positions).await
+    }
+
+    pub fn add_change(&mut self, digest: u64, log_id: Option<TopicId>) {
+        self.unsent_changes.push((PositionKey { digest, announcer_id: self.id }, log_id));
+    }
+
+    /// Returns whether the position is new.
+    pub fn add_position(&mut self, digest: u64, log_id: TopicId) -> bool {
+        let is_new =
+            self.digests.len() < MAX_POSITIONS_PER_CONNECTION && self.digests.insert(digest);
+        if is_new {
+            self.add_change(digest, Some(log_id));
+        }
+        is_new
+    }
+
+    pub fn send_changes(&mut self) -> Option<RemoteHandle<()>> {
+        let (entries, class) = (std::mem::take(&mut self.unsent_changes), self.class);
+        if entries.is_empty() || self.cluster.map.load().protocol_version < RELEASE_0_2_VERSION {
+            return None;
+        }
+        let changes = PositionChanges { client_digest: self.client_digest, entries };
+        let cluster = self.cluster.clone();
+        Some(self.cluster.environment.spawn_with_handle(class.get_worker_pool(), async move {
+            let node_ids = Vec::from_iter(cluster.gossip.get_view().live_nodes.keys().copied());
+            let send = |node_id| {
+                cluster.call(node_id, class, ChangeLostPositions { changes: changes.clone() })
+            };
+            join_all(node_ids.into_iter().map(send)).await;
+        }))
+    }
+}
+
+impl Drop for Announcer {
+    fn drop(&mut self) {
+        for digest in std::mem::take(&mut self.digests) {
+            self.add_change(digest, None);
+        }
+        self.send_changes().into_iter().for_each(RemoteHandle::forget);
+    }
+}

@@ -1,0 +1,410 @@
+//! What a connection remembers of the partitions that it fetches, so that a fetch costs what
+//! changed. A client without fetch sessions gets the same saving from one request to the next.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
+use std::sync::Arc;
+
+use forklog_cluster::{RequestError, Result};
+use forklog_core::shard::LogSource;
+use forklog_core::{ShardId, TopicId, compute_digest};
+use forklog_env::HashMap;
+use forklog_kafka::protocol::ResponseError;
+use forklog_kafka::protocol::messages::fetch_request::FetchPartition;
+use forklog_kafka::protocol::messages::{FetchRequest, TopicName};
+use forklog_kafka::records::StoredBatch;
+use forklog_kafka::wire::MAX_REQUEST_ELEMENTS;
+use forklog_logs::{ChangeFlags, LogChange, ReadLease, Subscriber, Target};
+use tokio::sync::mpsc;
+use uuid::Uuid;
+
+use super::announcer::Announcer;
+use super::positions::{Position, RetiredPositions};
+
+const MAX_TAIL_BATCHES: usize = 256;
+const INITIAL_EPOCH: i32 = 0;
+/// The client requests no session.
+const FINAL_EPOCH: i32 = -1;
+/// Slots that are no longer fetched are dropped when they outnumber the others by this many.
+const MAX_SURPLUS_SLOTS: usize = 256;
+
+pub(crate) struct SessionTopic {
+    pub name: TopicName,
+    pub uuid: Uuid,
+    pub target: Result<Target>,
+    pub member_count: usize,
+    /// Of the name under which the client knows it. An ID has it once it is resolved.
+    pub name_hash: u64,
+    slot_indexes: HashMap<i32, u32>,
+}
+
+/// One partition.
+pub(crate) struct Slot {
+    pub topic_index: usize,
+    pub partition: i32,
+    pub fetch_offset: i64,
+    /// From the client's metadata, or -1.
+    pub leader_epoch: i32,
+    /// Of the client's last batch, or -1.
+    pub last_fetched_epoch: i32,
+    pub position: Option<Position>,
+    pub max_bytes: usize,
+    /// The client currently fetches it.
+    pub is_member: bool,
+    /// With its shard. Built on first use, with the fork's prefix resolved.
+    pub source: Option<(ShardId, Arc<LogSource>)>,
+    /// The readable offsets. Unless the slot is dirty, `fetch_offset` is their end.
+    pub offsets: Range<i64>,
+    /// What the client was last told of `offsets`.
+    pub reported_offsets: Option<Range<i64>>,
+    /// The shard will notify the session of the next append.
+    pub is_watched: bool,
+    pub watch_token: Arc<()>,
+    /// While present, `offsets` follows the batches that the shard sends, and these are the ones
+    /// that the client has not passed yet.
+    pub tail: Option<VecDeque<StoredBatch>>,
+    /// It may have news. A dirty member is in the session's queue, or is being read.
+    pub is_dirty: bool,
+}
+
+fn hash_name(name: &str) -> u64 {
+    u64::from_le_bytes(compute_digest(&name))
+}
+
+impl Slot {
+    /// Notes that the client is sent the records from `fetch_offset` up to `end_offset`.
+    pub fn record_position(&mut self, end_offset: i64) {
+        if let Some((_, source)) = &self.source {
+            let log_id = source.log_id.owner_id;
+            self.position =
+                Some(Position::advance(self.position, log_id, self.fetch_offset, end_offset));
+        }
+    }
+
+    fn cancel_watch(&mut self) {
+        (self.is_watched, self.tail, self.watch_token) = (false, None, Arc::new(()));
+    }
+
+    /// Returns the batches from `fetch_offset` if the shard has sent them all: none at the end of the
+    /// log, and otherwise at least one.
+    pub fn read_tail(&mut self, max_bytes: usize) -> Option<Vec<StoredBatch>> {
+        let tail = self.tail.as_mut()?;
+        while tail.pop_front_if(|batch| batch.get_end_offset() <= self.fetch_offset).is_some() {}
+        let first_offset = tail.front().map_or(self.offsets.end, |batch| batch.base_offset);
+        if !(first_offset..=self.offsets.end).contains(&self.fetch_offset) {
+            self.tail = None;
+            return None;
+        }
+        let mut byte_count = 0;
+        let is_within_limit = |batch: &&StoredBatch| {
+            let is_first = byte_count == 0;
+            byte_count += batch.bytes.len();
+            is_first || byte_count <= max_bytes
+        };
+        let batches: Vec<_> = tail.iter().take_while(is_within_limit).cloned().collect();
+        if batches.len() < tail.len() {
+            // A reader that lags must not keep batches in memory.
+            self.tail = None;
+        }
+        Some(batches)
+    }
+}
+
+pub(crate) struct FetchSession {
+    pub(crate) id: i32,
+    next_epoch: i32,
+    pub(crate) sent_bytes: usize,
+    pub(crate) topics: Vec<SessionTopic>,
+    topic_indexes: HashMap<(TopicName, Uuid), usize>,
+    /// By the hash of a name, the topic that was last resolved to it.
+    named_topic_indexes: HashMap<u64, usize>,
+    pub(crate) slots: Vec<Slot>,
+    retired_positions: RetiredPositions,
+    pub(crate) announcer: Option<Announcer>,
+    /// The members, in the order of the last full request.
+    pub(crate) full_request: Vec<u32>,
+    pub(crate) dirty_slots: VecDeque<u32>,
+    /// The lease under which each shard's slots are watched. They are current while it holds.
+    pub(crate) leases: BTreeMap<ShardId, Arc<dyn ReadLease>>,
+    /// By slot, for the continuous forks that are watched.
+    pub(crate) change_flags: HashMap<u32, ChangeFlags>,
+    /// The slots at the end of a stopped fork, and whether a fetch has been answered there.
+    pub(crate) stopped_slots: BTreeMap<u32, bool>,
+    pub(crate) subscriber: Arc<Subscriber>,
+    pub(crate) changes: mpsc::UnboundedReceiver<LogChange>,
+}
+
+impl Default for FetchSession {
+    fn default() -> Self {
+        let (subscriber, changes) = Subscriber::new();
+        let (topics, topic_indexes, slots, full_request, dirty_slots, leases) = Default::default();
+        Self {
+            id: 0,
+            next_epoch: 1,
+            sent_bytes: 0,
+            topics,
+            topic_indexes,
+            named_topic_indexes: HashMap::default(),
+            slots,
+            retired_positions: RetiredPositions::default(),
+            announcer: None,
+            full_request,
+            dirty_slots,
+            leases,
+            change_flags: HashMap::default(),
+            stopped_slots: BTreeMap::new(),
+            subscriber,
+            changes,
+        }
+    }
+}
+
+impl FetchSession {
+    /// Applies `request`, and returns whether it is a full one.
+    pub(crate) fn update(
+        &mut self,
+        request: &FetchRequest,
+        create_id: impl FnOnce() -> i32,
+    ) -> Result<bool, ResponseError> {
+        let is_full = matches!(request.session_epoch, INITIAL_EPOCH | FINAL_EPOCH);
+        if is_full {
+            let partition_count: usize =
+                request.topics.iter().map(|topic| topic.partitions.len()).sum();
+            if self.slots.len() + self.topics.len() > 4 * partition_count + MAX_SURPLUS_SLOTS {
+                (0..self.topics.len()).for_each(|topic_index| self.retire_positions(topic_index));
+                let retired_positions = std::mem::take(&mut self.retired_positions);
+                *self =
+                    Self { retired_positions, announcer: self.announcer.take(), ..Self::default() };
+            }
+            // After an incremental request, `full_request` no longer lists the members.
+            self.slots
+                .iter_mut()
+                .for_each(|slot| (slot.is_member, slot.reported_offsets) = (false, None));
+            self.topics.iter_mut().for_each(|topic| topic.member_count = 0);
+            self.dirty_slots.clear();
+            (self.id, self.next_epoch) =
+                (if request.session_epoch == INITIAL_EPOCH { create_id() } else { 0 }, 1);
+        } else if self.id == 0
+            || request.session_id != self.id
+            || self.slots.len() + self.topics.len() > MAX_REQUEST_ELEMENTS
+        {
+            return Err(ResponseError::FetchSessionIdNotFound);
+        } else if request.session_epoch != self.next_epoch {
+            return Err(ResponseError::InvalidFetchSessionEpoch);
+        } else {
+            self.next_epoch = self.next_epoch.checked_add(1).unwrap_or(1);
+        }
+        self.full_request.clear();
+        for topic in &request.topics {
+            let topic_index = self.find_or_add_topic(&topic.topic, topic.topic_id);
+            for partition in &topic.partitions {
+                let slot_index = self.find_or_add_slot(topic_index, partition.partition);
+                self.update_slot(slot_index, partition, is_full);
+            }
+        }
+        for topic in request.forgotten_topics_data.iter().filter(|_| !is_full) {
+            self.forget_partitions(&topic.topic, topic.topic_id, &topic.partitions);
+        }
+        Ok(is_full)
+    }
+
+    fn find_or_add_topic(&mut self, name: &TopicName, uuid: Uuid) -> usize {
+        // Most sessions have one topic, and this saves them the cache misses of the hash table.
+        if self.topics.first().is_some_and(|topic| topic.uuid == uuid && topic.name == *name) {
+            return 0;
+        }
+        if let Some(&index) = self.topic_indexes.get(&(name.clone(), uuid)) {
+            return index;
+        }
+        // A copy, so that the session does not keep the request's buffer alive.
+        let name = TopicName(name.to_string().into());
+        self.topic_indexes.insert((name.clone(), uuid), self.topics.len());
+        let target = Err(RequestError::not_leader("the topic is not resolved yet"));
+        self.topics.push(SessionTopic {
+            name_hash: hash_name(&name),
+            name,
+            uuid,
+            target,
+            member_count: 0,
+            slot_indexes: HashMap::default(),
+        });
+        self.topics.len() - 1
+    }
+
+    fn find_or_add_slot(&mut self, topic_index: usize, partition: i32) -> u32 {
+        *self.topics[topic_index].slot_indexes.entry(partition).or_insert_with(|| {
+            self.slots.push(Slot {
+                topic_index,
+                partition,
+                fetch_offset: -1,
+                leader_epoch: -1,
+                last_fetched_epoch: -1,
+                position: None,
+                max_bytes: 0,
+                is_member: false,
+                source: None,
+                offsets: -1..-1,
+                reported_offsets: None,
+                is_watched: false,
+                watch_token: Arc::new(()),
+                tail: None,
+                is_dirty: true,
+            });
+            self.slots.len() as u32 - 1
+        })
+    }
+
+    fn update_slot(&mut self, slot_index: u32, request: &FetchPartition, is_full: bool) {
+        let (slot, fetch_offset) = (&mut self.slots[slot_index as usize], request.fetch_offset);
+        let is_moved = std::mem::replace(&mut slot.fetch_offset, fetch_offset) != fetch_offset;
+        slot.max_bytes = request.partition_max_bytes.max(0) as usize;
+        slot.leader_epoch = request.current_leader_epoch;
+        slot.last_fetched_epoch = request.last_fetched_epoch;
+        if !std::mem::replace(&mut slot.is_member, true) {
+            self.topics[slot.topic_index].member_count += 1;
+            if is_full {
+                self.full_request.push(slot_index);
+            }
+            if slot.is_dirty {
+                self.dirty_slots.push_back(slot_index);
+            }
+        }
+        if is_moved {
+            self.mark_dirty(slot_index);
+        }
+    }
+
+    fn forget_partitions(&mut self, name: &TopicName, uuid: Uuid, partitions: &[i32]) {
+        let Some(&topic_index) = self.topic_indexes.get(&(name.clone(), uuid)) else { return };
+        let topic = &mut self.topics[topic_index];
+        for &slot_index in
+            partitions.iter().filter_map(|partition| topic.slot_indexes.get(partition))
+        {
+            let slot = &mut self.slots[slot_index as usize];
+            topic.member_count -= usize::from(std::mem::take(&mut slot.is_member));
+            slot.reported_offsets = None;
+        }
+        self.dirty_slots.retain(|&slot_index| self.slots[slot_index as usize].is_member);
+    }
+
+    pub(crate) fn mark_dirty(&mut self, slot_index: u32) {
+        let slot = &mut self.slots[slot_index as usize];
+        if !std::mem::replace(&mut slot.is_dirty, true) && slot.is_member {
+            self.dirty_slots.push_back(slot_index);
+        }
+    }
+
+    pub(crate) fn accept_change(&mut self, change: LogChange) {
+        self.subscriber.release_change(&change);
+        let LogChange { slot_index, log_id, batch, .. } = change;
+        let slot = &mut self.slots[slot_index as usize];
+        if slot.source.as_ref().is_none_or(|(_, source)| source.log_id != log_id) {
+            return;
+        }
+        match (batch, &mut slot.tail) {
+            // A retry, or a batch that a read of the shard has already covered.
+            (Some(batch), Some(_)) if batch.base_offset < slot.offsets.end => return,
+            (Some(batch), Some(tail))
+                if batch.base_offset == slot.offsets.end
+                    && slot.is_member
+                    && tail.len() < MAX_TAIL_BATCHES =>
+            {
+                slot.offsets.end = batch.get_end_offset();
+                tail.push_back(batch);
+            }
+            _ => slot.cancel_watch(),
+        }
+        self.mark_dirty(slot_index);
+    }
+
+    /// Afterwards, every append that was acknowledged before this call shows in a dirty slot: it was
+    /// sent before its acknowledgement, and no other node can acknowledge one under the lease.
+    pub(crate) fn check_leases(&mut self, environment: &forklog_env::Environment) {
+        let now = environment.get_time_since_boot();
+        let lapsed: Vec<_> = self
+            .leases
+            .extract_if(.., |_, lease| !lease.is_valid(now))
+            .map(|(shard_id, _)| shard_id)
+            .collect();
+        for slot_index in 0..if lapsed.is_empty() { 0 } else { self.slots.len() } {
+            let slot = &mut self.slots[slot_index];
+            if slot.source.as_ref().is_some_and(|(shard_id, _)| lapsed.contains(shard_id)) {
+                slot.tail = None;
+                self.mark_dirty(slot_index as u32);
+            }
+        }
+    }
+
+    /// Gives continuous forks the promise of [`Self::check_leases`]. Their notifications are relayed,
+    /// and so can arrive after the acknowledgement.
+    pub(crate) fn check_change_flags(&mut self) {
+        let raised: Vec<_> = self.change_flags.extract_if(|_, flags| flags.is_raised()).collect();
+        for (slot_index, _) in raised {
+            self.slots[slot_index as usize].cancel_watch();
+            self.mark_dirty(slot_index);
+        }
+    }
+
+    /// The partitions of which the session keeps any state.
+    pub(crate) fn count_partitions(&self) -> usize {
+        self.slots.len() + self.retired_positions.count_positions()
+    }
+
+    fn retire_positions(&mut self, topic_index: usize) {
+        let topic = &self.topics[topic_index];
+        for (&partition, &slot_index) in &topic.slot_indexes {
+            if let Some(position) = self.slots[slot_index as usize].position.take() {
+                self.retired_positions.insert_position((topic.name_hash, partition), position);
+            }
+        }
+    }
+
+    pub(crate) fn find_position(&mut self, slot_index: u32) -> Option<Position> {
+        let slot = &mut self.slots[slot_index as usize];
+        let key = (self.topics[slot.topic_index].name_hash, slot.partition);
+        slot.position = slot.position.or_else(|| self.retired_positions.take_position(key));
+        slot.position
+    }
+
+    /// The log of the position that the slot continues, unless the client would notice another log.
+    pub(crate) fn find_exposed_log_id(&mut self, slot_index: u32) -> Option<TopicId> {
+        let (position, slot) = (self.find_position(slot_index)?, &self.slots[slot_index as usize]);
+        let is_fetched_by_id = !self.topics[slot.topic_index].uuid.is_nil();
+        position.is_exposed(slot.fetch_offset, is_fetched_by_id).then_some(position.log_id)
+    }
+
+    pub(crate) fn has_exposed_fork_position(&mut self) -> bool {
+        (0..self.slots.len()).any(|slot_index| {
+            let slot = &self.slots[slot_index];
+            slot.is_member
+                && self.topics[slot.topic_index].target.as_ref().is_ok_and(Target::is_fork)
+                && self.find_exposed_log_id(slot_index as u32).is_some()
+        })
+    }
+
+    /// Passes the positions under the earlier ID of `name` on to the topic `topic_index`.
+    pub(crate) fn set_resolved_name(&mut self, topic_index: usize, name: &str) {
+        let name_hash = hash_name(name);
+        self.topics[topic_index].name_hash = name_hash;
+        let previous_index = self.named_topic_indexes.insert(name_hash, topic_index);
+        if let Some(previous_index) = previous_index.filter(|&index| index != topic_index) {
+            self.retire_positions(previous_index);
+        }
+    }
+
+    /// A name that now denotes something else, or nothing, starts over.
+    pub(crate) fn set_target(&mut self, topic_index: usize, target: Result<Target>) {
+        let topic = &mut self.topics[topic_index];
+        let get_id = |target: &Result<Target>| target.as_ref().ok().map(Target::get_id);
+        let is_same = get_id(&topic.target) == get_id(&target);
+        topic.target = target;
+        if !is_same {
+            for slot_index in topic.slot_indexes.values().copied().collect::<Vec<_>>() {
+                let slot = &mut self.slots[slot_index as usize];
+                slot.source = None;
+                slot.cancel_watch();
+                self.mark_dirty(slot_index);
+            }
+        }
+    }
+}

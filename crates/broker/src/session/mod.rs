@@ -1,0 +1,12 @@
+//! What a connection remembers between requests.
+
+mod announcer;
+mod fetch;
+mod positions;
+mod produce;
+mod retries;
+
+pub(crate) use self::announcer::Announcer;
+pub(crate) use self::fetch::{FetchSession, Slot};
+pub(crate) use self::produce::{PartitionAppend, ProduceOutcome, ProduceState};
+pub(crate) use self::retries::{RetryHistory, TrackedBatch};

@@ -1,0 +1,102 @@
+//! Routes a peer request to a node, which can be this one, or to the leader of a Raft group.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use forklog_core::{NodeId, ShardId, encode};
+use forklog_kafka::protocol::ResponseError;
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::cluster::Cluster;
+use crate::error::{RequestError, Result};
+use crate::peers::CALL_TIMEOUT;
+use crate::protocol::{
+    ControllerRequest, PeerRequest, Request, ShardRequest, decode_response, encode_request,
+};
+use crate::traffic_class::TrafficClass;
+use crate::view::ClusterView;
+
+/// A leader is looked for during about two elections.
+const LEADER_SEARCH_TIMEOUT: Duration = Duration::from_secs(3);
+const LEADER_SEARCH_DELAY: Duration = Duration::from_millis(20);
+
+impl Cluster {
+    /// Calls a node, which can be this one.
+    pub async fn call<R: PeerRequest<Service: Into<Request>>>(
+        &self,
+        node_id: NodeId,
+        class: TrafficClass,
+        request: R,
+    ) -> Result<R::Response> {
+        decode_response::<R>(&self.call_encoded(node_id, class, encode_request(request)).await?)
+    }
+
+    async fn call_encoded(
+        &self,
+        node_id: NodeId,
+        class: TrafficClass,
+        request: Bytes,
+    ) -> Result<Bytes> {
+        if node_id != self.config.node_id {
+            let (relay, channel) = (self.peers.get_relay(node_id), class.get_rpc_channel());
+            return self.peers.call_encoded_via(node_id, relay, channel, request).await;
+        }
+        let local_node = self
+            .get_local_node()
+            .ok_or_else(|| RequestError::not_leader("the node is starting or stopping"))?;
+        let response = timeout(CALL_TIMEOUT, local_node.handle_request(node_id, request)).await?;
+        Ok(response.expect("the request was just encoded"))
+    }
+
+    /// Calls the node that `find_leader` names, again while the request is refused without effect.
+    async fn call_leader<R: PeerRequest>(
+        &self,
+        class: TrafficClass,
+        request: Bytes,
+        group_name: &str,
+        find_leader: impl Fn(&ClusterView) -> Option<NodeId>,
+    ) -> Result<R::Response> {
+        let deadline = Instant::now() + LEADER_SEARCH_TIMEOUT;
+        loop {
+            let leader = find_leader(&self.gossip.get_view());
+            let response = match leader {
+                Some(leader) => self.call_encoded(leader, class, request.clone()).await,
+                None => Err(RequestError::not_leader(format!("{group_name} has no leader"))),
+            };
+            match response.and_then(|response| decode_response::<R>(&response)) {
+                Err(error)
+                    if error.is(ResponseError::NotLeaderOrFollower)
+                        && Instant::now() < deadline => {}
+                result => return result,
+            }
+            sleep(LEADER_SEARCH_DELAY).await;
+        }
+    }
+
+    pub async fn call_controller<R: PeerRequest<Service: Into<ControllerRequest>>>(
+        &self,
+        class: TrafficClass,
+        request: R,
+    ) -> Result<R::Response> {
+        let request = encode(&Request::Controller(Into::<R::Service>::into(request).into()));
+        self.call_leader::<R>(class, request, "the controller", |view| view.controller_leader).await
+    }
+
+    /// Reads the catalog as fork work.
+    pub async fn query_catalog<R: PeerRequest<Service: Into<ControllerRequest>>>(
+        &self,
+        request: R,
+    ) -> Result<R::Response> {
+        self.call_controller(TrafficClass::Fork, request).await
+    }
+
+    pub async fn call_shard_leader<R: PeerRequest<Service = ShardRequest>>(
+        &self,
+        class: TrafficClass,
+        shard_id: ShardId,
+        request: R,
+    ) -> Result<R::Response> {
+        let find_leader = |view: &ClusterView| view.get_shard(shard_id).leader;
+        self.call_leader::<R>(class, encode_request(request), "a shard", find_leader).await
+    }
+}

@@ -1,0 +1,100 @@
+//! One node's knowledge of the cluster, and its connections to the other nodes.
+
+use std::io;
+use std::sync::{Arc, OnceLock, Weak};
+
+use arc_swap::ArcSwap;
+use forklog_api::{
+    CONFIG_ADMIN_NAME, Grants, NodeConfig, PROTOCOL_VERSION_RANGE, Quotas, Role, Secret,
+    UserSettings,
+};
+use forklog_core::catalog::{ClusterMap, User};
+use forklog_env::Environment;
+use forklog_replication::{Dialer, RpcHandler, VersionRange};
+use forklog_security::NodeTls;
+use prometheus_client::metrics::counter::Counter;
+
+use crate::error::{RequestError, Result};
+use crate::gossip::Gossip;
+use crate::node_files::load_map;
+use crate::peers::Peers;
+use crate::topology::list_peer_addresses;
+use crate::view::NodeReport;
+
+/// The services that run on this node. It answers the requests that the node sends to itself.
+pub trait LocalNode: RpcHandler {
+    /// Adds the state of the node's replicas, disk and memory to `report`.
+    fn complete_report(&self, report: &mut NodeReport);
+}
+
+pub struct Cluster {
+    pub environment: Environment,
+    pub config: NodeConfig,
+    pub map: ArcSwap<ClusterMap>,
+    pub gossip: Gossip,
+    pub peers: Peers,
+    /// The user of `admin_password_hash`, who is not in the catalog.
+    pub(crate) config_admin: Option<Arc<User>>,
+    pub(crate) gained_leaderships: Counter,
+    /// Weak, because the services own the `Cluster`.
+    local_node: OnceLock<Weak<dyn LocalNode>>,
+}
+
+fn create_config_admin(password_hash: Secret) -> Arc<User> {
+    let settings = UserSettings {
+        name: CONFIG_ADMIN_NAME.into(),
+        role: Role::Admin,
+        grants: Grants::default(),
+        quotas: Quotas::default(),
+    };
+    Arc::new(User { id: 0, version: 0, settings, password_hash })
+}
+
+impl Cluster {
+    /// Loads the stored cluster map. It starts no task.
+    pub async fn open(
+        environment: Environment,
+        config: NodeConfig,
+        tls: Option<NodeTls>,
+    ) -> io::Result<Arc<Self>> {
+        let dialer = Dialer {
+            tls,
+            environment: environment.clone(),
+            cluster_id: config.cluster_id.clone(),
+            node_id: config.node_id,
+            versions: VersionRange {
+                min: *PROTOCOL_VERSION_RANGE.start(),
+                max: config.get_max_protocol_version(),
+            },
+        };
+        let map = load_map(&environment, &config).await?;
+        Ok(Arc::new(Self {
+            peers: Peers::new(dialer, &list_peer_addresses(&config, &map.topology)),
+            map: ArcSwap::from_pointee(map),
+            gossip: Gossip::new(&environment),
+            config_admin: config.admin_password_hash.clone().map(create_config_admin),
+            gained_leaderships: Counter::default(),
+            local_node: OnceLock::new(),
+            environment,
+            config,
+        }))
+    }
+
+    /// Call it once, before any task of the node calls a peer.
+    pub fn set_local_node(&self, local_node: Weak<dyn LocalNode>) {
+        assert!(self.local_node.set(local_node).is_ok(), "local_node is already set");
+    }
+
+    /// Returns `None` while the node starts or stops.
+    pub(crate) fn get_local_node(&self) -> Option<Arc<dyn LocalNode>> {
+        self.local_node.get()?.upgrade()
+    }
+
+    /// One node's clock alone must not date an entry, since it could make the entry expire early.
+    pub fn check_cluster_time(&self) -> Result<()> {
+        if !self.gossip.get_view().clock.is_known() {
+            return Err(RequestError::not_leader("this node has no report from a peer yet"));
+        }
+        Ok(())
+    }
+}

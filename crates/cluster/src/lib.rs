@@ -1,0 +1,43 @@
+//! How nodes learn about each other and call each other: the cluster map, gossip, liveness and the
+//! peer protocol. None of it needs the controller.
+
+mod calls;
+mod catalog_changes;
+mod catalog_time;
+mod clock;
+mod cluster;
+mod error;
+mod gossip;
+mod handover;
+mod liveness;
+mod map;
+mod metrics;
+mod node_files;
+mod peers;
+mod probes;
+pub mod protocol;
+mod reports;
+mod status;
+mod tasks;
+mod topology;
+mod traffic_class;
+mod upgrade;
+mod users;
+mod view;
+mod view_updates;
+
+pub use self::catalog_changes::{change_topology, commit_change, commit_command};
+pub use self::cluster::{Cluster, LocalNode};
+pub use self::error::{RequestError, Result, convert_batch_error, create_stopped_error};
+pub use self::map::{publish_map, wait_for_map, wait_for_map_everywhere};
+pub use self::metrics::{Label, escape_label_value, register_cluster_metrics, register_constants};
+pub use self::node_files::{check_directory_owner, store_map};
+pub use self::peers::get_pool;
+pub use self::reports::create_node_report;
+pub use self::status::describe_cluster;
+pub use self::topology::{find_group_shard, is_only_node, list_peer_addresses};
+pub use self::traffic_class::TrafficClass;
+pub use self::upgrade::raise_protocol_version;
+pub use self::users::get_role_of_client_id;
+pub use self::view::{ClusterView, DiskReport, LedShard, NodeReport};
+pub use self::view_updates::{handle_disconnection, handle_report};

@@ -1,0 +1,82 @@
+//! Distributes the cluster map and keeps a copy on disk. Every version is committed state, so a node
+//! may take it from any peer.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use forklog_core::catalog::ClusterMap;
+use forklog_replication::Channel;
+use tokio::time::{sleep, timeout};
+
+use crate::cluster::Cluster;
+use crate::error::Result;
+use crate::protocol::{AwaitMap, GetMap};
+use crate::traffic_class::TrafficClass;
+
+const RETRY_DELAY: Duration = Duration::from_millis(200);
+const PROPAGATION_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// Adopts `map` if it is newer than this node's, and its cluster has formed.
+pub fn publish_map(cluster: &Cluster, map: Arc<ClusterMap>) {
+    if map.cluster_uid == 0 {
+        return;
+    }
+    let is_successor = |current: &ClusterMap| {
+        map.version > current.version
+            && (current.version == 0 || map.cluster_uid == current.cluster_uid)
+    };
+    let previous = cluster
+        .map
+        .rcu(|current| if is_successor(current) { map.clone() } else { current.clone() });
+    if is_successor(&previous) {
+        cluster.gossip.map_changed.notify_one();
+        cluster.gossip.report_changed.notify_one();
+    } else if map.version > previous.version {
+        tracing::error!("a peer has the map of another cluster with the same cluster_id");
+    }
+}
+
+pub(crate) async fn fetch_newer_maps(cluster: Arc<Cluster>) {
+    loop {
+        let view_changed = cluster.gossip.view_changed.notified();
+        let version = cluster.map.load().version;
+        let newest = cluster
+            .gossip
+            .get_view()
+            .live_nodes
+            .iter()
+            // A node that joined after this node's map has no known address.
+            .filter(|(id, _)| cluster.peers.has_address(**id))
+            .map(|(id, report)| (report.map_version, *id))
+            .max();
+        let Some((_, source)) = newest.filter(|(newest_version, _)| *newest_version > version)
+        else {
+            view_changed.await;
+            continue;
+        };
+        if let Ok(map) = cluster.peers.call(source, Channel::ControlRpc, GetMap).await {
+            publish_map(&cluster, map);
+        }
+        if cluster.map.load().version == version {
+            sleep(RETRY_DELAY).await;
+        }
+    }
+}
+
+pub async fn wait_for_map(cluster: &Cluster, version: u64) -> Result<()> {
+    let poll_version = async {
+        while cluster.map.load().version < version {
+            sleep(Duration::from_millis(2)).await;
+        }
+    };
+    Ok(timeout(PROPAGATION_TIMEOUT, poll_version).await?)
+}
+
+/// Waits briefly until all live nodes have `version`, so that a client sees its change on any node.
+pub async fn wait_for_map_everywhere(cluster: &Cluster, version: u64) {
+    let view = cluster.gossip.get_view().clone();
+    let node_ids = view.live_nodes.keys();
+    let calls = node_ids
+        .map(|&node_id| cluster.call(node_id, TrafficClass::Production, AwaitMap { version }));
+    let _ = timeout(PROPAGATION_TIMEOUT, futures::future::join_all(calls)).await;
+}

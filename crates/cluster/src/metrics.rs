@@ -1,0 +1,82 @@
+//! The health of the cluster, as this node sees it.
+
+use prometheus_client::metrics::gauge::ConstGauge;
+use prometheus_client::metrics::info::Info;
+use prometheus_client::registry::Registry;
+
+use crate::cluster::Cluster;
+use crate::status::describe_cluster;
+
+/// That of a topic name.
+const MAX_LABEL_LENGTH: usize = 249;
+
+pub type Label = [(&'static str, String); 1];
+
+pub fn register_cluster_metrics(registry: &mut Registry, cluster: &Cluster) {
+    let view = cluster.gossip.get_view().clone();
+    let status = describe_cluster(cluster, &view);
+    let active_shards =
+        status.shards.iter().take(cluster.map.load().topology.active_shard_count as usize);
+    let leaderless_shards = active_shards.filter(|shard| shard.leader.is_none());
+    let under_replicated_shards = status.shards.iter().filter(|shard| {
+        shard.leader == Some(cluster.config.node_id) && shard.is_under_replicated()
+    });
+    register_constants(
+        registry,
+        [
+            ("live_nodes", "Nodes that reported recently", view.live_nodes.len() as u64),
+            ("member_nodes", "Nodes that belong to the cluster", status.nodes.len() as u64),
+            (
+                "leaderless_shards",
+                "Shards of which this node knows no leader",
+                leaderless_shards.count() as u64,
+            ),
+            (
+                "under_replicated_shards",
+                "Shards that this node leads and that have a replica out of sync",
+                under_replicated_shards.count() as u64,
+            ),
+            (
+                "controller_has_leader",
+                "1 while this node knows the controller's leader",
+                status.controller_leader.is_some().into(),
+            ),
+            (
+                "protocol_version",
+                "The peer protocol version that the cluster uses",
+                status.protocol_version.into(),
+            ),
+        ],
+    );
+    registry.register(
+        "clock_offset_seconds",
+        "How far this node's wall clock is ahead of the cluster's median",
+        ConstGauge::new(view.get_clock_error_ms(cluster.config.node_id) as f64 / 1000.0),
+    );
+    registry.register(
+        "gained_leaderships",
+        "Times that this node became a shard's leader, by election or transfer",
+        cluster.gained_leaderships.clone(),
+    );
+    registry.register(
+        "build",
+        "The release of this node",
+        Info::new([("version", env!("CARGO_PKG_VERSION"))]),
+    );
+}
+
+pub fn register_constants<const N: usize>(registry: &mut Registry, gauges: [(&str, &str, u64); N]) {
+    for (name, help, value) in gauges {
+        registry.register(
+            name,
+            help,
+            prometheus_client::metrics::gauge::ConstGauge::new(value as i64),
+        );
+    }
+}
+
+/// The encoder writes label values as they are.
+pub fn escape_label_value(text: &str) -> String {
+    let prefix: String = text.chars().take(MAX_LABEL_LENGTH).collect();
+    prefix.replace('\\', "\\\\").replace('"', "\\\"").replace('\n', "\\n")
+}

@@ -1,0 +1,76 @@
+//! The files that name a data directory's owner, and keep its copy of the cluster map.
+
+use std::io;
+use std::path::PathBuf;
+
+use anyhow::ensure;
+use forklog_api::{CLUSTER_MAP_FILE_NAME, NodeConfig};
+use forklog_core::catalog::ClusterMap;
+use forklog_core::{NodeId, decode, encode};
+use forklog_env::Environment;
+use forklog_storage::{
+    raise_checked_file_version, read_checked_file, retry_while_full, write_checked_file,
+};
+use serde::de::DeserializeOwned;
+
+use crate::protocol::RELEASE_0_2_VERSION;
+
+fn get_map_path(config: &NodeConfig) -> PathBuf {
+    config.data_dir.join(CLUSTER_MAP_FILE_NAME)
+}
+
+/// A corrupt file counts as missing, since its content can be had again.
+async fn read_replaceable_file<T: DeserializeOwned>(
+    environment: &Environment,
+    path: &std::path::Path,
+) -> io::Result<Option<T>> {
+    match read_checked_file(environment, path).await {
+        Err(error) if error.kind() == io::ErrorKind::InvalidData => Ok(None),
+        result => result?.map(|bytes| decode(&bytes)).transpose(),
+    }
+}
+
+/// Refuses a data directory that belongs to another node, whose votes this one would repeat.
+pub async fn check_directory_owner(
+    environment: &Environment,
+    config: &NodeConfig,
+) -> anyhow::Result<()> {
+    let node_ids: Vec<_> =
+        config.get_initial_nodes().iter().map(|cluster| cluster.node_id).collect();
+    let is_joining = node_ids.is_empty();
+    let (path, expected) =
+        (config.data_dir.join("node"), (config.cluster_id.clone(), config.node_id, node_ids));
+    match read_replaceable_file::<(String, NodeId, Vec<NodeId>)>(environment, &path).await? {
+        Some(owner) => ensure!(
+            // An initial node may switch to `seed_addresses` alone.
+            (&owner.0, owner.1) == (&expected.0, expected.1)
+                && (is_joining || owner.2 == expected.2),
+            "the data directory {} belongs to (cluster_id, node_id, IDs of initial_nodes) {owner:?}, not {expected:?}",
+            config.data_dir.display()
+        ),
+        None => {
+            let payload = encode(&expected);
+            retry_while_full(|| write_checked_file(environment, &path, &payload)).await?;
+        }
+    }
+    // An entry of a new version can reach the WAL before the map that announces the version.
+    if config.get_max_protocol_version() >= RELEASE_0_2_VERSION {
+        retry_while_full(|| raise_checked_file_version(environment, &path)).await?;
+    }
+    Ok(())
+}
+
+pub(crate) async fn load_map(
+    environment: &Environment,
+    config: &NodeConfig,
+) -> io::Result<ClusterMap> {
+    Ok(read_replaceable_file(environment, &get_map_path(config)).await?.unwrap_or_default())
+}
+
+pub async fn store_map(
+    environment: &Environment,
+    config: &NodeConfig,
+    map: &ClusterMap,
+) -> io::Result<()> {
+    write_checked_file(environment, &get_map_path(config), &encode(map)).await
+}

@@ -1,0 +1,159 @@
+//! The RPC clients of a node's peers. Calls across a cut link go through a third node.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering};
+use std::time::Duration;
+
+use arc_swap::ArcSwap;
+use bytes::Bytes;
+use forklog_core::{NodeId, encode};
+use forklog_env::Pool;
+use forklog_replication::{ANY_NODE, Channel, Dialer, RpcClient};
+
+use crate::error::{RequestError, Result};
+use crate::protocol::{PeerRequest, Relay, Request, decode_response, encode_request};
+
+pub(crate) const CALL_TIMEOUT: Duration = Duration::from_secs(30);
+
+pub fn get_pool(channel: Channel) -> Pool {
+    if channel == Channel::ForkRpc { Pool::Fork } else { Pool::Background }
+}
+
+struct PeerClient {
+    address: String,
+    client: RpcClient,
+    /// On the control channel, the node that relayed the last probe, or [`ANY_NODE`] for none.
+    relay: AtomicU32,
+}
+
+/// Clients for each other node and each RPC channel.
+pub struct Peers {
+    pub dialer: Dialer,
+    clients: ArcSwap<BTreeMap<(Channel, NodeId), Arc<PeerClient>>>,
+}
+
+impl Peers {
+    pub fn new(dialer: Dialer, addresses: &BTreeMap<NodeId, String>) -> Self {
+        let peers = Self { dialer, clients: ArcSwap::default() };
+        peers.set_addresses(addresses);
+        peers
+    }
+
+    fn create_client(&self, peer: NodeId, address: &str, channel: Channel) -> RpcClient {
+        RpcClient::new(self.dialer.clone(), peer, address.into(), channel, get_pool(channel))
+    }
+
+    /// Keeps the connections to peers whose address is unchanged. Calls must not overlap.
+    pub fn set_addresses(&self, addresses: &BTreeMap<NodeId, String>) {
+        let (previous, mut clients) = (self.clients.load(), BTreeMap::new());
+        for channel in [Channel::ControlRpc, Channel::ForkRpc, Channel::RepairRpc] {
+            for (&peer, address) in addresses.iter().filter(|(id, _)| **id != self.dialer.node_id) {
+                let known =
+                    previous.get(&(channel, peer)).filter(|known| known.address == *address);
+                let create = || {
+                    Arc::new(PeerClient {
+                        address: address.clone(),
+                        client: self.create_client(peer, address, channel),
+                        relay: ANY_NODE.into(),
+                    })
+                };
+                clients.insert((channel, peer), known.cloned().unwrap_or_else(create));
+            }
+        }
+        self.clients.store(Arc::new(clients));
+    }
+
+    pub fn has_address(&self, peer: NodeId) -> bool {
+        self.clients.load().contains_key(&(Channel::ControlRpc, peer))
+    }
+
+    /// Reports use the control channel, so it always has a recent result.
+    pub fn is_link_up(&self, peer: NodeId) -> bool {
+        let clients = self.clients.load();
+        clients.get(&(Channel::ControlRpc, peer)).is_some_and(|known| !known.client.has_failed())
+    }
+
+    /// The node that carries the calls to `peer` while the direct link is down.
+    pub fn get_relay(&self, peer: NodeId) -> Option<NodeId> {
+        let clients = self.clients.load();
+        let known = clients.get(&(Channel::ControlRpc, peer))?;
+        let relay = known.relay.load(Ordering::Relaxed);
+        (relay != ANY_NODE && known.client.has_failed()).then_some(relay)
+    }
+
+    pub(crate) fn set_relay(&self, peer: NodeId, relay: Option<NodeId>) {
+        if let Some(known) = self.clients.load().get(&(Channel::ControlRpc, peer)) {
+            known.relay.store(relay.unwrap_or(ANY_NODE), Ordering::Relaxed);
+        }
+    }
+
+    pub fn list_ids(&self) -> Vec<NodeId> {
+        let (clients, channel) = (self.clients.load(), Channel::ControlRpc);
+        clients.range((channel, 0)..=(channel, NodeId::MAX)).map(|((_, peer), _)| *peer).collect()
+    }
+
+    /// Sends `request` to every peer, and ignores the responses.
+    pub fn broadcast(&self, channel: Channel, request: &Bytes) {
+        for (_, peer) in self.clients.load().range((channel, 0)..=(channel, NodeId::MAX)) {
+            peer.client.send(request.clone());
+        }
+    }
+
+    pub async fn call_encoded(
+        &self,
+        peer: NodeId,
+        channel: Channel,
+        request: Bytes,
+    ) -> Result<Bytes> {
+        let known = self.clients.load().get(&(channel, peer)).cloned().ok_or_else(|| {
+            RequestError::not_leader(format!("node {peer} is not a known member of the cluster"))
+        })?;
+        Ok(known.client.call(request, CALL_TIMEOUT).await?)
+    }
+
+    /// Calls whichever node listens on `address`, over a connection of its own.
+    pub async fn call_address<R: PeerRequest<Service: Into<Request>>>(
+        &self,
+        address: &str,
+        request: R,
+    ) -> Result<R::Response> {
+        let client = self.create_client(ANY_NODE, address, Channel::RepairRpc);
+        decode_response::<R>(&client.call(encode_request(request), CALL_TIMEOUT).await?)
+    }
+
+    pub async fn call<R: PeerRequest<Service: Into<Request>>>(
+        &self,
+        peer: NodeId,
+        channel: Channel,
+        request: R,
+    ) -> Result<R::Response> {
+        self.call_via(peer, self.get_relay(peer), channel, request).await
+    }
+
+    pub(crate) async fn call_via<R: PeerRequest<Service: Into<Request>>>(
+        &self,
+        peer: NodeId,
+        relay: Option<NodeId>,
+        channel: Channel,
+        request: R,
+    ) -> Result<R::Response> {
+        decode_response::<R>(
+            &self.call_encoded_via(peer, relay, channel, encode_request(request)).await?,
+        )
+    }
+
+    pub(crate) async fn call_encoded_via(
+        &self,
+        peer: NodeId,
+        relay: Option<NodeId>,
+        channel: Channel,
+        mut request: Bytes,
+    ) -> Result<Bytes> {
+        if relay.is_some() {
+            let (sender, receiver) = (self.dialer.node_id, peer);
+            request = encode(&Request::Relay(Relay { sender, receiver, channel, request }));
+        }
+        self.call_encoded(relay.unwrap_or(peer), channel, request).await
+    }
+}

@@ -1,0 +1,101 @@
+//! Requests to the controller's leader.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use forklog_api::{
+    AuditEvent, BranchPage, BranchSummary, ForkPage, ForkSummary, ForkUsage, QuotaUsage,
+};
+use forklog_core::catalog::{
+    Branch, CatalogCommand, CatalogError, CatalogResult, ForkScope, RequestOrigin, StoppedPin,
+};
+use forklog_core::shard::PinnedRanges;
+use forklog_core::{LogId, NodeId, ShardId, TopicId};
+use serde::{Deserialize, Serialize};
+
+use super::disk_forecast::DiskForecast;
+use super::fork_uses::UseReport;
+use super::resolution::{Resolution, TopicKey};
+use super::shards::GroupOffsets;
+use super::typing::define_requests;
+use crate::error::Result;
+
+define_requests! {
+    pub enum ControllerRequest {
+        Commit { command: CatalogCommand, is_fork_work: bool } -> Committed;
+        /// A key with `true` counts as a use of the fork.
+        Resolve { validated_index: u64, keys: Vec<(TopicKey, bool)> } -> Resolution;
+        GetPinTableIndex -> u64;
+        GetPins { shard_id: ShardId, topic_logs: Vec<LogId>, owner_ids: Vec<TopicId> } -> Pins;
+        ListForks {
+            scope: ForkScope,
+            root_topic: Option<String>,
+            after_name: String,
+            limit: u32,
+        } -> ForkPage;
+        /// Lists a branch's forks, or else those of `owner` outside branches, shared ones included.
+        ListForksOf { owner: String, scope: ForkScope } -> Vec<TopicId>;
+        Query(CatalogQuery);
+        GetForkSummary { fork_id: TopicId } -> ForkSummary;
+        CountForks -> u64;
+        /// Measures `fork_id`, or the `limit` largest forks.
+        MeasureForks { scope: ForkScope, fork_id: Option<TopicId>, limit: u32 } -> Vec<ForkUsage>;
+        /// Any replica answers it.
+        GetCatalogSnapshot -> Bytes;
+        /// Also sends `catalog_index` and `has_proposed_starts`. Since protocol version 4.
+        CommitGuarded { command: CatalogCommand, is_fork_work: bool } -> (u64, bool, Committed);
+        /// Also reads the lease clock. Since protocol version 4.
+        ReportUses { report: UseReport } -> u64;
+        /// Also lists the topics that have forks. Since protocol version 4.
+        ReportDisk { node_id: NodeId, forecast: DiskForecast } -> Vec<TopicId>;
+        /// Since protocol version 4.
+        GetPinsAndStops {
+            shard_id: ShardId,
+            topic_logs: Vec<LogId>,
+            owner_ids: Vec<TopicId>,
+        } -> (Pins, Vec<StoppedPin>);
+        /// Since protocol version 4.
+        FindStoppedForks { fork_ids: Vec<TopicId> } -> Vec<TopicId>;
+    }
+}
+
+define_requests! {
+    /// The requests that one confirmed read of the catalog answers.
+    pub enum CatalogQuery {
+        FindBranch { name: String } -> Option<Arc<Branch>>;
+        FindDroppedBranches { branch_ids: Vec<TopicId> } -> Vec<TopicId>;
+        DescribeBranch { scope: ForkScope, name: String } -> Option<BranchSummary>;
+        ListBranches { scope: ForkScope, after_name: String, limit: u32 } -> BranchPage;
+        /// Reads one group or all, for the branch's forks. The offsets are not capped.
+        GetCopiedOffsets { branch_id: TopicId, group_id: Option<String> } -> GroupOffsets;
+        GetMapVersion -> u64;
+        GetUserVersion { name: String } -> Option<u64>;
+        GetQuotaUsage { owner: String } -> QuotaUsage;
+        ListAuditEvents { after_sequence: u64, limit: u32 } -> Vec<AuditEvent>;
+        /// Also reads the catalog index. Since protocol version 4.
+        CheckNameNotReused {
+            origin: RequestOrigin,
+            name: String,
+        } -> (Result<(), CatalogError>, u64);
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Committed {
+    pub result: CatalogResult,
+    pub map_version: u64,
+    /// Only [`CommitGuarded`] sends it.
+    #[serde(skip)]
+    pub catalog_index: u64,
+    /// The command's forks exist with the start offsets that it proposed. Sent like `catalog_index`.
+    #[serde(skip)]
+    pub has_proposed_starts: bool,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Pins {
+    pub catalog_index: u64,
+    /// For each live topic log: its committed start, and the pins below it.
+    pub topic_logs: Vec<(LogId, i64, PinnedRanges)>,
+    pub dropped_owners: Vec<(TopicId, Vec<(u32, PinnedRanges)>)>,
+}

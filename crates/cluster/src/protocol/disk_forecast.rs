@@ -1,0 +1,36 @@
+//! A node's prediction of its disk space, from which the controller admits forks.
+
+use std::collections::BTreeMap;
+
+use forklog_core::TopicId;
+use serde::{Deserialize, Serialize};
+
+/// Forks leave this share of the limit free.
+const FORK_RESERVE_PERCENT: u64 = 10;
+
+/// Forks may hold this share whatever the forecast is. Topics' limits often add up to more than the
+/// disk, and would otherwise forbid the smallest fork.
+const FORK_ALLOWANCE_PERCENT: u64 = 8;
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct DiskForecast {
+    pub limit_bytes: u64,
+    pub free_bytes: u64,
+    /// What only pins and tails hold now.
+    pub held_bytes: u64,
+    /// What the topics lack of their full retention.
+    pub growth_bytes: u64,
+    /// For each topic that has a retention limit.
+    pub retained_bytes: BTreeMap<TopicId, u64>,
+}
+
+impl DiskForecast {
+    /// Whether production's full retention fits even if all that `topic_ids` now retain stays pinned.
+    pub fn can_pin<'a>(&self, topic_ids: impl Iterator<Item = &'a TopicId>) -> bool {
+        let prefix_bytes: u64 = topic_ids.filter_map(|id| self.retained_bytes.get(id)).sum();
+        let get_share = |percent| self.limit_bytes / 100 * percent;
+        let is_small = self.held_bytes + prefix_bytes <= get_share(FORK_ALLOWANCE_PERCENT);
+        let headroom_bytes = if is_small { 0 } else { prefix_bytes + self.growth_bytes };
+        self.free_bytes > headroom_bytes + get_share(FORK_RESERVE_PERCENT)
+    }
+}

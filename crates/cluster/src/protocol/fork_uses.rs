@@ -1,0 +1,38 @@
+//! The uses of forks that nodes report to the controller.
+
+use forklog_core::catalog::ForkScope;
+use forklog_core::{NodeId, TopicId};
+use serde::{Deserialize, Serialize};
+
+use super::resolution::TopicKey;
+
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum UsedForks {
+    One(TopicKey),
+    /// Those of the principal with this name, or of its branch.
+    OwnedBy(String),
+}
+
+/// It renews only the forks within `scope`.
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct ForkUse {
+    pub forks: UsedForks,
+    pub scope: ForkScope,
+}
+
+impl ForkUse {
+    /// Only for an ID that was already authorized.
+    pub fn from_id(fork_id: TopicId) -> Self {
+        Self { forks: UsedForks::One(TopicKey::Id(fork_id)), scope: ForkScope::All }
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct UseReport {
+    pub node_id: NodeId,
+    /// With `uses`, the controller knows each use on this node up to this time of the lease clock.
+    pub clock_ms: u64,
+    pub uses: Vec<ForkUse>,
+    /// The members from which this node has no recent report.
+    pub absent_node_ids: Vec<NodeId>,
+}

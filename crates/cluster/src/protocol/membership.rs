@@ -1,0 +1,79 @@
+//! Requests about a node's membership and its replicas.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use forklog_api::NodeConfig;
+use forklog_core::catalog::ClusterMap;
+use forklog_core::membership::Group;
+use forklog_core::{LogId, NodeId, ShardId};
+use forklog_replication::ReplicaSummary;
+use serde::{Deserialize, Serialize};
+
+use super::typing::define_requests;
+
+define_requests! {
+    pub enum MembershipRequest {
+        /// Registers the sender, and fetches the cluster map if it is newer than the sender's.
+        JoinCluster {
+            peer_address: String,
+            rack: Option<String>,
+            /// The node has no cluster map, and is not an initial node.
+            is_new: bool,
+            /// Of the node's cluster map. Both are 0 without one.
+            cluster_uid: u64,
+            map_version: u64,
+        } -> Option<Arc<ClusterMap>>;
+        GetLoad -> LoadReport;
+        GetReplicaSummaries -> Vec<(Group, ReplicaSummary)>;
+        /// Reads the state from which a forced recovery continues.
+        GetForcedEndOffsets { shard_id: ShardId } -> Vec<(LogId, i64)>;
+        ForceSoleVoter { group: Group, version: u64, term: u64 } -> ();
+        GetFormationState -> FormationState;
+        StartFormation { boot_id: u64 } -> ();
+        /// Since protocol version 4.
+        ListDivergedGroups -> Vec<Group>;
+    }
+}
+
+/// How often a node measures its [`LoadReport`].
+pub const LOAD_SAMPLE_INTERVAL: Duration = Duration::from_secs(2);
+
+impl JoinCluster {
+    pub fn new(config: &NodeConfig, map: &ClusterMap) -> Self {
+        Self {
+            peer_address: config.get_advertised_peer_address().into(),
+            rack: config.rack.clone(),
+            is_new: map.version == 0 && config.get_initial_nodes().is_empty(),
+            cluster_uid: map.cluster_uid,
+            map_version: map.version,
+        }
+    }
+}
+
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub struct ShardLoad {
+    pub disk_bytes: u64,
+    /// The mean over `measured_time`, and then a moving average over `load_window_ms`.
+    pub append_bytes_per_second: f64,
+    pub measured_time: Duration,
+}
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct LoadReport {
+    pub shards: BTreeMap<ShardId, ShardLoad>,
+    /// Includes the mean wait for the process to run.
+    pub sync_latency: Duration,
+    pub disk_used_bytes: u64,
+    pub disk_capacity_bytes: u64,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct FormationState {
+    /// The node has a cluster map, or a report from a node that has one.
+    pub is_cluster_known: bool,
+    pub initial_node_ids: Vec<NodeId>,
+    pub uptime: Duration,
+    pub boot_id: u64,
+}

@@ -1,0 +1,30 @@
+//! The requests that nodes send each other. Each request type names its response type.
+//!
+//! To add one, append it to its service's `define_requests!`, and answer it with [`respond`] in that
+//! service's `handle_request`. Send it only at a protocol version that has it.
+
+mod controller;
+mod disk_forecast;
+mod filter;
+mod fork_uses;
+mod membership;
+mod node;
+mod promotion;
+mod records;
+mod resolution;
+mod shards;
+mod typing;
+mod versions;
+
+pub use self::controller::*;
+pub use self::disk_forecast::*;
+pub use self::filter::*;
+pub use self::fork_uses::*;
+pub use self::membership::*;
+pub use self::node::*;
+pub use self::promotion::*;
+pub use self::records::*;
+pub use self::resolution::*;
+pub use self::shards::*;
+pub use self::typing::*;
+pub use self::versions::*;

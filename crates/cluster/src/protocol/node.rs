@@ -1,0 +1,84 @@
+//! The outermost enum of the peer protocol, and the requests that every node answers.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use forklog_api::TrafficCounts;
+use forklog_core::catalog::ClusterMap;
+use forklog_core::{NodeId, TopicId, encode};
+use forklog_replication::Channel;
+use serde::{Deserialize, Serialize};
+
+use super::controller::ControllerRequest;
+use super::membership::MembershipRequest;
+use super::promotion::{Fencing, PartitionAnswer, PromotionQuery};
+use super::shards::ShardRequest;
+use super::typing::{PeerRequest, define_requests};
+use crate::view::NodeReport;
+
+define_requests! {
+    pub enum Request {
+        Report { report: NodeReport, wall_time_ms: i64 };
+        /// Also returns the node's wall time in milliseconds.
+        GetReport -> (NodeReport, i64);
+        /// Waits until the node has `version` of the map, or fails after a timeout.
+        AwaitMap { version: u64 } -> ();
+        GetMap -> Arc<ClusterMap>;
+        Controller(ControllerRequest);
+        Shard(ShardRequest);
+        Membership(MembershipRequest);
+        GetTraffic { after_ms: i64 } -> Vec<Arc<NodeSample>>;
+        /// Carries an encoded request to `receiver`, and its response back. Since protocol version 4.
+        Relay { sender: NodeId, receiver: NodeId, channel: Channel, request: Bytes };
+        /// Since protocol version 4.
+        ChangeLostPositions { changes: PositionChanges } -> ();
+        /// Like `Promote`. Since protocol version 4.
+        PromoteWithFencing { query: PromotionQuery, fencing: Fencing } -> Vec<PartitionAnswer>;
+    }
+}
+
+pub fn encode_request<R: PeerRequest<Service: Into<Request>>>(request: R) -> Bytes {
+    let request: R::Service = request.into();
+    encode(&Into::<Request>::into(request))
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct PositionKey {
+    /// Of the client's identity, the name, the partition and the offset.
+    pub digest: u64,
+    /// Distinguishes clients that share an identity.
+    pub announcer_id: u64,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct PositionChanges {
+    /// The digest of the client's identity alone.
+    pub client_digest: u64,
+    /// Each position with the ID of its log, or `None` to end its announcement.
+    pub entries: Vec<(PositionKey, Option<TopicId>)>,
+}
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct NodeSample {
+    pub time_ms: i64,
+    pub counts: TrafficCounts,
+    /// For each bucket, production's appends that were at most that slow.
+    pub append_counts: Vec<u64>,
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::protocol::{CountSegments, GetCatalogSnapshot, GetQuotaUsage, StartFormation};
+
+    #[test]
+    fn requests_have_the_encoding_of_release_0_1() {
+        assert_eq!(*encode_request(GetReport), [1]);
+        assert_eq!(*encode_request(GetTraffic { after_ms: 1 }), [7, 2]);
+        assert_eq!(*encode_request(GetCatalogSnapshot), [4, 10]);
+        assert_eq!(*encode_request(CountSegments { shard_id: 3, first_index: 8 }), [5, 9, 3, 8]);
+        assert_eq!(*encode_request(StartFormation { boot_id: 9 }), [6, 6, 9]);
+        let query = ControllerRequest::Query(GetQuotaUsage { owner: "a".into() }.into());
+        assert_eq!(*encode(&Request::from(query)), [4, 6, 7, 1, b'a']);
+    }
+}

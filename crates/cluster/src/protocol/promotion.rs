@@ -1,0 +1,114 @@
+//! What a promotion's coordinator and the partitions' leaders exchange.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use forklog_api::{ConflictCheck, MAX_LISTED_CONFLICTS, PartitionPromotion};
+use forklog_core::shard::LogSource;
+use forklog_core::{ShardId, TopicId};
+use forklog_kafka::partitioner::{select_crc32_partition, select_partition};
+use serde::{Deserialize, Serialize};
+
+use crate::error::Result;
+
+/// A search of one partition of the parent for keys that the fork wrote to other partitions.
+#[derive(Serialize, Deserialize)]
+pub struct KeySearch {
+    pub keys: KeyList,
+    pub partition_counts: PartitionCounts,
+    /// The search starts at the end of its prefix.
+    pub fork: LogSource,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct PartitionTask {
+    pub parent: LogSource,
+    pub is_continuous: bool,
+    /// Promote the records below this own offset. Without it, only check all.
+    pub own_end: Option<i64>,
+    /// Replaces the check of the partition's own records.
+    pub search: Option<KeySearch>,
+}
+
+/// The response has one [`PartitionAnswer`] for each task, in order.
+#[derive(Serialize, Deserialize)]
+pub struct PromotionQuery {
+    pub fork_id: TopicId,
+    pub fork_catalog_index: u64,
+    pub parent_catalog_index: u64,
+    pub principal_key: u64,
+    pub check: ConflictCheck,
+    pub timeout: Duration,
+    /// `PromoteWithFencing` carries it.
+    #[serde(skip)]
+    pub fencing: Option<Fencing>,
+    pub shards: Vec<(ShardId, Vec<PartitionTask>)>,
+}
+
+/// Keeps a delayed query from promoting after its request was refused.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub enum Fencing {
+    /// The attempt started at this catalog index.
+    Check { start_index: u64 },
+    /// Before the tasks run, the attempts that started up to this catalog index are fenced.
+    Raise { catalog_index: u64 },
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct PartitionResult {
+    pub report: PartitionPromotion,
+    /// The own offset after the records that the report is about.
+    pub own_end: i64,
+    /// The sorted keys of those records, if the task only checked them, with `ConflictCheck::Keys`.
+    pub keys: KeyList,
+}
+
+/// `None` if the fork has no own record there. Only REQUEST_TIMED_OUT leaves the outcome unknown.
+pub type PartitionAnswer = Result<Option<PartitionResult>>;
+
+#[derive(Clone, Copy, Hash, Serialize, Deserialize)]
+pub struct PartitionCounts {
+    pub fork: u32,
+    pub parent: u32,
+}
+
+impl PartitionCounts {
+    /// The partitions that the default partitioners select for `key`, with either count.
+    pub fn select_partitions(self, key: &[u8]) -> impl Iterator<Item = u32> {
+        let select = |count| [select_partition(key, count), select_crc32_partition(key, count)];
+        let counts = [self.fork as usize, self.parent as usize];
+        counts.into_iter().flat_map(select).map(|partition| partition as u32)
+    }
+
+    /// Whether a default partitioner can map `key` to `partition`. librdkafka maps an empty key
+    /// to a random one.
+    pub fn is_default_partition(self, key: &[u8], partition: u32) -> bool {
+        key.is_empty() || self.select_partitions(key).any(|selected| selected == partition)
+    }
+}
+
+/// Keys in one allocation, since a promotion can have millions.
+#[derive(Clone, Default, Hash, Serialize, Deserialize)]
+pub struct KeyList(Bytes);
+
+impl KeyList {
+    pub fn new(keys: &[&[u8]]) -> Self {
+        Self(postcard::to_allocvec(keys).expect("byte slices are serializable").into())
+    }
+
+    pub fn decode_keys(&self) -> Vec<&[u8]> {
+        match self.0.is_empty() {
+            true => Vec::new(),
+            false => postcard::from_bytes(&self.0).expect("`KeyList::new` encoded the keys"),
+        }
+    }
+}
+
+/// Keeps the first [`MAX_LISTED_CONFLICTS`] of all partitions.
+pub fn truncate_conflicts<'a>(partitions: impl Iterator<Item = &'a mut PartitionPromotion>) {
+    let mut remaining_count = MAX_LISTED_CONFLICTS;
+    for partition in partitions {
+        partition.conflicts.truncate(remaining_count);
+        remaining_count -= partition.conflicts.len();
+    }
+}

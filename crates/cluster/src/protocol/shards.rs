@@ -1,0 +1,98 @@
+//! Requests to a shard's replica.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use forklog_core::catalog::ShardHoldings;
+use forklog_core::fork::Prefix;
+use forklog_core::shard::{AppendCondition, AppendResult, LogSource, StopTable};
+use forklog_core::{ShardId, TopicId};
+use forklog_groups::{GroupKey, PartitionId};
+use forklog_storage::{SegmentId, SegmentManifest, TransferClass};
+use serde::{Deserialize, Serialize};
+
+use super::promotion::{PartitionAnswer, PromotionQuery};
+use super::records::{PartitionAddress, PartitionRequest, RecordRequest};
+use super::typing::{PeerRequest, define_requests};
+use crate::traffic_class::TrafficClass;
+
+define_requests! {
+    pub enum ShardRequest {
+        /// Names the partitions that one node leads, by shard.
+        QueryPoints {
+            catalog_index: u64,
+            principal_key: u64,
+            history_ms: Option<i64>,
+            shards: BTreeMap<ShardId, Vec<PartitionQuery>>,
+        } -> Vec<(u32, Prefix)>;
+        AllocateProducerId { shard_id: ShardId, class: TrafficClass } -> i64;
+        CloseTopic { shard_id: ShardId, topic_id: TopicId } -> ();
+        /// With `fork_id`, it leaves out the tails of other live forks.
+        GetHoldings { shard_id: ShardId, fork_id: Option<TopicId> } -> ShardHoldings;
+        GetGroupOffsets { shard_id: ShardId, key: GroupKey } -> CommittedOffsets;
+        /// Reads the offsets of `topic_ids` in the groups of `namespace` that match `patterns`.
+        ListGroupOffsets {
+            shard_id: ShardId,
+            namespace: String,
+            topic_ids: Vec<TopicId>,
+            patterns: Vec<String>,
+        } -> GroupOffsets;
+        GetShardSnapshot { shard_id: ShardId } -> Bytes;
+        /// A segment whose chunks were all deleted has no manifest.
+        DescribeSegment { segment_id: SegmentId, class: TransferClass } -> Option<SegmentManifest>;
+        ReadSegment {
+            segment_id: SegmentId,
+            position: u64,
+            length: u32,
+            /// The bytes that count against `move_rate_mb`.
+            paced_length: u32,
+            class: TransferClass,
+        } -> Bytes;
+        /// Counts the live segments from `first_index`.
+        CountSegments { shard_id: ShardId, first_index: u64 } -> usize;
+        Records(Box<PartitionRequest<RecordRequest>>);
+        Promote { query: PromotionQuery } -> Vec<PartitionAnswer>;
+        /// Appends `batch` for a client that is not a Kafka producer.
+        DirectAppend {
+            address: PartitionAddress,
+            batch: Bytes,
+            condition: AppendCondition,
+        } -> AppendResult;
+        /// Since protocol version 4.
+        StopForks { shard_id: ShardId, topic_id: TopicId, stop_ids: Vec<TopicId> } -> ();
+        /// Since protocol version 4.
+        GetStops { shard_id: ShardId } -> StopTable;
+    }
+}
+
+impl<R: PeerRequest<Service = RecordRequest>> PeerRequest for PartitionRequest<R> {
+    type Service = ShardRequest;
+    type Response = R::Response;
+}
+
+impl<R: PeerRequest<Service = RecordRequest>> From<PartitionRequest<R>> for ShardRequest {
+    fn from(PartitionRequest { address, request }: PartitionRequest<R>) -> Self {
+        Self::Records(Box::new(PartitionRequest { address, request: request.into() }))
+    }
+}
+
+/// One group's partitions and their committed offsets.
+pub type CommittedOffsets = Vec<(PartitionId, i64)>;
+
+/// By group ID.
+pub type GroupOffsets = BTreeMap<String, CommittedOffsets>;
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub enum PointRequest {
+    End,
+    Offset(i64),
+    Timestamp(i64),
+    /// All records, now and later.
+    Continuous,
+    /// All records, with any timestamps resolved.
+    ResolvedEnd,
+    /// The fork's own prefix, with any timestamps resolved.
+    ResolvedForkPoint,
+}
+
+pub type PartitionQuery = (LogSource, PointRequest);

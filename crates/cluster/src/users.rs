@@ -1,0 +1,34 @@
+//! The users of the cluster map, and the quotas in force for them.
+
+use std::sync::Arc;
+
+use forklog_api::{CONFIG_ADMIN_NAME, Quotas, Role};
+use forklog_core::catalog::User;
+
+use crate::cluster::Cluster;
+
+const AGENT_CLIENT_ID_PREFIX: &str = "agent-";
+
+pub fn get_role_of_client_id(client_id: &str) -> Role {
+    if client_id.starts_with(AGENT_CLIENT_ID_PREFIX) { Role::Agent } else { Role::Admin }
+}
+
+impl Cluster {
+    pub fn find_user(&self, name: &str) -> Option<Arc<User>> {
+        match name {
+            CONFIG_ADMIN_NAME => self.config_admin.clone(),
+            _ => self.map.load().users.get(name).cloned(),
+        }
+    }
+
+    /// The quotas in force for `owner`. An absent one is no limit.
+    pub fn get_quotas(&self, owner: &str) -> Quotas {
+        let (role, quotas) = match self.find_user(owner) {
+            Some(user) => (user.settings.role, user.settings.quotas),
+            // Its forks can still be shared with others.
+            None if self.config.is_authentication_required() => (Role::Agent, Quotas::default()),
+            None => (get_role_of_client_id(owner), Quotas::default()),
+        };
+        if role == Role::Admin { quotas } else { quotas.or(self.config.get_default_quotas()) }
+    }
+}

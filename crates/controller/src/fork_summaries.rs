@@ -1,0 +1,73 @@
+//! Lists and summarizes the catalog's forks.
+
+use either::Either;
+use forklog_api::{ForkPage, ForkSummary};
+use forklog_core::TopicId;
+use forklog_core::catalog::{Catalog, ForkEntry, ForkScope};
+use forklog_logs::{get_mode, list_inherited_partitions};
+
+const MAX_PAGE_SIZE: usize = 10_000;
+
+pub(crate) fn summarize_fork(catalog: &Catalog, entry: &ForkEntry, now_ms: i64) -> ForkSummary {
+    let fork = &entry.descriptor;
+    ForkSummary {
+        name: fork.name.clone(),
+        id: fork.id,
+        parent_name: fork.parent_name.clone(),
+        parent_id: fork.parent_id,
+        root_topic: fork.root_name.clone(),
+        owner: fork.owner.clone(),
+        mode: get_mode(fork),
+        is_stopped: catalog.is_stopped(fork),
+        shared_with: fork.shared_with.iter().map(|user| user.name.clone()).collect(),
+        depth: fork.depth,
+        partition_count: fork.placement.partition_count,
+        inherited_partition_count: list_inherited_partitions(fork).len() as u32,
+        created_at_ms: fork.created_at_ms,
+        lease_ms: catalog.get_lease_ms(fork.id),
+        expires_at_ms: catalog
+            .get_remaining_lease_ms(fork.id)
+            .map(|ms| now_ms.saturating_add_unsigned(ms)),
+    }
+}
+
+pub(crate) fn list_forks<'a>(
+    catalog: &'a Catalog,
+    scope: &ForkScope,
+    root_topic: Option<String>,
+    after_name: &str,
+    limit: u32,
+    now_ms: i64,
+) -> ForkPage {
+    let is_selected = |fork: &&ForkEntry| {
+        scope.contains_fork(&fork.descriptor)
+            && root_topic.as_ref().is_none_or(|root| *root == fork.descriptor.root_name)
+    };
+    // A principal's own forks are few among all.
+    let sort_by_name = |mut forks: Vec<&'a ForkEntry>| {
+        forks.retain(|fork| *fork.descriptor.name > *after_name);
+        forks.sort_unstable_by_key(|fork| &fork.descriptor.name);
+        Either::Left(forks.into_iter())
+    };
+    let candidates = match scope {
+        ForkScope::All => Either::Right(catalog.iter_forks_after(after_name)),
+        ForkScope::User(user) => sort_by_name(catalog.iter_forks_of(&user.name).collect()),
+        ForkScope::Branch(branch_id) => {
+            sort_by_name(catalog.iter_branch_forks(*branch_id).collect())
+        }
+    };
+    let mut selected = candidates.filter(is_selected);
+    let page = selected.by_ref().take((limit as usize).clamp(1, MAX_PAGE_SIZE));
+    let forks: Vec<_> = page.map(|fork| summarize_fork(catalog, fork, now_ms)).collect();
+    ForkPage { next_name: selected.next().and(forks.last()).map(|fork| fork.name.clone()), forks }
+}
+
+pub(crate) fn list_fork_ids(catalog: &Catalog, owner: &str, scope: &ForkScope) -> Vec<TopicId> {
+    let forks = match scope {
+        ForkScope::Branch(branch_id) => Either::Left(catalog.iter_branch_forks(*branch_id)),
+        _ => Either::Right(
+            catalog.iter_forks_of(owner).filter(|fork| fork.descriptor.branch_id.is_none()),
+        ),
+    };
+    forks.take(MAX_PAGE_SIZE).map(|fork| fork.descriptor.id).collect()
+}

@@ -1,0 +1,144 @@
+//! On the controller's leader: observes the nodes, runs the planner, and commits its plans.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use forklog_cluster::protocol::{GetLoad, LOAD_SAMPLE_INTERVAL, LoadReport, ShardLoad};
+use forklog_cluster::{TrafficClass, change_topology};
+use forklog_core::NodeId;
+use forklog_core::membership::{
+    Health, NodeObservation, Observation, Plan, ShardObservation, SlownessDetector, Topology,
+    TopologyCommand, create_plan,
+};
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::replica::CatalogReplica;
+
+const CHECK_INTERVAL: Duration = Duration::from_millis(250);
+const LOAD_TIMEOUT: Duration = Duration::from_secs(1);
+/// A node whose WAL sync has taken this long counts as down.
+const HUNG_SYNC_DURATION: Duration = Duration::from_secs(10);
+
+/// What one leader has seen since its election. So no node is lost before it has been down for a
+/// whole timeout during which the controller had a quorum.
+#[derive(Default)]
+struct Observer {
+    /// When each node was last up, or first known.
+    up_times: BTreeMap<NodeId, Instant>,
+    reports: BTreeMap<NodeId, LoadReport>,
+    slowness: SlownessDetector,
+    last_poll_time: Option<Instant>,
+}
+
+impl Observer {
+    async fn poll_nodes(&mut self, replica: &CatalogReplica) {
+        let poll_node = async |node_id| {
+            let start_time = Instant::now();
+            let call = replica.cluster.call(node_id, TrafficClass::Production, GetLoad);
+            let report = timeout(LOAD_TIMEOUT, call).await.ok().and_then(Result::ok);
+            (node_id, start_time.elapsed(), report)
+        };
+        self.last_poll_time = Some(Instant::now());
+        let node_ids: Vec<_> =
+            replica.cluster.gossip.get_view().live_nodes.keys().copied().collect();
+        self.reports.retain(|node_id, _| node_ids.contains(node_id));
+        let mut latencies = BTreeMap::new();
+        for (node_id, round_trip, report) in
+            futures::future::join_all(node_ids.into_iter().map(poll_node)).await
+        {
+            let sync_latency = report.as_ref().map_or(Duration::ZERO, |r| r.sync_latency);
+            latencies.insert(node_id, round_trip + sync_latency);
+            self.reports.extend(report.map(|report| (node_id, report)));
+        }
+        self.slowness.add_round(&latencies);
+    }
+
+    fn observe(&mut self, replica: &CatalogReplica, topology: &Topology) -> Observation {
+        let (view, now) = (replica.cluster.gossip.get_view(), Instant::now());
+        let rebuild_timeout = Duration::from_millis(replica.cluster.config.rebuild_timeout_ms);
+        let controller_leader = Some(replica.cluster.config.node_id);
+        let mut observation = Observation { controller_leader, ..Observation::default() };
+        for (node_id, _) in topology.iter_members() {
+            let up_time = self.up_times.entry(node_id).or_insert(now);
+            let report = self.reports.get(&node_id).filter(|report| {
+                // A node that has just started has not measured its disk.
+                view.live_nodes.contains_key(&node_id)
+                    && report.disk_capacity_bytes > 0
+                    && report.sync_latency < HUNG_SYNC_DURATION
+            });
+            let observed = match report {
+                Some(report) => {
+                    *up_time = now;
+                    let sizes =
+                        report.shards.iter().map(|(&id, load)| ((id, node_id), load.disk_bytes));
+                    observation.replica_bytes.extend(sizes);
+                    NodeObservation {
+                        health: Health::Up,
+                        is_slow: replica.cluster.config.balancing_enabled
+                            && self.slowness.is_slow(node_id),
+                        disk_used_bytes: report.disk_used_bytes,
+                        disk_capacity_bytes: report.disk_capacity_bytes,
+                    }
+                }
+                None if now >= *up_time + rebuild_timeout => {
+                    NodeObservation { health: Health::Lost, ..NodeObservation::default() }
+                }
+                None => NodeObservation::default(),
+            };
+            observation.nodes.insert(node_id, observed);
+        }
+        let window = Duration::from_millis(replica.cluster.config.load_window_ms);
+        for (shard_id, assignment) in (0..).zip(&topology.shards) {
+            let (shard, voters) = (view.get_shard(shard_id), &assignment.configuration.voters);
+            let loads =
+                || voters.iter().filter_map(|id| self.reports.get(id)?.shards.get(&shard_id));
+            let load: ShardLoad =
+                loads().max_by_key(|load| load.measured_time).copied().unwrap_or_default();
+            let is_lagging = |voter| {
+                observation.nodes.get(voter).is_some_and(|observed| observed.health == Health::Up)
+                    && !shard.in_sync_replicas.contains(voter)
+            };
+            observation.shards.push(ShardObservation {
+                has_leader: shard.leader.is_some(),
+                is_fully_in_sync: !voters.iter().any(is_lagging),
+                disk_bytes: loads().map(|load| load.disk_bytes).max().unwrap_or(0),
+                append_bytes_per_second: load.append_bytes_per_second as u64,
+                has_full_rate_window: load.measured_time >= window,
+            });
+        }
+        observation
+    }
+}
+
+pub(crate) async fn plan_placement(replica: Arc<CatalogReplica>) {
+    let (mut observer, mut planned_version) = (Observer::default(), 0);
+    loop {
+        sleep(CHECK_INTERVAL).await;
+        let map = replica.cluster.map.load_full();
+        if !replica.is_leader() || map.version == 0 {
+            observer = Observer::default();
+            continue;
+        }
+        let has_new_shards = map.topology.shards.len() > map.topology.active_shard_count as usize;
+        if observer.last_poll_time.is_none_or(|time| time.elapsed() >= LOAD_SAMPLE_INTERVAL) {
+            observer.poll_nodes(&replica).await;
+        } else if map.version == planned_version && !has_new_shards {
+            continue;
+        }
+        let map = replica.cluster.map.load_full();
+        let observation = observer.observe(&replica, &map.topology);
+        // A new leader would otherwise give a slow node its leaderships back.
+        let is_balancing =
+            replica.cluster.config.balancing_enabled && observer.slowness.is_conclusive();
+        let plan = create_plan(&map.topology, &observation, is_balancing);
+        planned_version = map.version;
+        if plan != Plan::default() {
+            tracing::info!(?plan, "changing the placement");
+            let command = TopologyCommand::ApplyPlan { map_version: map.version, plan };
+            if let Err(error) = change_topology(&replica.cluster, command).await {
+                tracing::debug!(error.message, "cannot commit a plan");
+            }
+        }
+    }
+}

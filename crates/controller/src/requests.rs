@@ -1,0 +1,193 @@
+//! Requests to the controller's leader.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use forklog_admission::check_fork_memory;
+use forklog_cluster::protocol::{
+    Commit, CommitGuarded, Committed, ControllerRequest, CountForks, FindStoppedForks,
+    GetCatalogSnapshot, GetForkSummary, GetPinTableIndex, GetPins, GetPinsAndStops, ListForks,
+    ListForksOf, MeasureForks, Pins, ReportDisk, ReportUses, Resolve, encode_error, respond,
+    respond_now,
+};
+use forklog_cluster::{RequestError, Result};
+use forklog_core::catalog::{Catalog, CatalogCommand, PinTable};
+use forklog_core::{LogId, ShardId, TopicId};
+use forklog_kafka::protocol::ResponseError;
+
+use crate::catalog_queries::answer_query;
+use crate::controller::Controller;
+use crate::fork_summaries::{list_fork_ids, list_forks, summarize_fork};
+use crate::lease_clock::accept_uses;
+use crate::pin_budget::accept_forecast;
+use crate::replica::CONTROLLER_GROUP_ID;
+use crate::resolution::resolve_keys;
+use crate::usage::list_usage;
+
+fn collect_pins(
+    table: &PinTable,
+    shard_id: ShardId,
+    topic_logs: Vec<LogId>,
+    owner_ids: Vec<TopicId>,
+) -> Pins {
+    let get_topic_pins =
+        |log_id| table.get_topic_pins(log_id).map(|(start, pins)| (log_id, start, pins));
+    let dropped_ids = owner_ids.into_iter().filter(|&owner_id| table.is_dropped(owner_id));
+    Pins {
+        catalog_index: table.catalog_index,
+        topic_logs: topic_logs.into_iter().filter_map(get_topic_pins).collect(),
+        dropped_owners: dropped_ids
+            .map(|owner_id| (owner_id, table.get_dropped_pins(shard_id, owner_id)))
+            .collect(),
+    }
+}
+
+impl Controller {
+    pub(crate) async fn handle_request(&self, request: ControllerRequest) -> Bytes {
+        let replica = &self.replica;
+        let now_ms = replica.cluster.gossip.get_view().clock.get_time_ms();
+        match request {
+            ControllerRequest::Commit(request) => {
+                respond(request, |Commit { command, is_fork_work }| {
+                    self.commit_command(command, is_fork_work)
+                })
+                .await
+            }
+            ControllerRequest::CommitGuarded(request) => {
+                respond(request, |CommitGuarded { command, is_fork_work }| async move {
+                    let committed = self.commit_command(command, is_fork_work).await?;
+                    Ok((committed.catalog_index, committed.has_proposed_starts, committed))
+                })
+                .await
+            }
+            ControllerRequest::Resolve(request) => {
+                respond(request, |Resolve { validated_index, keys }| {
+                    resolve_keys(replica, &self.quotas, validated_index, keys)
+                })
+                .await
+            }
+            ControllerRequest::GetPinTableIndex(request) => {
+                respond_now(request, |GetPinTableIndex| Ok(self.get_pin_table()?.catalog_index))
+            }
+            ControllerRequest::GetPins(request) => {
+                respond_now(request, |GetPins { shard_id, topic_logs, owner_ids }| {
+                    let table = self.get_pin_table()?;
+                    if table.iter_stopped_pins(shard_id).next().is_some() {
+                        return Err(RequestError::timed_out(
+                            "the sender's cluster map is outdated",
+                        ));
+                    }
+                    Ok(collect_pins(&table, shard_id, topic_logs, owner_ids))
+                })
+            }
+            ControllerRequest::GetPinsAndStops(request) => {
+                respond_now(request, |GetPinsAndStops { shard_id, topic_logs, owner_ids }| {
+                    let table = self.get_pin_table()?;
+                    let stopped_pins = table.iter_stopped_pins(shard_id).collect();
+                    Ok((collect_pins(&table, shard_id, topic_logs, owner_ids), stopped_pins))
+                })
+            }
+            ControllerRequest::ReportUses(request) => {
+                respond(request, |ReportUses { report }| {
+                    accept_uses(replica, &self.use_reports, report)
+                })
+                .await
+            }
+            ControllerRequest::ReportDisk(request) => {
+                respond(request, |ReportDisk { node_id, forecast }| {
+                    accept_forecast(replica, &self.pin_budget, node_id, forecast)
+                })
+                .await
+            }
+            ControllerRequest::FindStoppedForks(request) => {
+                respond(request, |FindStoppedForks { mut fork_ids }| {
+                    replica.read_confirmed(move |catalog| {
+                        let get_descriptor = |id| Some(&catalog.get_fork_by_id(id)?.descriptor);
+                        fork_ids.retain(|&id| {
+                            get_descriptor(id).is_some_and(|fork| catalog.is_stopped(fork))
+                        });
+                        fork_ids
+                    })
+                })
+                .await
+            }
+            ControllerRequest::ListForks(request) => {
+                respond(request, |ListForks { scope, root_topic, after_name, limit }| {
+                    replica.read_confirmed(move |catalog| {
+                        list_forks(catalog, &scope, root_topic, &after_name, limit, now_ms)
+                    })
+                })
+                .await
+            }
+            ControllerRequest::ListForksOf(request) => {
+                respond(request, |ListForksOf { owner, scope }| {
+                    replica.read_confirmed(move |catalog| list_fork_ids(catalog, &owner, &scope))
+                })
+                .await
+            }
+            ControllerRequest::GetForkSummary(request) => {
+                respond(request, |GetForkSummary { fork_id }| async move {
+                    let summarize = move |catalog: &Catalog| {
+                        Some(summarize_fork(catalog, catalog.get_fork_by_id(fork_id)?, now_ms))
+                    };
+                    replica.read_confirmed(summarize).await?.ok_or_else(|| {
+                        RequestError::new(
+                            ResponseError::UnknownTopicOrPartition,
+                            "the fork was dropped",
+                        )
+                    })
+                })
+                .await
+            }
+            ControllerRequest::CountForks(request) => {
+                respond(request, |CountForks| {
+                    replica.read_confirmed(|catalog| catalog.get_fork_count() as u64)
+                })
+                .await
+            }
+            ControllerRequest::MeasureForks(request) => {
+                respond(request, |MeasureForks { scope, fork_id, limit }| {
+                    list_usage(replica, self.usage.clone(), scope, fork_id, limit)
+                })
+                .await
+            }
+            ControllerRequest::GetCatalogSnapshot(request) => {
+                respond(request, |GetCatalogSnapshot| async {
+                    let snapshot = replica.host.read_snapshot(CONTROLLER_GROUP_ID).await;
+                    snapshot.ok_or_else(|| RequestError::timed_out("no checkpoint is readable"))
+                })
+                .await
+            }
+            ControllerRequest::Query(query) => {
+                let answer = move |catalog: &Catalog| answer_query(catalog, query, now_ms);
+                replica.read_confirmed(answer).await.unwrap_or_else(encode_error)
+            }
+        }
+    }
+
+    fn get_pin_table(&self) -> Result<Arc<PinTable>> {
+        self.pin_table
+            .load_full()
+            .ok_or_else(|| RequestError::timed_out("the pin table is not built yet"))
+    }
+
+    async fn commit_command(
+        &self,
+        command: CatalogCommand,
+        is_fork_work: bool,
+    ) -> Result<Committed> {
+        let (cluster, new_forks) = (&self.replica.cluster, command.list_new_forks());
+        if !new_forks.is_empty() {
+            self.pin_budget.admit_forks(cluster, new_forks)?;
+            self.quotas.admit_creation(cluster, &self.admission, new_forks)?;
+            let view = cluster.gossip.get_view();
+            check_fork_memory(
+                &view,
+                view.live_nodes.keys().copied(),
+                ResponseError::PolicyViolation,
+            )?;
+        }
+        let _permit = if is_fork_work { self.fork_proposals.acquire().await.ok() } else { None };
+        self.replica.commit(&command).await
+    }
+}

@@ -1,0 +1,123 @@
+//! The interface through which every append reaches a log.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use forklog_cluster::{Result, TrafficClass};
+use forklog_core::catalog::RequestGuard;
+use forklog_core::shard::{AppendCondition, AppendItem, AppendResult, BatchEvidence, ShardOutput};
+use forklog_core::{LogId, ShardId};
+use forklog_kafka::records::BatchHeader;
+use forklog_replication::ReplicaError;
+use smallvec::SmallVec;
+use tokio::sync::oneshot;
+use tokio::time::Instant;
+
+/// Below the request timeouts of clients.
+pub const FORK_WORK_TIMEOUT: Duration = Duration::from_secs(8);
+/// A fork that was resolved longer ago is resolved again before an append.
+pub const MAX_VALIDATION_AGE: Duration = Duration::from_millis(200);
+
+/// The batches that one shard appends in one entry.
+#[derive(Default)]
+pub struct ShardAppend {
+    pub items: SmallVec<[AppendItem; 2]>,
+    pub batches: SmallVec<[Bytes; 2]>,
+    /// Empty below protocol version 4.
+    pub evidence: SmallVec<[Option<BatchEvidence>; 2]>,
+    pub byte_count: usize,
+    /// The condition of an append of one batch.
+    pub condition: Option<AppendCondition>,
+}
+
+/// One for each batch of a [`ShardAppend`].
+pub type AppendResults = SmallVec<[AppendResult; 2]>;
+
+/// By shard: logs and their new start offsets.
+pub type NewStarts = BTreeMap<ShardId, Vec<(LogId, i64)>>;
+
+pub type PendingOutput = oneshot::Receiver<Result<ShardOutput, ReplicaError>>;
+
+pub async fn wait_for_results(output: PendingOutput) -> Result<AppendResults> {
+    match output.await.unwrap_or(Err(ReplicaError::OutcomeUnknown))? {
+        ShardOutput::Appended(results) => Ok(results),
+        output => unreachable!("an append returned {output:?}"),
+    }
+}
+
+/// An append whose order is fixed. It is an enum, so that production's appends box no future.
+pub enum PendingAppend {
+    /// It is in the queue of this node's Raft host.
+    Queued(oneshot::Receiver<Result<PendingOutput>>),
+    /// Another task waits for its results.
+    Delegated(oneshot::Receiver<Result<AppendResults>>),
+}
+
+impl PendingAppend {
+    /// After the error REQUEST_TIMED_OUT the outcome is unknown.
+    pub async fn wait_for_results(self) -> Result<AppendResults> {
+        match self {
+            Self::Queued(proposal) => {
+                let output = proposal.await.map_err(|_| ReplicaError::OutcomeUnknown)??;
+                wait_for_results(output).await
+            }
+            Self::Delegated(results) => results.await.map_err(|_| ReplicaError::OutcomeUnknown)?,
+        }
+    }
+}
+
+/// Changes logs. A shard applies the appends of one class in the order in which their calls return.
+/// An error of such a call means that nothing was appended.
+#[async_trait]
+pub trait LogAppender: Send + Sync {
+    /// Production never waits for admission.
+    fn start_production_append(
+        &self,
+        shard_id: ShardId,
+        append: ShardAppend,
+    ) -> Result<PendingAppend>;
+
+    /// Waits for admission until `deadline`.
+    async fn start_fork_append(
+        self: Arc<Self>,
+        principal_key: u64,
+        shard_id: ShardId,
+        append: ShardAppend,
+        deadline: Instant,
+    ) -> Result<PendingAppend>;
+
+    /// Returns the `compared_offset` without which `ShardCommand::Append` starts no new epoch.
+    async fn find_earlier_epoch_end(
+        &self,
+        class: TrafficClass,
+        shard_id: ShardId,
+        log_id: LogId,
+        header: BatchHeader,
+    ) -> Result<Option<i64>>;
+
+    /// Commits `starts`, which must not be past the committed ends. With a `guard`, the catalog
+    /// refuses a late request.
+    async fn delete_records(&self, guard: Option<RequestGuard>, starts: NewStarts) -> Result<()>;
+}
+
+impl dyn LogAppender {
+    /// Queues `append`, after admission if it is fork work.
+    pub async fn start_append(
+        self: &Arc<Self>,
+        class: TrafficClass,
+        principal_key: u64,
+        shard_id: ShardId,
+        append: ShardAppend,
+        fork_deadline: Instant,
+    ) -> Result<PendingAppend> {
+        match class {
+            TrafficClass::Production => self.start_production_append(shard_id, append),
+            TrafficClass::Fork => {
+                self.clone().start_fork_append(principal_key, shard_id, append, fork_deadline).await
+            }
+        }
+    }
+}

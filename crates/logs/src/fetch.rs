@@ -1,0 +1,70 @@
+//! What a fetch asks about each of its partitions, and what it learns.
+
+use std::ops::Range;
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use forklog_cluster::Result;
+use forklog_cluster::protocol::PartitionAddress;
+use forklog_replication::Lease;
+
+use crate::continuous_watchers::ChangeFlags;
+use crate::read_plan::ReadPlan;
+use crate::watchers::Subscriber;
+
+pub struct SlotRead {
+    pub slot_index: u32,
+    pub address: PartitionAddress,
+    pub fetch_offset: i64,
+    pub max_bytes: usize,
+    /// Present unless the log is watched already.
+    pub watch_token: Option<Weak<()>>,
+}
+
+/// While it is valid, a watcher is notified of each append before that is acknowledged.
+pub trait ReadLease: Send + Sync {
+    /// `now` is the time since boot. Takes no lock.
+    fn is_valid(&self, now: Duration) -> bool;
+}
+
+impl ReadLease for Lease {
+    fn is_valid(&self, now: Duration) -> bool {
+        Lease::is_valid(self, now)
+    }
+}
+
+pub enum SlotState {
+    /// The fetch offset is the end. The log is watched for as long as the lease's term lasts.
+    /// A new watcher of a continuous fork comes with flags.
+    AtEnd {
+        lease: Arc<dyn ReadLease>,
+        flags: Option<ChangeFlags>,
+        is_stopped: bool,
+    },
+    Readable(ReadPlan),
+    /// It has records, but the response is full.
+    Deferred,
+}
+
+pub type SlotResult = (SlotRead, Result<(Range<i64>, SlotState)>);
+
+/// What the reads of one response share.
+#[derive(Clone)]
+pub struct FetchContext {
+    pub subscriber: Arc<Subscriber>,
+    pub remaining_bytes: usize,
+    /// Nothing is in the response yet, so one batch is sent whatever its size.
+    pub is_response_empty: bool,
+}
+
+impl FetchContext {
+    /// Reserves `byte_count` bytes of the response, if they fit.
+    pub fn reserve_bytes(&mut self, byte_count: usize) -> bool {
+        let has_capacity =
+            std::mem::take(&mut self.is_response_empty) || byte_count <= self.remaining_bytes;
+        if has_capacity {
+            self.remaining_bytes = self.remaining_bytes.saturating_sub(byte_count);
+        }
+        has_capacity
+    }
+}

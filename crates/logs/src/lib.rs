@@ -1,0 +1,32 @@
+//! What a log is, and the two interfaces to it: [`LogReader`] and [`LogAppender`]. It knows neither
+//! principals nor where a replica is.
+
+mod appender;
+mod batch_limit;
+mod candidates;
+mod continuous_watchers;
+mod descriptor_cache;
+mod directory;
+mod fetch;
+mod fork_uses;
+mod partition_reader;
+mod read_plan;
+mod reader;
+mod tail_quotas;
+mod target;
+mod watchers;
+
+pub use self::appender::{
+    AppendResults, FORK_WORK_TIMEOUT, LogAppender, MAX_VALIDATION_AGE, NewStarts, PendingAppend,
+    PendingOutput, ShardAppend, wait_for_results,
+};
+pub use self::batch_limit::MAX_BATCH_BYTES;
+pub use self::continuous_watchers::{ChangeFlags, ContinuousWatchers, WatchNotifier};
+pub use self::directory::{DirectoryTask, LogDirectory};
+pub use self::fetch::{FetchContext, ReadLease, SlotRead, SlotResult, SlotState};
+pub use self::fork_uses::UseGuard;
+pub use self::partition_reader::PartitionReader;
+pub use self::read_plan::{Piece, ReadPlan};
+pub use self::reader::{LogReader, SealedChunkReader, Span};
+pub use self::target::{Target, get_mode, list_inherited_partitions};
+pub use self::watchers::{LogChange, Subscriber, Watcher, Watchers};

@@ -1,0 +1,171 @@
+//! Reads one partition of a topic or fork. The shard says where the records are; the disk and the
+//! codecs are then used away from the production threads.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use forklog_admission::{Admission, ForkWork};
+use forklog_cluster::protocol::PartitionAddress;
+use forklog_cluster::{Result, TrafficClass, convert_batch_error};
+use forklog_core::fork::Prefix;
+use forklog_core::shard::{Chunk, Location, LogSource};
+use forklog_kafka::records::{RecordPosition, StoredBatch};
+use forklog_storage::{ChunkId, ReadClass, SegmentId};
+use tokio::time::Instant;
+
+use crate::read_plan::{Piece, ReadPlan};
+use crate::reader::LogReader;
+
+/// Use it on the worker pool of its class.
+pub struct PartitionReader<'a> {
+    pub logs: &'a dyn LogReader,
+    pub admission: &'a Admission,
+    pub address: PartitionAddress,
+}
+
+impl PartitionReader<'_> {
+    pub fn get_read_class(&self) -> ReadClass {
+        match self.address.class {
+            TrafficClass::Production => ReadClass::CatchUp,
+            TrafficClass::Fork => ReadClass::Fork {
+                principal: self.address.principal_key,
+                fork_id: self.address.source.log_id.owner_id,
+            },
+        }
+    }
+
+    pub fn get_chunk_id(&self, chunk: &Chunk) -> ChunkId {
+        ChunkId {
+            segment_id: SegmentId { shard_id: self.address.shard_id, seal_index: chunk.seal_index },
+            ordinal: chunk.ordinal,
+        }
+    }
+
+    pub async fn read_piece(&self, piece: Piece) -> Result<Vec<StoredBatch>> {
+        let mut batches = match piece.location {
+            Location::Cached(batches) => batches,
+            Location::Sealed { chunk, shift } => {
+                let chunk_id = self.get_chunk_id(&chunk);
+                let read = self.logs.read_chunk(
+                    self.get_read_class(),
+                    chunk_id,
+                    piece.offset - shift..piece.end_offset - shift,
+                    piece.max_bytes,
+                );
+                let mut batches = read.await?;
+                batches.iter_mut().for_each(|batch| batch.base_offset += shift);
+                batches
+            }
+        };
+        if let Some(last) =
+            batches.last_mut().filter(|batch| batch.get_end_offset() > piece.end_offset)
+        {
+            let start_time = Instant::now();
+            *last = last.truncate(piece.end_offset).map_err(convert_batch_error)?;
+            let work = ForkWork::Computation { duration: start_time.elapsed() };
+            self.admission.pacer.charge_work(self.address.principal_key, work);
+        }
+        Ok(batches)
+    }
+
+    /// Returns contiguous batches: at least one, and within the plan's limit beyond that.
+    pub async fn read_batches(&self, plan: ReadPlan) -> Result<Vec<StoredBatch>> {
+        let max_bytes = plan.pieces.first().map_or(0, |piece| piece.max_bytes);
+        let reads = plan.pieces.into_iter().map(|piece| self.read_piece(piece));
+        let (mut batches, mut byte_count) = (Vec::<StoredBatch>::new(), 0);
+        for result in futures::future::join_all(reads).await {
+            let piece_batches = match result {
+                Err(_) if !batches.is_empty() => break,
+                result => result?,
+            };
+            for batch in piece_batches {
+                byte_count += batch.bytes.len();
+                if batches.last().is_some_and(|last| {
+                    last.get_end_offset() != batch.base_offset || byte_count > max_bytes
+                }) {
+                    return Ok(batches);
+                }
+                batches.push(batch);
+            }
+        }
+        Ok(batches)
+    }
+
+    /// Finds the first record of `prefix`, from `offset`, whose time is at or after `timestamp`.
+    pub async fn find_timestamp(
+        &self,
+        prefix: &Prefix,
+        mut offset: i64,
+        timestamp: i64,
+    ) -> Result<Option<RecordPosition>> {
+        loop {
+            let candidate = self
+                .logs
+                .find_timestamp_candidate(&self.address, Some(prefix.clone()), offset, timestamp)
+                .await?;
+            let Some((offsets, location)) = candidate else { return Ok(None) };
+            offset = offsets.end;
+            let record = match location {
+                Location::Cached(batches) => {
+                    let Some(batch) = batches.first() else { continue };
+                    batch.find_timestamp(offsets, timestamp).map_err(convert_batch_error)?
+                }
+                Location::Sealed { chunk, shift } => {
+                    let chunk_id = self.get_chunk_id(&chunk);
+                    let find = self.logs.find_timestamp_in_chunk(
+                        self.get_read_class(),
+                        chunk_id,
+                        offsets.start - shift..offsets.end - shift,
+                        timestamp,
+                    );
+                    let record = find.await?;
+                    record.map(|record| RecordPosition { offset: record.offset + shift, ..record })
+                }
+            };
+            if record.is_some() {
+                return Ok(record);
+            }
+        }
+    }
+
+    /// Replaces the timestamps of `prefix` with offsets. The records are immutable, so every replica
+    /// finds the same ones at any time.
+    pub async fn resolve_prefix(&self, mut prefix: Prefix) -> Result<Prefix> {
+        let (start_timestamp, end_timestamp) =
+            (prefix.start_timestamp.take(), prefix.end_timestamp.take());
+        if let Some(timestamp) = start_timestamp {
+            let record = self.find_timestamp(&prefix, prefix.start, timestamp).await?;
+            prefix.restrict(record.map_or(prefix.end, |record| record.offset)..prefix.end);
+        }
+        if let Some(timestamp) = end_timestamp
+            && let Some(record) = self.find_timestamp(&prefix, prefix.start, timestamp).await?
+        {
+            prefix.restrict(prefix.start..record.offset);
+        }
+        Ok(prefix)
+    }
+
+    /// Resolves the timestamps of the source's prefix, which every read and append needs. A tail
+    /// remembers the result; without one it is looked up.
+    pub async fn resolve_source(mut self) -> Result<Self> {
+        if self.address.source.prefix.is_resolved() {
+            return Ok(self);
+        }
+        let mut source = LogSource::clone(&self.address.source);
+        match self.logs.get_inherited_offsets(&self.address).await? {
+            Some(offsets) => source.prefix.resolve_to(offsets),
+            None => source.prefix = self.resolve_prefix(source.prefix).await?,
+        }
+        self.address.source = Arc::new(source);
+        Ok(self)
+    }
+
+    /// Reads at least one batch, and about `max_bytes`, from the start of `offsets`.
+    pub async fn read_offsets(
+        &self,
+        offsets: Range<i64>,
+        max_bytes: usize,
+    ) -> Result<Vec<StoredBatch>> {
+        self.read_batches(self.logs.plan_read(&self.address, offsets, max_bytes).await?).await
+    }
+}

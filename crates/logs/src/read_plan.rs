@@ -1,0 +1,93 @@
+//! Where a run of batches is: in the write cache or in sealed chunks.
+
+use forklog_cluster::Result;
+use forklog_core::shard::{Location, LogSource, ReadError, Shard};
+use forklog_kafka::records::StoredBatch;
+use forklog_storage::MAX_BLOCK_LENGTH;
+use smallvec::SmallVec;
+
+/// Bounds the chunks and ancestors that one fetch of one partition touches.
+const MAX_PLAN_PIECES: usize = 64;
+
+pub struct Piece {
+    pub location: Location,
+    pub offset: i64,
+    /// Records from here on belong to a parent or a sibling.
+    pub end_offset: i64,
+    pub max_bytes: usize,
+}
+
+/// Where a run of batches is.
+#[derive(Default)]
+pub struct ReadPlan {
+    pub(crate) pieces: SmallVec<[Piece; 1]>,
+    /// Exact for cached batches, and an estimate for sealed ones.
+    pub byte_count: usize,
+    /// A limit ends it, so a later append would not extend it.
+    pub is_full: bool,
+}
+
+impl ReadPlan {
+    /// Plans a read of at least one batch, and about `max_bytes`, from the start of `offsets`.
+    pub fn new(
+        shard: &Shard,
+        source: &LogSource,
+        offsets: std::ops::Range<i64>,
+        max_bytes: usize,
+    ) -> Result<Self, ReadError> {
+        let (mut plan, mut offset) = (Self::default(), offsets.start);
+        while offset < offsets.end
+            && plan.byte_count < max_bytes.max(1)
+            && plan.pieces.len() < MAX_PLAN_PIECES
+        {
+            let max_bytes = max_bytes.saturating_sub(plan.byte_count);
+            let (location, end_offset) = shard.locate_batches(source, offset, max_bytes)?;
+            let (next_offset, byte_count) = match &location {
+                Location::Cached(batches) => {
+                    let last = batches.last().expect("a location has a batch");
+                    (last.get_end_offset(), batches.iter().map(|batch| batch.bytes.len()).sum())
+                }
+                Location::Sealed { chunk, .. } => {
+                    let share = (chunk.end_offset.min(end_offset) - offset) as f64
+                        / (chunk.end_offset - chunk.base_offset) as f64;
+                    let byte_count = (f64::from(chunk.byte_count) * share) as usize;
+                    // A later piece is left for the next fetch if its first block might not fit.
+                    let has_capacity = plan.pieces.is_empty() || max_bytes >= MAX_BLOCK_LENGTH;
+                    (
+                        chunk.end_offset,
+                        if has_capacity { byte_count.min(max_bytes) } else { byte_count }.max(1),
+                    )
+                }
+            };
+            if !plan.pieces.is_empty() && byte_count > max_bytes {
+                break;
+            }
+            plan.byte_count += byte_count;
+            plan.pieces.push(Piece { location, offset, end_offset, max_bytes });
+            offset = next_offset.min(end_offset);
+        }
+        plan.is_full = offset < offsets.end || plan.byte_count >= max_bytes;
+        Ok(plan)
+    }
+
+    /// The memory that reading takes, if no batch exceeds `max_batch_bytes`. Cached batches take none.
+    pub fn estimate_read_bytes(&self, max_batch_bytes: usize) -> usize {
+        let chunk_sizes = self.pieces.iter().map(|piece| match &piece.location {
+            Location::Sealed { chunk, .. } => chunk.byte_count as usize,
+            Location::Cached(_) => 0,
+        });
+        chunk_sizes.sum::<usize>().min(self.byte_count.max(max_batch_bytes))
+    }
+
+    /// Returns the batches if they are all in memory and none needs re-encoding.
+    pub fn take_cached(&mut self) -> Option<Vec<StoredBatch>> {
+        match &mut self.pieces[..] {
+            [Piece { location: Location::Cached(batches), end_offset, .. }]
+                if batches.last().is_some_and(|batch| batch.get_end_offset() <= *end_offset) =>
+            {
+                Some(std::mem::take(batches))
+            }
+            _ => None,
+        }
+    }
+}

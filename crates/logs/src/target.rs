@@ -1,0 +1,146 @@
+//! What a name denotes.
+
+use std::sync::Arc;
+
+use forklog_api::{FORK_PARTITIONS, ForkMode, parse_partitions};
+use forklog_cluster::protocol::RELEASE_0_2_VERSION;
+use forklog_cluster::{RequestError, Result};
+use forklog_core::catalog::{ClusterMap, Topic};
+use forklog_core::fork::{ForkDescriptor, Prefix};
+use forklog_core::shard::{LogSource, get_allocation_time_ms};
+use forklog_core::{LogId, Placement, TopicId};
+use forklog_groups::LogEpoch;
+use forklog_kafka::protocol::ResponseError;
+
+/// Two nodes' estimates of the cluster's time differ by the network's delay.
+const CLOCK_SLACK_MS: i64 = 1000;
+
+#[derive(Clone)]
+pub enum Target {
+    Topic(Arc<Topic>),
+    /// The fork existed at `catalog_index`, which was confirmed after the request arrived.
+    Fork {
+        descriptor: Arc<ForkDescriptor>,
+        catalog_index: u64,
+    },
+}
+
+impl Target {
+    pub fn is_fork(&self) -> bool {
+        matches!(self, Self::Fork { .. })
+    }
+
+    pub fn get_id(&self) -> TopicId {
+        match self {
+            Self::Topic(topic) => topic.placement.root_id,
+            Self::Fork { descriptor, .. } => descriptor.id,
+        }
+    }
+
+    pub fn get_name(&self) -> &str {
+        match self {
+            Self::Topic(topic) => &topic.name,
+            Self::Fork { descriptor, .. } => &descriptor.name,
+        }
+    }
+
+    pub fn get_placement(&self) -> Placement {
+        match self {
+            Self::Topic(topic) => topic.placement,
+            Self::Fork { descriptor, .. } => descriptor.placement,
+        }
+    }
+
+    pub fn get_catalog_index(&self) -> u64 {
+        match self {
+            Self::Topic(_) => 0,
+            Self::Fork { catalog_index, .. } => *catalog_index,
+        }
+    }
+
+    pub fn get_idempotence_override(&self) -> Option<bool> {
+        match self {
+            Self::Topic(topic) => topic.config.requires_idempotence,
+            Self::Fork { descriptor, .. } => descriptor.requires_idempotence,
+        }
+    }
+
+    fn get_epoch_base(&self) -> u32 {
+        match self {
+            Self::Topic(topic) => topic.epoch_base,
+            Self::Fork { descriptor, .. } => descriptor.epoch_base,
+        }
+    }
+
+    /// False if no earlier topic or fork had this name. Reusing a name raises its epoch base.
+    pub fn may_have_predecessor(&self) -> bool {
+        self.get_epoch_base() > 0
+    }
+
+    /// The epoch that clients see in its batches. `None` while a node may send Raft terms instead.
+    pub fn get_log_epoch(&self, map: &ClusterMap) -> Option<LogEpoch> {
+        let ancestor_ids = match self {
+            Self::Topic(_) => [self.get_id(); 2],
+            // Its root is the earlier log of its name.
+            Self::Fork { descriptor: fork, .. } if fork.name == fork.root_name => {
+                [fork.parent_id; 2]
+            }
+            Self::Fork { descriptor: fork, .. } => [fork.parent_id, fork.placement.root_id],
+        };
+        (map.protocol_version >= RELEASE_0_2_VERSION)
+            .then(|| LogEpoch::new(self.get_id(), ancestor_ids, self.may_have_predecessor()))
+    }
+
+    /// Rises with leadership and with each reuse of the name, and is above the epoch of the batches.
+    pub fn get_leader_epoch(&self, map: &ClusterMap, term: u64) -> i32 {
+        let step = i32::try_from(u64::from(self.get_epoch_base()) + term).unwrap_or(i32::MAX);
+        self.get_log_epoch(map).map_or(0, LogEpoch::get_value).saturating_add(step)
+    }
+
+    /// Whether the producer can have appended to an earlier topic or fork of this name.
+    pub fn may_have_replaced_log_of(&self, producer_id: i64) -> bool {
+        let created_at_ms = match self {
+            Self::Topic(topic) => topic.created_at_ms,
+            Self::Fork { descriptor, .. } => descriptor.created_at_ms,
+        };
+        self.may_have_predecessor()
+            && get_allocation_time_ms(producer_id) <= created_at_ms.saturating_add(CLOCK_SLACK_MS)
+    }
+
+    pub fn check_partition(&self, partition: impl Into<i64>) -> Result<u32> {
+        let partition = partition.into();
+        let partition_count = self.get_placement().partition_count;
+        u32::try_from(partition).ok().filter(|&partition| partition < partition_count).ok_or_else(
+            || {
+                let message = format!(
+                    "partition {partition} does not exist: the topic or fork has {partition_count} partitions"
+                );
+                RequestError::new(ResponseError::UnknownTopicOrPartition, message)
+            },
+        )
+    }
+
+    pub fn get_source(&self, partition: u32) -> LogSource {
+        let prefix = match self {
+            Self::Topic(_) => Prefix::default(),
+            Self::Fork { descriptor, .. } => descriptor.prefixes.get(partition),
+        };
+        LogSource {
+            log_id: LogId { owner_id: self.get_id(), partition },
+            root_id: self.get_placement().root_id,
+            prefix,
+        }
+    }
+}
+
+pub fn get_mode(fork: &ForkDescriptor) -> ForkMode {
+    if fork.prefixes.is_continuous() { ForkMode::Continuous } else { ForkMode::Severed }
+}
+
+/// The partitions that `fork.partitions` selected, or all.
+pub fn list_inherited_partitions(fork: &ForkDescriptor) -> Vec<u32> {
+    let partition_count = fork.placement.partition_count;
+    let selection = fork.configs.iter().find(|(name, _)| name == FORK_PARTITIONS);
+    let selected = selection.and_then(|(_, text)| parse_partitions(text, partition_count).ok());
+    selected.unwrap_or_else(|| (0..partition_count).collect())
+}

@@ -1,0 +1,100 @@
+//! Tells fetch sessions about appends. A production session that keeps up is sent each batch, so
+//! that delivery needs no call to the Raft host.
+
+use std::sync::atomic::{AtomicIsize, Ordering};
+use std::sync::{Arc, Weak};
+
+use forklog_core::LogId;
+use forklog_env::HashMap;
+use forklog_kafka::records::StoredBatch;
+use tokio::sync::mpsc;
+
+/// Bounds the entries that the batches in a session's queue keep in memory.
+const MAX_QUEUED_BYTES: isize = 2 << 20;
+
+pub struct LogChange {
+    pub slot_index: u32,
+    pub log_id: LogId,
+    /// Without a batch, the watcher is gone and the log must be read again.
+    pub batch: Option<StoredBatch>,
+    /// The size of the entry that `batch` is a slice of.
+    entry_size: isize,
+}
+
+/// One session's side of its watchers.
+pub struct Subscriber {
+    sender: mpsc::UnboundedSender<LogChange>,
+    queued_bytes: AtomicIsize,
+}
+
+impl Subscriber {
+    pub fn new() -> (Arc<Self>, mpsc::UnboundedReceiver<LogChange>) {
+        let (sender, receiver) = mpsc::unbounded_channel();
+        (Arc::new(Self { sender, queued_bytes: AtomicIsize::new(0) }), receiver)
+    }
+
+    /// Call it for each change that the session receives.
+    pub fn release_change(&self, change: &LogChange) {
+        self.queued_bytes.fetch_sub(change.entry_size, Ordering::Relaxed);
+    }
+}
+
+#[derive(Clone)]
+pub struct Watcher {
+    pub subscriber: Arc<Subscriber>,
+    pub slot_index: u32,
+    /// The slot cancels the watcher by dropping this token.
+    pub token: Weak<()>,
+    /// Otherwise it is notified once. Fork readers must not extend the life of cached batches.
+    pub is_sent_batches: bool,
+}
+
+impl Watcher {
+    /// Returns whether the watcher stays.
+    pub fn notify(&self, log_id: LogId, batch: Option<&StoredBatch>, entry_size: usize) -> bool {
+        if self.is_cancelled() {
+            return false;
+        }
+        let Subscriber { sender, queued_bytes } = &*self.subscriber;
+        let has_capacity = queued_bytes.load(Ordering::Relaxed) < MAX_QUEUED_BYTES;
+        let batch = batch.filter(|_| self.is_sent_batches && has_capacity).cloned();
+        let (is_kept, entry_size) = (batch.is_some(), entry_size as isize);
+        queued_bytes.fetch_add(entry_size, Ordering::Relaxed);
+        let _ = sender.send(LogChange { slot_index: self.slot_index, log_id, batch, entry_size });
+        is_kept
+    }
+
+    pub(crate) fn is_cancelled(&self) -> bool {
+        self.token.strong_count() == 0
+    }
+}
+
+/// A watcher is notified before an append to its log is acknowledged, when the log's start moves,
+/// and when this replica loses leadership.
+#[derive(Default)]
+pub struct Watchers(HashMap<LogId, Vec<Watcher>>);
+
+impl Watchers {
+    pub fn add(&mut self, log_id: LogId, watcher: Watcher) {
+        self.0.entry(log_id).or_default().push(watcher);
+    }
+
+    pub fn remove_cancelled(&mut self) {
+        self.0.retain(|_, watchers| {
+            watchers.retain(|watcher| !watcher.is_cancelled());
+            !watchers.is_empty()
+        });
+    }
+
+    pub fn notify(&mut self, log_id: LogId, batch: Option<&StoredBatch>, entry_size: usize) {
+        if let Some(watchers) = self.0.get_mut(&log_id) {
+            watchers.retain(|watcher| watcher.notify(log_id, batch, entry_size));
+        }
+    }
+
+    pub fn remove_all(&mut self) {
+        for (log_id, mut watchers) in self.0.drain() {
+            watchers.retain(|watcher| watcher.notify(log_id, None, 0));
+        }
+    }
+}

@@ -1,0 +1,187 @@
+//! The operator's forced recovery of groups that have lost their majority permanently. The surviving
+//! replica with the most recent log becomes the only voter, and the planner then adds others.
+//! It needs no controller, since the controller can be one of those groups.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use forklog_api::RecoveredGroup;
+use forklog_cluster::protocol::{ForceSoleVoter, GetForcedEndOffsets, GetReplicaSummaries};
+use forklog_cluster::{Cluster, RequestError, Result, TrafficClass, commit_command};
+use forklog_controller::CONTROLLER_GROUP_ID;
+use forklog_core::catalog::{CatalogCommand, CatalogError, ClusterMap};
+use forklog_core::membership::{Assignment, Group, TopologyError};
+use forklog_core::{LogId, NodeId, ShardId};
+use forklog_replication::{GroupId, Host, Priority, ReplicaSummary, StateMachine};
+use forklog_shards::{ShardMachine, ShardService};
+
+use crate::membership::Membership;
+
+/// The lost replicas can have reached terms and versions that no survivor has seen. Leader epochs
+/// follow the term, and clients ignore a leader whose epoch is below one that they know.
+const TERM_AND_VERSION_STEP: u64 = 1000;
+
+type Survivors = Vec<(NodeId, ReplicaSummary)>;
+
+async fn summarize_host<M: StateMachine>(host: &Host<M>) -> Vec<(GroupId, ReplicaSummary)> {
+    let group_ids: Vec<_> = host.get_status().keys().copied().collect();
+    host.call(Priority::High, |replicas| {
+        let summarize = |id| Some((id, replicas.get_mut(id).ok()?.get_summary()));
+        group_ids.into_iter().filter_map(summarize).collect()
+    })
+    .await
+}
+
+pub(crate) async fn summarize_replicas(membership: &Membership) -> Vec<(Group, ReplicaSummary)> {
+    let shards = summarize_host(&membership.shards.host).await.into_iter();
+    let mut summaries: Vec<_> = shards.map(|(id, summary)| (Group::Shard(id), summary)).collect();
+    if let Some(controller) = membership.controller.get_replica() {
+        let replicas = summarize_host(&controller.host).await.into_iter();
+        summaries.extend(replicas.map(|(_, summary)| (Group::Controller, summary)));
+    }
+    summaries
+}
+
+pub(crate) async fn list_end_offsets(
+    shards: &ShardService,
+    shard_id: ShardId,
+) -> Result<Vec<(LogId, i64)>> {
+    let read = shards.host.read_forced_state(shard_id, |ShardMachine { shard, .. }| {
+        let list_ends = |(owner_id, _)| {
+            let logs = shard.get_logs(owner_id).iter();
+            logs.map(move |(partition, log)| {
+                (LogId { owner_id, partition: *partition }, log.get_end_offset())
+            })
+        };
+        shard.iter_owners(0).flat_map(list_ends).collect()
+    });
+    Ok(read.await?)
+}
+
+pub(crate) async fn force_sole_voter(
+    membership: &Membership,
+    group: Group,
+    version: u64,
+    term: u64,
+) -> Result<()> {
+    Ok(match (group, membership.controller.get_replica()) {
+        (Group::Shard(shard_id), _) => {
+            membership.shards.host.force_sole_voter(shard_id, version, term).await
+        }
+        (Group::Controller, Some(controller)) => {
+            controller.host.force_sole_voter(CONTROLLER_GROUP_ID, version, term).await
+        }
+        (Group::Controller, None) => Err(forklog_replication::ReplicaError::NotLeader),
+    }?)
+}
+
+/// Every other node must answer, since any of them can hold the most recent log of a group.
+async fn list_survivors(
+    cluster: &Cluster,
+    map: &ClusterMap,
+    lost_ids: &BTreeSet<NodeId>,
+) -> Result<BTreeMap<Group, Survivors>> {
+    let query_node = async |(node_id, _)| {
+        let request = GetReplicaSummaries;
+        (node_id, cluster.call(node_id, TrafficClass::Production, request).await)
+    };
+    let mut survivors = BTreeMap::<_, Survivors>::new();
+    for (node_id, summaries) in
+        futures::future::join_all(map.topology.iter_members().map(query_node)).await
+    {
+        match (summaries, lost_ids.contains(&node_id)) {
+            (Ok(summaries), false) => summaries.into_iter().for_each(|(group, summary)| {
+                survivors.entry(group).or_default().push((node_id, summary))
+            }),
+            (Ok(_), true) => {
+                return Err(RequestError::refused(format!(
+                    "node {node_id} is up, so it is not lost"
+                )));
+            }
+            (Err(_), false) => {
+                let message = format!("node {node_id} is down; start it, or declare it lost too");
+                return Err(RequestError::refused(message));
+            }
+            (Err(_), true) => {}
+        }
+    }
+    Ok(survivors)
+}
+
+/// Returns the replica to continue from, or `None` if the group can recover by itself.
+fn choose_survivor<'a>(
+    assignment: &Assignment,
+    survivors: &'a Survivors,
+    is_lost: impl Fn(NodeId) -> bool,
+) -> Option<&'a (NodeId, ReplicaSummary)> {
+    let best = survivors.iter().max_by_key(|(_, summary)| {
+        (summary.last_position, summary.configuration.version, !summary.is_recovering)
+    })?;
+    let configuration = &best.1.configuration;
+    let is_intact = |id| survivors.iter().any(|(other, s)| *other == id && !s.is_recovering);
+    let mut members = configuration.iter_members().chain(assignment.configuration.iter_members());
+    (members.any(is_lost) && !configuration.has_quorum(is_intact)).then_some(best)
+}
+
+/// Returns the groups that cannot continue without `lost_ids`. With `accepts_data_loss`, it forces
+/// them to. It can be repeated after a failure.
+pub async fn recover_groups(
+    cluster: &Cluster,
+    lost_ids: &BTreeSet<NodeId>,
+    accepts_data_loss: bool,
+) -> Result<Vec<RecoveredGroup>> {
+    let map = cluster.map.load_full();
+    if let Some(&node_id) = lost_ids.iter().find(|id| !map.topology.nodes.contains_key(id)) {
+        return Err(CatalogError::from(TopologyError::UnknownNode(node_id)).into());
+    }
+    let is_lost = |node_id| lost_ids.contains(&node_id) || map.topology.is_removed(node_id);
+    let mut survivors = list_survivors(cluster, &map, lost_ids).await?;
+    let (mut groups, mut requests) = (Vec::new(), Vec::new());
+    for (group, assignment) in map.topology.iter_groups() {
+        let survivors = survivors.remove(&group).unwrap_or_default();
+        if survivors.is_empty() {
+            let replicas = &assignment.configuration.voters;
+            return Err(RequestError::refused(format!(
+                "no replica of {group} survives; start one of the nodes {replicas:?}, with an \
+                 empty data directory if its disk is lost"
+            )));
+        }
+        let Some((survivor_id, summary)) = choose_survivor(assignment, &survivors, is_lost) else {
+            continue;
+        };
+        let shard_id = group.get_shard_id();
+        let known_term = shard_id.map_or(0, |id| cluster.gossip.get_view().get_shard(id).term);
+        groups.push(RecoveredGroup {
+            shard_id,
+            survivor_id: *survivor_id,
+            last_index: summary.last_position.1,
+            is_survivor_suspect: summary.is_recovering,
+            dropped_fork_count: 0,
+        });
+        let version = assignment.configuration.version.max(summary.configuration.version);
+        let term = survivors.iter().map(|(_, summary)| summary.term).fold(known_term, u64::max);
+        let (version, term) = (version + TERM_AND_VERSION_STEP, term + TERM_AND_VERSION_STEP);
+        requests.push(ForceSoleVoter { group, version, term });
+    }
+    if !accepts_data_loss {
+        return Ok(groups);
+    }
+    // The controller is first, since each shard's recovery needs it.
+    let mut pending = groups.iter_mut().zip(requests).peekable();
+    if let Some((group, request)) = pending.next_if(|(group, _)| group.shard_id.is_none()) {
+        cluster.call(group.survivor_id, TrafficClass::Production, request).await?;
+    }
+    let seen_index = cluster.gossip.get_view().highest_catalog_index;
+    let command = CatalogCommand::SkipLostEntries { seen_index, map: cluster.map.load_full() };
+    commit_command(cluster, TrafficClass::Production, command).await?.result?;
+    for (group, request) in pending {
+        let shard_id = group.shard_id.expect("only the first group is the controller");
+        let query = GetForcedEndOffsets { shard_id };
+        let end_offsets = cluster.call(group.survivor_id, TrafficClass::Production, query).await?;
+        let command = CatalogCommand::RewindShard { shard_id, end_offsets };
+        group.dropped_fork_count =
+            commit_command(cluster, TrafficClass::Production, command).await?.result?;
+        cluster.call(group.survivor_id, TrafficClass::Production, request).await?;
+    }
+
+    Ok(groups)
+}

@@ -1,0 +1,151 @@
+//! How a node enters the cluster map, and finds the map again when no peer contacts it.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use forklog_cluster::protocol::{GetMap, JoinCluster};
+use forklog_cluster::{
+    Cluster, RequestError, Result, TrafficClass, change_topology, list_peer_addresses, publish_map,
+    wait_for_map_everywhere,
+};
+use forklog_core::NodeId;
+use forklog_core::catalog::{CatalogError, ClusterMap};
+use forklog_core::membership::{NodeState, Topology, TopologyCommand};
+use tokio::time::{sleep, timeout};
+
+const CHECK_INTERVAL: Duration = Duration::from_millis(500);
+const CONTACT_TIMEOUT: Duration = Duration::from_secs(2);
+/// A failure is logged at every so many attempts.
+const ATTEMPTS_PER_WARNING: usize = 20;
+
+/// A removed node counts as registered, so that it gets the map and learns of its removal.
+fn is_registered(
+    topology: &Topology,
+    node_id: NodeId,
+    address: &str,
+    rack: &Option<String>,
+) -> bool {
+    topology.nodes.get(&node_id).is_some_and(|entry| {
+        entry.state == NodeState::Removed || (entry.peer_address == address && entry.rack == *rack)
+    })
+}
+
+/// Adopts the map of the node at `address`, if it lists this node.
+async fn fetch_first_map(cluster: &Cluster, address: &str) -> Result<()> {
+    let map: Arc<ClusterMap> = cluster.peers.call_address(address, GetMap).await?;
+    if map.topology.nodes.contains_key(&cluster.config.node_id) {
+        publish_map(cluster, map);
+    }
+    Ok(())
+}
+
+/// Returns this node's map if it is newer. A node that is registered already needs no controller.
+pub(crate) async fn admit_node(
+    cluster: &Cluster,
+    node_id: NodeId,
+    request: JoinCluster,
+) -> Result<Option<Arc<ClusterMap>>> {
+    let JoinCluster { peer_address, rack, is_new, cluster_uid, map_version } = request;
+    if map_version > 0 && cluster.map.load().version == 0 {
+        fetch_first_map(cluster, &peer_address).await?;
+    }
+    let map = cluster.map.load_full();
+    // Another cluster with the same `cluster_id` can have taken over a former peer's address.
+    if map.version == 0 || ![0, map.cluster_uid].contains(&cluster_uid) {
+        return Err(RequestError::not_leader("the contacted node has no map of this cluster"));
+    }
+    // With an erased disk, it would form a second cluster beside the nodes that it has admitted.
+    if cluster.config.is_standalone() && !map.topology.nodes.contains_key(&node_id) {
+        return Err(RequestError::not_leader(format!(
+            "node {} admits no other node until it runs with initial_nodes or seed_addresses",
+            cluster.config.node_id
+        )));
+    }
+    if is_new {
+        let check = map.topology.check_registration(node_id, &peer_address, is_new);
+        check.map_err(CatalogError::from)?;
+    }
+    if !is_registered(&map.topology, node_id, &peer_address, &rack) {
+        let command = TopologyCommand::RegisterNode { node_id, peer_address, rack, is_new };
+        wait_for_map_everywhere(cluster, change_topology(cluster, command).await?).await;
+    }
+    Ok(Some(cluster.map.load_full()).filter(|map| map.version > map_version))
+}
+
+/// No peer reports to a removed node, or to one whose address it lacks. And this node cannot fetch
+/// a newer map from a peer whose address it lacks.
+fn is_possibly_cut_off(cluster: &Cluster, map: &ClusterMap) -> bool {
+    let (view, entry) =
+        (cluster.gossip.get_view(), map.topology.nodes.get(&cluster.config.node_id));
+    entry.is_some_and(|entry| entry.state == NodeState::Removing)
+        || view.controller_leader.is_none()
+        || view.live_nodes.keys().any(|node_id| !map.topology.nodes.contains_key(node_id))
+}
+
+/// Asks the seeds and the known peers in turn, or this node itself if it has none.
+async fn send_request(
+    cluster: &Cluster,
+    map: &ClusterMap,
+    request: JoinCluster,
+    turn: usize,
+) -> Result<Option<Arc<ClusterMap>>> {
+    let peers = list_peer_addresses(&cluster.config, &map.topology);
+    let addresses = cluster.config.seed_addresses.iter().chain(peers.values());
+    let contacts: Vec<_> = addresses.filter(|&address| *address != request.peer_address).collect();
+    let Some(index) = turn.checked_rem(contacts.len()) else {
+        return admit_node(cluster, cluster.config.node_id, request).await;
+    };
+    let contact = contacts[index];
+    let result = cluster.peers.call_address(contact, request).await;
+    result
+        .map_err(|error| RequestError { message: format!("{contact}: {}", error.message), ..error })
+}
+
+/// Sends a [`JoinCluster`] while this node's entry is missing or outdated, and
+/// while it may be cut off from the map.
+pub(crate) async fn maintain_registration(cluster: Arc<Cluster>) {
+    let config = &cluster.config;
+    let (peer_address, rack) = (config.get_advertised_peer_address(), &config.rack);
+    let is_initial_node = !config.get_initial_nodes().is_empty();
+    let mut attempt_count = 0;
+    loop {
+        let map = cluster.map.load_full();
+        let is_outdated = !is_registered(&map.topology, config.node_id, peer_address, rack)
+            && (map.version > 0 || !is_initial_node);
+        if is_outdated || is_possibly_cut_off(&cluster, &map) {
+            let request = JoinCluster::new(config, &map);
+            let is_new = request.is_new;
+            let result = send_request(&cluster, &map, request, attempt_count).await;
+            attempt_count += 1;
+            match result {
+                Ok(Some(map)) => publish_map(&cluster, map),
+                Err(error) if is_new && !error.is_retriable() => {
+                    let reason = format!("cannot join the cluster: {}", error.message);
+                    return cluster.environment.stop_node(&reason).await;
+                }
+                Err(error) if is_outdated && attempt_count % ATTEMPTS_PER_WARNING == 1 => {
+                    tracing::warn!(error.message, "cannot register this node; retrying");
+                }
+                _ => {}
+            }
+        }
+        sleep(CHECK_INTERVAL).await;
+    }
+}
+
+/// Sends a [`JoinCluster`] to the members that report no map, in turn. An erased one may know no
+/// address of a node that has the map, and learns this node's.
+pub(crate) async fn contact_absent_members(cluster: Arc<Cluster>) {
+    for turn in cluster.config.node_id as usize.. {
+        sleep(CHECK_INTERVAL).await;
+        let (map, view) = (cluster.map.load_full(), cluster.gossip.get_view().clone());
+        let member_ids = map.topology.iter_members().map(|(node_id, _)| node_id);
+        let lacks_map = |id: &u32| view.live_nodes.get(id).is_none_or(|r| r.map_version == 0);
+        let absent_ids = Vec::from_iter(member_ids.filter(lacks_map));
+        if let Some(index) = turn.checked_rem(absent_ids.len()) {
+            let request = JoinCluster::new(&cluster.config, &map);
+            let call = cluster.call(absent_ids[index], TrafficClass::Production, request);
+            let _ = timeout(CONTACT_TIMEOUT, call).await;
+        }
+    }
+}

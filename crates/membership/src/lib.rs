@@ -1,0 +1,16 @@
+//! Forms, joins and recovers the cluster, and keeps this node's replicas equal to the cluster map.
+
+mod forced_recovery;
+mod formation;
+mod join;
+mod load;
+mod membership;
+mod readiness;
+mod replicas;
+mod requests;
+mod tasks;
+
+pub use self::forced_recovery::recover_groups;
+pub use self::formation::{explain_missing_map, initialize_cluster, load_formation_request};
+pub use self::membership::Membership;
+pub use self::readiness::check_readiness;

@@ -1,0 +1,168 @@
+//! Keeps this node's replicas equal to the cluster map, and the map equal to what groups commit.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use forklog_cluster::{change_topology, list_peer_addresses, store_map};
+use forklog_controller::CONTROLLER_GROUP_ID;
+use forklog_core::catalog::ClusterMap;
+use forklog_core::membership::{Assignment, Group, TopologyCommand};
+use forklog_env::Pool;
+use forklog_replication::{GroupId, Host, StateMachine};
+use futures::FutureExt;
+use futures::future::RemoteHandle;
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::membership::{Membership, list_replica_statuses};
+
+const RETRY_DELAY: Duration = Duration::from_secs(1);
+/// How often the disk is searched for files that a crash or a late repair left of a deleted replica.
+const SWEEP_INTERVAL: Duration = Duration::from_secs(30);
+const RECORD_INTERVAL: Duration = Duration::from_millis(100);
+
+#[derive(Default)]
+struct Reconciler {
+    /// What each replica was last given.
+    assignments: BTreeMap<Group, Assignment>,
+    /// Deletions run apart, since that of a large replica takes minutes.
+    removals: BTreeMap<Group, RemoteHandle<()>>,
+    stored_version: u64,
+    last_sweep_time: Option<Instant>,
+}
+
+impl Reconciler {
+    async fn reconcile_group<M: StateMachine>(
+        &mut self,
+        membership: &Membership,
+        (host, group_id): (&Host<M>, GroupId),
+        (group, assignment): (Group, &Assignment),
+        has_files: bool,
+    ) -> io::Result<()> {
+        if self.removals.contains_key(&group) {
+            return Ok(());
+        }
+        if assignment.includes(membership.cluster.config.node_id) {
+            if self.assignments.get(&group) != Some(assignment) {
+                host.assign_group(group_id, assignment).await?;
+                self.assignments.insert(group, assignment.clone());
+            }
+        } else if has_files || host.get_status().contains_key(&group_id) {
+            self.assignments.remove(&group);
+            let (host, assignment) = (host.clone(), assignment.clone());
+            let remove = async move {
+                if let Err(error) = host.remove_group(group_id, assignment).await {
+                    tracing::error!(%group, %error, "cannot delete the files of a replica");
+                }
+            };
+            self.removals.insert(
+                group,
+                membership.cluster.environment.spawn_with_handle(Pool::Background, remove),
+            );
+        }
+        Ok(())
+    }
+
+    async fn reconcile(&mut self, membership: &Membership, map: &ClusterMap) -> io::Result<()> {
+        self.removals.retain(|_, removal| removal.now_or_never().is_none());
+        let is_sweep_due = self.last_sweep_time.is_none_or(|time| time.elapsed() >= SWEEP_INTERVAL);
+        let mut stored_shards = BTreeSet::new();
+        if is_sweep_due {
+            stored_shards.extend(membership.shards.host.list_stored_groups().await?);
+            stored_shards.extend(membership.shards.segments.list_shards().await?);
+            self.last_sweep_time = Some(Instant::now());
+        }
+        for (shard_id, assignment) in (0..).zip(&map.topology.shards) {
+            let (group, has_files) = (Group::Shard(shard_id), stored_shards.contains(&shard_id));
+            self.reconcile_group(
+                membership,
+                (&membership.shards.host, shard_id),
+                (group, assignment),
+                has_files,
+            )
+            .await?;
+        }
+        let assignment = &map.topology.controller;
+        if assignment.includes(membership.cluster.config.node_id) {
+            membership.controller.open_replica().await?;
+        }
+        if let Some(controller) = membership.controller.get_replica() {
+            let replica = (&controller.host, CONTROLLER_GROUP_ID);
+            self.reconcile_group(
+                membership,
+                replica,
+                (Group::Controller, assignment),
+                is_sweep_due,
+            )
+            .await?;
+        }
+        if self.stored_version < map.version {
+            store_map(&membership.cluster.environment, &membership.cluster.config, map).await?;
+            self.stored_version = map.version;
+        }
+        Ok(())
+    }
+}
+
+pub(crate) async fn follow_maps(membership: Arc<Membership>) {
+    let (mut reconciler, mut addressed_version) = (Reconciler::default(), 0);
+    loop {
+        let map = membership.cluster.map.load_full();
+        if std::mem::replace(&mut addressed_version, map.version) < map.version {
+            let addresses = list_peer_addresses(&membership.cluster.config, &map.topology);
+            membership.cluster.peers.set_addresses(&addresses);
+            if let Some(controller) = membership.controller.get_replica() {
+                controller.host.set_peer_addresses(addresses.clone());
+            }
+            membership.shards.host.set_peer_addresses(addresses);
+        }
+        let result = match (map.version, membership.formation.is_requested()) {
+            (0, false) => Ok(()),
+            (0, true) => membership.controller.create_initial_replica().await,
+            _ => reconciler.reconcile(&membership, &map).await,
+        };
+        if let Err(error) = result {
+            tracing::error!(%error, "cannot act on the cluster map; retrying");
+        }
+        let _ = timeout(RETRY_DELAY, membership.cluster.gossip.map_changed.notified()).await;
+    }
+}
+
+/// Tells the catalog each configuration that a group led by this node has committed.
+pub(crate) async fn record_configurations(membership: Arc<Membership>) {
+    loop {
+        let shard_ids: Vec<_> =
+            membership.shards.list_led_shards().into_iter().map(Group::Shard).collect();
+        let is_moving = |group| {
+            membership
+                .cluster
+                .map
+                .load()
+                .topology
+                .get_assignment(group)
+                .is_some_and(|a| !a.is_settled())
+        };
+        if !shard_ids.into_iter().chain([Group::Controller]).any(is_moving) {
+            // A new map changes the view, and so does each second.
+            membership.cluster.gossip.view_changed.notified().await;
+        }
+        sleep(RECORD_INTERVAL).await;
+        let (map, statuses) =
+            (membership.cluster.map.load_full(), list_replica_statuses(&membership).into_iter());
+        let unrecorded = statuses.filter(|(group, status)| {
+            status.is_established_leader
+                && map.topology.get_assignment(*group).is_some_and(|assignment| {
+                    assignment.configuration.version < status.configuration.version
+                })
+        });
+        let configurations: Vec<_> =
+            unrecorded.map(|(group, status)| (group, status.configuration)).collect();
+        if !configurations.is_empty() {
+            let command = TopologyCommand::RecordConfigurations(configurations);
+            if let Err(error) = change_topology(&membership.cluster, command).await {
+                tracing::debug!(error.message, "cannot record configurations; retrying");
+            }
+        }
+    }
+}

@@ -1,0 +1,58 @@
+//! Answers other nodes' requests about this node's membership and replicas.
+
+use bytes::Bytes;
+use forklog_cluster::protocol::{
+    ForceSoleVoter, GetForcedEndOffsets, GetFormationState, GetLoad, GetReplicaSummaries,
+    ListDivergedGroups, MembershipRequest, StartFormation, respond, respond_now,
+};
+use forklog_core::NodeId;
+use forklog_core::membership::Group;
+
+use crate::forced_recovery::{force_sole_voter, list_end_offsets, summarize_replicas};
+use crate::formation::{get_formation_state, start_formation};
+use crate::join::admit_node;
+use crate::load::create_load_report;
+use crate::membership::{Membership, list_replica_statuses};
+
+impl Membership {
+    pub async fn handle_request(&self, sender: NodeId, request: MembershipRequest) -> Bytes {
+        match request {
+            MembershipRequest::JoinCluster(request) => {
+                respond(request, |request| admit_node(&self.cluster, sender, request)).await
+            }
+            MembershipRequest::ListDivergedGroups(request) => {
+                respond_now(request, |ListDivergedGroups| Ok(list_local_diverged_groups(self)))
+            }
+            MembershipRequest::GetLoad(request) => {
+                respond(request, |GetLoad| async { Ok(create_load_report(self).await) }).await
+            }
+            MembershipRequest::GetReplicaSummaries(request) => {
+                respond(request, |GetReplicaSummaries| async { Ok(summarize_replicas(self).await) })
+                    .await
+            }
+            MembershipRequest::GetForcedEndOffsets(request) => {
+                respond(request, |GetForcedEndOffsets { shard_id }| {
+                    list_end_offsets(&self.shards, shard_id)
+                })
+                .await
+            }
+            MembershipRequest::ForceSoleVoter(request) => {
+                respond(request, |ForceSoleVoter { group, version, term }| {
+                    force_sole_voter(self, group, version, term)
+                })
+                .await
+            }
+            MembershipRequest::GetFormationState(request) => {
+                respond_now(request, |GetFormationState| Ok(get_formation_state(self)))
+            }
+            MembershipRequest::StartFormation(request) => {
+                respond_now(request, |StartFormation { boot_id }| start_formation(self, boot_id))
+            }
+        }
+    }
+}
+
+fn list_local_diverged_groups(membership: &Membership) -> Vec<Group> {
+    let statuses = list_replica_statuses(membership).into_iter();
+    statuses.filter(|(_, status)| status.is_diverged).map(|(group, _)| group).collect()
+}

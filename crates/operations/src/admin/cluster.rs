@@ -1,0 +1,30 @@
+//! The status of the cluster, as this node sees it.
+
+use forklog_access::Principal;
+use forklog_api::ClusterStatus;
+use forklog_cluster::protocol::CountForks;
+use forklog_cluster::{Cluster, RequestError, TrafficClass, describe_cluster};
+
+use super::problems::{find_divergences, find_problems};
+
+pub(crate) async fn get_cluster_status(cluster: &Cluster, principal: &Principal) -> ClusterStatus {
+    let view = cluster.gossip.get_view().clone();
+    let mut status = describe_cluster(cluster, &view);
+    let fork_count = match view.controller_leader {
+        Some(_) => cluster.call_controller(TrafficClass::Production, CountForks).await,
+        None => Err(RequestError::not_leader("it has no leader")),
+    };
+    let mut problems = find_divergences(cluster, &status).await;
+    problems.extend(find_problems(
+        &status,
+        &view,
+        &cluster.map.load_full(),
+        principal,
+        fork_count.as_ref().err(),
+    ));
+    problems.sort_by_key(|(health, _)| std::cmp::Reverse(*health));
+    status.fork_count = fork_count.ok();
+    status.health = problems.first().map(|(health, _)| *health).unwrap_or_default();
+    status.problems = problems.into_iter().map(|(_, message)| message).collect();
+    status
+}

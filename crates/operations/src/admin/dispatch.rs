@@ -1,0 +1,218 @@
+//! Authorizes an administration request, and passes it to its operation.
+
+use forklog_access::{GuardedRequest, MapDependence, Principal, classify_request};
+use forklog_api::{AdminError, AdminRequest, AdminResponse};
+use forklog_cluster::Result;
+use forklog_cluster::protocol::ListAuditEvents;
+use forklog_core::membership::NodeState;
+
+use super::cluster::get_cluster_status;
+use super::fork_lifecycle::{create_or_find_fork, drop_fork};
+use super::membership::{recover_cluster, set_node_state};
+use super::topics::{describe_topic, list_topics};
+use super::users::{
+    accept_fork, alter_user, create_user, describe_user, drop_user, list_users, reset_password,
+    share_fork,
+};
+use crate::branches::{create_branch, describe_branch, drop_branch, list_branches, renew_branch};
+use crate::forks::{describe_fork, list_forks, measure_forks, renew_fork};
+use crate::lag::get_group_lag;
+use crate::operations::Operations;
+use crate::promotion::promote_fork;
+use crate::records::{append_records, diff_fork, read_records, search_records, wait_for_records};
+use crate::traffic::get_traffic;
+
+/// The requests that do not take an administrator. The handler of each must reach topics and forks
+/// only through `NameResolver::resolve`, and list only what the principal may see.
+fn is_open_to_all_roles(request: &AdminRequest) -> bool {
+    matches!(
+        request,
+        AdminRequest::ClusterStatus
+            | AdminRequest::ListTopics { .. }
+            | AdminRequest::DescribeTopic { .. }
+            | AdminRequest::GetTraffic { .. }
+            | AdminRequest::ReadRecords(_)
+            | AdminRequest::WaitForRecords { .. }
+            | AdminRequest::SearchRecords(_)
+            | AdminRequest::AppendRecords(_)
+            | AdminRequest::CreateFork(_)
+            | AdminRequest::DiffFork(_)
+            | AdminRequest::PromoteFork(_)
+            | AdminRequest::DropFork { .. }
+            | AdminRequest::GetGroupLag { .. }
+            | AdminRequest::ListForks { .. }
+            | AdminRequest::DescribeFork { .. }
+            | AdminRequest::GetForkUsage { .. }
+            | AdminRequest::RenewFork { .. }
+            | AdminRequest::ShareFork { .. }
+            | AdminRequest::AcceptFork { .. }
+            | AdminRequest::CreateBranch(_)
+            | AdminRequest::ListBranches { .. }
+            | AdminRequest::DescribeBranch { .. }
+            | AdminRequest::RenewBranch { .. }
+            | AdminRequest::DropBranch { .. }
+            | AdminRequest::DescribeUser { .. }
+    )
+}
+
+/// The topic or fork whose lease the request renews.
+fn get_used_name(request: &AdminRequest) -> Option<&str> {
+    match request {
+        AdminRequest::ReadRecords(request) => Some(&request.name),
+        AdminRequest::WaitForRecords { name, .. } => Some(name),
+        AdminRequest::SearchRecords(request) => Some(&request.name),
+        AdminRequest::AppendRecords(request) => Some(&request.name),
+        AdminRequest::CreateFork(request) => Some(&request.parent),
+        AdminRequest::DiffFork(request) => Some(&request.name),
+        AdminRequest::PromoteFork(request) => Some(&request.name),
+        AdminRequest::RenewFork { name, .. } => Some(name),
+        _ => None,
+    }
+}
+
+pub async fn execute_admin(
+    operations: &Operations,
+    principal: &Principal,
+    request: AdminRequest,
+) -> Result<AdminResponse, AdminError> {
+    let access = &operations.access;
+    let track_use =
+        |name| access.directory.uses.track_request(principal.create_fork_use(Some(name)));
+    let _use = get_used_name(&request).map(track_use);
+    if !is_open_to_all_roles(&request) {
+        let check_role = || async { principal.require_admin() };
+        access
+            .confirmer
+            .run_on_confirmed_map(principal, MapDependence::Refusal, check_role)
+            .await?;
+    }
+    let guarded_request = classify_request(principal, &request);
+    let attempt = || Box::pin(dispatch_request(operations, principal, request.clone()));
+    let result = access
+        .confirmer
+        .run_on_confirmed_map(principal, MapDependence::from_request(&request), attempt)
+        .await;
+    let Some(GuardedRequest { class, name, .. }) = guarded_request else { return result };
+    access.guards.commit_refusal(principal, class, name, result).await
+}
+
+async fn dispatch_request(
+    operations: &Operations,
+    principal: &Principal,
+    request: AdminRequest,
+) -> Result<AdminResponse, AdminError> {
+    let access = &operations.access;
+    Ok(match request {
+        AdminRequest::ClusterStatus => {
+            AdminResponse::ClusterStatus(get_cluster_status(&access.cluster, principal).await)
+        }
+        AdminRequest::InitCluster => {
+            AdminResponse::InitCluster(operations.control.initialize_cluster().await?)
+        }
+        AdminRequest::DrainNode { node_id } => AdminResponse::DrainNode(
+            set_node_state(access, principal, node_id, NodeState::Draining).await?,
+        ),
+        AdminRequest::ResumeNode { node_id } => AdminResponse::ResumeNode(
+            set_node_state(access, principal, node_id, NodeState::Active).await?,
+        ),
+        AdminRequest::RemoveNode { node_id } => AdminResponse::RemoveNode(
+            set_node_state(access, principal, node_id, NodeState::Removing).await?,
+        ),
+        AdminRequest::RecoverCluster { lost_node_ids, accepts_data_loss } => {
+            let lost_ids = lost_node_ids.into_iter().collect();
+            AdminResponse::RecoverCluster(
+                recover_cluster(operations, principal, lost_ids, accepts_data_loss).await?,
+            )
+        }
+        AdminRequest::ListTopics { after_name, limit } => AdminResponse::ListTopics(
+            list_topics(&access.names, principal, after_name, limit).await?,
+        ),
+        AdminRequest::DescribeTopic { name } => {
+            AdminResponse::DescribeTopic(describe_topic(access, principal, name).await?)
+        }
+        AdminRequest::GetTraffic { after_ms } => {
+            AdminResponse::GetTraffic(get_traffic(&access.cluster, after_ms).await)
+        }
+        AdminRequest::ReadRecords(request) => {
+            AdminResponse::ReadRecords(read_records(access, principal, request).await?)
+        }
+        AdminRequest::WaitForRecords { name, partition, offset, wait_ms } => {
+            AdminResponse::WaitForRecords(
+                wait_for_records(access, principal, (&name, partition), offset, wait_ms).await?,
+            )
+        }
+        AdminRequest::SearchRecords(request) => {
+            AdminResponse::SearchRecords(search_records(access, principal, request).await?)
+        }
+        AdminRequest::AppendRecords(request) => {
+            AdminResponse::AppendRecords(append_records(access, principal, request).await?)
+        }
+        AdminRequest::CreateFork(request) => {
+            AdminResponse::CreateFork(create_or_find_fork(operations, principal, request).await?)
+        }
+        AdminRequest::DiffFork(request) => {
+            AdminResponse::DiffFork(diff_fork(access, principal, request).await?)
+        }
+        AdminRequest::PromoteFork(request) => {
+            AdminResponse::PromoteFork(promote_fork(access, principal, request).await?)
+        }
+        AdminRequest::DropFork { name } => {
+            AdminResponse::DropFork(drop_fork(access, principal, &name).await?)
+        }
+        AdminRequest::GetGroupLag { group_id } => {
+            AdminResponse::GetGroupLag(get_group_lag(access, principal, group_id).await?)
+        }
+        AdminRequest::ListForks { root_topic, after_name, limit } => AdminResponse::ListForks(
+            list_forks(&access.cluster, principal, root_topic, after_name, limit).await?,
+        ),
+        AdminRequest::DescribeFork { name } => {
+            AdminResponse::DescribeFork(describe_fork(access, principal, &name).await?)
+        }
+        AdminRequest::GetForkUsage { limit } => AdminResponse::GetForkUsage(
+            measure_forks(&access.cluster, principal, None, limit).await?,
+        ),
+        AdminRequest::RenewFork { name, lease_ms } => {
+            AdminResponse::RenewFork(renew_fork(access, principal, &name, lease_ms).await?)
+        }
+        AdminRequest::ShareFork { name, added_users, removed_users } => AdminResponse::ShareFork(
+            share_fork(access, principal, &name, added_users, removed_users).await?,
+        ),
+        AdminRequest::AcceptFork { name, owner } => {
+            AdminResponse::AcceptFork(accept_fork(access, principal, &name, &owner).await?)
+        }
+        AdminRequest::CreateBranch(options) => {
+            AdminResponse::CreateBranch(create_branch(access, principal, options).await?)
+        }
+        AdminRequest::ListBranches { after_name, limit } => AdminResponse::ListBranches(
+            list_branches(&access.cluster, principal, after_name, limit).await?,
+        ),
+        AdminRequest::DescribeBranch { name } => {
+            AdminResponse::DescribeBranch(describe_branch(&access.cluster, principal, &name).await?)
+        }
+        AdminRequest::RenewBranch { name, lease_ms } => {
+            AdminResponse::RenewBranch(renew_branch(access, principal, &name, lease_ms).await?)
+        }
+        AdminRequest::DropBranch { name } => {
+            AdminResponse::DropBranch(drop_branch(access, principal, &name).await?)
+        }
+        AdminRequest::CreateUser { settings, password } => {
+            AdminResponse::CreateUser(create_user(access, principal, settings, password).await?)
+        }
+        AdminRequest::ListUsers => AdminResponse::ListUsers(list_users(&access.cluster)),
+        AdminRequest::DescribeUser { name } => {
+            AdminResponse::DescribeUser(describe_user(&access.cluster, principal, name).await?)
+        }
+        AdminRequest::AlterUser { settings, expected_version } => AdminResponse::AlterUser(
+            alter_user(access, principal, settings, expected_version).await?,
+        ),
+        AdminRequest::ResetPassword { name, password } => {
+            AdminResponse::ResetPassword(reset_password(access, principal, name, password).await?)
+        }
+        AdminRequest::DropUser { name } => {
+            AdminResponse::DropUser(drop_user(access, principal, name).await?)
+        }
+        AdminRequest::ListAuditEvents { after_sequence, limit } => AdminResponse::ListAuditEvents(
+            access.cluster.query_catalog(ListAuditEvents { after_sequence, limit }).await?,
+        ),
+    })
+}

@@ -1,0 +1,63 @@
+//! An operator's changes of the cluster's nodes.
+
+use std::collections::BTreeSet;
+
+use forklog_access::{AuditedAction, LogAccess, Principal};
+use forklog_api::{NodeState, RecoveredGroup};
+use forklog_cluster::{Result, commit_change, wait_for_map_everywhere};
+use forklog_core::NodeId;
+use forklog_core::catalog::CatalogCommand;
+use forklog_core::membership::TopologyCommand;
+
+use crate::operations::Operations;
+
+/// Returns the resulting state, since a node that holds no replica is removed at once.
+pub(crate) async fn set_node_state(
+    access: &LogAccess,
+    principal: &Principal,
+    node_id: u32,
+    state: NodeState,
+) -> Result<NodeState> {
+    commit_node_state(access, principal, node_id, state).await?;
+    let is_removed = access.cluster.map.load().topology.is_removed(node_id);
+    Ok(if is_removed { NodeState::Removed } else { state })
+}
+
+/// Commits an operator's request with its audit event, and waits until the nodes have the new map.
+async fn commit_node_state(
+    access: &LogAccess,
+    principal: &Principal,
+    node_id: NodeId,
+    state: NodeState,
+) -> Result<()> {
+    let action = match state {
+        NodeState::Active => "node.resume",
+        NodeState::Draining => "node.drain",
+        NodeState::Removing => "node.remove",
+        NodeState::Removed => "node.declare_lost",
+    };
+    let command = CatalogCommand::Topology(TopologyCommand::SetNodeState { node_id, state });
+    let command = access.guards.audit_command(
+        principal,
+        AuditedAction::new(action, &node_id.to_string()),
+        command,
+    );
+    wait_for_map_everywhere(&access.cluster, commit_change(&access.cluster, command).await?).await;
+    Ok(())
+}
+
+/// With `accepts_data_loss`, it also removes the nodes `lost_ids`.
+pub(crate) async fn recover_cluster(
+    operations: &Operations,
+    principal: &Principal,
+    lost_ids: BTreeSet<NodeId>,
+    accepts_data_loss: bool,
+) -> Result<Vec<RecoveredGroup>> {
+    let groups = operations.control.recover_groups(&lost_ids, accepts_data_loss).await?;
+    if accepts_data_loss {
+        for node_id in lost_ids {
+            commit_node_state(&operations.access, principal, node_id, NodeState::Removed).await?;
+        }
+    }
+    Ok(groups)
+}

@@ -1,0 +1,11 @@
+//! Administration requests, and the cluster's health.
+
+mod cluster;
+mod dispatch;
+mod fork_lifecycle;
+mod membership;
+mod problems;
+mod topics;
+mod users;
+
+pub use self::dispatch::execute_admin;

@@ -1,0 +1,255 @@
+//! Explains what is unhealthy in a cluster: the effect, its cause and the next step.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fmt::Display;
+use std::time::Duration;
+
+use forklog_access::{Permission, Principal};
+use forklog_api::{ClusterStatus, Health, ShardStatus};
+use forklog_cluster::protocol::{ListDivergedGroups, RELEASE_0_2_VERSION};
+use forklog_cluster::{Cluster, ClusterView, NodeReport, RequestError, TrafficClass};
+use forklog_core::NodeId;
+use forklog_core::catalog::ClusterMap;
+use forklog_core::membership::Group;
+use tokio::time::timeout;
+
+const QUERY_TIMEOUT: Duration = Duration::from_millis(500);
+
+const MAX_LISTED_ITEMS: usize = 8;
+/// Far above the delay of a report, which counts as an error of the clock.
+const MAX_CLOCK_ERROR_MS: i64 = 2000;
+
+type Problem = (Health, String);
+
+/// Returns `singular 1`, or `singulars 1, 2 and 3 more`.
+fn format_items(singular: &str, items: impl IntoIterator<Item = impl Display>) -> String {
+    let items: Vec<_> = items.into_iter().map(|item| item.to_string()).collect();
+    let (listed, omitted) = items.split_at(items.len().min(MAX_LISTED_ITEMS));
+    let suffix =
+        if omitted.is_empty() { String::new() } else { format!(" and {} more", omitted.len()) };
+    format!("{singular}{} {}{suffix}", if items.len() == 1 { "" } else { "s" }, listed.join(", "))
+}
+
+/// Names only the topics that `principal` may see.
+fn describe_affected_topics(
+    map: &ClusterMap,
+    principal: &Principal,
+    shards: &[&ShardStatus],
+) -> String {
+    let shard_ids = BTreeSet::from_iter(shards.iter().map(|shard| shard.shard_id));
+    let topics = map.iter_topics().filter(|topic| {
+        topic.placement.iter_shard_ids().any(|shard_id| shard_ids.contains(&shard_id))
+            && principal.authorize_topic(Permission::Inspect, &topic.name).is_ok()
+    });
+    let names: Vec<_> = topics.map(|topic| &topic.name).collect();
+    if names.is_empty() { "no visible topic".into() } else { format_items("topic", names) }
+}
+
+fn explain_leaderless_shards(
+    status: &ClusterStatus,
+    view: &ClusterView,
+    map: &ClusterMap,
+    principal: &Principal,
+) -> Vec<Problem> {
+    let is_down = |node_id: &NodeId| !view.live_nodes.contains_key(node_id);
+    let active_shards = status.shards.iter().take(map.topology.active_shard_count as usize);
+    let leaderless = active_shards.filter(|shard| shard.leader.is_none());
+    let (without_quorum, with_quorum): (Vec<_>, Vec<_>) = leaderless.partition(|shard| {
+        2 * shard.replicas.iter().filter(|node_id| is_down(node_id)).count() >= shard.replicas.len()
+    });
+    let explain = |shards: Vec<&ShardStatus>, has_quorum: bool| {
+        let replicas =
+            BTreeSet::from_iter(shards.iter().flat_map(|shard| &shard.replicas).copied());
+        let down_nodes = format_items("node", replicas.iter().copied().filter(is_down));
+        let is_recovering = |node_id: &NodeId| {
+            view.live_nodes.get(node_id).is_some_and(|report| report.recovering_replica_count > 0)
+        };
+        let cause = if !has_quorum {
+            format!(
+                "a majority of the replicas is down; start {down_nodes}, or see `forklog cluster recover`"
+            )
+        } else if replicas.iter().any(is_down) && replicas.iter().any(is_recovering) {
+            format!(
+                "a replica with an empty or old disk needs a response from all others; start {down_nodes}"
+            )
+        } else {
+            "an election is due; if this lasts, check the network between the replicas".into()
+        };
+        let shard_ids = format_items("shard", shards.iter().map(|shard| shard.shard_id));
+        let topics = describe_affected_topics(map, principal, &shards);
+        (Health::Unavailable, format!("no leader for {shard_ids}, which affects {topics}: {cause}"))
+    };
+    let groups = [(without_quorum, false), (with_quorum, true)].into_iter();
+    let groups = groups.filter(|(shards, _)| !shards.is_empty());
+    groups.map(|(shards, has_quorum)| explain(shards, has_quorum)).collect()
+}
+
+fn explain_absence(view: &ClusterView, node_id: NodeId, replica_count: u32) -> Problem {
+    let cause = view.absent_nodes.get(&node_id).map_or_else(
+        || "it has not reported since the reporting node started".into(),
+        |absence| {
+            let age_s = absence.last_report_time.elapsed().as_secs();
+            let state = if absence.is_disconnected {
+                "its connection has closed, so its process has probably ended"
+            } else {
+                "its connection is silent, so it is paused, cut off or without power"
+            };
+            format!("its last report was {age_s} s ago, and {state}")
+        },
+    );
+    (Health::Degraded, format!("node {node_id} is down, with {replica_count} replicas: {cause}"))
+}
+
+/// `lagging_count` of its replicas are not in sync with their leaders.
+fn explain_live_node(
+    view: &ClusterView,
+    node_id: NodeId,
+    report: &NodeReport,
+    lagging_count: usize,
+) -> Vec<Problem> {
+    let mut problems = Vec::new();
+    if report.disk.is_full {
+        let message = format!(
+            "the disk of node {node_id} is full: appends are refused; drop forks, shorten retention \
+             or add space"
+        );
+        problems.push((Health::Unavailable, message));
+    }
+    let mut add_problem = |message| problems.push((Health::Degraded, message));
+    if report.disk.is_over_fork_budget && !report.disk.is_full {
+        add_problem(format!(
+            "the pin budget of node {node_id} is exhausted: forks are refused; see `forklog fork usage`"
+        ));
+    }
+    if let Some(relay) = view.relays.get(&node_id) {
+        add_problem(format!(
+            "the reporting node reaches node {node_id} only through node {relay}: replicas across \
+             that link fall behind; check the network and the firewalls between them"
+        ));
+    }
+    if report.is_memory_exhausted {
+        add_problem(format!(
+            "the memory of node {node_id} is exhausted: forks are refused; drop forks, or raise \
+             memory_limit_mb"
+        ));
+    }
+    if report.recovering_replica_count > 0 {
+        add_problem(format!(
+            "node {node_id} has {} replicas that are catching up, and do not vote until then",
+            report.recovering_replica_count
+        ));
+    } else if lagging_count > 0 {
+        add_problem(format!(
+            "node {node_id} has {lagging_count} replicas that are not in sync: it has just started, \
+             or its disk or its network is slow"
+        ));
+    }
+    if report.damaged_segment_count > 0 {
+        add_problem(format!(
+            "node {node_id} has {} damaged segments that no reachable peer has replaced; check its disk",
+            report.damaged_segment_count
+        ));
+    }
+    let error_ms = view.get_clock_error_ms(node_id);
+    if error_ms.abs() > MAX_CLOCK_ERROR_MS {
+        add_problem(format!(
+            "the clock of node {node_id} is {} s {} the cluster's; check its time synchronization",
+            error_ms.abs() / 1000,
+            if error_ms > 0 { "ahead of" } else { "behind" }
+        ));
+    }
+    problems
+}
+
+/// Asks the controller's voters, and the nodes with a replica that is not in sync.
+pub(crate) async fn find_divergences(cluster: &Cluster, status: &ClusterStatus) -> Vec<Problem> {
+    let shards = status.shards.iter().filter(|shard| shard.is_under_replicated());
+    let mut node_ids = BTreeSet::from_iter(shards.flat_map(ShardStatus::iter_lagging_replicas));
+    node_ids.extend(&status.controller_replicas);
+    let explain = async |node_id| {
+        let groups =
+            query_diverged_groups(cluster, node_id).await.filter(|groups| !groups.is_empty())?;
+        let message = format!(
+            "node {node_id} has diverged from the leaders of the {}: it holds acknowledged entries \
+             that they lack, because another node's disk was rolled back; copy its data_dir, and \
+             then erase it",
+            format_items("group", groups)
+        );
+        Some((Health::Degraded, message))
+    };
+    futures::future::join_all(node_ids.into_iter().map(explain))
+        .await
+        .into_iter()
+        .flatten()
+        .collect()
+}
+
+pub(crate) fn find_problems(
+    status: &ClusterStatus,
+    view: &ClusterView,
+    map: &ClusterMap,
+    principal: &Principal,
+    controller_error: Option<&RequestError>,
+) -> Vec<Problem> {
+    let mut problems = Vec::new();
+    if status.shards.is_empty() {
+        let message = "the node is in no cluster: it waits for a peer that is; a new cluster needs \
+                       all initial nodes and `forklog cluster init`";
+        problems.push((Health::Unavailable, message.into()));
+    } else if 2 * view.live_nodes.len() <= status.nodes.len() {
+        let message = format!(
+            "node {} has reports from no majority of the nodes; it may be the one that is cut off, so ask \
+             another",
+            status.reporting_node
+        );
+        problems.push((Health::Unavailable, message));
+    }
+    problems.extend(explain_leaderless_shards(status, view, map, principal));
+    let new_shards = status.shards.iter().skip(map.topology.active_shard_count as usize);
+    let unformed_ids =
+        Vec::from_iter(new_shards.filter(|s| s.leader.is_none()).map(|s| s.shard_id));
+    if !unformed_ids.is_empty() {
+        let message = format!(
+            "the new {} cannot take partitions before all of the first replicas have started; if one is lost permanently, see `forklog cluster recover`",
+            format_items("shard", unformed_ids)
+        );
+        problems.push((Health::Degraded, message));
+    }
+    problems.extend(controller_error.map(|error| {
+        let effect = "forks, topic changes, retention and repair wait for it";
+        (Health::Degraded, format!("the controller is unavailable: {}; {effect}", error.message))
+    }));
+    let under_replicated = status.shards.iter().filter(|shard| shard.is_under_replicated());
+    let mut lagging_counts = BTreeMap::<NodeId, usize>::new();
+    for node_id in under_replicated.clone().flat_map(ShardStatus::iter_lagging_replicas) {
+        *lagging_counts.entry(node_id).or_default() += 1;
+    }
+    if !lagging_counts.is_empty() {
+        let message = format!(
+            "a replica of {} is not in sync, on {}; stop no other node",
+            format_items("shard", under_replicated.map(|shard| shard.shard_id)),
+            format_items("node", lagging_counts.keys())
+        );
+        problems.push((Health::Degraded, message));
+    }
+    for member in &status.nodes {
+        let lagging_count = lagging_counts.get(&member.node_id).copied().unwrap_or(0);
+        match view.live_nodes.get(&member.node_id) {
+            Some(report) => {
+                problems.extend(explain_live_node(view, member.node_id, report, lagging_count))
+            }
+            None => problems.push(explain_absence(view, member.node_id, member.replica_count)),
+        }
+    }
+    problems
+}
+
+/// Returns `None` if the node is down, of release 0.1, or slow.
+async fn query_diverged_groups(cluster: &Cluster, node_id: NodeId) -> Option<Vec<Group>> {
+    let version = cluster.gossip.get_view().live_nodes.get(&node_id)?.max_protocol_version;
+    if version < RELEASE_0_2_VERSION {
+        return None;
+    }
+    let call = cluster.call(node_id, TrafficClass::Production, ListDivergedGroups);
+    timeout(QUERY_TIMEOUT, call).await.ok()?.ok()
+}

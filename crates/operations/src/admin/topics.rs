@@ -1,0 +1,56 @@
+//! Lists and describes topics.
+
+use forklog_access::{LogAccess, NameResolver, Permission, Principal};
+use forklog_api::{PartitionOffsets, TopicDescription, TopicPage, TopicSummary};
+use forklog_cluster::Result;
+use forklog_logs::Target;
+
+use crate::forks::query_offsets;
+
+const MAX_PAGE_SIZE: usize = 10_000;
+
+/// A branch's topics are its forks.
+pub(crate) async fn list_topics(
+    names: &NameResolver,
+    principal: &Principal,
+    after_name: Option<String>,
+    limit: u32,
+) -> Result<TopicPage> {
+    let limit = (limit as usize).clamp(1, MAX_PAGE_SIZE);
+    let targets = match principal.get_branch() {
+        Some(_) => names.list_own_forks(principal).await?,
+        None => names.list_visible_topics(principal),
+    };
+    let summarize = |target: &Target| TopicSummary {
+        name: principal.get_visible_name(target).into(),
+        partition_count: target.get_placement().partition_count,
+        retention_ms: match target {
+            Target::Topic(topic) => topic.config.get_retention_ms(),
+            Target::Fork { .. } => None,
+        },
+    };
+    let mut topics: Vec<_> = targets.iter().map(summarize).collect();
+    topics.retain(|topic| after_name.as_ref().is_none_or(|name| topic.name > *name));
+    topics.sort_unstable_by(|left, right| left.name.cmp(&right.name));
+    let next_cursor = (topics.len() > limit).then(|| topics[limit - 1].name.clone());
+    topics.truncate(limit);
+    Ok(TopicPage { topics, next_cursor })
+}
+
+pub(crate) async fn describe_topic(
+    access: &LogAccess,
+    principal: &Principal,
+    name: String,
+) -> Result<TopicDescription> {
+    let target = access.names.resolve_name(principal, &name, Permission::Inspect).await?;
+    let partition_count = target.get_placement().partition_count;
+    let ranges = query_offsets(access, principal, &target, 0..partition_count).await?;
+    let record_count = ranges.values().map(|range| range.end - range.start).sum();
+    let partitions = ranges.into_iter().map(|(partition, range)| PartitionOffsets {
+        partition,
+        start_offset: range.start,
+        end_offset: range.end,
+    });
+    let (topic_id, is_fork, partitions) = (target.get_id(), target.is_fork(), partitions.collect());
+    Ok(TopicDescription { name, topic_id, is_fork, partition_count, record_count, partitions })
+}

@@ -1,0 +1,261 @@
+//! Creates a branch: the fork points of all its topics in parallel, then one catalog entry.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use forklog_access::{
+    AuditedAction, LogAccess, NameResolver, Permission, Principal, Security, check_name,
+    check_patterns,
+};
+use forklog_api::{
+    BRANCH_SEPARATOR, BRANCH_USER_PREFIX, BranchOptions, BranchSummary, CreatedBranch, Credential,
+    FORK_HISTORY_MS, FORK_LEASE_MS, FORK_MODE, FORK_OFFSETS, FORK_PROMOTE_ENABLE, FORK_TIMESTAMP,
+    MAX_MESSAGE_BYTES, Secret, format_fork_offsets,
+};
+use forklog_cluster::protocol::{FindBranch, TopicKey};
+use forklog_cluster::{Cluster, RequestError, Result, TrafficClass, commit_command};
+use forklog_core::TopicId;
+use forklog_core::catalog::{
+    Branch, CatalogCommand, CatalogError, MAX_FORKS_PER_BRANCH, NewBranch, NewFork, TopicConfig,
+};
+use forklog_core::fork::PrefixTable;
+use forklog_kafka::protocol::ResponseError;
+use forklog_logs::Target;
+use futures::{StreamExt, TryStreamExt};
+
+use super::group_offsets::copy_group_offsets;
+use super::management::describe_branch;
+use crate::forks::{
+    commit_creation, confirm_fork_starts, create_new_fork, prepare_fork, reserve_creation_memory,
+};
+
+const CONCURRENT_POINT_QUERIES: usize = 16;
+/// The fork descriptors of a branch are one Raft entry.
+const MAX_BRANCH_BYTES: usize = 2 << 20;
+
+fn list_fork_configs(options: &BranchOptions, topic: &str) -> BTreeMap<String, String> {
+    let configs = [
+        (FORK_OFFSETS, options.offsets.get(topic).map(format_fork_offsets)),
+        (FORK_TIMESTAMP, options.timestamp.clone().map(|time| time.0)),
+        (FORK_HISTORY_MS, options.history_ms.map(|history_ms| history_ms.to_string())),
+        (FORK_LEASE_MS, options.lease_ms.map(|lease_ms| lease_ms.to_string())),
+        (FORK_MODE, options.mode.clone()),
+    ];
+    configs.into_iter().filter_map(|(name, value)| Some((name.into(), value?))).collect()
+}
+
+async fn find_parent(
+    cluster: &Cluster,
+    principal: &Principal,
+    options: &BranchOptions,
+) -> Result<Option<BranchSummary>> {
+    let own_name = principal.get_branch().map(|branch| &branch.name);
+    match (own_name, &options.parent) {
+        (Some(own_name), Some(name)) if own_name != name => Err(RequestError::invalid_config(
+            format!("the credential of the branch {own_name} can only branch {own_name}"),
+        )),
+        (Some(name), _) | (None, Some(name)) => {
+            describe_branch(cluster, principal, name).await.map(Some)
+        }
+        (None, None) => Ok(None),
+    }
+}
+
+fn select_topics<'a>(
+    options: &'a BranchOptions,
+    parent: Option<&'a BranchSummary>,
+) -> Result<BTreeSet<&'a String>> {
+    let topics = parent
+        .filter(|_| options.topics.is_empty())
+        .map_or(&options.topics, |parent| &parent.topics);
+    let topics = BTreeSet::from_iter(topics);
+    if !(1..=MAX_FORKS_PER_BRANCH).contains(&topics.len()) {
+        return Err(RequestError::invalid_config(format!(
+            "a branch has 1 to {MAX_FORKS_PER_BRANCH} topics, but not {}",
+            topics.len()
+        )));
+    }
+    topics.iter().try_for_each(|topic| check_name(topic))?;
+    match options.offsets.keys().find(|topic| !topics.contains(topic)) {
+        Some(topic) => Err(RequestError::invalid_config(format!(
+            "offsets names {topic:.249}, which is not among the topics"
+        ))),
+        None => Ok(topics),
+    }
+}
+
+/// Returns what each of `topics` denotes in `parent`, or outside any branch.
+async fn resolve_parents<'a>(
+    names: &NameResolver,
+    principal: &Principal,
+    topics: BTreeSet<&'a String>,
+    parent: Option<&BranchSummary>,
+) -> Result<Vec<(&'a String, Target)>> {
+    let resolve = |topic: &'a String| {
+        let name = match parent.filter(|_| principal.get_branch().is_none()) {
+            Some(parent) => format!("{}{BRANCH_SEPARATOR}{topic}", parent.name),
+            None => topic.clone(),
+        };
+        let resolution = names.resolve(principal, TopicKey::Name(name), Permission::Use);
+        async move {
+            match resolution.await? {
+                // The parent was dropped, and its name was used again.
+                Target::Fork { descriptor, .. }
+                    if descriptor.branch_id != parent.map(|parent| parent.id) =>
+                {
+                    Err(RequestError::from(CatalogError::ParentNotFound))
+                }
+                target => Ok((topic, target)),
+            }
+        }
+    };
+    futures::future::try_join_all(Vec::from_iter(topics.into_iter().map(resolve))).await
+}
+
+async fn prepare_forks(
+    access: &LogAccess,
+    principal: &Principal,
+    options: &BranchOptions,
+    parents: &[(&String, Target)],
+) -> Result<Vec<NewFork>> {
+    let preparations = parents.iter().map(|(topic, parent)| async move {
+        let name = format!("{}{BRANCH_SEPARATOR}{topic}", options.name);
+        let result =
+            prepare_fork(access, principal, name, parent, &list_fork_configs(options, topic)).await;
+        result.map_err(|error| RequestError {
+            message: format!("{topic}: {}", error.message),
+            ..error
+        })
+    });
+    let mut forks =
+        futures::stream::iter(Vec::from_iter(preparations)).buffered(CONCURRENT_POINT_QUERIES);
+    let (mut prepared, mut byte_count) = (Vec::new(), 0);
+    while let Some(fork) = forks.try_next().await? {
+        byte_count += fork.prefixes.get_heap_size();
+        if byte_count > MAX_BRANCH_BYTES {
+            let message =
+                format!("the fork points exceed {MAX_BRANCH_BYTES} bytes; select fewer topics");
+            return Err(RequestError::refused(message));
+        }
+        prepared.push(fork);
+    }
+    Ok(prepared)
+}
+
+pub(crate) async fn create_branch(
+    access: &LogAccess,
+    principal: &Principal,
+    options: BranchOptions,
+) -> Result<CreatedBranch> {
+    let name = &options.name;
+    check_name(name)?;
+    check_patterns(options.copy_groups.iter())?;
+    let user_name = format!("{BRANCH_USER_PREFIX}{name}");
+    let (credential, password_hash) = access
+        .security
+        .create_credential(TrafficClass::Fork, user_name, options.password.clone())
+        .await?;
+    match commit_branch(access, principal, &options, password_hash).await {
+        Err(error) if error.is(ResponseError::TopicAuthorizationFailed) => return Err(error),
+        // What an earlier attempt needed can be gone: a parent, its records, or a quota.
+        Err(error) => {
+            let query = FindBranch { name: name.clone() };
+            let Some(branch) = access.cluster.query_catalog(query).await? else {
+                return Err(error);
+            };
+            if !has_credential(&access.security, &branch, &credential).await {
+                return Err(CatalogError::BranchExists.into());
+            }
+            for topic in describe_branch(&access.cluster, principal, name).await?.topics {
+                let fork_name = format!("{name}{BRANCH_SEPARATOR}{topic}");
+                confirm_fork_starts(access, principal, &fork_name, None).await?;
+            }
+        }
+        Ok(_) => {}
+    }
+    Ok(CreatedBranch {
+        branch: describe_branch(&access.cluster, principal, name).await?,
+        credential,
+    })
+}
+
+async fn has_credential(security: &Security, branch: &Branch, credential: &Credential) -> bool {
+    let Ok(hash) = branch.password_hash.0.parse() else { return false };
+    security.verify_password(TrafficClass::Fork, &hash, &credential.password.0).await
+}
+
+async fn commit_branch(
+    access: &LogAccess,
+    principal: &Principal,
+    options: &BranchOptions,
+    password_hash: Secret,
+) -> Result<TopicId> {
+    let name = &options.name;
+    let parent = find_parent(&access.cluster, principal, options).await?;
+    let topics = select_topics(options, parent.as_ref())?;
+    let detail =
+        format!("topics={}", Vec::from_iter(topics.iter().map(|topic| topic.as_str())).join(","));
+    let detail = parent.as_ref().map_or(String::new(), |parent| format!("parent={} ", parent.name))
+        + &detail;
+    let parents = resolve_parents(&access.names, principal, topics, parent.as_ref()).await?;
+    let targets = Vec::from_iter(parents.iter().map(|(_, target)| target.clone()));
+    let _permit = reserve_creation_memory(access, principal, &targets).await;
+    // Before the fork points, so that the branch has the output of all input below these offsets.
+    let copied_offsets =
+        copy_group_offsets(access, principal, parent.as_ref(), targets, &options.copy_groups)
+            .await?;
+    let prepare_command = || async {
+        let forks = prepare_forks(access, principal, options, &parents).await?;
+        let branch = Branch {
+            id: 0,
+            name: name.clone(),
+            owner: principal.get_owner_name().into(),
+            owner_id: principal.get_owner_id(),
+            parent: parent.as_ref().map(|parent| (parent.id, parent.name.clone())),
+            created_at_ms: forks[0].created_at_ms,
+            password_hash: password_hash.clone(),
+        };
+        let branch = NewBranch {
+            branch,
+            lease_ms: forks[0].lease_ms,
+            copied_offsets: copied_offsets.clone(),
+            forks,
+        };
+        let action = AuditedAction::new("branch.create", name).with_detail(detail.clone());
+        Ok(access.guards.audit_command(
+            principal,
+            action,
+            CatalogCommand::CreateBranch(Box::new(branch)),
+        ))
+    };
+    commit_creation(access, principal, prepare_command).await
+}
+
+/// Creates a topic that only the branch of `principal` has. Returns its ID.
+pub(crate) async fn create_private_topic(
+    access: &LogAccess,
+    principal: &Principal,
+    name: &str,
+    partition_count: u32,
+    config: &TopicConfig,
+) -> Result<TopicId> {
+    let name = principal.get_stored_name(name.into());
+    let configs = [
+        config.max_batch_bytes.map(|size| (MAX_MESSAGE_BYTES.into(), size.to_string())),
+        config.accepts_promotions.then(|| (FORK_PROMOTE_ENABLE.into(), true.to_string())),
+    ];
+    let fork = NewFork {
+        requires_idempotence: config.requires_idempotence,
+        configs: configs.into_iter().flatten().collect(),
+        ..create_new_fork(&access.cluster, principal, name.clone(), PrefixTable::new(&[]))
+    };
+    let command = CatalogCommand::CreatePrivateTopic { fork: Box::new(fork), partition_count };
+    let action = AuditedAction::new("fork.create", &name)
+        .with_detail(format!("partitions={partition_count}"));
+    Ok(commit_command(
+        &access.cluster,
+        TrafficClass::Fork,
+        access.guards.audit_command(principal, action, command),
+    )
+    .await?
+    .result?)
+}

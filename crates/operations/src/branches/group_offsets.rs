@@ -1,0 +1,108 @@
+//! Lets the consumer groups of a branch start where those of its parent were.
+//!
+//! The offsets are copied into the branch's catalog entry, so they appear with the branch, and its
+//! creation writes nothing to a shard. A group uses one until it has committed its own.
+
+use std::collections::BTreeMap;
+
+use forklog_access::{LogAccess, Principal};
+use forklog_api::{BranchSummary, matches_any_pattern};
+use forklog_cluster::protocol::{GetCopiedOffsets, GroupOffsets, ListGroupOffsets};
+use forklog_cluster::{RequestError, Result, TrafficClass};
+use forklog_core::catalog::CopiedOffsets;
+use forklog_core::{ShardId, TopicId, encode};
+use forklog_groups::PartitionId;
+use forklog_logs::Target;
+use futures::{StreamExt, TryStreamExt};
+
+use crate::forks::resolve_inherited_offsets;
+
+const CONCURRENT_SHARD_QUERIES: usize = 16;
+const MAX_COPIED_BYTES: usize = 1 << 20;
+
+/// Returns the offsets of `targets` in the groups that match `patterns`, in `parent` or in production.
+pub(crate) async fn copy_group_offsets(
+    access: &LogAccess,
+    principal: &Principal,
+    parent: Option<&BranchSummary>,
+    targets: Vec<Target>,
+    patterns: &[String],
+) -> Result<CopiedOffsets> {
+    if patterns.is_empty() {
+        return Ok(CopiedOffsets::new());
+    }
+    let topic_ids: Vec<_> = targets.iter().map(Target::get_id).collect();
+    let namespace =
+        parent.map(|parent| Principal::format_branch_namespace(parent.id)).unwrap_or_default();
+    let query_shard = |shard_id| {
+        let (namespace, topic_ids, patterns) =
+            (namespace.clone(), topic_ids.clone(), patterns.to_vec());
+        access.cluster.call_shard_leader(
+            TrafficClass::Fork,
+            shard_id,
+            ListGroupOffsets { shard_id, namespace, topic_ids, patterns },
+        )
+    };
+    let shard_ids = 0..access.cluster.map.load().topology.shards.len() as ShardId;
+    let committed: Vec<_> = futures::stream::iter(shard_ids)
+        .map(query_shard)
+        .buffered(CONCURRENT_SHARD_QUERIES)
+        .try_collect()
+        .await?;
+    let initial = match parent {
+        Some(parent) => get_initial_offsets(access, principal, parent.id, None).await?,
+        None => GroupOffsets::new(),
+    };
+    let mut groups = BTreeMap::<_, BTreeMap<_, _>>::new();
+    for (group_id, offsets) in initial.into_iter().chain(committed.into_iter().flatten()) {
+        if matches_any_pattern(patterns, &group_id)
+            && (parent.is_some() || principal.can_use_group(&group_id))
+        {
+            let selected = offsets
+                .into_iter()
+                .filter(|(partition, _)| topic_ids.contains(&partition.topic_id));
+            groups.entry(group_id).or_default().extend(selected);
+        }
+    }
+    groups.retain(|_, offsets| !offsets.is_empty());
+    let copied: CopiedOffsets = groups
+        .into_iter()
+        .map(|(group_id, offsets)| (group_id, encode(&Vec::from_iter(offsets))))
+        .collect();
+    if copied.iter().map(|(group_id, offsets)| group_id.len() + offsets.len()).sum::<usize>()
+        > MAX_COPIED_BYTES
+    {
+        let message = format!(
+            "the offsets of {} groups exceed {MAX_COPIED_BYTES} bytes; select fewer with copy_groups",
+            copied.len()
+        );
+        return Err(RequestError::refused(message));
+    }
+    Ok(copied)
+}
+
+/// Returns the offsets that one group, or all, of the branch start from: the copied ones, clamped to
+/// the inherited offsets. The caller has authorized `branch_id`.
+pub async fn get_initial_offsets(
+    access: &LogAccess,
+    principal: &Principal,
+    branch_id: TopicId,
+    group_id: Option<String>,
+) -> Result<GroupOffsets> {
+    let mut groups: GroupOffsets =
+        access.cluster.query_catalog(GetCopiedOffsets { branch_id, group_id }).await?;
+    let mut offsets_by_fork = BTreeMap::<_, Vec<(&PartitionId, &mut i64)>>::new();
+    for (partition, offset) in groups.values_mut().flatten() {
+        offsets_by_fork.entry(partition.topic_id).or_default().push((partition, offset));
+    }
+    for (fork_id, offsets) in offsets_by_fork {
+        let target = access.directory.revalidate(fork_id).await?;
+        let partitions = offsets.iter().map(|(partition, _)| partition.index).collect();
+        let ranges = resolve_inherited_offsets(access, principal, &target, partitions).await?;
+        for (partition, offset) in offsets {
+            let inherited = &ranges[&partition.index];
+            *offset = (*offset).clamp(inherited.start, inherited.end);
+        }
+    }
+    Ok(groups)
+}

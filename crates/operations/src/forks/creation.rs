@@ -1,0 +1,228 @@
+//! Creates a fork: one parallel query to the partitions' leaders, then one catalog entry.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use forklog_access::{AuditedAction, LogAccess, Permission, Principal};
+use forklog_admission::{MemoryPermit, MemoryUse};
+use forklog_api::{FORK_LEASE_MS, FORK_PARENT, ForkMode, Role};
+use forklog_cluster::protocol::PointRequest;
+use forklog_cluster::{Cluster, RequestError, Result, TrafficClass, commit_command};
+use forklog_core::TopicId;
+use forklog_core::catalog::{CatalogCommand, CatalogError, NewFork};
+use forklog_core::fork::{MAX_CONTINUOUS_DEPTH, Prefix, PrefixTable};
+use forklog_kafka::protocol::ResponseError;
+use forklog_logs::Target;
+use futures::future::try_join_all;
+use tokio::time::{Instant, sleep};
+
+use super::options::ForkOptions;
+use super::parent_starts::confirm_fork_starts;
+use super::points::query_points;
+use crate::operations::Operations;
+
+/// A descriptor grows with the partitions in which ancestors have records that the fork reads.
+const MAX_DESCRIPTOR_BYTES: usize = 1 << 20;
+/// A shard learns a start that the catalog committed within one retention pass.
+const RETENTION_RACE_TIMEOUT: Duration = Duration::from_secs(5);
+const RETENTION_RACE_DELAY: Duration = Duration::from_millis(10);
+/// The state of a creation's task and of its calls, and a point query too small for a reservation.
+const CREATION_BYTES: usize = 64 << 10;
+/// The requested point and its row in each copy of the command.
+const CREATION_BYTES_PER_PARTITION: usize = 96;
+
+/// Hold the result until the forks of `parents` are committed.
+pub(crate) async fn reserve_creation_memory(
+    access: &LogAccess,
+    principal: &Principal,
+    parents: &[Target],
+) -> MemoryPermit {
+    let partition_count: usize =
+        parents.iter().map(|parent| parent.get_placement().partition_count as usize).sum();
+    let byte_count = CREATION_BYTES + partition_count * CREATION_BYTES_PER_PARTITION;
+    access.reserve_memory(principal, MemoryUse::ForkCreation, byte_count).await
+}
+
+/// Tells a repeated request from another one for the same name.
+pub(crate) fn compute_request_digest(
+    principal: &Principal,
+    configs: &BTreeMap<String, String>,
+) -> u64 {
+    u64::from_le_bytes(forklog_core::compute_digest(&(&principal.name, configs)))
+}
+
+fn check_continuous_depth(rows: &[(u32, Prefix)]) -> Result<()> {
+    let get_depth = |prefix: &Prefix| prefix.merges.len() + usize::from(prefix.is_continuous);
+    if rows.iter().any(|(_, prefix)| get_depth(prefix) > MAX_CONTINUOUS_DEPTH) {
+        let message = format!(
+            "a chain of forks has at most {MAX_CONTINUOUS_DEPTH} continuous ones, dropped ancestors included; fork an ancestor that is nearer to the topic"
+        );
+        return Err(RequestError::new(ResponseError::PolicyViolation, message));
+    }
+    Ok(())
+}
+
+/// Returns the fork's ID, which is 0 with `is_dry_run`, and its partition count.
+pub async fn create_fork(
+    operations: &Operations,
+    principal: &Principal,
+    name: &str,
+    partition_count: Option<u32>,
+    configs: &BTreeMap<String, String>,
+    is_dry_run: bool,
+) -> Result<(TopicId, u32)> {
+    let access = &operations.access;
+    match attempt_creation(access, principal, name, partition_count, configs, is_dry_run).await {
+        // What an earlier attempt needed can be gone: the parent, its records, or a quota.
+        Err(error) if !error.is_retriable() || error.is_not_found() => {
+            Err(match access.names.resolve_name(principal, name, Permission::Inspect).await {
+                Ok(_) => CatalogError::AlreadyExists.into(),
+                Err(cause) if cause.is_retriable() && !cause.is_not_found() => cause,
+                Err(_) => error,
+            })
+        }
+        Err(error) => Err(error),
+        Ok(created) => {
+            operations.created_forks.inc_by((!is_dry_run).into());
+            Ok(created)
+        }
+    }
+}
+
+async fn attempt_creation(
+    access: &LogAccess,
+    principal: &Principal,
+    name: &str,
+    partition_count: Option<u32>,
+    configs: &BTreeMap<String, String>,
+    is_dry_run: bool,
+) -> Result<(TopicId, u32)> {
+    let parent =
+        access.names.resolve_name(principal, configs[FORK_PARENT].trim(), Permission::Use).await?;
+    let parent_partition_count = parent.get_placement().partition_count;
+    if let Some(count) = partition_count.filter(|&count| count != parent_partition_count) {
+        let message = format!(
+            "a fork's partition count is -1 or its parent's, {parent_partition_count}, but not {count}"
+        );
+        return Err(RequestError::new(ResponseError::InvalidPartitions, message));
+    }
+    if principal.get_branch().is_some() && configs.contains_key(FORK_LEASE_MS) {
+        let message = format!("{FORK_LEASE_MS}: a fork in a branch has the lease of the branch");
+        return Err(RequestError::invalid_config(message));
+    }
+    let _permit = reserve_creation_memory(access, principal, std::slice::from_ref(&parent)).await;
+    let name = principal.get_stored_name(name.into());
+    let prepare_command = || async {
+        let fork = prepare_fork(access, principal, name.clone(), &parent, configs).await?;
+        let action = AuditedAction::new("fork.create", &name)
+            .with_detail(format!("parent={}", parent.get_name()));
+        Ok(access.guards.audit_command(
+            principal,
+            action,
+            CatalogCommand::CreateFork(Box::new(fork)),
+        ))
+    };
+    // Boxed, so that a creation that waits for memory is small.
+    let fork_id = match is_dry_run {
+        true => Box::pin(prepare_command()).await.map(|_| 0)?,
+        false => Box::pin(commit_creation(access, principal, prepare_command)).await?,
+    };
+    Ok((fork_id, parent_partition_count))
+}
+
+/// Returns a fork of `principal` with the stored name `name`, without a parent or configs.
+pub(crate) fn create_new_fork(
+    cluster: &Cluster,
+    principal: &Principal,
+    name: String,
+    prefixes: PrefixTable,
+) -> NewFork {
+    let (view, owner) = (cluster.gossip.get_view(), principal.get_owner_name());
+    NewFork {
+        name,
+        parent_id: 0,
+        expected_partition_count: None,
+        owner: owner.into(),
+        owner_id: principal.get_owner_id(),
+        is_created_by_admin: principal.role == Role::Admin,
+        max_live_forks: cluster.get_quotas(owner).live_forks,
+        branch_id: principal.get_branch().map(|branch| branch.id),
+        created_at_ms: view.clock.get_append_time_ms(),
+        lease_ms: -1,
+        requires_idempotence: None,
+        configs: Vec::new(),
+        request_digest: 0,
+        prefixes,
+        highest_term: view.get_highest_term(),
+    }
+}
+
+/// Confirms the fork points that `configs` select in `parent`.
+pub(crate) async fn prepare_fork(
+    access: &LogAccess,
+    principal: &Principal,
+    name: String,
+    parent: &Target,
+    configs: &BTreeMap<String, String>,
+) -> Result<NewFork> {
+    let parent_partition_count = parent.get_placement().partition_count;
+    let options = ForkOptions::parse(&access.cluster, principal, configs, parent_partition_count)?;
+    let default_point = match options.mode {
+        ForkMode::Severed => options.timestamp.map_or(PointRequest::End, PointRequest::Timestamp),
+        ForkMode::Continuous => PointRequest::Continuous,
+    };
+    let get_point = |partition| {
+        options.offsets.get(partition).map_or(default_point, |&offset| PointRequest::Offset(offset))
+    };
+    let points: Vec<_> =
+        options.partitions.iter().map(|partition| (*partition, get_point(partition))).collect();
+    let rows = query_points(access, principal, parent, &points, options.history_ms).await?;
+    check_continuous_depth(&rows)?;
+    let prefixes = PrefixTable::new(&rows);
+    if prefixes.get_heap_size() > MAX_DESCRIPTOR_BYTES {
+        let tail_count: usize =
+            rows.iter().map(|(_, prefix)| prefix.tails.len() + prefix.merges.len()).sum();
+        let message = format!(
+            "the fork would inherit {tail_count} tails of its ancestors, above the limit of {MAX_DESCRIPTOR_BYTES} bytes of metadata; select fewer partitions"
+        );
+        return Err(RequestError::new(ResponseError::PolicyViolation, message));
+    }
+    Ok(NewFork {
+        parent_id: parent.get_id(),
+        expected_partition_count: Some(parent_partition_count),
+        lease_ms: options.lease_ms,
+        requires_idempotence: options.requires_idempotence,
+        configs: options.stored_configs,
+        request_digest: compute_request_digest(principal, configs),
+        ..create_new_fork(&access.cluster, principal, name, prefixes)
+    })
+}
+
+/// Commits the creation of a fork or branch, and returns its ID.
+pub(crate) async fn commit_creation<F: Future<Output = Result<CatalogCommand>>>(
+    access: &LogAccess,
+    principal: &Principal,
+    prepare_command: impl Fn() -> F,
+) -> Result<TopicId> {
+    let deadline = Instant::now() + RETENTION_RACE_TIMEOUT;
+    loop {
+        let command = prepare_command().await?;
+        let forks = command.list_new_forks().to_vec();
+        let committed = commit_command(&access.cluster, TrafficClass::Fork, command).await?;
+        match committed.result {
+            Ok(id) if committed.has_proposed_starts => return Ok(id),
+            // The next query sees the new start, and refuses an explicit offset with the new range.
+            Err(CatalogError::BelowStart { .. }) if Instant::now() < deadline => {
+                sleep(RETENTION_RACE_DELAY).await
+            }
+            result => {
+                let id = result?;
+                let confirmations = forks
+                    .iter()
+                    .map(|fork| confirm_fork_starts(access, principal, &fork.name, Some(fork)));
+                try_join_all(Vec::from_iter(confirmations)).await?;
+                return Ok(id);
+            }
+        }
+    }
+}

@@ -1,0 +1,164 @@
+//! Lists, describes and renews forks.
+
+use forklog_access::{AuditedAction, LogAccess, NameResolver, Permission, Principal};
+use forklog_api::{ForkDescription, ForkMode, ForkPage, ForkPartition, ForkSummary, ForkUsage};
+use forklog_cluster::protocol::{
+    FindStoppedForks, GetForkSummary, ListForks, MeasureForks, PointRequest, RELEASE_0_2_VERSION,
+};
+use forklog_cluster::{Cluster, RequestError, Result, TrafficClass, commit_command};
+use forklog_core::catalog::CatalogCommand;
+use forklog_kafka::protocol::ResponseError;
+use forklog_logs::{Target, get_mode};
+
+use super::options::check_lease;
+use super::points::query_prefixes;
+use crate::traffic::get_throttle_state;
+
+pub(crate) async fn list_forks(
+    cluster: &Cluster,
+    principal: &Principal,
+    root_topic: Option<String>,
+    after_name: Option<String>,
+    limit: u32,
+) -> Result<ForkPage> {
+    let after_name = after_name.map(|name| principal.get_stored_name(name)).unwrap_or_default();
+    let request = ListForks { scope: principal.get_fork_scope(), root_topic, after_name, limit };
+    let mut page: ForkPage = cluster.query_catalog(request).await?;
+    complete_summaries(cluster, principal, &mut page.forks).await?;
+    page.next_name = page.next_name.map(|name| principal.strip_branch_name(&name).into());
+    Ok(page)
+}
+
+/// Renames `forks` for `principal`, and sets `is_stopped`, which the peers' encoding lacks.
+async fn complete_summaries(
+    cluster: &Cluster,
+    principal: &Principal,
+    forks: &mut [ForkSummary],
+) -> Result<()> {
+    let continuous_forks = forks.iter().filter(|fork| fork.mode == ForkMode::Continuous);
+    let fork_ids = Vec::from_iter(continuous_forks.map(|fork| fork.id));
+    let mut stopped_ids = std::collections::BTreeSet::<u64>::new();
+    if !fork_ids.is_empty() && cluster.map.load().protocol_version >= RELEASE_0_2_VERSION {
+        stopped_ids.extend(cluster.query_catalog(FindStoppedForks { fork_ids }).await?);
+    }
+    for fork in forks {
+        fork.is_stopped = stopped_ids.contains(&fork.id);
+        for name in [&mut fork.name, &mut fork.parent_name] {
+            *name = principal.strip_branch_name(name).into();
+        }
+    }
+    Ok(())
+}
+
+pub async fn summarize_fork(
+    cluster: &Cluster,
+    principal: &Principal,
+    fork_id: u64,
+) -> Result<ForkSummary> {
+    let mut summary = cluster.query_catalog(GetForkSummary { fork_id }).await?;
+    complete_summaries(cluster, principal, std::slice::from_mut(&mut summary)).await?;
+    Ok(summary)
+}
+
+/// Measures one fork, or the `limit` largest that the principal can see.
+pub(crate) async fn measure_forks(
+    cluster: &Cluster,
+    principal: &Principal,
+    fork_id: Option<u64>,
+    limit: u32,
+) -> Result<Vec<ForkUsage>> {
+    let request = MeasureForks { scope: principal.get_fork_scope(), fork_id, limit };
+    let usages: Vec<ForkUsage> = cluster.query_catalog(request).await?;
+    let rename = |usage: ForkUsage| ForkUsage {
+        name: principal.strip_branch_name(&usage.name).into(),
+        ..usage
+    };
+    Ok(usages.into_iter().map(rename).collect())
+}
+
+pub(crate) async fn renew_fork(
+    access: &LogAccess,
+    principal: &Principal,
+    name: &str,
+    lease_ms: Option<i64>,
+) -> Result<ForkSummary> {
+    let fork = resolve_fork(&access.names, principal, name, Permission::Manage).await?;
+    let Target::Fork { descriptor, .. } = &fork else { unreachable!("the target is a fork") };
+    if descriptor.branch_id.is_some() && lease_ms.is_some() {
+        let message =
+            format!("{name} has the lease of its branch, which `forklog branch renew` sets");
+        return Err(RequestError::invalid_config(message));
+    }
+    let action = AuditedAction::new("fork.renew", &descriptor.name);
+    renew_lease(access, principal, action, (descriptor.id, get_mode(descriptor)), lease_ms).await?;
+    summarize_fork(&access.cluster, principal, descriptor.id).await
+}
+
+pub(crate) async fn resolve_fork(
+    names: &NameResolver,
+    principal: &Principal,
+    name: &str,
+    permission: Permission,
+) -> Result<Target> {
+    let target = names.resolve_name(principal, name, permission).await?;
+    if !target.is_fork() {
+        return Err(RequestError::new(
+            ResponseError::InvalidRequest,
+            format!("{name} is a topic, not a fork"),
+        ));
+    }
+    principal.attempt.check_id(name, target.get_id()).map(|()| target)
+}
+
+pub(crate) async fn describe_fork(
+    access: &LogAccess,
+    principal: &Principal,
+    name: &str,
+) -> Result<ForkDescription> {
+    let target = resolve_fork(&access.names, principal, name, Permission::Inspect).await?;
+    let fork_id = target.get_id();
+    let partition_count = target.get_placement().partition_count;
+    let query_all = |point| query_prefixes(access, principal, &target, 0..partition_count, point);
+    let (prefixes, contents) = (
+        query_all(PointRequest::ResolvedForkPoint).await?,
+        query_all(PointRequest::ResolvedEnd).await?,
+    );
+    let partitions =
+        prefixes.into_iter().zip(contents).filter(|(_, (_, contents))| contents.end > 0);
+    let partitions = partitions.map(|((partition, prefix), (_, contents))| ForkPartition {
+        partition,
+        start_offset: prefix.start,
+        fork_offset: prefix.end,
+        end_offset: contents.end,
+        own_record_count: contents.count_own_records(fork_id, &prefix),
+    });
+    let mut usages = measure_forks(&access.cluster, principal, Some(fork_id), 1).await?;
+    Ok(ForkDescription {
+        summary: summarize_fork(&access.cluster, principal, fork_id).await?,
+        partitions: partitions.collect(),
+        usage: usages.pop().unwrap_or_default(),
+        throttle: get_throttle_state(&access.cluster, target.get_placement().iter_shard_ids())
+            .await,
+    })
+}
+
+/// Restarts the lease of the fork or branch `id`. Only a change of its length is audited.
+pub(crate) async fn renew_lease(
+    access: &LogAccess,
+    principal: &Principal,
+    action: AuditedAction<'_>,
+    (id, mode): (u64, ForkMode),
+    lease_ms: Option<i64>,
+) -> Result<()> {
+    let mut command = CatalogCommand::RenewForks { fork_ids: vec![id], lease_ms };
+    if let Some(lease_ms) = lease_ms {
+        check_lease(&access.cluster.config, principal, mode, lease_ms)?;
+        command = access.guards.audit_command(
+            principal,
+            action.with_detail(format!("lease_ms={lease_ms}")),
+            command,
+        );
+    }
+    commit_command(&access.cluster, TrafficClass::Fork, command).await?.result?;
+    Ok(())
+}

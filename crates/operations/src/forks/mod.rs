@@ -1,0 +1,21 @@
+//! Creates and manages forks.
+
+mod creation;
+mod management;
+mod options;
+mod parent_starts;
+mod points;
+
+pub use self::creation::create_fork;
+pub(crate) use self::creation::{
+    commit_creation, compute_request_digest, create_new_fork, prepare_fork, reserve_creation_memory,
+};
+pub use self::management::summarize_fork;
+pub(crate) use self::management::{
+    describe_fork, list_forks, measure_forks, renew_fork, renew_lease, resolve_fork,
+};
+pub(crate) use self::parent_starts::confirm_fork_starts;
+pub use self::points::resolve_fork_points;
+pub(crate) use self::points::{
+    query_offsets, query_prefixes, resolve_inherited_offsets, retry_on_target,
+};

@@ -1,0 +1,22 @@
+//! The operations that all front ends share. They reach logs only through `LogAccess`, so any node
+//! can run them.
+
+mod admin;
+mod branches;
+mod forks;
+mod lag;
+mod lag_metrics;
+mod operations;
+mod promotion;
+mod records;
+mod topic_configs;
+mod topics;
+mod traffic;
+
+pub use self::admin::execute_admin;
+pub use self::branches::get_initial_offsets;
+pub use self::forks::{create_fork, resolve_fork_points, summarize_fork};
+pub use self::operations::{ClusterControl, Operations};
+pub use self::records::handle_record_request;
+pub use self::topic_configs::FIXED_CONFIGS;
+pub use self::topics::{add_partitions, alter_topic, create_topic, drop_topic_or_fork};

@@ -1,0 +1,69 @@
+//! The state that operations share.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use arc_swap::ArcSwap;
+use async_trait::async_trait;
+use forklog_access::{LogAccess, Principal};
+use forklog_api::{ClusterFormation, RecoveredGroup};
+use forklog_cluster::Result;
+use forklog_core::NodeId;
+use forklog_env::Pool;
+use prometheus_client::metrics::counter::Counter;
+use prometheus_client::registry::Registry;
+
+use crate::lag_metrics::{TopicLag, register_lag_metrics};
+use crate::traffic::{RecentTraffic, sample_traffic};
+
+/// The administration requests that act on a node's replicas. They work without the controller.
+#[async_trait]
+pub trait ClusterControl: Send + Sync {
+    /// Returns what a node without a cluster map waits for.
+    fn explain_missing_map(&self) -> &'static str;
+
+    /// Forms a cluster of the initial nodes unless one exists.
+    async fn initialize_cluster(&self) -> Result<ClusterFormation>;
+
+    /// Returns the groups that cannot continue without `lost_ids`. With `accepts_data_loss`, it
+    /// forces them to.
+    async fn recover_groups(
+        &self,
+        lost_ids: &BTreeSet<NodeId>,
+        accepts_data_loss: bool,
+    ) -> Result<Vec<RecoveredGroup>>;
+}
+
+pub struct Operations {
+    pub access: Arc<LogAccess>,
+    pub control: Arc<dyn ClusterControl>,
+    pub traffic: RecentTraffic,
+    pub(crate) created_forks: Counter,
+    /// Largest first.
+    pub(crate) consumer_lags: ArcSwap<Vec<TopicLag>>,
+}
+
+impl Operations {
+    /// Starts the task that samples the node's traffic.
+    pub fn start(access: Arc<LogAccess>, control: Arc<dyn ClusterControl>) -> Arc<Self> {
+        let (traffic, created_forks, consumer_lags) = Default::default();
+        let operations = Arc::new(Self { access, control, traffic, created_forks, consumer_lags });
+        let sampled = operations.clone();
+        operations.access.cluster.environment.spawn(Pool::Background, async move {
+            sample_traffic(&sampled.access, &sampled.created_forks, &sampled.traffic).await
+        });
+        operations
+    }
+
+    /// The metrics name only the groups that `principal` may use.
+    pub fn register_metrics(&self, registry: &mut Registry, principal: &Principal) {
+        registry.register(
+            "created_forks",
+            "Forks created through this node",
+            self.created_forks.clone(),
+        );
+        register_lag_metrics(registry, &self.consumer_lags.load(), |group_id| {
+            principal.can_use_group(group_id)
+        });
+    }
+}

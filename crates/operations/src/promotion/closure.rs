@@ -1,0 +1,96 @@
+//! Records a promotion's start and its final answer, so that no attempt appends after that answer.
+
+use forklog_access::AuditedAction;
+use forklog_api::{AdminErrorKind, PartitionState, PromotionReport, PromotionStatus};
+use forklog_cluster::protocol::{Fencing, PartitionResult};
+use forklog_cluster::{RequestError, Result, TrafficClass, commit_command};
+use forklog_core::catalog::{CatalogCommand, CatalogError, CatalogResult, Subject};
+
+use super::coordinator::Coordinator;
+
+impl Coordinator<'_> {
+    /// Call it after the records to promote are chosen. They then precede any answer to a retry.
+    pub(crate) async fn start_promotion(&mut self) -> Result<CatalogResult> {
+        let is_guarded = self.access.guards.guards_requests();
+        let command = match is_guarded {
+            true => CatalogCommand::StartPromotion { fork_id: self.fork.get_id() },
+            false => CatalogCommand::NoChange,
+        };
+        let action = AuditedAction::new("fork.promote", self.fork.get_name())
+            .with_detail(format!("parent={}", self.parent.get_name()));
+        let command = self.access.guards.audit_command(self.principal, action, command);
+        let result =
+            commit_command(&self.access.cluster, TrafficClass::Fork, command).await?.result;
+        let start_index = result.as_ref().ok().filter(|_| is_guarded);
+        self.fencing = start_index.map(|&start_index| Fencing::Check { start_index });
+        Ok(result)
+    }
+
+    pub(crate) async fn finish_request(
+        &mut self,
+        refusal: Option<String>,
+        interruption: Option<RequestError>,
+    ) -> Result<PromotionReport> {
+        let report = self.create_report(refusal.clone(), interruption);
+        let outcome = match report.status {
+            PromotionStatus::Promoted => Ok(()),
+            PromotionStatus::Refused => Err(AdminErrorKind::Refused),
+            PromotionStatus::Ready | PromotionStatus::Incomplete => return Ok(report),
+        };
+        let is_recorded = self.has_started && outcome.is_ok();
+        let subject = (!is_recorded).then(|| Subject::Promotions(self.fork.get_id()));
+        let closure =
+            self.access.guards.close_request(self.principal, TrafficClass::Fork, subject, outcome);
+        match closure.await? {
+            Err(CatalogError::RequestClosed { outcome: earlier_outcome })
+                if earlier_outcome != outcome && !self.has_started =>
+            {
+                self.repeat_answer(earlier_outcome).await
+            }
+            // With `Ok(0)`, no attempt to promote this fork has started.
+            result if outcome.is_ok() || result == Ok(0) => Ok(report),
+            _ => self.fence_attempts().await.map(|()| self.create_report(refusal, None)),
+        }
+    }
+
+    /// Answers an attempt of a request that has already ended with `outcome`.
+    pub(crate) async fn repeat_answer(
+        &mut self,
+        outcome: Result<(), AdminErrorKind>,
+    ) -> Result<PromotionReport> {
+        let (status, message) = match outcome {
+            Ok(()) => (
+                PromotionStatus::Promoted,
+                "an earlier attempt with this request ID promoted the records that the fork had then",
+            ),
+            Err(_) => {
+                self.fence_attempts().await?;
+                (PromotionStatus::Refused, "an earlier attempt with this request ID was refused")
+            }
+        };
+        Ok(PromotionReport { status, message: message.into(), ..self.create_report(None, None) })
+    }
+
+    /// Stops the attempts that have started, and learns what they have promoted.
+    async fn fence_attempts(&mut self) -> Result<()> {
+        self.fencing =
+            Some(Fencing::Raise { catalog_index: self.access.cluster.get_catalog_time().index });
+        let pending = self.results.values().filter(|result| result.report.pending_record_count > 0);
+        // An own end of 0 promotes nothing, and reads no record.
+        let selection = pending.map(|result| (result.report.partition, Some(0))).collect();
+        self.query_with_retries(selection).await
+    }
+
+    pub(crate) fn accept_fenced_result(&mut self, result: Option<PartitionResult>) {
+        let Some(fenced) = result else { return };
+        let Some(result) = self.results.get_mut(&fenced.report.partition) else { return };
+        let report = &mut result.report;
+        report.promoted_ranges = fenced.report.promoted_ranges;
+        report.pending_record_count = (result.own_end - fenced.own_end).max(0);
+        if report.pending_record_count == 0 {
+            (report.state, report.pending_bytes) = (PartitionState::Promoted, 0);
+        } else if report.state == PartitionState::Unknown {
+            report.state = PartitionState::Ready;
+        }
+    }
+}

@@ -1,0 +1,384 @@
+//! Runs a promotion on any node: first the check of all partitions, then their commits.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use forklog_access::{LogAccess, Permission, Principal};
+use forklog_api::{
+    FORK_PROMOTE_ENABLE, PartitionState, PromotionReport, PromotionRequest, PromotionStatus,
+};
+use forklog_cluster::protocol::{
+    Fencing, KeyList, KeySearch, PartitionAnswer, PartitionCounts, PartitionResult, PartitionTask,
+    Promote, PromoteWithFencing, PromotionQuery,
+};
+use forklog_cluster::{RequestError, Result, TrafficClass};
+use forklog_core::catalog::CatalogError;
+use forklog_core::{NodeId, ShardId};
+use forklog_env::Pool;
+use forklog_kafka::protocol::ResponseError;
+use forklog_logs::{LogDirectory, Target};
+use futures::future::join_all;
+use tokio::time::{Instant, sleep, timeout_at};
+
+use super::partitioners::plan_key_searches;
+use super::report::{create_report, find_refusal};
+use crate::forks::resolve_fork;
+
+/// Leaders start no step after this time. With the next, it is below the clients' timeouts.
+const WORK_TIMEOUT: Duration = Duration::from_secs(6);
+const ANSWER_TIMEOUT: Duration = Duration::from_secs(2);
+/// The steps after the appends have at least this long.
+const FINAL_STEPS_TIMEOUT: Duration = Duration::from_secs(1);
+/// A superseded request waits this long for the other one to promote the same records.
+const CONCURRENT_REQUEST_TIMEOUT: Duration = Duration::from_secs(1);
+const RETRY_DELAY: Duration = Duration::from_millis(25);
+
+/// The partitions to ask about. With an own offset, the records below it are promoted.
+type Selection = Vec<(u32, Option<i64>)>;
+
+pub(crate) struct Coordinator<'a> {
+    pub access: &'a LogAccess,
+    pub principal: &'a Principal,
+    request: &'a PromotionRequest,
+    pub fork: Target,
+    pub parent: Target,
+    deadline: Instant,
+    /// Whether the catalog has admitted this attempt's appends.
+    pub has_started: bool,
+    pub fencing: Option<Fencing>,
+    /// The partitions in which the fork has own records, or whose search has not passed.
+    pub results: BTreeMap<u32, PartitionResult>,
+    /// By partition.
+    planned_searches: BTreeMap<u32, KeyList>,
+    /// Those of them that the current search has no answer for.
+    searches: BTreeMap<u32, KeyList>,
+}
+
+fn accepts_promotions(target: &Target) -> bool {
+    match target {
+        Target::Topic(topic) => topic.config.accepts_promotions,
+        Target::Fork { descriptor, .. } => {
+            descriptor.configs.iter().any(|(name, _)| name == FORK_PROMOTE_ENABLE)
+        }
+    }
+}
+
+async fn resolve_parent(
+    directory: &LogDirectory,
+    principal: &Principal,
+    fork: &Target,
+) -> Result<Target> {
+    let Target::Fork { descriptor, .. } = fork else { unreachable!("the target is a fork") };
+    let create_refusal = |cause: String| {
+        let name = principal.get_visible_name(fork);
+        RequestError::new(ResponseError::PolicyViolation, format!("cannot promote {name}: {cause}"))
+    };
+    let parent_name = principal.strip_branch_name(&descriptor.parent_name);
+    let parent = directory.revalidate(descriptor.parent_id).await.map_err(|error| {
+        match error.is_not_found() {
+            true => create_refusal(format!("its parent {parent_name} was dropped")),
+            false => error,
+        }
+    })?;
+    principal.authorize(Permission::Write, &parent)?;
+    // A conflict shows which keys the parent has received.
+    principal.authorize(Permission::Use, &parent)?;
+    principal.authorize_followed_sources(directory, &parent).await?;
+    directory.owners_over_quota.check_append(&parent)?;
+    if !accepts_promotions(&parent) {
+        return Err(create_refusal(format!(
+            "its parent {parent_name} lacks {FORK_PROMOTE_ENABLE}=true"
+        )));
+    }
+    Ok(parent)
+}
+
+/// After an error, this request has appended nothing.
+pub(crate) async fn promote_fork(
+    access: &Arc<LogAccess>,
+    principal: &Principal,
+    request: PromotionRequest,
+) -> Result<PromotionReport> {
+    let deadline = Instant::now() + WORK_TIMEOUT;
+    let (task_access, mut principal) = (access.clone(), principal.clone());
+    principal.attempt.expected_id = request.expected_fork_id.or(principal.attempt.expected_id);
+    let promote = async move {
+        let access = &task_access;
+        let fork = resolve_fork(&access.names, &principal, &request.name, Permission::Use).await?;
+        let parent = resolve_parent(&access.directory, &principal, &fork).await?;
+        let coordinator = Coordinator {
+            access,
+            principal: &principal,
+            request: &request,
+            fork,
+            parent,
+            deadline,
+            has_started: false,
+            fencing: None,
+            results: BTreeMap::new(),
+            planned_searches: BTreeMap::new(),
+            searches: BTreeMap::new(),
+        };
+        coordinator.run().await
+    };
+    access.cluster.environment.spawn_with_handle(Pool::Fork, promote).await
+}
+
+impl Coordinator<'_> {
+    /// Returns what forbids the promotion although no single partition does.
+    async fn check_partitions(&mut self) -> Result<Option<String>> {
+        self.results.clear();
+        let partitions = 0..self.fork.get_placement().partition_count;
+        self.query_with_retries(partitions.map(|partition| (partition, None)).collect()).await?;
+        let refusal = find_refusal(self.request, &self.results);
+        if refusal.is_none() && !self.is_stopped() {
+            let own_keys =
+                self.results.iter().map(|(partition, r)| (*partition, r.keys.decode_keys()));
+            self.planned_searches =
+                plan_key_searches(own_keys.collect(), self.get_partition_counts()).await;
+            self.search_other_partitions().await?;
+        }
+        Ok(refusal)
+    }
+
+    async fn run(mut self) -> Result<PromotionReport> {
+        let wait_deadline = Instant::now() + CONCURRENT_REQUEST_TIMEOUT;
+        loop {
+            let refusal = self.check_partitions().await?;
+            if self.request.is_dry_run {
+                return Ok(self.create_report(refusal, None));
+            }
+            let ready = self.results.values().filter(|r| r.report.state == PartitionState::Ready);
+            let selection: Selection =
+                ready.map(|r| (r.report.partition, Some(r.own_end))).collect();
+            if refusal.is_some() || self.is_stopped() || selection.is_empty() {
+                return self.finish_request(refusal, None).await;
+            }
+            match self.start_promotion().await? {
+                Err(CatalogError::RequestClosed { outcome }) => {
+                    return self.repeat_answer(outcome).await;
+                }
+                Err(CatalogError::Superseded) if Instant::now() < wait_deadline => {
+                    sleep(4 * RETRY_DELAY).await
+                }
+                Err(error) => return Err(error.into()),
+                Ok(_) => return self.append_and_finish(selection).await,
+            }
+        }
+    }
+
+    async fn append_and_finish(mut self, selection: Selection) -> Result<PromotionReport> {
+        self.has_started = true;
+        let interruption = self.promote_partitions(selection).await.err();
+        // No entry can be atomic with another shard, so this finds what the last search has missed.
+        self.deadline = self.deadline.max(Instant::now() + FINAL_STEPS_TIMEOUT);
+        let is_verified = self.search_other_partitions().await.is_ok();
+        let result = self.finish_request(None, interruption).await;
+        let mut report = result.unwrap_or_else(|error| PromotionReport {
+            status: PromotionStatus::Incomplete,
+            message: format!("the outcome is not recorded; repeat the request: {}", error.message),
+            ..self.create_report(None, None)
+        });
+        if !is_verified {
+            report.message += "; other partitions could not be searched again after the appends";
+        }
+        Ok(report)
+    }
+
+    fn is_stopped(&self) -> bool {
+        self.results.values().any(|PartitionResult { report, .. }| {
+            report.reason.is_some() || report.state == PartitionState::Unchecked
+        })
+    }
+
+    pub(crate) fn create_report(
+        &self,
+        refusal: Option<String>,
+        interruption: Option<RequestError>,
+    ) -> PromotionReport {
+        let parent_name = self.principal.get_visible_name(&self.parent).to_owned();
+        create_report(
+            self.request,
+            self.fork.get_id(),
+            parent_name,
+            &self.results,
+            refusal,
+            interruption,
+        )
+    }
+
+    fn get_partition_counts(&self) -> PartitionCounts {
+        PartitionCounts {
+            fork: self.fork.get_placement().partition_count,
+            parent: self.parent.get_placement().partition_count,
+        }
+    }
+
+    /// Searches for the fork's keys in the partitions that other default partitioners select. A
+    /// repetition reads only the records since the last search.
+    async fn search_other_partitions(&mut self) -> Result<()> {
+        self.searches = self.planned_searches.clone();
+        let selection = self.searches.keys().map(|partition| (*partition, None)).collect();
+        let result = self.query_with_retries(selection).await;
+        self.searches.clear();
+        result
+    }
+
+    /// The first partition goes alone, so that of two promotions of the same keys one gets none.
+    async fn promote_partitions(&mut self, mut selection: Selection) -> Result<()> {
+        let (others, first_partition) = (selection.split_off(1), selection[0].0);
+        self.promote_selection(selection).await?;
+        if self.results[&first_partition].report.state == PartitionState::Promoted {
+            self.promote_selection(others).await?;
+        }
+        Ok(())
+    }
+
+    async fn promote_selection(&mut self, mut selection: Selection) -> Result<()> {
+        while !selection.is_empty() {
+            self.search_other_partitions().await?;
+            if self.is_stopped() {
+                break;
+            }
+            if let Some(error) = self.query_leaders(&mut selection).await {
+                self.prepare_retry(error).await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns an error if a selected partition has no answer by the deadline.
+    pub(crate) async fn query_with_retries(&mut self, mut selection: Selection) -> Result<()> {
+        while let Some(error) = self.query_leaders(&mut selection).await {
+            self.prepare_retry(error).await?;
+        }
+        Ok(())
+    }
+
+    async fn prepare_retry(&mut self, error: RequestError) -> Result<()> {
+        if !error.is_retriable() || error.is_not_found() || Instant::now() >= self.deadline {
+            return Err(error);
+        }
+        sleep(RETRY_DELAY).await;
+        // A shard refuses a fork that was validated before its last collection.
+        for target in [&mut self.fork, &mut self.parent] {
+            match timeout_at(self.deadline, self.access.directory.revalidate(target.get_id())).await
+            {
+                Ok(Ok(validated)) => *target = validated,
+                Ok(Err(error)) if error.is_not_found() => {
+                    let message =
+                        format!("{} was dropped", self.principal.get_visible_name(target));
+                    return Err(RequestError::new(ResponseError::UnknownTopicOrPartition, message));
+                }
+                _ => {}
+            }
+        }
+        Ok(())
+    }
+
+    /// Removes the answered partitions from `selection`, and returns an error of one that remains.
+    async fn query_leaders(&mut self, selection: &mut Selection) -> Option<RequestError> {
+        let (placement, view) =
+            (self.parent.get_placement(), self.access.cluster.gossip.get_view().clone());
+        let mut selections = BTreeMap::<Option<NodeId>, BTreeMap<ShardId, Selection>>::new();
+        for (partition, own_end) in selection.drain(..) {
+            let shard_id = placement.get_shard_id(partition);
+            let shards = selections.entry(view.get_shard(shard_id).leader).or_default();
+            shards.entry(shard_id).or_default().push((partition, own_end));
+        }
+        let calls = selections.iter().map(|(leader, shards)| self.query_leader(*leader, shards));
+        let (responses, mut first_error) = (join_all(calls).await, None);
+        for (shards, response) in selections.into_values().zip(responses) {
+            let selected: Selection = shards.into_values().flatten().collect();
+            let answers = response.unwrap_or_else(|error| vec![Err(error); selected.len()]);
+            for ((partition, own_end), answer) in selected.into_iter().zip(answers) {
+                if let Err(error) = self.accept_answer(partition, answer) {
+                    selection.push((partition, own_end));
+                    first_error.get_or_insert(error);
+                }
+            }
+        }
+        first_error
+    }
+
+    async fn query_leader(
+        &self,
+        leader: Option<NodeId>,
+        shards: &BTreeMap<ShardId, Selection>,
+    ) -> Result<Vec<PartitionAnswer>> {
+        let leader = leader.ok_or_else(|| RequestError::not_leader("a partition has no leader"))?;
+        let create_task = |&(partition, own_end): &(u32, Option<i64>)| PartitionTask {
+            parent: self.parent.get_source(partition),
+            is_continuous: self.fork.get_source(partition).prefix.is_continuous,
+            own_end,
+            search: self.searches.get(&partition).map(|keys| KeySearch {
+                keys: keys.clone(),
+                partition_counts: self.get_partition_counts(),
+                fork: self.fork.get_source(partition),
+            }),
+        };
+        let create_tasks = |(shard_id, selection): (&ShardId, &Selection)| {
+            (*shard_id, selection.iter().map(create_task).collect())
+        };
+        let query = PromotionQuery {
+            fork_id: self.fork.get_id(),
+            fork_catalog_index: self.fork.get_catalog_index(),
+            parent_catalog_index: self.parent.get_catalog_index(),
+            principal_key: self.principal.key,
+            check: self.request.check,
+            timeout: self.deadline.saturating_duration_since(Instant::now()),
+            fencing: self.fencing,
+            shards: shards.iter().map(create_tasks).collect(),
+        };
+        let (cluster, class) = (&self.access.cluster, TrafficClass::Fork);
+        let call = async {
+            match self.fencing {
+                Some(fencing) => {
+                    cluster.call(leader, class, PromoteWithFencing { query, fencing }).await
+                }
+                None => cluster.call(leader, class, Promote { query }).await,
+            }
+        };
+        timeout_at(self.deadline + ANSWER_TIMEOUT, call).await?
+    }
+
+    fn accept_answer(&mut self, partition: u32, answer: PartitionAnswer) -> Result<()> {
+        if let Some(Fencing::Raise { .. }) = self.fencing {
+            return answer.map(|result| self.accept_fenced_result(result));
+        }
+        if self.searches.contains_key(&partition) {
+            if let Some(search) = answer?.filter(|s| s.report.state != PartitionState::Ready) {
+                if self.has_started && search.report.state == PartitionState::Unchecked {
+                    return Err(RequestError::timed_out("a search for keys did not finish"));
+                }
+                let report = &mut self.results.entry(partition).or_insert(search.clone()).report;
+                let may_have_appended = self.has_started && report.state != PartitionState::Ready;
+                report.state = if may_have_appended { report.state } else { search.report.state };
+                report.reason = search.report.reason;
+                report.conflict_count = search.report.conflict_count;
+            }
+            self.searches.remove(&partition);
+            return Ok(());
+        }
+        // Only a partition that has passed the first round is sent to be promoted.
+        let earlier = self.results.get_mut(&partition).map(|result| &mut result.report.state);
+        match (answer, earlier) {
+            (Err(error), Some(state)) if error.is(ResponseError::RequestTimedOut) => {
+                *state = PartitionState::Unknown;
+                Err(error)
+            }
+            (Err(error), _) => Err(error),
+            // The proposal of an earlier call can still commit.
+            (Ok(Some(result)), Some(PartitionState::Unknown))
+                if result.report.state == PartitionState::Unchecked =>
+            {
+                Ok(())
+            }
+            (Ok(result), _) => {
+                self.results.extend(result.map(|result| (partition, result)));
+                Ok(())
+            }
+        }
+    }
+}

@@ -1,0 +1,78 @@
+//! Builds the report of a promotion from the results of its partitions.
+
+use std::collections::BTreeMap;
+
+use forklog_api::{
+    MAX_PROMOTED_BYTES, PartitionPromotion, PartitionState, PromotionReport, PromotionRequest,
+    PromotionStatus,
+};
+use forklog_cluster::RequestError;
+use forklog_cluster::protocol::{PartitionResult, truncate_conflicts};
+
+/// Returns what forbids the promotion although no single partition does.
+pub(crate) fn find_refusal(
+    request: &PromotionRequest,
+    results: &BTreeMap<u32, PartitionResult>,
+) -> Option<String> {
+    let partitions = results.values().map(|result| &result.report);
+    let count_records =
+        |p: &PartitionPromotion| p.count_promoted_records() + p.pending_record_count;
+    let record_count: i64 = partitions.clone().map(count_records).sum();
+    if let Some(expected) = request.expected_record_count.filter(|&count| count != record_count) {
+        return Some(format!(
+            "expected_record_count is {expected}, but the fork has {record_count} own records"
+        ));
+    }
+    let byte_count: u64 = partitions.map(|partition| partition.pending_bytes).sum();
+    (byte_count > MAX_PROMOTED_BYTES).then(|| {
+        format!("the records have {byte_count} bytes, above the limit of {MAX_PROMOTED_BYTES}")
+    })
+}
+
+/// `interruption` is why some partition has no answer to the order to promote it.
+pub(crate) fn create_report(
+    request: &PromotionRequest,
+    fork_id: u64,
+    parent_name: String,
+    results: &BTreeMap<u32, PartitionResult>,
+    refusal: Option<String>,
+    interruption: Option<RequestError>,
+) -> PromotionReport {
+    let mut partitions = Vec::from_iter(results.values().map(|result| result.report.clone()));
+    truncate_conflicts(partitions.iter_mut());
+    let count_partitions = |state| partitions.iter().filter(|p| p.state == state).count();
+    let (done_count, total_count) = (count_partitions(PartitionState::Promoted), partitions.len());
+    let promoted_record_count = partitions.iter().map(|p| p.count_promoted_records()).sum();
+    let pending_record_count = partitions.iter().map(|p| p.pending_record_count).sum();
+    let progress = format!("{done_count} of {total_count} partitions are promoted");
+    let describe_refusal = |p: &PartitionPromotion| {
+        Some(format!("in partition {}, {}", p.partition, p.reason.as_ref()?))
+    };
+    let (status, message) = match refusal.or_else(|| partitions.iter().find_map(describe_refusal)) {
+        Some(cause) => (PromotionStatus::Refused, format!("{cause}; {progress}")),
+        None if done_count == total_count => (
+            PromotionStatus::Promoted,
+            format!("all {promoted_record_count} own records of the fork are in {parent_name}"),
+        ),
+        None if request.is_dry_run && count_partitions(PartitionState::Unchecked) == 0 => (
+            PromotionStatus::Ready,
+            format!("{pending_record_count} records can be promoted to {parent_name}"),
+        ),
+        None => {
+            let cause = interruption.map_or("time ran out".into(), |error| error.message);
+            let message = format!("{progress}, and the same request resumes the others: {cause}");
+            (PromotionStatus::Incomplete, message)
+        }
+    };
+    PromotionReport {
+        name: request.name.clone(),
+        fork_id,
+        parent_name,
+        status,
+        message,
+        promoted_record_count,
+        pending_record_count,
+        conflict_count: partitions.iter().map(|partition| partition.conflict_count).sum(),
+        partitions,
+    }
+}

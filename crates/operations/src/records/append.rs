@@ -1,0 +1,239 @@
+//! Appends records as one batch, so that a retry cannot append them twice.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use bytes::Bytes;
+use forklog_access::{LogAccess, Permission, Principal};
+use forklog_api::{
+    AdminError, AdminErrorKind, AppendReceipt, AppendRequest, MAX_IDEMPOTENCY_KEY_LENGTH, NewRecord,
+};
+use forklog_cluster::{Cluster, RequestError, Result, TrafficClass};
+use forklog_core::compute_digest;
+use forklog_core::shard::{AppendCondition, AppendError, IdempotencyKey, KeyRouting};
+use forklog_kafka::partitioner::select_partition;
+use forklog_kafka::protocol::ResponseError;
+use forklog_kafka::records::{BatchBuilder, Compression, ProducerStamp, RecordHeader};
+use forklog_logs::Target;
+use tokio::time::sleep;
+
+use crate::forks::retry_on_target;
+
+/// A fenced attempt is repeated until its node has learned the new partition count.
+const FENCED_RETRY_DELAY: Duration = Duration::from_millis(50);
+const MAX_FENCED_ATTEMPT_COUNT: usize = 20;
+
+fn check_request(request: &AppendRequest) -> Result<()> {
+    let key_length = request.idempotency_key.as_ref().map(String::len);
+    let message = match (key_length, request.expected_offset) {
+        (None, None) => {
+            "an append needs an idempotency key or an expected_offset, so that a retry \
+                         cannot append twice; the HTTP header Idempotency-Key takes a unique text"
+                .to_owned()
+        }
+        (Some(length), _) if !(1..=MAX_IDEMPOTENCY_KEY_LENGTH).contains(&length) => {
+            format!("an idempotency key has 1 to {MAX_IDEMPOTENCY_KEY_LENGTH} bytes, not {length}")
+        }
+        (_, Some(offset @ ..0)) => format!("expected_offset must not be negative, but is {offset}"),
+        _ if request.records.is_empty() => "records is empty".to_owned(),
+        _ => match request
+            .records
+            .iter()
+            .position(|record| record.timestamp_ms.is_some_and(i64::is_negative))
+        {
+            Some(index) => format!("records[{index}].timestamp_ms is negative"),
+            None => return Ok(()),
+        },
+    };
+    Err(RequestError::invalid_request(message))
+}
+
+/// A batch is atomic only within a partition, so all keys must select the same one.
+fn select_partition_by_keys(records: &[NewRecord], partition_count: u32) -> Result<u32> {
+    let select = |record: &NewRecord| match &record.key {
+        Some(key) => Some(select_partition(key, partition_count as usize) as u32),
+        None => (partition_count == 1).then_some(0),
+    };
+    let partition = select(&records[0]);
+    partition.filter(|_| records.iter().all(|record| select(record) == partition)).ok_or_else(|| {
+        RequestError::invalid_request(
+            "the records lack a key, or their keys map to different partitions: name a partition, \
+             or append the records of each key separately",
+        )
+    })
+}
+
+fn build_batch(records: &[NewRecord], now_ms: i64) -> Bytes {
+    let mut builder = BatchBuilder::new();
+    for NewRecord { key, value, headers, timestamp_ms } in records {
+        let headers: Vec<_> = headers
+            .iter()
+            .map(|h| RecordHeader { key: &h.key, value: h.value.as_deref() })
+            .collect();
+        let timestamp_ms = timestamp_ms.unwrap_or(now_ms);
+        builder.append_record(timestamp_ms, key.as_deref(), value.as_deref(), &headers);
+    }
+    builder.finish(Compression::None, ProducerStamp::NONE)
+}
+
+fn convert_refusal(error: AppendError) -> AdminError {
+    let kind = match error {
+        AppendError::UnexpectedOffset { end_offset, .. } => {
+            let error = AdminError::new(AdminErrorKind::Conflict, error.to_string());
+            return AdminError { end_offset: Some(end_offset), ..error };
+        }
+        AppendError::IdempotencyKeyReused => AdminErrorKind::IdempotencyKeyReused,
+        error => return RequestError::from(error).into(),
+    };
+    AdminError::new(kind, error.to_string())
+}
+
+/// The partitions that the keys of `records` selected under the recent partition counts of `target`.
+fn list_earlier_partitions(records: &[NewRecord], target: &Target, now_ms: i64) -> BTreeSet<u32> {
+    let Target::Topic(topic) = target else { return BTreeSet::new() };
+    let counts = topic.iter_recent_partition_counts(now_ms);
+    counts.filter_map(|(count, _)| select_partition_by_keys(records, count).ok()).collect()
+}
+
+/// Whether the topic has more partitions than `condition` selected among. Fences
+/// cover only recent counts, and a node that was down can have any earlier one.
+fn is_selection_outdated(
+    cluster: &Cluster,
+    (target, partition): (&Target, u32),
+    condition: AppendCondition,
+) -> Result<bool> {
+    let routing = condition.idempotency_key.map(|key| key.routing);
+    let (Target::Topic(_), Some(KeyRouting::Selected { partition_count })) = (target, routing)
+    else {
+        return Ok(false);
+    };
+    let (view, map) = (cluster.gossip.get_view(), cluster.map.load());
+    // The report that names the leader also has the leader's map version.
+    if view.get_shard(target.get_placement().get_shard_id(partition)).leader.is_none() {
+        return Err(RequestError::not_leader(format!("partition {partition} has no leader")));
+    }
+    if view.live_nodes.values().any(|report| report.map_version > map.version) {
+        return Err(RequestError::not_leader("this node's cluster map is outdated; retry"));
+    }
+    let topic = map.get_topic_by_id(target.get_id());
+    Ok(topic.is_some_and(|topic| topic.placement.partition_count > partition_count))
+}
+
+/// Returns the batch's offset, or the shard's refusal.
+async fn append_with_retries(
+    access: &LogAccess,
+    principal: &Principal,
+    (target, partition): (&Target, u32),
+    batch: &Bytes,
+    condition: AppendCondition,
+) -> Result<Result<i64, AppendError>> {
+    let append = |target: Target| async move {
+        if is_selection_outdated(&access.cluster, (&target, partition), condition)? {
+            return Ok(Ok(Err(AppendError::KeyFenced)));
+        }
+        match access.append_batch(principal, &target, partition, batch.clone(), condition).await {
+            // Without a key, a second attempt could report its predecessor as a conflict.
+            Err(error)
+                if error.is(ResponseError::RequestTimedOut)
+                    && condition.idempotency_key.is_none() =>
+            {
+                Ok(Err(error))
+            }
+            result => result.map(Ok),
+        }
+    };
+    Ok(retry_on_target(&access.directory, target, append)
+        .await??
+        .map(|appended| appended.base_offset))
+}
+
+/// Returns the offset of the attempt that has appended with `key` in `partition`. After `None`, no
+/// attempt with an earlier partition count can do so.
+async fn fence_key(
+    access: &LogAccess,
+    principal: &Principal,
+    (target, partition): (&Target, u32),
+    key: IdempotencyKey,
+) -> Result<Option<i64>, AdminError> {
+    let condition = AppendCondition { expected_offset: None, idempotency_key: Some(key) };
+    let record = NewRecord { key: None, value: None, headers: Vec::new(), timestamp_ms: None };
+    let batch = build_batch(&[record], 0);
+    match append_with_retries(access, principal, (target, partition), &batch, condition).await? {
+        Ok(base_offset) => Ok(Some(base_offset)),
+        Err(AppendError::KeyFenced) => Ok(None),
+        Err(error) => Err(convert_refusal(error)),
+    }
+}
+
+pub(crate) async fn append_records(
+    access: &LogAccess,
+    principal: &Principal,
+    request: AppendRequest,
+) -> Result<AppendReceipt, AdminError> {
+    check_request(&request)?;
+    let mut target = access.names.resolve_name(principal, &request.name, Permission::Write).await?;
+    access.guards.check_name_not_reused(principal, &target).await?;
+    for _ in 0..MAX_FENCED_ATTEMPT_COUNT {
+        match attempt_append(access, principal, &target, &request).await? {
+            (_, Err(AppendError::KeyFenced)) => sleep(FENCED_RETRY_DELAY).await,
+            (partition, result) => {
+                let base_offset = result.map_err(convert_refusal)?;
+                let next_offset = base_offset + request.records.len() as i64;
+                return Ok(AppendReceipt { partition, base_offset, next_offset });
+            }
+        }
+        target = access.directory.revalidate(target.get_id()).await?;
+    }
+    Err(convert_refusal(AppendError::KeyFenced))
+}
+
+/// Returns a partition, and the offset of the records there or the shard's refusal.
+async fn attempt_append(
+    access: &LogAccess,
+    principal: &Principal,
+    target: &Target,
+    request: &AppendRequest,
+) -> Result<(u32, Result<i64, AppendError>), AdminError> {
+    let AppendRequest { partition, ref records, ref idempotency_key, expected_offset, .. } =
+        *request;
+    let partition_count = target.get_placement().partition_count;
+    let (selection, routing) = match partition {
+        Some(partition) => (target.check_partition(partition), KeyRouting::Named),
+        None => (
+            select_partition_by_keys(records, partition_count),
+            KeyRouting::Selected { partition_count },
+        ),
+    };
+    let view = access.cluster.gossip.get_view().clone();
+    let key_and_digest = (idempotency_key.as_ref())
+        .map(|key| (key, u64::from_le_bytes(compute_digest(&(records, expected_offset)))));
+    let create_key = |partition: u32, routing| {
+        key_and_digest.map(|(key, request_digest)| IdempotencyKey {
+            key_digest: compute_digest(&(&principal.name, target.get_id(), partition, key)),
+            request_digest,
+            owner_digest: u64::from_le_bytes(compute_digest(&principal.get_owner_name())),
+            is_fork_work: principal.get_class(target) == TrafficClass::Fork,
+            expiry_time_ms: view.clock.get_expiry_time_ms(),
+            routing,
+        })
+    };
+
+    if partition.is_none() {
+        for partition in list_earlier_partitions(records, target, view.clock.get_time_ms()) {
+            if selection.as_ref().ok() != Some(&partition)
+                && let Some(key) = create_key(partition, KeyRouting::Superseded { partition_count })
+                && let Some(offset) = fence_key(access, principal, (target, partition), key).await?
+            {
+                return Ok((partition, Ok(offset)));
+            }
+        }
+    }
+    let partition = selection?;
+    let condition =
+        AppendCondition { expected_offset, idempotency_key: create_key(partition, routing) };
+    let batch = build_batch(records, view.clock.get_time_ms());
+    Ok((
+        partition,
+        append_with_retries(access, principal, (target, partition), &batch, condition).await?,
+    ))
+}

@@ -1,0 +1,161 @@
+//! Compares a fork with its parent.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use forklog_access::{LogAccess, NameResolver, Permission, Principal};
+use forklog_api::{
+    DiffRequest, DiffSide, ForkDiff, MAX_PAGE_BYTES, MAX_PAGE_RECORD_COUNT, PageLimits,
+    PartitionDiff, Record,
+};
+use forklog_cluster::protocol::{Filter, PointRequest, Scan, TopicKey};
+use forklog_cluster::{Result, TrafficClass};
+use forklog_core::fork::Prefix;
+use forklog_kafka::protocol::ResponseError;
+use forklog_logs::{Target, list_inherited_partitions};
+use futures::{StreamExt, TryStreamExt};
+
+use super::routing::TargetReader;
+use super::scan::{MAX_SCAN_BYTES, check_range};
+use crate::forks::{query_offsets, query_prefixes, resolve_fork};
+
+const MAX_PARTITION_LIMIT: u32 = 10_000;
+const CONCURRENT_PARTITIONS: usize = 8;
+
+fn create_side(readable: &Range<i64>, fork_offset: i64) -> DiffSide {
+    let (start_offset, end_offset) = (readable.start.max(fork_offset), readable.end);
+    DiffSide { record_count: end_offset - fork_offset, start_offset, end_offset, records: vec![] }
+}
+
+async fn read_first_records(
+    reader: TargetReader<'_>,
+    partition: u32,
+    side: &mut DiffSide,
+    limits: PageLimits,
+    is_own_only: bool,
+) -> Result<usize> {
+    if side.start_offset >= side.end_offset || side.record_count == 0 || limits.record_count == 0 {
+        return Ok(0);
+    }
+    let mut scan = Scan {
+        offset: Some(side.start_offset),
+        end_offset: Some(side.end_offset),
+        filter: Filter::ALL,
+        limits,
+        max_scan_bytes: MAX_SCAN_BYTES,
+        is_own_only,
+    };
+    side.records = match reader.scan_partition(partition, scan.clone()).await {
+        // Retention has advanced since the offsets were queried.
+        Err(error) if error.is(ResponseError::OffsetOutOfRange) => {
+            scan.offset = None;
+            let page = reader.scan_partition(partition, scan).await?;
+            side.start_offset = page.start_offset.min(side.end_offset);
+            page.records
+        }
+        page => page?.records,
+    };
+    Ok(side.records.iter().map(Record::get_size).sum())
+}
+
+/// Adds the records to `changes`, and returns as many of them as fit in `max_bytes`, but at least one.
+async fn read_changes(
+    fork: TargetReader<'_>,
+    parent: Option<TargetReader<'_>>,
+    changes: Vec<PartitionDiff>,
+    limits: PageLimits,
+    max_bytes: u32,
+) -> Result<Vec<PartitionDiff>> {
+    let add_records = |mut change: PartitionDiff| async move {
+        let mut size =
+            read_first_records(fork, change.partition, &mut change.fork, limits, true).await?;
+        if let (Some(parent), Some(side)) = (parent, &mut change.parent) {
+            size += read_first_records(parent, change.partition, side, limits, false).await?;
+        }
+        Result::<_>::Ok((change, size))
+    };
+    let mut reads = futures::stream::iter(changes).map(add_records).buffered(CONCURRENT_PARTITIONS);
+    let (mut page, mut byte_count) = (Vec::new(), 0);
+    while let Some((change, size)) = reads.try_next().await? {
+        byte_count += size;
+        if byte_count > max_bytes as usize && !page.is_empty() {
+            break;
+        }
+        page.push(change);
+    }
+    Ok(page)
+}
+
+/// Returns `None` if the parent was dropped, or `principal` may not read it.
+async fn resolve_parent(
+    names: &NameResolver,
+    principal: &Principal,
+    id: u64,
+) -> Result<Option<Target>> {
+    match names.resolve(principal, TopicKey::Id(id), Permission::Use).await {
+        Err(error) if error.is_retriable() && !error.is_not_found() => Err(error),
+        result => Ok(result.ok()),
+    }
+}
+
+pub(crate) async fn diff_fork(
+    access: &LogAccess,
+    principal: &Principal,
+    request: DiffRequest,
+) -> Result<ForkDiff> {
+    check_range("partition_limit", request.partition_limit, 1..=MAX_PARTITION_LIMIT)?;
+    check_range("record_limit", request.record_limit, 0..=MAX_PAGE_RECORD_COUNT)?;
+    check_range("max_bytes", request.max_bytes, 1..=MAX_PAGE_BYTES)?;
+    let fork = &resolve_fork(&access.names, principal, &request.name, Permission::Use).await?;
+    let Target::Fork { descriptor, .. } = fork else { unreachable!("the target is a fork") };
+    let parent = resolve_parent(&access.names, principal, descriptor.parent_id).await?;
+
+    let partitions = 0..fork.get_placement().partition_count;
+    let query_fork = |point| query_prefixes(access, principal, fork, partitions.clone(), point);
+    let query_parent = async {
+        let Some(parent) = &parent else { return Ok(BTreeMap::new()) };
+        let inherited = list_inherited_partitions(descriptor);
+        query_offsets(access, principal, parent, inherited).await
+    };
+    let (prefixes, fork_contents, parent_ranges) = futures::try_join!(
+        query_fork(PointRequest::ResolvedForkPoint),
+        query_fork(PointRequest::ResolvedEnd),
+        query_parent
+    )?;
+    let compare = |((partition, prefix), (_, contents)): ((u32, Prefix), (u32, Prefix))| {
+        let (fork_offset, record_count) =
+            (prefix.end, contents.count_own_records(descriptor.id, &prefix));
+        let fork =
+            DiffSide { record_count, ..create_side(&(contents.start..contents.end), fork_offset) };
+        let parent = parent_ranges.get(&partition).map(|range| create_side(range, fork_offset));
+        (fork.record_count > 0 || parent.as_ref().is_some_and(|side| side.record_count > 0))
+            .then_some(PartitionDiff { partition, fork_offset, fork, parent })
+    };
+    let mut changes: Vec<_> = prefixes.into_iter().zip(fork_contents).filter_map(compare).collect();
+    let mut diff = ForkDiff {
+        name: request.name,
+        parent_name: principal.strip_branch_name(&descriptor.parent_name).into(),
+        is_parent_readable: parent.is_some(),
+        fork_record_count: changes.iter().map(|change| change.fork.record_count).sum(),
+        parent_record_count: changes.iter().flat_map(|c| &c.parent).map(|p| p.record_count).sum(),
+        changed_partition_count: changes.len() as u32,
+        ..ForkDiff::default()
+    };
+    changes.retain(|change| {
+        change.partition >= request.first_partition
+            && (change.fork.record_count > 0 || !request.is_own_only)
+    });
+    let partitions: Vec<_> = changes.iter().map(|change| change.partition).collect();
+    changes.truncate(request.partition_limit as usize);
+
+    let limits = PageLimits {
+        record_count: request.record_limit,
+        byte_count: request.max_bytes.div_ceil(2),
+        max_value_bytes: request.max_value_bytes,
+    };
+    let fork = TargetReader { access, principal, target: fork, class: TrafficClass::Fork };
+    let parent = parent.as_ref().map(|target| TargetReader { target, ..fork });
+    diff.partitions = read_changes(fork, parent, changes, limits, request.max_bytes).await?;
+    diff.next_partition = partitions.get(diff.partitions.len()).copied();
+    Ok(diff)
+}

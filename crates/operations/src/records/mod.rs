@@ -1,0 +1,16 @@
+//! Record operations for clients that are not Kafka clients. Any node takes a request, and asks the
+//! partitions' leaders.
+
+mod append;
+mod diff;
+mod read;
+mod requests;
+mod routing;
+mod scan;
+mod search;
+
+pub(crate) use self::append::append_records;
+pub(crate) use self::diff::diff_fork;
+pub(crate) use self::read::{read_records, wait_for_records};
+pub use self::requests::handle_record_request;
+pub(crate) use self::search::search_records;

@@ -1,0 +1,168 @@
+//! Searches the partitions of a topic or fork in order, one bounded page at a time.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+
+use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
+use forklog_access::{LogAccess, Permission, Principal};
+use forklog_api::{PageLimits, Partitioner, SearchPage, SearchRequest, parse_partitions};
+use forklog_cluster::protocol::{Filter, Scan};
+use forklog_cluster::{RequestError, Result, TrafficClass};
+use forklog_core::{TopicId, decode, encode};
+use forklog_kafka::partitioner::{select_crc32_partition, select_partition};
+use forklog_logs::Target;
+use futures::future::join_all;
+use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
+
+use super::routing::TargetReader;
+use super::scan::{MAX_SCAN_BYTES, MAX_SCAN_TIME, check_limits};
+use crate::forks::query_offsets;
+
+const MAX_CONCURRENT_PARTITIONS: usize = 32;
+/// The partitions that one page looks at.
+const MAX_PAGE_PARTITIONS: usize = 4096;
+
+#[derive(Serialize, Deserialize)]
+struct Cursor {
+    /// A name that was dropped and created again has another ID.
+    target_id: TopicId,
+    /// All pages interpret a time such as `-2h` as the first did.
+    now_ms: i64,
+    partition: u32,
+    /// What remains of the partition, if its search has begun.
+    offsets: Option<Range<i64>>,
+}
+
+impl Cursor {
+    fn parse(text: &str, target: &Target) -> Result<Self> {
+        let bytes = BASE64_URL_SAFE_NO_PAD.decode(text).ok();
+        let cursor = bytes.and_then(|bytes| decode::<Self>(&bytes).ok());
+        cursor.filter(|cursor| cursor.target_id == target.get_id()).ok_or_else(|| {
+            RequestError::invalid_request(
+                "cursor is not a next_cursor of a search of this topic or fork; omit it to start \
+                 again",
+            )
+        })
+    }
+}
+
+fn select_partitions(request: &SearchRequest, partition_count: u32) -> Result<Vec<u32>> {
+    let select = match (&request.partitions, request.partitioner) {
+        (None, None) => return Ok((0..partition_count).collect()),
+        (Some(text), None) => {
+            return parse_partitions(text, partition_count)
+                .map_err(|error| RequestError::invalid_request(format!("partitions: {error}")));
+        }
+        (None, Some(Partitioner::Murmur2)) => select_partition,
+        (None, Some(Partitioner::Crc32)) => select_crc32_partition,
+        (Some(_), Some(_)) => {
+            return Err(RequestError::invalid_request("give partitions or partitioner, not both"));
+        }
+    };
+    let key = request.filter.key.as_ref();
+    let key = key.ok_or_else(|| RequestError::invalid_request("partitioner needs a key"))?;
+    Ok(vec![select(key, partition_count as usize) as u32])
+}
+
+/// Scans `pending` from the front until the page is complete, and removes what it has scanned.
+///
+/// Many partitions are scanned at once while they turn out small and without matches. Results are
+/// taken in order, so those after the first incomplete partition are discarded.
+async fn fill_page(
+    reader: TargetReader<'_>,
+    pending: &mut VecDeque<(u32, Option<i64>, i64)>,
+    filter: Filter,
+    mut limits: PageLimits,
+) -> Result<SearchPage> {
+    let (deadline, mut page, mut width) =
+        (Instant::now() + MAX_SCAN_TIME, SearchPage::default(), 1);
+    while !pending.is_empty() && page.scanned_bytes < MAX_SCAN_BYTES && Instant::now() < deadline {
+        let share = PageLimits { byte_count: limits.byte_count.div_ceil(width as u32), ..limits };
+        let max_scan_bytes = (MAX_SCAN_BYTES - page.scanned_bytes).div_ceil(width as u64);
+        let scan_partition = |&(partition, offset, end_offset): &(u32, Option<i64>, i64)| {
+            let (end_offset, filter) = (Some(end_offset), filter.clone());
+            let scan = Scan {
+                offset,
+                end_offset,
+                filter,
+                limits: share,
+                max_scan_bytes,
+                is_own_only: false,
+            };
+            reader.scan_partition(partition, scan)
+        };
+        let scans: Vec<_> = pending.iter().take(width).map(scan_partition).collect();
+        let results = join_all(scans).await;
+        page.scanned_bytes += results.iter().flatten().map(|part| part.scanned_bytes).sum::<u64>();
+        width = (width * 4).min(MAX_CONCURRENT_PARTITIONS);
+        for result in results {
+            let (part, (_, offset, end_offset)) = (result?, &mut pending[0]);
+            for record in part.records {
+                let size = record.get_size().try_into().unwrap_or(u32::MAX);
+                if limits.record_count == 0
+                    || (size > limits.byte_count && !page.records.is_empty())
+                {
+                    *offset = Some(record.offset);
+                    return Ok(page);
+                }
+                limits.record_count -= 1;
+                limits.byte_count = limits.byte_count.saturating_sub(size);
+                page.records.push(record);
+            }
+            if part.next_offset < *end_offset {
+                (*offset, width) = (Some(part.next_offset), 1);
+                break;
+            }
+            pending.pop_front();
+        }
+        if limits.record_count == 0 || limits.byte_count == 0 {
+            break;
+        }
+    }
+    Ok(page)
+}
+
+pub(crate) async fn search_records(
+    access: &LogAccess,
+    principal: &Principal,
+    request: SearchRequest,
+) -> Result<SearchPage> {
+    check_limits(&request.limits)?;
+    let target = &access.names.resolve_name(principal, &request.name, Permission::Use).await?;
+    let mut cursor = match request.cursor.as_ref().filter(|text| !text.is_empty()) {
+        Some(text) => Cursor::parse(text, target)?,
+        None => Cursor {
+            target_id: target.get_id(),
+            now_ms: access.cluster.gossip.get_view().clock.get_time_ms(),
+            partition: 0,
+            offsets: None,
+        },
+    };
+    let mut partitions = select_partitions(&request, target.get_placement().partition_count)?;
+    partitions.retain(|&partition| partition >= cursor.partition);
+    let later_partitions = partitions.split_off(partitions.len().min(MAX_PAGE_PARTITIONS));
+    let filter = Filter::parse(request.filter, cursor.now_ms)?;
+
+    let ranges = query_offsets(access, principal, target, partitions);
+    let get_pending = |(partition, readable): (u32, Range<i64>)| match &cursor.offsets {
+        Some(offsets) if partition == cursor.partition => {
+            Some((partition, Some(offsets.start.max(0)), offsets.end.min(readable.end)))
+        }
+        _ => (!readable.is_empty()).then_some((partition, None, readable.end)),
+    };
+    let mut pending = ranges.await?.into_iter().filter_map(get_pending).collect();
+    let reader = TargetReader { access, principal, target, class: TrafficClass::Fork };
+    let mut page = fill_page(reader, &mut pending, filter, request.limits).await?;
+
+    page.remaining_partition_count = (pending.len() + later_partitions.len()) as u32;
+    (cursor.partition, cursor.offsets) = match (pending.front(), later_partitions.first()) {
+        (Some(&(partition, offset, end_offset)), _) => {
+            (partition, offset.map(|offset| offset..end_offset))
+        }
+        (None, Some(&partition)) => (partition, None),
+        (None, None) => return Ok(page),
+    };
+    page.next_cursor = Some(BASE64_URL_SAFE_NO_PAD.encode(encode(&cursor)));
+    Ok(page)
+}

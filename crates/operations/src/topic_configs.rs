@@ -1,0 +1,85 @@
+//! Parses the values of topic configs.
+
+use forklog_api::{
+    FORK_PROMOTE_ENABLE, MAX_MESSAGE_BYTES, PRODUCER_IDEMPOTENCE_REQUIRED, RETENTION_BYTES,
+    RETENTION_MS,
+};
+use forklog_cluster::{RequestError, Result};
+use forklog_core::catalog::TopicConfig;
+use forklog_logs::MAX_BATCH_BYTES;
+
+/// Kafka configs that have one possible value here. Any other value is refused, never ignored.
+pub const FIXED_CONFIGS: [(&str, &str); 5] = [
+    ("cleanup.policy", "delete"),
+    ("compression.type", "producer"),
+    ("message.timestamp.type", "CreateTime"),
+    ("min.insync.replicas", "2"),
+    ("unclean.leader.election.enable", "false"),
+];
+pub(crate) fn parse_integer(name: &str, value: &str, minimum: i64) -> Result<i64> {
+    let number = value.trim().parse().ok().filter(|number| *number >= minimum);
+    number.ok_or_else(|| {
+        RequestError::invalid_config(format!(
+            "{name} must be an integer of at least {minimum}, but is {value:.40}"
+        ))
+    })
+}
+
+pub(crate) fn parse_boolean(name: &str, value: &str) -> Result<bool> {
+    let parsed = value.trim().to_ascii_lowercase().parse();
+    parsed.map_err(|_| {
+        RequestError::invalid_config(format!("{name} must be true or false, but is {value:.40}"))
+    })
+}
+
+fn parse_batch_limit(value: &str) -> Result<u32> {
+    let limit = u32::try_from(parse_integer(MAX_MESSAGE_BYTES, value, 0)?).ok();
+    limit.filter(|limit| *limit <= MAX_BATCH_BYTES).ok_or_else(|| {
+        RequestError::invalid_config(format!(
+            "{MAX_MESSAGE_BYTES} must be at most {MAX_BATCH_BYTES}, but is {value:.40}"
+        ))
+    })
+}
+
+/// A `value` of `None` restores the default.
+pub(crate) fn set_config(config: &mut TopicConfig, name: &str, value: Option<&str>) -> Result<()> {
+    match name {
+        RETENTION_MS => {
+            config.retention_ms = value.map(|value| parse_integer(name, value, -1)).transpose()?
+        }
+        RETENTION_BYTES => {
+            config.retention_bytes =
+                value.map(|value| parse_integer(name, value, -1)).transpose()?
+        }
+        PRODUCER_IDEMPOTENCE_REQUIRED => {
+            config.requires_idempotence =
+                value.map(|value| parse_boolean(name, value)).transpose()?
+        }
+        FORK_PROMOTE_ENABLE => {
+            config.accepts_promotions =
+                value.map_or(Ok(false), |value| parse_boolean(name, value))?
+        }
+        MAX_MESSAGE_BYTES => config.max_batch_bytes = value.map(parse_batch_limit).transpose()?,
+        // A majority always syncs, which satisfies a lower minimum too.
+        "min.insync.replicas" if value == Some("1") => {}
+        _ => match FIXED_CONFIGS.iter().find(|(fixed_name, _)| *fixed_name == name) {
+            Some((_, fixed)) if value.is_none_or(|value| value.trim() == *fixed) => {}
+            Some((_, fixed)) => {
+                return Err(RequestError::invalid_config(format!(
+                    "only {name}={fixed} is supported"
+                )));
+            }
+            None if name.starts_with("fork.") => {
+                return Err(RequestError::invalid_config(format!(
+                    "{name:.80} is not supported without fork.parent"
+                )));
+            }
+            None => {
+                return Err(RequestError::invalid_config(format!(
+                    "the topic config {name:.80} is not supported"
+                )));
+            }
+        },
+    }
+    Ok(())
+}

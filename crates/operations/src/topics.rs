@@ -1,0 +1,193 @@
+//! Creates, alters and deletes topics, and drops forks.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use forklog_access::{
+    AuditedAction, LogAccess, MapDependence, Permission, Principal, check_reference,
+};
+use forklog_cluster::protocol::{ADD_PARTITIONS_VERSION, TopicKey};
+use forklog_cluster::{
+    Cluster, RequestError, Result, TrafficClass, commit_command, wait_for_map_everywhere,
+};
+use forklog_core::TopicId;
+use forklog_core::catalog::{CatalogCommand, CatalogError, TopicConfig};
+use forklog_kafka::protocol::ResponseError;
+use forklog_logs::Target;
+use tokio::time::{sleep, timeout};
+
+use crate::branches::create_private_topic;
+use crate::topic_configs::set_config;
+
+const MAX_PARTITION_COUNT: u32 = 100_000;
+const DELETION_TIMEOUT: Duration = Duration::from_secs(10);
+
+fn check_partition_count(partition_count: u32) -> Result<()> {
+    if !(1..=MAX_PARTITION_COUNT).contains(&partition_count) {
+        let message =
+            format!("a topic has 1 to {MAX_PARTITION_COUNT} partitions, but not {partition_count}");
+        return Err(RequestError::new(ResponseError::InvalidPartitions, message));
+    }
+    Ok(())
+}
+
+pub(crate) async fn change_map(cluster: &Cluster, command: CatalogCommand) -> Result<TopicId> {
+    let committed = commit_command(cluster, TrafficClass::Production, command).await?;
+    wait_for_map_everywhere(cluster, committed.map_version).await;
+    Ok(committed.result?)
+}
+
+/// Resolves the target of a change.
+async fn resolve_managed_target(
+    access: &LogAccess,
+    principal: &Principal,
+    key: TopicKey,
+) -> Result<Target> {
+    let name = match &key {
+        TopicKey::Name(name) => principal.create_log_subject(name),
+        TopicKey::Id(_) => None,
+    };
+    // The controller resolves a name that the map lacks.
+    let dependence = match access.directory.find_topic(&key) {
+        Some(_) => MapDependence::AnyOutcome,
+        None => MapDependence::Refusal,
+    };
+    let resolve = || access.names.resolve(principal, key.clone(), Permission::Manage);
+    let result = access.confirmer.run_on_confirmed_map(principal, dependence, resolve).await;
+    access.guards.commit_refusal(principal, TrafficClass::Fork, name, result).await
+}
+
+/// Returns the topic's ID, which is 0 with `is_dry_run`.
+pub async fn create_topic(
+    access: &LogAccess,
+    principal: &Principal,
+    name: &str,
+    partition_count: u32,
+    configs: &BTreeMap<String, String>,
+    is_dry_run: bool,
+) -> Result<TopicId> {
+    if principal.get_branch().is_none() {
+        principal.authorize_topic(Permission::Manage, name)?;
+    }
+    check_partition_count(partition_count)?;
+    let mut config = TopicConfig::default();
+    configs.iter().try_for_each(|(name, value)| set_config(&mut config, name, Some(value)))?;
+    if is_dry_run {
+        return Ok(0);
+    }
+    if principal.get_branch().is_some() {
+        return create_private_topic(access, principal, name, partition_count, &config).await;
+    }
+    if access.cluster.map.load().topology.shards.is_empty() {
+        return Err(RequestError::not_leader("the cluster has not formed yet; retry"));
+    }
+    let highest_term = access.cluster.gossip.get_view().get_highest_term();
+    let created_at_ms = access.cluster.gossip.get_view().clock.get_append_time_ms();
+    let action = AuditedAction::new("topic.create", name)
+        .with_detail(format!("partitions={partition_count}"));
+    let command = CatalogCommand::CreateTopic {
+        name: name.to_owned(),
+        partition_count,
+        config,
+        highest_term,
+        created_at_ms,
+    };
+    change_map(&access.cluster, access.guards.audit_command(principal, action, command)).await
+}
+
+/// With `is_incremental`, configs that are not named keep their values.
+pub async fn alter_topic(
+    access: &LogAccess,
+    principal: &Principal,
+    name: &str,
+    changes: &[(&str, Option<&str>)],
+    is_incremental: bool,
+    is_dry_run: bool,
+) -> Result<()> {
+    let Target::Topic(topic) =
+        resolve_managed_target(access, principal, TopicKey::Name(name.into())).await?
+    else {
+        return Err(RequestError::invalid_config(format!(
+            "{name} is a fork, whose configs cannot change; `forklog fork renew` sets its lease"
+        )));
+    };
+    let mut config = if is_incremental { topic.config.clone() } else { TopicConfig::default() };
+    changes.iter().try_for_each(|(name, value)| set_config(&mut config, name, *value))?;
+    if !is_dry_run {
+        let (topic_id, expected) = (topic.placement.root_id, topic.config.clone());
+        let action = AuditedAction::new("topic.alter", name).with_detail(format!("{config:?}"));
+        let command = CatalogCommand::AlterTopic { topic_id, expected, config };
+        change_map(&access.cluster, access.guards.audit_command(principal, action, command))
+            .await?;
+    }
+    Ok(())
+}
+
+/// Raises the topic's partition count to `partition_count`. Its forks keep theirs.
+pub async fn add_partitions(
+    access: &LogAccess,
+    principal: &Principal,
+    name: &str,
+    partition_count: u32,
+    is_dry_run: bool,
+) -> Result<()> {
+    check_reference(name)?;
+    let Target::Topic(topic) =
+        resolve_managed_target(access, principal, TopicKey::Name(name.into())).await?
+    else {
+        let message = format!("{name} is a fork, whose partition count cannot change");
+        return Err(RequestError::new(ResponseError::InvalidPartitions, message));
+    };
+    check_partition_count(partition_count)?;
+    access.cluster.require_protocol_version(ADD_PARTITIONS_VERSION, "adding partitions")?;
+    let (topic_id, current_count) = (topic.placement.root_id, topic.placement.partition_count);
+    if partition_count <= current_count {
+        return Err(CatalogError::PartitionCountNotHigher { current_count, partition_count }.into());
+    }
+    if !is_dry_run {
+        let action = AuditedAction::new("topic.alter", name)
+            .with_detail(format!("partitions={partition_count}"));
+        let time_ms = access.cluster.gossip.get_view().clock.get_append_time_ms();
+        let command = CatalogCommand::AddPartitions { topic_id, partition_count, time_ms };
+        change_map(&access.cluster, access.guards.audit_command(principal, action, command))
+            .await?;
+    }
+    Ok(())
+}
+
+/// Returns what was dropped. A topic's name is free again when this returns.
+pub async fn drop_topic_or_fork(
+    access: &LogAccess,
+    principal: &Principal,
+    key: TopicKey,
+) -> Result<Target> {
+    let target = resolve_managed_target(access, principal, key).await?;
+    let command = CatalogCommand::Drop {
+        name: target.get_name().to_owned(),
+        expected_id: Some(target.get_id()),
+    };
+    let action = if target.is_fork() { "fork.drop" } else { "topic.drop" };
+    let command = access.guards.audit_command(
+        principal,
+        AuditedAction::new(action, target.get_name()),
+        command,
+    );
+    if target.is_fork() {
+        commit_command(&access.cluster, TrafficClass::Fork, command).await?.result?;
+        return Ok(target);
+    }
+    let topic_id = change_map(&access.cluster, command).await?;
+    let is_present = || {
+        let map = access.cluster.map.load();
+        map.iter_topics()
+            .chain(&map.deleted_topics)
+            .any(|topic| topic.placement.root_id == topic_id)
+    };
+    timeout(DELETION_TIMEOUT, async {
+        while is_present() {
+            sleep(Duration::from_millis(5)).await;
+        }
+    })
+    .await?;
+    Ok(target)
+}

@@ -1,0 +1,134 @@
+//! Passes each peer request to the layer that answers it.
+
+use std::io;
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use forklog_access::handle_direct_append;
+use forklog_cluster::protocol::{
+    AwaitMap, ChangeLostPositions, GetMap, GetReport, GetTraffic, PromoteWithFencing, Relay,
+    Report, Request, ShardRequest, encode_error, respond, respond_now,
+};
+use forklog_cluster::{
+    DiskReport, LedShard, LocalNode, NodeReport, create_node_report, get_pool,
+    handle_disconnection, handle_report, wait_for_map,
+};
+use forklog_core::{NodeId, decode};
+use forklog_env::{Pool, Stream};
+use forklog_operations::handle_record_request;
+use forklog_replication::{Channel, RpcHandler, accept_peer, serve_rpc};
+use forklog_shards::answer_promotion_query;
+use futures::FutureExt;
+
+use crate::services::Services;
+
+#[async_trait]
+impl RpcHandler for Services {
+    async fn handle_request(self: Arc<Self>, peer: NodeId, encoded: Bytes) -> io::Result<Bytes> {
+        let cluster = &self.cluster;
+        let (peer, decoded) = match decode(&encoded)? {
+            Request::Relay(Relay { sender, receiver, request, .. })
+                if receiver == cluster.config.node_id =>
+            {
+                (sender, decode(&request)?)
+            }
+            decoded => (peer, decoded),
+        };
+        Ok(match decoded {
+            Request::Report(Report { report, wall_time_ms }) => {
+                handle_report(cluster, peer, report, wall_time_ms);
+                Bytes::new()
+            }
+            Request::Relay(Relay { receiver, channel, .. }) => {
+                let response = cluster.peers.call_encoded(receiver, channel, encoded).await;
+                response.unwrap_or_else(encode_error)
+            }
+            Request::GetReport(request) => respond_now(request, |GetReport| {
+                Ok((create_node_report(cluster), cluster.environment.get_wall_time_ms()))
+            }),
+            Request::AwaitMap(request) => {
+                respond(request, |AwaitMap { version }| wait_for_map(cluster, version)).await
+            }
+            Request::GetMap(request) => respond_now(request, |GetMap| Ok(cluster.map.load_full())),
+            Request::GetTraffic(request) => respond_now(request, |GetTraffic { after_ms }| {
+                Ok(self.operations.traffic.list_samples(after_ms))
+            }),
+            Request::ChangeLostPositions(request) => {
+                respond(request, |ChangeLostPositions { changes }| {
+                    self.broker.lost_positions.apply_changes(changes).map(Ok)
+                })
+                .await
+            }
+            Request::PromoteWithFencing(request) => {
+                respond(request, |PromoteWithFencing { mut query, fencing }| {
+                    query.fencing = Some(fencing);
+                    answer_promotion_query(&self.shards, query)
+                })
+                .await
+            }
+            Request::Shard(ShardRequest::Records(request)) => {
+                handle_record_request(&self.access, *request).await
+            }
+            Request::Shard(ShardRequest::DirectAppend(request)) => {
+                respond(request, |request| handle_direct_append(&self.access, request)).await
+            }
+            Request::Shard(request) => self.shards.handle_request(request).await,
+            Request::Controller(request) => self.controller.handle_request(request).await,
+            Request::Membership(request) => self.membership.handle_request(peer, request).await,
+        })
+    }
+}
+
+impl LocalNode for Services {
+    fn complete_report(&self, report: &mut NodeReport) {
+        let (shards, controller) = (self.shards.host.get_status(), self.controller.get_status());
+        let led_shards = shards.iter().filter(|(_, status)| status.is_established_leader);
+        report.led_shards.extend(led_shards.map(|(&shard_id, status)| LedShard {
+            shard_id,
+            term: status.term,
+            in_sync_replicas: status.in_sync_replicas.clone(),
+        }));
+        report.controller_term = controller
+            .values()
+            .find(|status| status.is_established_leader)
+            .map(|status| status.term);
+        let (statuses, node_id) =
+            (shards.values().chain(controller.values()), self.cluster.config.node_id);
+        let recovering = statuses
+            .filter(|status| status.is_recovering && status.configuration.is_voter(node_id));
+        report.recovering_replica_count = recovering.count() as u32;
+        report.damaged_segment_count = self.shards.count_damaged_segments();
+        report.catalog_index = report.catalog_index.max(self.shards.get_catalog_index());
+        report.disk = DiskReport::clone(&self.shards.disk_report.load());
+        report.is_memory_exhausted = self.admission.memory.is_exhausted();
+    }
+}
+
+/// Hands an inbound peer connection to the pool and the component of its channel.
+pub(crate) fn serve_peer(services: &Arc<Services>, stream: Box<dyn Stream>) {
+    let services = services.clone();
+    services.cluster.environment.clone().spawn(Pool::Background, async move {
+        let connection = match accept_peer(&services.cluster.peers.dialer, stream).await {
+            Ok(connection) => connection,
+            Err(error) => return tracing::warn!(%error, "refused a peer connection"),
+        };
+        match (connection.channel, services.controller.get_replica()) {
+            (Channel::ShardRaft, _) => services.shards.host.accept_link(connection),
+            (Channel::ControllerRaft, Some(controller)) => controller.host.accept_link(connection),
+            (Channel::ControllerRaft, None) => {
+                tracing::debug!(connection.peer, "this node has no replica of the controller yet")
+            }
+            (channel, _) => {
+                services.cluster.environment.clone().spawn(get_pool(channel), async move {
+                    let peer = connection.peer;
+                    let result = serve_rpc(connection, services.clone()).await;
+                    if channel == Channel::ControlRpc {
+                        handle_disconnection(&services.cluster, peer);
+                    }
+                    tracing::debug!(?channel, ?result, "an inbound RPC connection ended");
+                })
+            }
+        }
+    });
+}

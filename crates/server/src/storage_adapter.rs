@@ -1,0 +1,120 @@
+//! Implements the interfaces through which the upper layers reach a storage node's own services.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+
+use async_trait::async_trait;
+use forklog_admission::{CacheUsage, ElasticCaches};
+use forklog_api::{ClusterFormation, RecoveredGroup};
+use forklog_broker::{GroupRead, GroupStorage, LocalReplicas};
+use forklog_cluster::{Cluster, Result, TrafficClass};
+use forklog_core::shard::ShardCommand;
+use forklog_core::{NodeId, ShardId, TopicId, encode};
+use forklog_groups::BackendError;
+use forklog_membership::{Membership, explain_missing_map, initialize_cluster, recover_groups};
+use forklog_operations::ClusterControl;
+use forklog_replication::{Priority, ReplicaError};
+use forklog_shards::{ShardService, measure_logs};
+use futures::future::BoxFuture;
+
+pub(crate) struct StorageAdapter {
+    pub cluster: Arc<Cluster>,
+    pub shards: Arc<ShardService>,
+    pub membership: Arc<Membership>,
+}
+
+impl ElasticCaches for StorageAdapter {
+    fn get_usage(&self) -> CacheUsage {
+        let statistics = self.shards.host.get_statistics();
+        let [_, replay_bytes] = self.shards.segments.get_cache_bytes();
+        CacheUsage {
+            write_bytes: statistics.memory_bytes.load(Relaxed),
+            unflushed_bytes: statistics.unflushed_bytes.load(Relaxed),
+            replay_bytes,
+        }
+    }
+
+    fn set_limits(&self, withheld_write_bytes: u64, replay_capacity: u64) {
+        self.shards.host.get_statistics().withheld_bytes.store(withheld_write_bytes, Relaxed);
+        self.shards.segments.set_fork_cache_capacity(replay_capacity);
+    }
+}
+
+#[async_trait]
+impl ClusterControl for StorageAdapter {
+    fn explain_missing_map(&self) -> &'static str {
+        explain_missing_map(&self.membership)
+    }
+
+    async fn initialize_cluster(&self) -> Result<ClusterFormation> {
+        initialize_cluster(&self.cluster).await
+    }
+
+    async fn recover_groups(
+        &self,
+        lost_ids: &BTreeSet<NodeId>,
+        accepts_data_loss: bool,
+    ) -> Result<Vec<RecoveredGroup>> {
+        recover_groups(&self.cluster, lost_ids, accepts_data_loss).await
+    }
+}
+
+#[async_trait]
+impl LocalReplicas for StorageAdapter {
+    fn has_replica(&self, shard_id: ShardId) -> bool {
+        self.shards.host.get_status().contains_key(&shard_id)
+    }
+
+    fn list_led_shards(&self) -> Vec<ShardId> {
+        self.shards.list_led_shards()
+    }
+
+    async fn measure_logs(&self, owner_ids: Arc<[TopicId]>) -> BTreeMap<(TopicId, u32), u64> {
+        measure_logs(&self.shards, owner_ids).await
+    }
+}
+
+impl GroupStorage for StorageAdapter {
+    fn get_leader_term(&self, shard_id: ShardId) -> Option<u64> {
+        let statuses = self.shards.host.get_status();
+        Some(statuses.get(&shard_id).filter(|status| status.is_established_leader)?.term)
+    }
+
+    fn read_confirmed(&self, class: TrafficClass, shard_id: ShardId, term: u64, read: GroupRead) {
+        self.shards.host.run(class.get_priority(), move |replicas| {
+            if let Ok(replica) = replicas.get_mut(shard_id) {
+                replica.read_confirmed(move |machine, current_term| {
+                    if current_term == term {
+                        read(machine.shard.get_groups());
+                    }
+                });
+            }
+        });
+    }
+
+    fn read_local(&self, shard_id: ShardId, read: GroupRead) {
+        self.shards.host.run(Priority::Low, move |replicas| {
+            if let Ok(replica) = replicas.get_mut(shard_id) {
+                read(replica.get_machine().shard.get_groups());
+            }
+        });
+    }
+
+    fn commit_command(
+        &self,
+        class: TrafficClass,
+        shard_id: ShardId,
+        term: u64,
+        command: &ShardCommand,
+    ) -> BoxFuture<'static, Result<(), BackendError>> {
+        let result =
+            self.shards.host.propose(class.get_priority(), shard_id, Some(term), encode(command));
+        Box::pin(async move {
+            result.await.map(drop).map_err(|error| match error {
+                ReplicaError::NotLeader => BackendError::NotCoordinator,
+                ReplicaError::OutcomeUnknown => BackendError::Unavailable,
+            })
+        })
+    }
+}

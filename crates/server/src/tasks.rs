@@ -1,0 +1,57 @@
+//! The periodic tasks that combine several layers.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use forklog_admission::Component;
+use forklog_controller::ControllerService;
+use forklog_core::catalog::Catalog;
+use forklog_operations::Operations;
+use forklog_shards::{ShardService, list_production_groups, scrub_files};
+use tokio::time::sleep;
+
+use crate::services::Services;
+
+const METADATA_INTERVAL: Duration = Duration::from_secs(5);
+const LAG_INTERVAL: Duration = Duration::from_secs(10);
+
+pub(crate) async fn measure_metadata(services: Arc<Services>) {
+    loop {
+        let estimates =
+            services.shards.access_local_shards(|machine| machine.shard.estimate_log_bytes()).await;
+        let log_bytes = estimates.iter().map(|(_, byte_count)| byte_count).sum();
+        services.admission.memory.record(Component::ShardLogs, log_bytes);
+        if let Some(controller) = services.controller.get_replica() {
+            services.admission.memory.record(
+                Component::Catalog,
+                controller.read_local(Catalog::estimate_fork_bytes).await,
+            );
+            services
+                .admission
+                .memory
+                .record(Component::PinTable, services.controller.estimate_pin_table_bytes());
+        }
+        sleep(METADATA_INTERVAL).await;
+    }
+}
+
+/// Keeps the lag metrics of the production groups that this node coordinates.
+pub(crate) async fn measure_lag(shards: Arc<ShardService>, operations: Arc<Operations>) {
+    loop {
+        sleep(LAG_INTERVAL).await;
+        let mut groups = Vec::new();
+        for shard_id in shards.list_led_shards() {
+            groups.extend(list_production_groups(&shards, shard_id).await);
+        }
+        operations.update_lag_metrics(groups).await;
+    }
+}
+
+pub(crate) async fn scrub_replicas(shards: Arc<ShardService>, controller: Arc<ControllerService>) {
+    loop {
+        scrub_files(&shards).await;
+        if let Some(replica) = controller.get_replica() {
+            replica.verify_checkpoint().await;
+        }
+    }
+}

@@ -1,0 +1,176 @@
+//! Builds a node's layers, lowest first, and starts their tasks.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use forklog_access::{LogAccess, SecuritySettings};
+use forklog_admission::{
+    Admission, ElasticCaches, MIB, MemoryBudget, WorkPacer, enforce_memory_limit,
+};
+use forklog_api::NodeConfig;
+use forklog_broker::Broker;
+use forklog_cluster::{Cluster, is_only_node, list_peer_addresses};
+use forklog_controller::ControllerService;
+use forklog_env::{Environment, Pool};
+use forklog_isolation::ProbeSchedule;
+use forklog_logs::{DirectoryTask, LogDirectory};
+use forklog_membership::{Membership, load_formation_request};
+use forklog_operations::Operations;
+use forklog_replication::{Channel, HostOptions};
+use forklog_shards::{ShardService, ShardTasks};
+use forklog_storage::{BlobOptions, SegmentStore, SegmentStoreOptions, SyncMonitor};
+
+use crate::services::Services;
+use crate::storage_adapter::StorageAdapter;
+use crate::tasks::{measure_lag, measure_metadata, scrub_replicas};
+
+/// The caches and the WAL of a smaller disk are sized as for this one.
+const MIN_DISK_MB: u64 = 64;
+
+fn create_host_options(
+    cluster: &Cluster,
+    directory: &str,
+    channel: Channel,
+    pool: Pool,
+    memory_bytes: u64,
+) -> HostOptions {
+    let (config, topology) = (&cluster.config, &cluster.map.load().topology);
+    HostOptions {
+        dialer: cluster.peers.dialer.clone(),
+        channel,
+        pool,
+        peer_addresses: list_peer_addresses(config, topology),
+        is_only_node: is_only_node(config, topology),
+        directory: config.data_dir.join(directory),
+        election_timeout: Duration::from_millis(config.election_timeout_ms),
+        memory_bytes,
+        checkpoint_bytes: None,
+        wal_file_size: config
+            .wal_file_size_kb
+            .map_or((memory_bytes / 16 / MIB).clamp(1, 32) * MIB, |kb| kb << 10),
+        blob_store: None,
+        sync_monitor: None,
+        status_listener: cluster.gossip.report_changed.clone(),
+    }
+}
+
+async fn open_shards(
+    cluster: &Arc<Cluster>,
+    admission: &Arc<Admission>,
+    directory: &Arc<LogDirectory>,
+    sync_monitor: &Arc<SyncMonitor>,
+) -> io::Result<(Arc<ShardService>, ShardTasks)> {
+    let (config, budget) = (&cluster.config, &admission.memory.budget);
+    let segment_options = SegmentStoreOptions {
+        directory: config.data_dir.join("segments"),
+        fork_cache_bytes: budget.replay_cache,
+        catch_up_cache_bytes: budget.catch_up_cache,
+        blobs: BlobOptions {
+            min_length: config.blob_min_batch_bytes,
+            min_bytes_per_second: config.blob_min_rate_mb_s * 1_000_000,
+            file_size: (budget.write_cache / 2).min(128 * MIB),
+        },
+        sync_monitor: sync_monitor.clone(),
+    };
+    let segments = Arc::new(SegmentStore::open(&cluster.environment, segment_options).await?);
+    let (channel, pool) = (Channel::ShardRaft, Pool::Replication);
+    let options = HostOptions {
+        checkpoint_bytes: config.segment_size_kb.map(|size_kb| size_kb << 10),
+        blob_store: Some(segments.get_blob_store()),
+        sync_monitor: Some(sync_monitor.clone()),
+        ..create_host_options(cluster, "shards", channel, pool, budget.write_cache)
+    };
+    ShardService::open(cluster.clone(), admission.clone(), directory.clone(), segments, options)
+        .await
+}
+
+fn create_controller(cluster: &Arc<Cluster>, admission: &Arc<Admission>) -> ControllerService {
+    let memory_bytes = admission.memory.budget.controller_log;
+    let segment_bytes = cluster.config.segment_size_kb.map_or(MIB, |size_kb| size_kb << 10);
+    let (channel, pool) = (Channel::ControllerRaft, Pool::Background);
+    let options = HostOptions {
+        checkpoint_bytes: Some((memory_bytes / 4).min(segment_bytes)),
+        ..create_host_options(cluster, "controller", channel, pool, memory_bytes)
+    };
+    ControllerService::new(cluster.clone(), admission.clone(), options)
+}
+
+pub(crate) async fn start_services(
+    environment: Environment,
+    config: NodeConfig,
+    security: SecuritySettings,
+) -> io::Result<Arc<Services>> {
+    let disk_mb = environment.disk.get_space(&config.data_dir).await?.total_bytes / MIB;
+    let budget = MemoryBudget::new(&config, disk_mb.max(MIN_DISK_MB));
+    let max_fork_delay = Duration::from_micros(config.max_fork_delay_us);
+    let cluster = Cluster::open(environment, config, security.tls.clone()).await?;
+
+    let probe_schedule = ProbeSchedule::new(cluster.environment.get_wall_time_ms());
+    let sync_monitor = Arc::new(SyncMonitor::new(probe_schedule, max_fork_delay));
+    let admission =
+        Arc::new(Admission::new(WorkPacer::new(sync_monitor.clone(), probe_schedule), budget));
+    let (directory, directory_task) = LogDirectory::new(cluster.clone());
+
+    let (shards, shard_tasks) =
+        open_shards(&cluster, &admission, &directory, &sync_monitor).await?;
+    let controller = Arc::new(create_controller(&cluster, &admission));
+    let membership = Arc::new(Membership::new(
+        cluster.clone(),
+        shards.clone(),
+        controller.clone(),
+        sync_monitor.clone(),
+    ));
+    load_formation_request(&membership).await?;
+    controller.restore_replica().await?;
+    let storage = Arc::new(StorageAdapter {
+        cluster: cluster.clone(),
+        shards: shards.clone(),
+        membership: membership.clone(),
+    });
+
+    let (reader, appender) = (shards.clone(), shards.clone());
+    let access = Arc::new(LogAccess::start(
+        cluster.clone(),
+        admission.clone(),
+        directory,
+        reader,
+        appender,
+        security,
+    ));
+    let operations = Operations::start(access.clone(), storage.clone());
+    let broker = Broker::new(operations.clone(), storage.clone());
+    let services = Arc::new(Services {
+        cluster,
+        admission,
+        sync_monitor,
+        shards,
+        controller,
+        membership,
+        access,
+        operations,
+        broker,
+    });
+    services.cluster.set_local_node(Arc::<Services>::downgrade(&services));
+    spawn_tasks(&services, storage, shard_tasks, directory_task);
+    Ok(services)
+}
+
+fn spawn_tasks(
+    services: &Arc<Services>,
+    caches: Arc<dyn ElasticCaches>,
+    shard_tasks: ShardTasks,
+    directory_task: DirectoryTask,
+) {
+    let Services { cluster, shards, controller, membership, access, operations, .. } = &**services;
+    let (environment, memory) = (&cluster.environment, &services.admission.memory);
+    cluster.spawn_tasks();
+    membership.spawn_tasks();
+    shard_tasks.spawn_tasks(shards);
+    environment
+        .spawn(Pool::Background, enforce_memory_limit(cluster.clone(), memory.clone(), caches));
+    environment.spawn(Pool::Background, measure_metadata(services.clone()));
+    environment.spawn(Pool::Background, scrub_replicas(shards.clone(), controller.clone()));
+    environment.spawn(Pool::Fork, measure_lag(shards.clone(), operations.clone()));
+    environment.spawn(Pool::Fork, directory_task.serve(access.directory.clone(), memory.clone()));
+}

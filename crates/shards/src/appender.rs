@@ -1,0 +1,185 @@
+//! The local [`LogAppender`]: admits an entry of batches, and proposes it to its shard.
+
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use forklog_admission::{BytePermit, check_replica_capacity};
+use forklog_cluster::protocol::ForkUse;
+use forklog_cluster::{Cluster, RequestError, Result, TrafficClass};
+use forklog_core::catalog::RequestGuard;
+use forklog_core::shard::{ShardCommand, encode_with_batches};
+use forklog_core::{LogId, ShardId};
+use forklog_env::Pool;
+use forklog_kafka::protocol::ResponseError;
+use forklog_kafka::records::BatchHeader;
+use forklog_logs::{
+    LogAppender, LogDirectory, MAX_VALIDATION_AGE, NewStarts, PendingAppend, PendingOutput,
+    ShardAppend,
+};
+use forklog_replication::Replicas;
+use tokio::sync::oneshot;
+use tokio::time::{Instant, timeout_at};
+
+use crate::machine::ShardMachine;
+use crate::retention::advance_starts;
+use crate::service::ShardService;
+use crate::tail_meter::TailAppend;
+
+/// The share of the write cache that unflushed entries may take before appends of a class wait.
+const MAX_UNFLUSHED_PERCENT: [u64; 2] = [120, 70];
+
+/// Runs on the replication thread. The entry is one that appends.
+pub(crate) fn propose_entry(
+    replicas: &mut Replicas<ShardMachine>,
+    class: TrafficClass,
+    shard_id: ShardId,
+    entry: bytes::Bytes,
+) -> Result<PendingOutput> {
+    if replicas.is_backlogged(shard_id, MAX_UNFLUSHED_PERCENT[class as usize]) {
+        return Err(RequestError::new(
+            ResponseError::NotEnoughReplicas,
+            "the replicas cannot keep up with appends; retry",
+        ));
+    }
+    let (reply, output) = oneshot::channel();
+    replicas.get_mut(shard_id)?.propose(entry, reply);
+    Ok(output)
+}
+
+/// A shard refuses to create a tail for a fork that was validated before its last collection. Without
+/// this, a queue longer than the collection interval would admit only appends that are then refused.
+async fn revalidate_forks(
+    directory: &LogDirectory,
+    append: &mut ShardAppend,
+    min_catalog_index: u64,
+) {
+    let tails = append
+        .items
+        .iter_mut()
+        .filter_map(|item| Some((item.log_id.owner_id, item.tail_origin.as_mut()?)));
+    let stale_tails = tails.filter(|(_, origin)| origin.catalog_index < min_catalog_index);
+    let resolutions: Vec<_> =
+        stale_tails.map(|(fork_id, origin)| (origin, directory.revalidate(fork_id))).collect();
+    for (origin, resolution) in resolutions {
+        if let Ok(target) = resolution.await {
+            origin.catalog_index = target.get_catalog_index();
+        }
+    }
+}
+
+/// The controller's round precedes the permit. With the permit held, it would slow every append of a
+/// backlog, to a rate at which the backlog never ends.
+async fn admit_fork_append(
+    service: Arc<ShardService>,
+    principal_key: u64,
+    mut append: ShardAppend,
+) -> (ShardAppend, BytePermit) {
+    let tails = append.items.iter().filter(|item| item.tail_origin.is_some());
+    let fork_ids = std::collections::BTreeSet::from_iter(tails.map(|item| item.log_id.owner_id));
+    let track_use = |fork_id| service.directory.uses.track_request(ForkUse::from_id(fork_id));
+    let _uses = Vec::from_iter(fork_ids.into_iter().map(track_use));
+    let start_time = Instant::now();
+    let staged = service
+        .admission
+        .stage_append(principal_key, append.batches.len(), append.byte_count)
+        .await;
+    let min_catalog_index = if start_time.elapsed() > MAX_VALIDATION_AGE {
+        u64::MAX
+    } else {
+        service.get_catalog_index()
+    };
+    revalidate_forks(&service.directory, &mut append, min_catalog_index).await;
+    let permit = service.admission.admit_append(staged).await;
+    revalidate_forks(&service.directory, &mut append, service.get_catalog_index()).await;
+    (append, permit)
+}
+
+fn check_append(cluster: &Cluster, class: TrafficClass, shard_id: ShardId) -> Result<()> {
+    cluster.check_cluster_time()?;
+    check_replica_capacity(cluster, class, shard_id)
+}
+
+fn queue_append(
+    service: &ShardService,
+    class: TrafficClass,
+    shard_id: ShardId,
+    mut append: ShardAppend,
+) -> PendingAppend {
+    let append_time_ms = service.cluster.gossip.get_view().clock.get_append_time_ms();
+    let command = match append.condition {
+        None if append.evidence.is_empty() => {
+            ShardCommand::Append { append_time_ms, items: append.items }
+        }
+        None => {
+            ShardCommand::Produce { append_time_ms, items: append.items, evidence: append.evidence }
+        }
+        Some(condition) => {
+            ShardCommand::AppendAt { append_time_ms, item: append.items.remove(0), condition }
+        }
+    };
+    let entry = encode_with_batches(&command, &append.batches);
+    let (reply, proposal) = oneshot::channel();
+    service.host.run(class.get_priority(), move |replicas| {
+        let _ = reply.send(propose_entry(replicas, class, shard_id, entry));
+    });
+    PendingAppend::Queued(proposal)
+}
+
+#[async_trait]
+impl LogAppender for ShardService {
+    fn start_production_append(
+        &self,
+        shard_id: ShardId,
+        append: ShardAppend,
+    ) -> Result<PendingAppend> {
+        check_append(&self.cluster, TrafficClass::Production, shard_id)?;
+        Ok(queue_append(self, TrafficClass::Production, shard_id, append))
+    }
+
+    async fn start_fork_append(
+        self: Arc<Self>,
+        principal_key: u64,
+        shard_id: ShardId,
+        append: ShardAppend,
+        deadline: Instant,
+    ) -> Result<PendingAppend> {
+        check_append(&self.cluster, TrafficClass::Fork, shard_id)?;
+        let environment = &self.cluster.environment;
+        let tail_appends = Vec::from_iter(append.items.iter().map(TailAppend::from_item));
+        // A connection that also carries production traffic is not on the fork pool.
+        let admission = admit_fork_append(self.clone(), principal_key, append);
+        let admission = environment.spawn_with_handle(Pool::Fork, admission);
+        let (append, permit) = timeout_at(deadline, admission).await.map_err(|_| {
+            RequestError::new(ResponseError::NotEnoughReplicas, "fork appends are throttled; retry")
+        })?;
+        let pending = queue_append(&self, TrafficClass::Fork, shard_id, append);
+        // A task of its own returns the permit, even while this connection waits for its next one. It
+        // outlives a caller that times out or disconnects, because the entry commits regardless.
+        let (service, (sender, receiver)) = (self.clone(), oneshot::channel());
+        environment.spawn(Pool::Fork, async move {
+            let results = pending.wait_for_results().await;
+            if let Ok(results) = &results {
+                service.tail_meter.record_tail_appends(&tail_appends, results);
+            }
+            let _ = sender.send(results);
+            drop(permit);
+        });
+        Ok(PendingAppend::Delegated(receiver))
+    }
+
+    async fn find_earlier_epoch_end(
+        &self,
+        class: TrafficClass,
+        shard_id: ShardId,
+        log_id: LogId,
+        header: BatchHeader,
+    ) -> Result<Option<i64>> {
+        let find_end =
+            move |machine: &mut ShardMachine| machine.shard.find_earlier_epoch_end(log_id, &header);
+        self.access_shard(class.get_priority(), shard_id, find_end).await
+    }
+
+    async fn delete_records(&self, guard: Option<RequestGuard>, starts: NewStarts) -> Result<()> {
+        advance_starts(self, None, guard, starts).await
+    }
+}

@@ -1,0 +1,68 @@
+//! Bounds the size of the data directory between its scans, which take long with many files.
+
+use std::sync::atomic::{AtomicI64, AtomicU64, Ordering};
+use std::time::Duration;
+
+use tokio::time::{Instant, sleep};
+
+use crate::service::ShardService;
+
+pub(crate) const MEASUREMENT_INTERVAL: Duration = Duration::from_millis(500);
+
+/// The pause after a scan of the files is this many times as long as the scan. It ends early if the
+/// disk is full, or after appends of 1% of the limit.
+const SCAN_PAUSE_FACTOR: u32 = 100;
+const MIN_SCAN_PAUSE: Duration = Duration::from_millis(100);
+const MAX_SCAN_PAUSE: Duration = Duration::from_secs(60);
+
+#[derive(Default)]
+pub(crate) struct DirectorySize {
+    pub appended_bytes: AtomicU64,
+    /// The last scan's result, plus the unflushed bytes and minus `appended_bytes` at its start.
+    base_bytes: AtomicI64,
+}
+
+impl DirectorySize {
+    pub async fn repeat_scans(&self, service: &ShardService) {
+        loop {
+            let (start_time, appended_bytes) =
+                (Instant::now(), self.appended_bytes.load(Ordering::Relaxed));
+            let unflushed_bytes =
+                service.host.get_statistics().unflushed_bytes.load(Ordering::Relaxed);
+            match service
+                .cluster
+                .environment
+                .disk
+                .measure_directory(&service.cluster.config.data_dir)
+                .await
+            {
+                Ok(bytes) => self.base_bytes.store(
+                    (bytes + unflushed_bytes) as i64 - appended_bytes as i64,
+                    Ordering::Relaxed,
+                ),
+                Err(error) => tracing::warn!(%error, "cannot measure the data directory"),
+            }
+            let next_time = Instant::now()
+                + (start_time.elapsed() * SCAN_PAUSE_FACTOR)
+                    .clamp(MEASUREMENT_INTERVAL, MAX_SCAN_PAUSE);
+            let min_pause = MIN_SCAN_PAUSE + start_time.elapsed();
+            loop {
+                sleep(min_pause).await;
+                let report = service.disk_report.load();
+                let error_bytes = self.appended_bytes.load(Ordering::Relaxed) - appended_bytes;
+                if Instant::now() >= next_time
+                    || report.is_full
+                    || error_bytes > report.limit_bytes / 100
+                {
+                    break;
+                }
+            }
+        }
+    }
+
+    /// The size once all entries are in segments, if no file is freed after the last scan.
+    pub fn estimate_flushed_size(&self) -> u64 {
+        let base_bytes = self.base_bytes.load(Ordering::Relaxed);
+        self.appended_bytes.load(Ordering::Relaxed).saturating_add_signed(base_bytes)
+    }
+}

@@ -1,0 +1,245 @@
+//! Measures this node's disk, and decides when forks, and last of all production, must be refused.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use arc_swap::{ArcSwap, ArcSwapOption};
+use forklog_cluster::protocol::{DiskForecast, RELEASE_0_2_VERSION, ReportDisk};
+use forklog_cluster::{Cluster, DiskReport, TrafficClass};
+use forklog_core::catalog::ClusterMap;
+use forklog_core::shard::Shard;
+use forklog_core::{ShardId, TopicId};
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::directory_size::{DirectorySize, MEASUREMENT_INTERVAL};
+use crate::disk_forecast::TopicUsage;
+use crate::machine::ShardMachine;
+use crate::service::ShardService;
+
+const MIN_MEASUREMENT_INTERVAL: Duration = Duration::from_millis(20);
+const PEAK_RATE_DECAY_TIME: Duration = Duration::from_secs(20);
+const FORECAST_TIMEOUT: Duration = Duration::from_secs(2);
+/// The WAL and checkpoints need space to commit the deletions that end a shortage.
+const SYSTEM_RESERVE_PERCENT: u64 = 2;
+const MAX_SYSTEM_RESERVE_BYTES: u64 = 1 << 30;
+/// Refused forks resume only with this much more space, or their first appends would stop them again.
+const HYSTERESIS_PERCENT: u64 = 2;
+
+/// One topic in one shard.
+struct TopicSample {
+    topic_id: TopicId,
+    log_count: u64,
+    retained_bytes: u64,
+    appended_bytes: u64,
+}
+
+struct ShardSample {
+    segment_bytes: u64,
+    /// The part that no topic retains.
+    held_bytes: u64,
+    catalog_index: u64,
+    topics: Vec<TopicSample>,
+}
+
+fn sample_shard(shard: &Shard, map: &ClusterMap) -> ShardSample {
+    let segment_bytes = shard.get_segment_bytes();
+    let (mut held_bytes, mut topics) = (segment_bytes, Vec::new());
+    for topic_id in map.iter_topics().map(|topic| topic.placement.root_id) {
+        let (logs, mut retained_bytes) = (shard.get_logs(topic_id), 0);
+        for (_, log) in logs {
+            let sealed_bytes = log.count_retained_bytes();
+            held_bytes -= sealed_bytes;
+            retained_bytes += sealed_bytes + log.count_unsealed_bytes();
+        }
+        if !logs.is_empty() {
+            let (log_count, appended_bytes) =
+                (logs.len() as u64, shard.count_appended_bytes(topic_id));
+            topics.push(TopicSample { topic_id, log_count, retained_bytes, appended_bytes });
+        }
+    }
+    ShardSample { segment_bytes, held_bytes, catalog_index: shard.get_min_catalog_index(), topics }
+}
+
+#[derive(Default)]
+struct DiskMeter {
+    topics: BTreeMap<TopicId, TopicUsage>,
+    /// The shards' counters at the previous measurement.
+    appended_bytes: BTreeMap<(ShardId, TopicId), u64>,
+}
+
+impl DiskMeter {
+    fn add_samples(&mut self, samples: &[(ShardId, ShardSample)], directory: &DirectorySize) {
+        let previous_counts = std::mem::take(&mut self.appended_bytes);
+        self.topics.values_mut().for_each(|usage| (usage.retained_bytes, usage.log_count) = (0, 0));
+        for (shard_id, sample) in samples {
+            for &TopicSample { topic_id, log_count, retained_bytes, appended_bytes } in
+                &sample.topics
+            {
+                let (key, usage) =
+                    ((*shard_id, topic_id), self.topics.entry(topic_id).or_default());
+                let previous_count = previous_counts.get(&key).copied().unwrap_or(0);
+                let new_bytes = appended_bytes.saturating_sub(previous_count);
+                directory.appended_bytes.fetch_add(new_bytes, Ordering::Relaxed);
+                usage.appended_bytes += new_bytes;
+                usage.retained_bytes += retained_bytes;
+                usage.log_count += log_count;
+                self.appended_bytes.insert(key, appended_bytes);
+            }
+        }
+        self.topics.retain(|_, usage| usage.log_count > 0);
+    }
+
+    /// Also returns the used bytes.
+    async fn create_forecast(
+        &mut self,
+        service: &ShardService,
+        directory: &DirectorySize,
+    ) -> Option<(DiskForecast, u64)> {
+        let map = service.cluster.map.load_full();
+        let sampled_map = map.clone();
+        let sample = move |machine: &mut ShardMachine| sample_shard(&machine.shard, &sampled_map);
+        let samples = service.access_local_shards(sample).await;
+        self.add_samples(&samples, directory);
+        let (statistics, now) = (service.host.get_statistics(), Instant::now());
+        let (mut used_bytes, mut held_bytes) = (statistics.wal_bytes.load(Ordering::Relaxed), 0);
+        for (_, sample) in samples {
+            service.catalog_index.fetch_max(sample.catalog_index, Ordering::Relaxed);
+            used_bytes += sample.segment_bytes;
+            held_bytes += sample.held_bytes;
+        }
+        let unflushed_bytes = statistics.unflushed_bytes.load(Ordering::Relaxed);
+        let used_bytes =
+            used_bytes.max(directory.estimate_flushed_size().saturating_sub(unflushed_bytes));
+        let space = service
+            .cluster
+            .environment
+            .disk
+            .get_space(&service.cluster.config.data_dir)
+            .await
+            .ok()?;
+        let limit_bytes =
+            service.cluster.config.disk_limit_mb.map_or(u64::MAX, |limit_mb| limit_mb << 20);
+        let limit_bytes = limit_bytes.min(used_bytes + space.available_bytes);
+        let free_bytes = limit_bytes.saturating_sub(used_bytes + unflushed_bytes);
+        let mut forecast =
+            DiskForecast { limit_bytes, free_bytes, held_bytes, ..Default::default() };
+        for (&topic_id, usage) in &mut self.topics {
+            let config = &map.get_topic_by_id(topic_id).expect("the topic was sampled").config;
+            if config.get_retention_ms().is_some() || config.get_retention_bytes().is_some() {
+                forecast.retained_bytes.insert(topic_id, usage.retained_bytes);
+                forecast.growth_bytes +=
+                    usage.estimate_full_bytes(config, limit_bytes, now) - usage.retained_bytes;
+            }
+        }
+        Some((forecast, used_bytes))
+    }
+}
+
+fn publish_report(
+    service: &ShardService,
+    forecast: &DiskForecast,
+    used_bytes: u64,
+    is_full: bool,
+    forked_ids: &[TopicId],
+) {
+    let DiskForecast { limit_bytes, held_bytes: fork_held_bytes, .. } = *forecast;
+    let is_over_fork_budget =
+        match service.cluster.map.load().protocol_version >= RELEASE_0_2_VERSION {
+            true => !forecast.can_pin(forked_ids.iter()),
+            false => !forecast.can_pin(forecast.retained_bytes.keys()),
+        };
+    let report =
+        DiskReport { used_bytes, limit_bytes, fork_held_bytes, is_over_fork_budget, is_full };
+    let previous = service.disk_report.swap(Arc::new(report));
+    if (is_over_fork_budget, is_full) != (previous.is_over_fork_budget, previous.is_full) {
+        tracing::warn!(
+            are_forks_refused = is_over_fork_budget,
+            are_appends_refused = is_full,
+            forecast.free_bytes,
+            forecast.growth_bytes,
+            fork_held_bytes,
+            "the disk budget changed state"
+        );
+        service.cluster.gossip.report_changed.notify_one();
+    }
+}
+
+/// Sends the latest forecast to the controller, which answers with the topics that have forks.
+async fn send_forecasts(
+    cluster: &Cluster,
+    unsent_forecast: &ArcSwapOption<DiskForecast>,
+    forked_ids: &ArcSwap<Vec<TopicId>>,
+) {
+    loop {
+        sleep(MEASUREMENT_INTERVAL / 2).await;
+        let Some(forecast) = unsent_forecast.swap(None) else { continue };
+        if cluster.map.load().protocol_version < RELEASE_0_2_VERSION {
+            continue;
+        }
+        let (node_id, forecast) = (cluster.config.node_id, Arc::unwrap_or_clone(forecast));
+        let request = ReportDisk { node_id, forecast };
+        let call = cluster.call_controller(TrafficClass::Production, request);
+        if let Ok(Ok(topic_ids)) = timeout(FORECAST_TIMEOUT, call).await {
+            forked_ids.store(Arc::new(topic_ids));
+        }
+    }
+}
+
+/// How fast the free space falls.
+#[derive(Default)]
+struct FreeSpaceTrend {
+    free_bytes: u64,
+    /// The recent peak, since appends resume at their full rate when space returns.
+    bytes_per_second: f64,
+}
+
+impl FreeSpaceTrend {
+    fn record_free_bytes(&mut self, free_bytes: u64) {
+        let interval = self.get_interval();
+        let rate = self.free_bytes.saturating_sub(free_bytes) as f64 / interval.as_secs_f64();
+        self.bytes_per_second *= 1.0 - interval.div_duration_f64(PEAK_RATE_DECAY_TIME);
+        (self.free_bytes, self.bytes_per_second) = (free_bytes, self.bytes_per_second.max(rate));
+    }
+
+    /// It keeps space for the appends that arrive before the next measurement takes effect.
+    fn is_full(&self, limit_bytes: u64) -> bool {
+        let reserve_bytes =
+            (limit_bytes / 100 * SYSTEM_RESERVE_PERCENT).min(MAX_SYSTEM_RESERVE_BYTES);
+        let arriving_bytes = 2.0 * self.bytes_per_second * MIN_MEASUREMENT_INTERVAL.as_secs_f64();
+        self.free_bytes <= reserve_bytes + (arriving_bytes as u64).min(2 * reserve_bytes)
+    }
+
+    /// The time until the next measurement, in which a quarter of the free space goes at most.
+    fn get_interval(&self) -> Duration {
+        let interval_ms = 250.0 * self.free_bytes.max(2) as f64 / self.bytes_per_second.max(1.0);
+        Duration::from_millis(interval_ms as u64)
+            .clamp(MIN_MEASUREMENT_INTERVAL, MEASUREMENT_INTERVAL)
+    }
+}
+
+pub(crate) async fn measure_disk(service: Arc<ShardService>) {
+    let (unsent_forecast, forked_ids) = (ArcSwapOption::empty(), ArcSwap::from_pointee(Vec::new()));
+    let directory = DirectorySize::default();
+    let measure = async {
+        let (mut meter, mut trend) = (DiskMeter::default(), FreeSpaceTrend::default());
+        loop {
+            if let Some((mut forecast, used_bytes)) =
+                meter.create_forecast(&service, &directory).await
+            {
+                trend.record_free_bytes(forecast.free_bytes);
+                let is_full = trend.is_full(forecast.limit_bytes);
+                if service.disk_report.load().is_over_fork_budget {
+                    let margin_bytes = forecast.limit_bytes / 100 * HYSTERESIS_PERCENT;
+                    forecast.free_bytes = forecast.free_bytes.saturating_sub(margin_bytes);
+                }
+                publish_report(&service, &forecast, used_bytes, is_full, &forked_ids.load());
+                unsent_forecast.store(Some(Arc::new(forecast)));
+            }
+            sleep(trend.get_interval()).await;
+        }
+    };
+    let send = send_forecasts(&service.cluster, &unsent_forecast, &forked_ids);
+    tokio::join!(measure, send, directory.repeat_scans(&service));
+}

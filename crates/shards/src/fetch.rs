@@ -1,0 +1,159 @@
+//! The part of a fetch that runs on the Raft host's task.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use forklog_cluster::{RequestError, Result, TrafficClass};
+use forklog_kafka::protocol::ResponseError;
+use forklog_logs::{
+    FetchContext, ReadPlan, SlotRead, SlotResult, SlotState, WatchNotifier, Watcher,
+};
+use forklog_replication::{Host, Replica, ReplicaError, Replicas};
+
+use crate::machine::ShardMachine;
+
+#[derive(Clone)]
+pub(crate) struct SlotReader {
+    pub context: FetchContext,
+    pub notifier: WatchNotifier,
+}
+
+impl SlotReader {
+    fn read_slot(
+        &mut self,
+        replica: &mut Replica<ShardMachine>,
+        read: &SlotRead,
+    ) -> Result<(Range<i64>, SlotState)> {
+        let lease = replica.get_lease().ok_or(ReplicaError::NotLeader)?.clone();
+        let machine = replica.get_machine_mut();
+        let offsets =
+            machine.shard.get_offsets(&read.address.source, read.address.catalog_index)?;
+        if read.fetch_offset == offsets.end {
+            let mut flags = None;
+            if let Some(token) = read.watch_token.clone() {
+                let (subscriber, is_sent_batches) = (
+                    self.context.subscriber.clone(),
+                    read.address.class == TrafficClass::Production,
+                );
+                let watcher =
+                    Watcher { subscriber, slot_index: read.slot_index, token, is_sent_batches };
+                if read.address.source.prefix.is_continuous {
+                    flags = Some(machine.continuous_watchers.add(
+                        &read.address.source,
+                        watcher,
+                        &self.notifier,
+                    ));
+                } else {
+                    machine.watchers.add(read.address.source.log_id, watcher);
+                }
+            }
+            let is_stopped = machine.shard.find_stop_offset(&read.address.source).is_some();
+            return Ok((offsets, SlotState::AtEnd { lease, flags, is_stopped }));
+        }
+        if !offsets.contains(&read.fetch_offset) {
+            return Err(RequestError::new(ResponseError::OffsetOutOfRange, ""));
+        }
+        if self.context.remaining_bytes == 0 && !self.context.is_response_empty {
+            return Ok((offsets, SlotState::Deferred));
+        }
+        let max_bytes = read.max_bytes.min(self.context.remaining_bytes);
+        let plan = ReadPlan::new(
+            &machine.shard,
+            &read.address.source,
+            read.fetch_offset..offsets.end,
+            max_bytes,
+        )?;
+        Ok((
+            offsets,
+            if self.context.reserve_bytes(plan.byte_count) {
+                SlotState::Readable(plan)
+            } else {
+                SlotState::Deferred
+            },
+        ))
+    }
+
+    /// Returns `None` if the answer needs a quorum round.
+    fn read_under_lease(
+        &mut self,
+        replicas: &mut Replicas<ShardMachine>,
+        read: &SlotRead,
+        now: Duration,
+    ) -> Option<Result<(Range<i64>, SlotState)>> {
+        let Ok(replica) = replicas.get_mut(read.address.shard_id) else {
+            return Some(Err(ReplicaError::NotLeader.into()));
+        };
+        let result = replica
+            .get_lease()
+            .is_none_or(|lease| lease.is_valid(now))
+            .then(|| self.read_slot(replica, read));
+        result.filter(|result| {
+            !result.as_ref().is_err_and(|error| error.is(ResponseError::OffsetOutOfRange))
+        })
+    }
+
+    pub async fn read_slots(
+        &mut self,
+        host: &Host<ShardMachine>,
+        class: TrafficClass,
+        reads: Vec<SlotRead>,
+    ) -> Vec<SlotResult> {
+        let mut slot_reader = self.clone();
+        let read_all = move |replicas: &mut Replicas<ShardMachine>| {
+            let now = replicas.get_time_since_boot();
+            let (mut results, mut unconfirmed) = (Vec::with_capacity(reads.len()), Vec::new());
+            for read in reads {
+                match slot_reader.read_under_lease(replicas, &read, now) {
+                    Some(result) => results.push((read, result)),
+                    None => unconfirmed.push(read),
+                }
+            }
+            (slot_reader, results, unconfirmed)
+        };
+        let (slot_reader, mut results, unconfirmed) =
+            host.call(class.get_priority(), read_all).await;
+        *self = slot_reader;
+        if !unconfirmed.is_empty() {
+            Box::pin(self.read_confirmed(host, class, unconfirmed, &mut results)).await;
+        }
+        results
+    }
+
+    /// All shards confirm in parallel; the reads then run in order, as they share the byte budget.
+    async fn read_confirmed(
+        &mut self,
+        host: &Host<ShardMachine>,
+        class: TrafficClass,
+        reads: Vec<SlotRead>,
+        results: &mut Vec<SlotResult>,
+    ) {
+        let mut slot_reader = self.clone();
+        let shard_ids: std::collections::BTreeSet<_> =
+            reads.iter().map(|read| read.address.shard_id).collect();
+        let confirm = |&shard_id| {
+            host.read_confirmed(class.get_priority(), shard_id, move |_, term| (shard_id, term))
+        };
+        let confirmations = futures::future::join_all(shard_ids.iter().map(confirm)).await;
+        let confirmed_terms: Vec<_> = confirmations.into_iter().flatten().collect();
+        let read_all = move |replicas: &mut Replicas<ShardMachine>| {
+            let read_slot = |read: SlotRead| {
+                let result = replicas
+                    .get_mut(read.address.shard_id)
+                    .map_err(RequestError::from)
+                    .and_then(|replica| {
+                        let term = replica.get_leader_term().filter(|&term| {
+                            confirmed_terms.contains(&(read.address.shard_id, term))
+                        });
+                        term.ok_or(ReplicaError::NotLeader)?;
+                        slot_reader.read_slot(replica, &read)
+                    });
+                (read, result)
+            };
+            let results: Vec<_> = reads.into_iter().map(read_slot).collect();
+            (slot_reader, results)
+        };
+        let (slot_reader, confirmed_results) = host.call(class.get_priority(), read_all).await;
+        *self = slot_reader;
+        results.extend(confirmed_results);
+    }
+}

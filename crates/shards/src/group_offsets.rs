@@ -1,0 +1,65 @@
+//! Reads the committed offsets of the consumer groups in this node's shards.
+
+use forklog_api::matches_any_pattern;
+use forklog_cluster::Result;
+use forklog_cluster::protocol::{CommittedOffsets, GroupOffsets};
+use forklog_core::{ShardId, TopicId};
+use forklog_groups::{GroupKey, list_stored_groups};
+use forklog_replication::Priority;
+
+use crate::machine::ShardMachine;
+use crate::service::ShardService;
+
+pub(crate) async fn read_group_offsets(
+    service: &ShardService,
+    shard_id: ShardId,
+    key: GroupKey,
+) -> Result<CommittedOffsets> {
+    let read =
+        move |machine: &mut ShardMachine, _| machine.shard.get_groups().get_group(&key).cloned();
+    let group = service.host.read_confirmed(Priority::Low, shard_id, read).await?;
+    Ok(group.unwrap_or_default().iter_offsets().collect())
+}
+
+/// Production's namespace is the empty string, which sorts first.
+pub async fn list_production_groups(
+    service: &ShardService,
+    shard_id: ShardId,
+) -> Vec<(String, CommittedOffsets)> {
+    let read_page = |key| {
+        let list =
+            move |machine: &mut ShardMachine| machine.shard.get_groups().list_groups_from(&key);
+        service.access_shard(Priority::Low, shard_id, list)
+    };
+    let groups = list_stored_groups("", |key| key.namespace.is_empty(), read_page).await;
+    groups
+        .into_iter()
+        .flatten()
+        .map(|(key, group)| (key.group_id, group.iter_offsets().collect()))
+        .collect()
+}
+
+/// Runs on the shard's leader.
+pub(crate) async fn list_committed_offsets(
+    service: &ShardService,
+    shard_id: ShardId,
+    namespace: String,
+    topic_ids: Vec<TopicId>,
+    patterns: Vec<String>,
+) -> Result<GroupOffsets> {
+    let read_page = |key| {
+        service.host.read_confirmed(Priority::Low, shard_id, move |machine, _| {
+            machine.shard.get_groups().list_groups_from(&key)
+        })
+    };
+    let groups =
+        list_stored_groups(&namespace, |key| key.namespace == namespace, read_page).await?;
+    let groups =
+        groups.into_iter().filter(|(key, _)| matches_any_pattern(&patterns, &key.group_id));
+    let selected = groups.map(|(key, group)| {
+        let offsets =
+            group.iter_offsets().filter(|(partition, _)| topic_ids.contains(&partition.topic_id));
+        (key.group_id, Vec::from_iter(offsets))
+    });
+    Ok(selected.filter(|(_, offsets)| !offsets.is_empty()).collect())
+}

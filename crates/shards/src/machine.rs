@@ -1,0 +1,82 @@
+//! A shard as the Raft host runs it: the replicated state, and the fetches that wait on it.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::ops::Range;
+
+use bytes::Bytes;
+use forklog_core::LazyChanges;
+use forklog_core::shard::{SealedChunks, Shard, ShardOutput, find_topic_batches};
+use forklog_logs::{ContinuousWatchers, Watchers};
+use forklog_replication::{GroupId, StateMachine};
+
+pub struct ShardMachine {
+    pub shard: Shard,
+    /// The segments up to this seal index have been written.
+    pub durable_index: u64,
+    /// The files on disk have not been compared with this state since it was restored.
+    pub is_reconciliation_due: bool,
+    /// Since the last sample of the load.
+    pub applied_bytes: u64,
+    pub watchers: Watchers,
+    pub continuous_watchers: ContinuousWatchers,
+}
+
+impl StateMachine for ShardMachine {
+    type Output = ShardOutput;
+    type Files = SealedChunks;
+
+    fn restore(shard_id: GroupId, entries: BTreeMap<Bytes, Bytes>) -> io::Result<Self> {
+        let shard = Shard::restore(shard_id, entries)?;
+        Ok(Self {
+            shard,
+            durable_index: 0,
+            is_reconciliation_due: true,
+            applied_bytes: 0,
+            watchers: Watchers::default(),
+            continuous_watchers: ContinuousWatchers::default(),
+        })
+    }
+
+    fn apply(&mut self, _index: u64, term: u64, command: &Bytes) -> ShardOutput {
+        self.applied_bytes += command.len() as u64;
+        let output = self.shard.apply(term, command, |(log_id, batch)| {
+            self.watchers.notify(log_id, batch, command.len());
+            self.continuous_watchers.notify(log_id);
+        });
+        if matches!(output, ShardOutput::TopicClosed) {
+            self.watchers.remove_all();
+        }
+        output
+    }
+
+    /// A fork's batches are left out: production's records would wait for their extra sync.
+    fn find_blob_ranges(command: &[u8]) -> Vec<Range<usize>> {
+        find_topic_batches(command)
+    }
+
+    fn take_checkpoint(&mut self, index: u64) -> (LazyChanges, SealedChunks) {
+        self.shard.take_checkpoint(index)
+    }
+
+    fn handle_durable_checkpoint(&mut self, index: u64) {
+        self.durable_index = index;
+    }
+
+    fn release_entries(&mut self, index: u64) -> Box<dyn Send> {
+        Box::new(self.shard.evict_batches(index))
+    }
+
+    fn is_checkpoint_due(&self) -> bool {
+        self.shard.is_checkpoint_due()
+    }
+
+    fn get_transient_bytes(&self) -> u64 {
+        self.shard.get_staged_bytes()
+    }
+
+    fn handle_leadership_loss(&mut self) {
+        self.watchers.remove_all();
+        self.continuous_watchers.remove_all();
+    }
+}

@@ -1,0 +1,138 @@
+//! Where a replica that catches up copies its segments from, and how fast.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use forklog_admission::RateLimiter;
+use forklog_cluster::Cluster;
+use forklog_core::{NodeId, ShardId};
+use forklog_storage::TransferClass;
+use parking_lot::Mutex;
+
+/// The segments that one replica copies at a time.
+const MIN_CONCURRENT_COPIES: usize = 3;
+/// Urgent copies share this many. Syncs and round trips limit the rate of small segments.
+const MAX_CONCURRENT_COPIES: usize = 48;
+/// A copy is urgent while it is not this many times as fast as its shard grows.
+const MIN_SPEED_RATIO: usize = 3;
+
+/// A replica has begun to copy `started_count` segments while its leader wrote `new_count`. The
+/// first of those was partly filled before.
+pub(crate) fn choose_transfer_class(started_count: usize, new_count: usize) -> TransferClass {
+    if started_count < MIN_SPEED_RATIO * new_count.saturating_sub(1) {
+        TransferClass::Urgent
+    } else {
+        TransferClass::Repair
+    }
+}
+
+/// Each replica holds a clone while it copies.
+#[derive(Clone, Default)]
+pub(crate) struct CopyShare(Arc<()>);
+
+impl CopyShare {
+    pub fn get_concurrency(&self, class: TransferClass) -> usize {
+        let replica_count = Arc::strong_count(&self.0) - 1;
+        match class {
+            TransferClass::Repair => MIN_CONCURRENT_COPIES,
+            TransferClass::Urgent => {
+                (MAX_CONCURRENT_COPIES / replica_count).max(MIN_CONCURRENT_COPIES)
+            }
+        }
+    }
+}
+
+#[derive(Clone, Copy)]
+pub(crate) enum Pacing {
+    /// A voter's copy restores redundancy, and must exceed the append rate of all of its node's shards.
+    None,
+    /// A learner's. The rate doubles with each round, so that a shard whose appends exceed
+    /// `move_rate_mb` still finishes its move.
+    Move { round: u32 },
+}
+
+impl Pacing {
+    pub fn get_paced_length(self, length: u32) -> u32 {
+        match self {
+            Self::None => 0,
+            Self::Move { round } => length.checked_shr(round).unwrap_or(0),
+        }
+    }
+}
+
+#[derive(Clone, Copy)]
+pub(crate) enum Direction {
+    Inbound,
+    Outbound,
+}
+
+pub(crate) struct MoveTransfers {
+    cluster: Arc<Cluster>,
+    bytes_per_second: u64,
+    /// Indexed by [`Direction`].
+    limiters: [RateLimiter; 2],
+    congestion_limiter: RateLimiter,
+    pub copy_share: CopyShare,
+    /// The snapshots that each learner has copied in full.
+    rounds: Mutex<BTreeMap<ShardId, u32>>,
+}
+
+impl MoveTransfers {
+    pub fn new(cluster: Arc<Cluster>) -> Self {
+        Self {
+            bytes_per_second: cluster.config.move_rate_mb << 20,
+            cluster,
+            limiters: Default::default(),
+            congestion_limiter: RateLimiter::default(),
+            copy_share: CopyShare::default(),
+            rounds: Mutex::default(),
+        }
+    }
+
+    /// Waits until a transfer of `byte_count` bytes may start.
+    pub async fn admit_transfer(&self, direction: Direction, byte_count: u32) {
+        let limiter = &self.limiters[direction as usize];
+        limiter.pace_amount(byte_count.into(), self.bytes_per_second, Duration::from_secs(1)).await;
+    }
+
+    /// Waits until this node may send `byte_count` bytes. A `rate_limit` of 0 means no congestion.
+    pub async fn yield_to_congestion(&self, byte_count: u32, rate_limit: u64) {
+        if rate_limit > 0 {
+            let limiter = &self.congestion_limiter;
+            limiter.pace_amount(byte_count.into(), rate_limit, Duration::from_secs(1)).await;
+        }
+    }
+
+    /// Returns `leader`, and then the shard's other voters.
+    pub fn list_sources(&self, shard_id: ShardId, leader: NodeId) -> Vec<NodeId> {
+        let map = self.cluster.map.load();
+        let others = map.topology.get_replicas(shard_id).iter().copied();
+        [leader]
+            .into_iter()
+            .chain(others.filter(|&id| id != leader && id != self.cluster.config.node_id))
+            .collect()
+    }
+
+    pub fn get_pacing(&self, shard_id: ShardId) -> Pacing {
+        if self
+            .cluster
+            .map
+            .load()
+            .topology
+            .get_replicas(shard_id)
+            .contains(&self.cluster.config.node_id)
+        {
+            return Pacing::None;
+        }
+        Pacing::Move { round: self.rounds.lock().get(&shard_id).copied().unwrap_or(0) }
+    }
+
+    pub fn finish_round(&self, shard_id: ShardId) {
+        *self.rounds.lock().entry(shard_id).or_default() += 1;
+    }
+
+    pub fn forget_shard(&self, shard_id: ShardId) {
+        self.rounds.lock().remove(&shard_id);
+    }
+}

@@ -1,0 +1,156 @@
+//! Answers which records of a partition lie before a point. It writes nothing to a shard, and reads
+//! blocks only for a time that cannot be left to the first use.
+
+use std::sync::Arc;
+
+use forklog_cluster::protocol::{PartitionAddress, PartitionQuery, PointRequest, QueryPoints};
+use forklog_cluster::{RequestError, Result, TrafficClass};
+use forklog_core::ShardId;
+use forklog_core::fork::Prefix;
+use forklog_core::shard::{LogSource, Shard};
+use forklog_logs::PartitionReader;
+use futures::future::try_join_all;
+
+use crate::machine::ShardMachine;
+use crate::service::ShardService;
+use crate::time_search::TimeSearch;
+
+/// The part of a partition that a request selects.
+#[derive(Clone, Copy)]
+struct Cut {
+    point: PointRequest,
+    history_ms: Option<i64>,
+    now_ms: i64,
+}
+
+impl Cut {
+    /// Without a `point_time_ms`, the point is at the present.
+    fn get_start_time(self, point_time_ms: Option<i64>) -> Option<i64> {
+        Some(point_time_ms.unwrap_or(self.now_ms).saturating_sub(self.history_ms?).max(0))
+    }
+
+    /// Cuts `contents` by resident summaries, and leaves its timestamps to the first use. Returns
+    /// `None` if that could give another result than [`Self::resolve_prefix`].
+    fn bound_prefix(
+        self,
+        shard: &Shard,
+        source: &LogSource,
+        contents: &Prefix,
+    ) -> Result<Option<Prefix>> {
+        let end_time_ms = match self.point {
+            PointRequest::Timestamp(time_ms) => Some(time_ms),
+            PointRequest::End => None,
+            _ => return Ok(None),
+        };
+        let mut prefix = contents.clone();
+        if let Some(time_ms) = end_time_ms {
+            prefix.end_at_timestamp(time_ms);
+        }
+        if let Some(time_ms) = self.get_start_time(end_time_ms) {
+            prefix.start_at_timestamp(time_ms);
+        }
+        if shard.may_resolve_to_postdated_record(source, &prefix)? {
+            return Ok(None);
+        }
+        shard.tighten_bounds(source, &mut prefix)?;
+        Ok(Some(prefix))
+    }
+
+    /// Cuts `contents` at offsets, which can take reads of records.
+    async fn resolve_prefix(
+        self,
+        service: &ShardService,
+        reader: &PartitionReader<'_>,
+        contents: Prefix,
+    ) -> Result<Prefix> {
+        let contents = match self.point {
+            PointRequest::ResolvedForkPoint => reader.address.source.prefix.clone(),
+            _ => contents,
+        };
+        let mut prefix = reader.resolve_prefix(contents).await?;
+        let (partition, start, end) =
+            (reader.address.source.log_id.partition, prefix.start, prefix.end);
+        let mut search = TimeSearch::new(service, reader, &prefix);
+        let (end_offset, point_time_ms) = match self.point {
+            PointRequest::Timestamp(time_ms) => (search.find_offset(time_ms).await?, Some(time_ms)),
+            PointRequest::Offset(offset) if !(start..=end).contains(&offset) => {
+                return Err(RequestError::invalid_config(format!(
+                    "the fork point {offset} of partition {partition} is outside the parent's range, {start} to {end}"
+                )));
+            }
+            PointRequest::Offset(offset) if self.history_ms.is_none() => (offset, None),
+            PointRequest::Offset(offset) => (offset, search.find_time(offset).await?),
+            _ if self.history_ms.is_none() => return Ok(prefix),
+            _ => (end, None),
+        };
+        let start_offset = match self.get_start_time(point_time_ms) {
+            Some(time_ms) => search.find_offset(time_ms).await?.min(end_offset),
+            None => start,
+        };
+        prefix.restrict(start_offset..end_offset);
+        Ok(prefix)
+    }
+}
+
+pub(crate) async fn answer_point_query(
+    service: &ShardService,
+    query: QueryPoints,
+) -> Result<Vec<(u32, Prefix)>> {
+    let QueryPoints { catalog_index, principal_key, history_ms, shards } = query;
+    let now_ms = service.cluster.gossip.get_view().clock.get_time_ms();
+    let answer_shard = |(shard_id, mut partitions): (ShardId, Vec<PartitionQuery>)| async move {
+        let create_reader = |source| {
+            service.open_partition(PartitionAddress {
+                class: TrafficClass::Fork,
+                principal_key,
+                shard_id,
+                source: Arc::new(source),
+                catalog_index,
+            })
+        };
+        for (source, point) in &mut partitions {
+            if matches!(point, PointRequest::Continuous) {
+                let reader = create_reader(source.clone()).resolve_source().await?;
+                *source = Arc::unwrap_or_clone(reader.address.source);
+            }
+        }
+        let read_shard = move |machine: &mut ShardMachine, is_confirmed: bool| {
+            let read_partition = |(source, point): &PartitionQuery| {
+                let contents = match point {
+                    PointRequest::Continuous => {
+                        machine.shard.get_continuous_prefix(source, catalog_index)?
+                    }
+                    _ => machine.shard.get_contents(source, catalog_index)?,
+                };
+                let (offsets, is_resolved) = (contents.start..contents.end, contents.is_resolved());
+                let cut = Cut { point: *point, history_ms, now_ms };
+                let bounded = cut.bound_prefix(&machine.shard, source, &contents)?;
+                let pending_cut = bounded.is_none().then(|| (cut, source.clone()));
+                let contents = bounded.unwrap_or(contents);
+                let is_below_end = match point {
+                    PointRequest::Offset(offset) => is_resolved && offsets.contains(offset),
+                    PointRequest::Timestamp(_) => contents.end < offsets.end,
+                    _ => false,
+                };
+                let answer = (source.log_id.partition, contents, pending_cut);
+                Ok((is_confirmed || is_below_end).then_some(answer))
+            };
+            partitions.iter().map(read_partition).collect::<Result<Option<Vec<_>>>>().transpose()
+        };
+        let read = service.host.read_leased_or_confirmed(
+            TrafficClass::Fork.get_priority(),
+            shard_id,
+            read_shard,
+        );
+        let mut prefixes = Vec::new();
+        for (partition, mut prefix, pending_cut) in read.await?? {
+            if let Some((cut, source)) = pending_cut {
+                prefix =
+                    Box::pin(cut.resolve_prefix(service, &create_reader(source), prefix)).await?;
+            }
+            prefixes.push((partition, prefix));
+        }
+        Result::<_>::Ok(prefixes)
+    };
+    Ok(try_join_all(shards.into_iter().map(answer_shard)).await?.into_iter().flatten().collect())
+}

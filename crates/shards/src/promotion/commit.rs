@@ -1,0 +1,142 @@
+//! Commits one partition's promotion. Its batches go ahead in small entries, each through fork
+//! admission, and the entry that appends them all has only the last.
+
+use bytes::Bytes;
+use forklog_admission::check_replica_capacity;
+use forklog_cluster::protocol::Fencing;
+use forklog_cluster::{RequestError, Result, TrafficClass};
+use forklog_core::ShardId;
+use forklog_core::shard::{
+    AppendError, AppendResult, PromotionCommand, ShardCommand, encode_with_batches,
+};
+use forklog_logs::{PendingOutput, wait_for_results};
+use tokio::time::{Instant, timeout_at};
+
+use super::own_records::BATCH_BYTES;
+use super::scan::ParentScan;
+use crate::appender::propose_entry;
+use crate::service::ShardService;
+use crate::tail_meter::TailAppend;
+
+/// A shard that checkpoints faster than the batches are staged then gets them in one entry.
+const MAX_STAGING_ATTEMPT_COUNT: usize = 2;
+
+pub(crate) struct Committer<'a> {
+    pub service: &'a ShardService,
+    pub shard_id: ShardId,
+    pub principal_key: u64,
+    pub deadline: Instant,
+    /// A topic's records are production's data, so the pin budget does not apply to them. A stopped
+    /// fork can keep that budget exhausted for as long as it exists.
+    pub parent_class: TrafficClass,
+    pub fencing: Option<Fencing>,
+}
+
+async fn wait_until_staged(outputs: Vec<PendingOutput>) -> Result<()> {
+    for output in outputs {
+        // Whatever became of this entry, the parent is unchanged.
+        wait_for_results(output).await.map_err(|error| RequestError::not_leader(error.message))?;
+    }
+    Ok(())
+}
+
+impl Committer<'_> {
+    /// Returns `None` if nothing was appended, because of the deadline or a conflict in `scan`.
+    pub async fn commit_promotion(
+        &self,
+        mut command: PromotionCommand,
+        batches: &[Bytes],
+        mut scan: Option<&mut ParentScan<'_>>,
+    ) -> Result<Option<AppendResult>> {
+        command.parent.batch_size = batches.iter().map(|batch| batch.len() as u32).sum();
+        let (earlier_batches, last_batch) = batches.split_at(batches.len() - 1);
+        if !earlier_batches.is_empty() {
+            // A shard keeps the batches of one attempt.
+            let turn = timeout_at(self.deadline, self.service.promotions.staging_turn.lock()).await;
+            let Ok(_turn) = turn else { return Ok(None) };
+            for _ in 0..MAX_STAGING_ATTEMPT_COUNT {
+                let Some(attempt_id) = self.stage_batches(earlier_batches).await? else {
+                    return Ok(None);
+                };
+                command.staged = Some((attempt_id, earlier_batches.len()));
+                match self.commit_entry(&command, last_batch, scan.as_deref_mut()).await? {
+                    Some(Err(AppendError::StagedBatchesDiscarded)) => {}
+                    result => return Ok(result),
+                }
+            }
+            command.staged = None;
+        }
+        self.commit_entry(&command, batches, scan).await
+    }
+
+    /// Returns a permit to hold until the entry is applied, or `None` at the deadline.
+    async fn admit_bytes(&self, byte_count: usize) -> Result<Option<impl Send + use<>>> {
+        self.service.cluster.check_cluster_time()?;
+        check_replica_capacity(&self.service.cluster, self.parent_class, self.shard_id)?;
+        let admission = async {
+            let staged =
+                self.service.admission.stage_append(self.principal_key, 1, byte_count).await;
+            self.service.admission.admit_append(staged).await
+        };
+        Ok(timeout_at(self.deadline, admission)
+            .await
+            .ok()
+            .filter(|_| Instant::now() < self.deadline))
+    }
+
+    async fn propose_unchecked(&self, entry: Bytes) -> Result<PendingOutput> {
+        let (class, shard_id) = (TrafficClass::Fork, self.shard_id);
+        let propose = move |replicas: &mut _| propose_entry(replicas, class, shard_id, entry);
+        self.service.host.call(class.get_priority(), propose).await
+    }
+
+    /// Returns the attempt's ID, or `None` at the deadline.
+    async fn stage_batches(&self, batches: &[Bytes]) -> Result<Option<u64>> {
+        let attempt_id = self.service.cluster.environment.generate_random_u64();
+        // A parent with a low size limit gets small batches, which must not take a round trip each.
+        let max_size = batches.iter().map(Bytes::len).max().unwrap_or(1);
+        for group in batches.chunks((BATCH_BYTES / max_size).max(1)) {
+            let byte_count = group.iter().map(Bytes::len).sum();
+            let Some(_permit) = self.admit_bytes(byte_count).await? else { return Ok(None) };
+            let mut outputs = Vec::new();
+            for batch in group.chunks(1) {
+                let entry = encode_with_batches(&ShardCommand::StageBatch { attempt_id }, batch);
+                let mut proposal = self.propose_unchecked(entry.clone()).await;
+                // The group's earlier entries can have filled the shard's backlog.
+                if proposal.is_err() && !outputs.is_empty() {
+                    wait_until_staged(std::mem::take(&mut outputs)).await?;
+                    proposal = self.propose_unchecked(entry).await;
+                }
+                outputs.push(proposal?);
+            }
+            wait_until_staged(outputs).await?;
+        }
+        Ok(Some(attempt_id))
+    }
+
+    async fn commit_entry(
+        &self,
+        command: &PromotionCommand,
+        batches: &[Bytes],
+        scan: Option<&mut ParentScan<'_>>,
+    ) -> Result<Option<AppendResult>> {
+        let promotion = match (self.fencing, Box::new(command.clone())) {
+            (Some(Fencing::Check { start_index }), command) => {
+                ShardCommand::PromoteUnlessFenced { start_index, command }
+            }
+            (_, command) => ShardCommand::Promote(command),
+        };
+        let entry = encode_with_batches(&promotion, batches);
+        let Some(_permit) = self.admit_bytes(entry.len()).await? else { return Ok(None) };
+        let output = match scan {
+            Some(scan) => scan.propose_checked(&entry).await?,
+            None => Some(self.propose_unchecked(entry).await?),
+        };
+        let Some(output) = output else { return Ok(None) };
+        let results = wait_for_results(output).await?;
+        self.service
+            .tail_meter
+            .record_tail_appends(&[TailAppend::from_item(&command.parent)], &results);
+        Ok(Some(results[0]))
+    }
+}

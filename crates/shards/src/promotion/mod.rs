@@ -1,0 +1,9 @@
+//! The half of a promotion that runs on a partition's leader. See `journal/promotion.md`.
+
+mod commit;
+mod conflicts;
+mod leader;
+mod own_records;
+mod scan;
+
+pub use self::leader::answer_promotion_query;

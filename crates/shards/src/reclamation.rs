@@ -1,0 +1,120 @@
+//! Frees the chunks and segment files that a shard's state no longer has.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use forklog_cluster::Result;
+use forklog_core::ShardId;
+use forklog_replication::Priority;
+use forklog_storage::SegmentId;
+use tokio::time::sleep;
+
+use crate::machine::ShardMachine;
+use crate::service::ShardService;
+
+const PASS_INTERVAL: Duration = Duration::from_secs(1);
+/// About 70 microseconds on the replication thread.
+const SEGMENTS_PER_PAGE: usize = 4096;
+/// A restart reads the indexes of at least this many of a shard's newest segments.
+const RECONCILED_SEGMENT_COUNT: usize = 16;
+/// Indexes and summaries, relative to the batches.
+const MAX_OVERHEAD_PERCENT: u64 = 5;
+
+pub(crate) async fn list_live_segments(
+    service: &ShardService,
+    shard_id: ShardId,
+) -> Result<Vec<u64>> {
+    let mut seal_indexes = Vec::new();
+    loop {
+        let first_index = seal_indexes.last().map_or(0, |last_index| last_index + 1);
+        let list_page = move |machine: &mut ShardMachine| {
+            Vec::from_iter(machine.shard.iter_segments(first_index).take(SEGMENTS_PER_PAGE))
+        };
+        let page = service.access_shard(Priority::Low, shard_id, list_page).await?;
+        seal_indexes.extend(&page);
+        if page.len() < SEGMENTS_PER_PAGE {
+            return Ok(seal_indexes);
+        }
+    }
+}
+
+/// Returns `None` for a segment that is not written yet. One that this replica's state does not
+/// reach is never taken for garbage, so a lost checkpoint deletes nothing.
+pub(crate) async fn get_live_ordinals(
+    service: &ShardService,
+    segment_id: SegmentId,
+) -> Result<Option<Vec<u32>>> {
+    let SegmentId { shard_id, seal_index } = segment_id;
+    let get_ordinals = move |machine: &mut ShardMachine| {
+        (seal_index <= machine.durable_index)
+            .then(|| machine.shard.get_live_ordinals(seal_index).to_vec())
+    };
+    service.access_shard(Priority::Low, shard_id, get_ordinals).await
+}
+
+pub(crate) async fn shrink_segment(service: &ShardService, segment_id: SegmentId) {
+    if let Ok(Some(ordinals)) = get_live_ordinals(service, segment_id).await
+        && let Err(error) = service.segments.retain_chunks(segment_id, &ordinals).await
+    {
+        service.report_segment_error(segment_id, error);
+    }
+}
+
+/// Whether the shard's files are about as large as its live chunks, so that few dead ones remain.
+async fn has_expected_size(service: &ShardService, shard_id: ShardId) -> bool {
+    let get_bytes = |machine: &mut ShardMachine| machine.shard.get_segment_bytes();
+    let live_bytes = service.access_shard(Priority::Low, shard_id, get_bytes).await.unwrap_or(0);
+    let expected_bytes = live_bytes..live_bytes / 100 * (100 + MAX_OVERHEAD_PERCENT);
+    let byte_count = service.segments.measure_shard(shard_id).await;
+    byte_count.is_ok_and(|byte_count| expected_bytes.contains(&byte_count))
+}
+
+/// After a restart or a snapshot: repeats deletions that were interrupted or never seen, and finds
+/// missing files. Only its index shows whether a segment has lost its last chunks, so an old one
+/// without a gap in its ordinals is left to the scrub.
+async fn reconcile_shard(service: Arc<ShardService>, shard_id: ShardId) {
+    let Ok(live) = list_live_segments(&service, shard_id).await else { return };
+    let live = BTreeSet::from_iter(live);
+    let stored =
+        BTreeSet::from_iter(service.segments.list_segments(shard_id).await.unwrap_or_default());
+    let has_expected_size = has_expected_size(&service, shard_id).await;
+    for (age, seal_index) in (&live | &stored).into_iter().rev().enumerate() {
+        let segment_id = SegmentId { shard_id, seal_index };
+        if has_expected_size
+            && age >= RECONCILED_SEGMENT_COUNT
+            && stored.contains(&seal_index)
+            && let Ok(Some(ordinals)) = get_live_ordinals(&service, segment_id).await
+            && ordinals.last().is_some_and(|&last| last as usize + 1 == ordinals.len())
+        {
+            continue;
+        }
+        shrink_segment(&service, segment_id).await;
+    }
+}
+
+pub(crate) async fn free_dead_chunks(service: Arc<ShardService>) {
+    loop {
+        sleep(PASS_INTERVAL).await;
+        let take_work = |machine: &mut ShardMachine| {
+            let seal_indexes: Vec<_> =
+                std::iter::from_fn(|| machine.shard.pop_shrunk_segment(machine.durable_index))
+                    .take(SEGMENTS_PER_PAGE)
+                    .collect();
+            (std::mem::take(&mut machine.is_reconciliation_due), seal_indexes)
+        };
+        for (shard_id, (is_reconciliation_due, seal_indexes)) in
+            service.access_local_shards(take_work).await
+        {
+            if is_reconciliation_due {
+                service.cluster.environment.spawn(
+                    forklog_env::Pool::Background,
+                    reconcile_shard(service.clone(), shard_id),
+                );
+            }
+            for seal_index in seal_indexes {
+                shrink_segment(&service, SegmentId { shard_id, seal_index }).await;
+            }
+        }
+    }
+}

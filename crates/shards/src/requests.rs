@@ -1,0 +1,145 @@
+//! Requests from other nodes to a shard's replica.
+
+use std::sync::atomic::Ordering;
+
+use bytes::Bytes;
+use forklog_cluster::protocol::{
+    AllocateProducerId, CloseTopic, CountSegments, DescribeSegment, GetGroupOffsets, GetHoldings,
+    GetShardSnapshot, GetStops, ListGroupOffsets, Promote, ReadSegment, ShardRequest, StopForks,
+    encode_error, respond,
+};
+use forklog_cluster::{RequestError, Result};
+use forklog_core::shard::{ShardCommand, ShardOutput};
+use forklog_replication::Priority;
+use forklog_storage::{MAX_TRANSFER_LENGTH, SegmentId, SegmentManifest, TransferClass};
+
+use crate::fork_stops::{get_stops, stop_forks};
+use crate::group_offsets::{list_committed_offsets, read_group_offsets};
+use crate::holdings::get_holdings;
+use crate::moves::Direction;
+use crate::points::answer_point_query;
+use crate::promotion::answer_promotion_query;
+use crate::reclamation::get_live_ordinals;
+use crate::service::ShardService;
+
+impl ShardService {
+    /// `Records` and `DirectAppend` are answered by higher layers, through the reader and the appender.
+    pub async fn handle_request(&self, request: ShardRequest) -> Bytes {
+        match request {
+            ShardRequest::QueryPoints(request) => {
+                respond(request, |query| answer_point_query(self, query)).await
+            }
+            ShardRequest::AllocateProducerId(request) => {
+                respond(request, |request| allocate_producer_id(self, request)).await
+            }
+            ShardRequest::ReadSegment(request) => {
+                respond(request, |request| read_segment(self, request)).await
+            }
+            ShardRequest::Promote(request) => {
+                respond(request, |Promote { query }| answer_promotion_query(self, query)).await
+            }
+            ShardRequest::CloseTopic(request) => {
+                respond(request, |CloseTopic { shard_id, topic_id }| async move {
+                    let command = ShardCommand::CloseTopic { topic_id };
+                    self.commit_to_shard(Priority::High, shard_id, &command).await.map(drop)
+                })
+                .await
+            }
+            ShardRequest::GetGroupOffsets(request) => {
+                respond(request, |GetGroupOffsets { shard_id, key }| {
+                    read_group_offsets(self, shard_id, key)
+                })
+                .await
+            }
+            ShardRequest::ListGroupOffsets(request) => {
+                respond(request, |ListGroupOffsets { shard_id, namespace, topic_ids, patterns }| {
+                    list_committed_offsets(self, shard_id, namespace, topic_ids, patterns)
+                })
+                .await
+            }
+            ShardRequest::StopForks(request) => {
+                respond(request, |StopForks { shard_id, topic_id, stop_ids }| {
+                    stop_forks(self, shard_id, topic_id, stop_ids)
+                })
+                .await
+            }
+            ShardRequest::GetStops(request) => {
+                respond(request, |GetStops { shard_id }| get_stops(self, shard_id)).await
+            }
+            ShardRequest::GetHoldings(request) => {
+                respond(request, |GetHoldings { shard_id, fork_id }| {
+                    get_holdings(self, shard_id, fork_id)
+                })
+                .await
+            }
+            ShardRequest::GetShardSnapshot(request) => {
+                respond(request, |GetShardSnapshot { shard_id }| async move {
+                    let snapshot = self.host.read_snapshot(shard_id).await;
+                    snapshot.ok_or_else(|| RequestError::timed_out("no checkpoint is readable"))
+                })
+                .await
+            }
+            ShardRequest::CountSegments(request) => {
+                respond(request, |CountSegments { shard_id, first_index }| {
+                    self.access_shard(Priority::Low, shard_id, move |machine| {
+                        machine.shard.iter_segments(first_index).count()
+                    })
+                })
+                .await
+            }
+            ShardRequest::DescribeSegment(request) => {
+                respond(request, |DescribeSegment { segment_id, class }| {
+                    describe_segment(self, class, segment_id)
+                })
+                .await
+            }
+            ShardRequest::Records(_) | ShardRequest::DirectAppend(_) => encode_error(
+                RequestError::invalid_request("the request is not for the shard service"),
+            ),
+        }
+    }
+}
+
+async fn allocate_producer_id(
+    service: &ShardService,
+    AllocateProducerId { shard_id, class }: AllocateProducerId,
+) -> Result<i64> {
+    let command = ShardCommand::AllocateProducerId {
+        time_ms: service.cluster.gossip.get_view().clock.get_time_ms(),
+    };
+    match service.commit_to_shard(class.get_priority(), shard_id, &command).await? {
+        ShardOutput::ProducerId(producer_id) => Ok(producer_id),
+        output => unreachable!("an allocation returned {output:?}"),
+    }
+}
+
+async fn read_segment(service: &ShardService, request: ReadSegment) -> Result<Bytes> {
+    let ReadSegment { segment_id, position, length, paced_length, class } = request;
+    let moves = &service.files.moves;
+    moves.admit_transfer(Direction::Outbound, paced_length.min(MAX_TRANSFER_LENGTH)).await;
+    if class == TransferClass::Repair {
+        let rate_limit = service.host.get_statistics().copy_rate_limit.load(Ordering::Relaxed);
+        moves.yield_to_congestion(length.min(MAX_TRANSFER_LENGTH), rate_limit).await;
+    }
+    let result = service.segments.read_segment_range(class, segment_id, position, length).await;
+    result.map_err(|error| service.report_segment_error(segment_id, error))
+}
+
+async fn describe_segment(
+    service: &ShardService,
+    class: TransferClass,
+    segment_id: SegmentId,
+) -> Result<Option<SegmentManifest>> {
+    let ordinals = get_live_ordinals(service, segment_id).await?;
+    let ordinals = ordinals
+        .ok_or_else(|| RequestError::timed_out("this replica has not written the segment yet"))?;
+    if ordinals.is_empty() {
+        return Ok(None);
+    }
+    let result = service.segments.describe_segment(class, segment_id, ordinals).await;
+    // Its last chunk can have been deleted meanwhile.
+    if result.is_err() && get_live_ordinals(service, segment_id).await? == Some(Vec::new()) {
+        return Ok(None);
+    }
+    result.map(Some).map_err(|error| service.report_segment_error(segment_id, error))
+}

@@ -1,0 +1,164 @@
+//! Advances the start offsets of the topic partitions that this node leads. The catalog commits a
+//! start first, which orders it against fork creation. Data is deleted later, by the collector.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use forklog_cluster::protocol::RELEASE_0_2_VERSION;
+use forklog_cluster::{Result, TrafficClass, commit_command};
+use forklog_core::catalog::{CatalogCommand, ClusterMap, RequestGuard};
+use forklog_core::shard::{Chunk, Shard, ShardCommand};
+use forklog_core::{LogId, ShardId, TopicId};
+use forklog_logs::NewStarts;
+use forklog_replication::Priority;
+use forklog_storage::{ChunkId, ReadClass, SegmentId};
+use tokio::time::sleep;
+
+use crate::service::ShardService;
+
+const PASS_INTERVAL: Duration = Duration::from_secs(2);
+/// Clock reports are delayed by the network, so an append time can be slightly early.
+const CLOCK_SLACK_MS: i64 = 1000;
+const PRODUCER_EXPIRY_MS: i64 = 24 * 3_600_000;
+/// Producers are expired in batches, once the oldest is this far past its expiry.
+const PRODUCER_EXPIRY_SLACK_MS: i64 = 3_600_000;
+
+struct Candidate {
+    log_id: LogId,
+    current_start: i64,
+    start: i64,
+    /// A chunk whose older batches may have expired, and the time before which they have.
+    boundary: Option<(Chunk, i64)>,
+}
+
+/// Returns where each log should start, and the topics that have expired producers.
+fn inspect_shard(shard: &Shard, map: &ClusterMap, now_ms: i64) -> (Vec<Candidate>, Vec<TopicId>) {
+    let (mut candidates, mut topic_ids) = (Vec::new(), Vec::new());
+    for topic in map.iter_topics() {
+        let (owner_id, config) = (topic.placement.root_id, &topic.config);
+        let logs = shard.get_logs(owner_id);
+        if logs.iter().any(|(_, log)| {
+            log.has_producers_idle_since(now_ms - PRODUCER_EXPIRY_MS - PRODUCER_EXPIRY_SLACK_MS)
+        }) {
+            topic_ids.push(owner_id);
+        }
+        for (partition, log) in logs {
+            let (log_id, current_start) =
+                (LogId { owner_id, partition: *partition }, log.get_start_offset());
+            let mut candidate =
+                Candidate { log_id, current_start, start: current_start, boundary: None };
+            if let Some(cutoff_ms) =
+                config.get_retention_ms().map(|retention_ms| now_ms - retention_ms)
+            {
+                let point = shard.find_start_by_time(log, cutoff_ms);
+                candidate.start = point.start_offset;
+                candidate.boundary = point.boundary_chunk.map(|chunk| (chunk, cutoff_ms));
+            }
+            if let Some(byte_count) = config.get_retention_bytes() {
+                candidate.start = candidate.start.max(log.find_start_by_size(byte_count));
+            }
+            candidates.push(candidate);
+        }
+    }
+    (candidates, topic_ids)
+}
+
+/// For each log: its boundary chunk's seal index, and the append time of the first batches that were
+/// kept. Until the cutoff passes that time, the chunk's index need not be read again.
+type BoundaryTimes = BTreeMap<LogId, (u64, i64)>;
+
+async fn refine_start(
+    service: &ShardService,
+    shard_id: ShardId,
+    candidate: &mut Candidate,
+    known: &BoundaryTimes,
+) -> Option<(u64, i64)> {
+    let (chunk, cutoff_ms) = candidate.boundary?;
+    let is_current = |(seal_index, time_ms): &&(u64, i64)| {
+        *seal_index == chunk.seal_index && *time_ms >= cutoff_ms
+    };
+    if let Some(known) = known.get(&candidate.log_id).filter(is_current) {
+        return Some(*known);
+    }
+    let segment_id = SegmentId { shard_id, seal_index: chunk.seal_index };
+    let marks = service
+        .segments
+        .read_append_marks(ReadClass::CatchUp, ChunkId { segment_id, ordinal: chunk.ordinal })
+        .await;
+    for mark in marks.map_err(|error| service.report_segment_error(segment_id, error)).ok()? {
+        if mark.max_append_time_ms >= cutoff_ms {
+            return Some((chunk.seal_index, mark.max_append_time_ms));
+        }
+        candidate.start = candidate.start.max(mark.end_offset);
+    }
+    None
+}
+
+pub(crate) async fn enforce_retention(service: Arc<ShardService>) {
+    let mut boundary_times = BoundaryTimes::new();
+    loop {
+        sleep(PASS_INTERVAL).await;
+        let Some(now_ms) = service.cluster.gossip.get_view().clock.get_expiry_time_ms() else {
+            continue;
+        };
+        let (now_ms, known_times) = (now_ms - CLOCK_SLACK_MS, std::mem::take(&mut boundary_times));
+        let map = service.cluster.map.load_full();
+        let mut starts = BTreeMap::<ShardId, Vec<_>>::new();
+        for shard_id in service.list_led_shards() {
+            let map = map.clone();
+            let inspection = service.access_shard(Priority::Low, shard_id, move |machine| {
+                inspect_shard(&machine.shard, &map, now_ms)
+            });
+            let Ok((candidates, topic_ids)) = inspection.await else { continue };
+            for mut candidate in candidates {
+                let boundary_time =
+                    refine_start(&service, shard_id, &mut candidate, &known_times).await;
+                boundary_times.extend(boundary_time.map(|time| (candidate.log_id, time)));
+                if candidate.start > candidate.current_start {
+                    starts.entry(shard_id).or_default().push((candidate.log_id, candidate.start));
+                }
+            }
+            if !topic_ids.is_empty() {
+                let before_ms = now_ms - PRODUCER_EXPIRY_MS;
+                let command =
+                    match service.cluster.map.load().protocol_version >= RELEASE_0_2_VERSION {
+                        true => ShardCommand::CompactProducers { topic_ids, before_ms },
+                        false => ShardCommand::ExpireProducers { topic_ids, before_ms },
+                    };
+                let _ = service.commit_to_shard(Priority::Low, shard_id, &command).await;
+            }
+        }
+        if !starts.is_empty()
+            && let Err(error) = advance_starts(&service, Some(map.version), None, starts).await
+        {
+            tracing::debug!(error.message, "retention did not advance");
+            boundary_times.clear();
+        }
+    }
+}
+
+/// Commits new starts, which must not be past the committed ends, for shards that this node leads.
+/// With a `map_version`, the catalog refuses them if topic configs have changed since, and with a
+/// `guard` if the request is late.
+pub(crate) async fn advance_starts(
+    service: &ShardService,
+    map_version: Option<u64>,
+    guard: Option<RequestGuard>,
+    starts: NewStarts,
+) -> Result<()> {
+    let mut command = CatalogCommand::AdvanceStarts {
+        map_version,
+        starts: starts.values().flatten().copied().collect(),
+    };
+    if let Some(guard) = guard {
+        command = CatalogCommand::Guarded { guard, command: Box::new(command) };
+    }
+    commit_command(&service.cluster, TrafficClass::Production, command).await?.result?;
+    let trim_logs = |(shard_id, logs): (ShardId, Vec<(LogId, i64)>)| async move {
+        let logs = logs.into_iter().map(|(log_id, start)| (log_id, start, None)).collect();
+        service.commit_to_shard(Priority::High, shard_id, &ShardCommand::TrimLogs { logs }).await
+    };
+    let results = futures::future::join_all(starts.into_iter().map(trim_logs)).await;
+    results.into_iter().try_for_each(|result| result.map(drop))
+}

@@ -1,0 +1,108 @@
+//! This node's shard replicas, and calls to their Raft host.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use arc_swap::ArcSwap;
+use forklog_admission::Admission;
+use forklog_cluster::protocol::PartitionAddress;
+use forklog_cluster::{Cluster, DiskReport, RequestError, Result};
+use forklog_core::shard::{ShardCommand, ShardOutput};
+use forklog_core::{ShardId, encode};
+use forklog_logs::{LogDirectory, PartitionReader, WatchNotifier};
+use forklog_replication::{Host, Priority};
+use forklog_storage::{SegmentError, SegmentId, SegmentStore};
+use prometheus_client::metrics::counter::Counter;
+
+use crate::files::ShardFiles;
+use crate::machine::ShardMachine;
+use crate::promotion_resources::PromotionResources;
+use crate::tail_meter::TailMeter;
+
+pub struct ShardService {
+    pub host: Host<ShardMachine>,
+    pub segments: Arc<SegmentStore>,
+    pub disk_report: ArcSwap<DiskReport>,
+    pub(crate) cluster: Arc<Cluster>,
+    pub(crate) admission: Arc<Admission>,
+    pub(crate) directory: Arc<LogDirectory>,
+    pub(crate) files: ShardFiles,
+    pub(crate) promotions: PromotionResources,
+    pub(crate) notifier: WatchNotifier,
+    pub(crate) tail_meter: TailMeter,
+    pub(crate) catalog_index: AtomicU64,
+    pub(crate) repaired_segments: Counter,
+}
+
+impl ShardService {
+    /// The shards whose local replica has the leader role.
+    pub fn list_led_shards(&self) -> Vec<ShardId> {
+        let status = self.host.get_status();
+        status
+            .iter()
+            .filter(|(_, status)| status.is_established_leader)
+            .map(|(shard_id, _)| *shard_id)
+            .collect()
+    }
+
+    pub fn count_damaged_segments(&self) -> u32 {
+        self.files.damaged_segments.get() as u32
+    }
+
+    /// The highest catalog index that a local shard has acted on.
+    pub fn get_catalog_index(&self) -> u64 {
+        self.catalog_index.load(Ordering::Relaxed)
+    }
+
+    pub(crate) fn open_partition(&self, address: PartitionAddress) -> PartitionReader<'_> {
+        PartitionReader { logs: self, admission: &self.admission, address }
+    }
+
+    /// Has the segment checked and repaired if the error suggests damage.
+    pub fn report_segment_error(&self, segment_id: SegmentId, error: SegmentError) -> RequestError {
+        if !matches!(error, SegmentError::Overloaded) {
+            let _ = self.files.suspect_segments.send(segment_id);
+        }
+        error.into()
+    }
+
+    /// Runs `access` on the local replica, which may be behind its group.
+    pub fn access_shard<T: Send + 'static, F: FnOnce(&mut ShardMachine) -> T + Send + 'static>(
+        &self,
+        priority: Priority,
+        shard_id: ShardId,
+        access: F,
+    ) -> impl Future<Output = Result<T>> + use<T, F> {
+        self.host.call(priority, move |replicas| {
+            Ok(access(replicas.get_mut(shard_id)?.get_machine_mut()))
+        })
+    }
+
+    /// Runs `access` on each local replica at low priority. The calls are queued together, so a
+    /// periodic task wakes the replication thread once and not once for each shard.
+    pub async fn access_local_shards<T: Send + 'static>(
+        &self,
+        access: impl FnOnce(&mut ShardMachine) -> T + Clone + Send + 'static,
+    ) -> Vec<(ShardId, T)> {
+        let start_call =
+            |&shard_id| (shard_id, self.access_shard(Priority::Low, shard_id, access.clone()));
+        let calls: Vec<_> = self.host.get_status().keys().map(start_call).collect();
+        let mut results = Vec::with_capacity(calls.len());
+        // They finish in order, so waiting for the last one first saves this task's wake-ups too.
+        for (shard_id, call) in calls.into_iter().rev() {
+            results.extend(call.await.ok().map(|result| (shard_id, result)));
+        }
+        results.reverse();
+        results
+    }
+
+    /// Commits `command` in a shard that this node leads.
+    pub async fn commit_to_shard(
+        &self,
+        priority: Priority,
+        shard_id: ShardId,
+        command: &ShardCommand,
+    ) -> Result<ShardOutput> {
+        Ok(self.host.propose(priority, shard_id, None, encode(command)).await?)
+    }
+}

@@ -1,0 +1,195 @@
+//! Finds the offset of a time in a log that can have postdated records.
+//!
+//! A postdated record counts with the time of its append, or with the timestamp of the next record
+//! that is not postdated if that is earlier. See `journal/postdated-records.md`.
+
+use std::ops::Range;
+
+use forklog_cluster::{Result, convert_batch_error};
+use forklog_core::fork::{MAX_TIMESTAMP_LEAD_MS, Prefix, is_postdated};
+use forklog_core::shard::{Chunk, Location, LogSource, ReadError, Shard};
+use forklog_logs::{PartitionReader, Piece};
+use forklog_storage::{AppendMark, MAX_BLOCK_LENGTH};
+
+use crate::service::ShardService;
+
+/// The end of a longer run of postdated records is found by bisection.
+const MAX_SCANNED_RUN_LENGTH: i64 = 1024;
+const MAX_WINDOW_LENGTH: usize = 65_536;
+
+#[derive(Clone, Copy)]
+struct RecordTime {
+    offset: i64,
+    timestamp: i64,
+    /// For a record in a segment, up to 4 s late.
+    append_time_ms: i64,
+}
+
+impl RecordTime {
+    fn is_postdated(&self) -> bool {
+        is_postdated(self.timestamp, self.append_time_ms)
+    }
+}
+
+pub(crate) struct TimeSearch<'a> {
+    service: &'a ShardService,
+    reader: &'a PartitionReader<'a>,
+    prefix: &'a Prefix,
+    /// The consecutive records that were read last.
+    window: Vec<RecordTime>,
+}
+
+impl<'a> TimeSearch<'a> {
+    /// `prefix` is resolved.
+    pub fn new(
+        service: &'a ShardService,
+        reader: &'a PartitionReader<'a>,
+        prefix: &'a Prefix,
+    ) -> Self {
+        Self { service, reader, prefix, window: Vec::new() }
+    }
+
+    /// Returns the offset of the first record that counts as at or after `time_ms`, or the end.
+    pub async fn find_offset(&mut self, time_ms: i64) -> Result<i64> {
+        let min_append_time_ms = time_ms.saturating_sub(MAX_TIMESTAMP_LEAD_MS);
+        let mut offset = self.find_append(self.prefix.start, min_append_time_ms).await?;
+        while let Some(first_offset) = self.find_timestamp(offset, time_ms).await? {
+            match self.skip_postdated_records(first_offset).await? {
+                Some(record) if record.timestamp < time_ms => offset = record.offset,
+                record => {
+                    let run_end = record.map_or(self.prefix.end, |record| record.offset);
+                    return Ok(self.find_append(first_offset, time_ms).await?.min(run_end));
+                }
+            }
+        }
+        Ok(self.prefix.end)
+    }
+
+    /// Returns the time with which the first record from `offset` that has a timestamp counts.
+    pub async fn find_time(&mut self, offset: i64) -> Result<Option<i64>> {
+        let Some(offset) = self.find_timestamp(offset, 0).await? else { return Ok(None) };
+        let record = self.read_record(offset).await?;
+        if !record.is_postdated() {
+            return Ok(Some(record.timestamp));
+        }
+        let next = self.skip_postdated_records(offset).await?;
+        Ok(Some(next.map_or(i64::MAX, |next| next.timestamp).min(record.append_time_ms)))
+    }
+
+    /// Returns the first record from `offset` that is not postdated.
+    async fn skip_postdated_records(&mut self, mut offset: i64) -> Result<Option<RecordTime>> {
+        let mut scan_end = offset + MAX_SCANNED_RUN_LENGTH;
+        while offset < self.prefix.end {
+            let record = self.read_record(offset).await?;
+            if !record.is_postdated() {
+                return Ok(Some(record));
+            }
+            if offset == scan_end {
+                scan_end = self.prefix.end;
+                while scan_end - offset > MAX_SCANNED_RUN_LENGTH {
+                    let middle = offset.midpoint(scan_end);
+                    match self.read_record(middle).await?.is_postdated() {
+                        true => offset = middle,
+                        false => scan_end = middle,
+                    }
+                }
+            }
+            offset += 1;
+        }
+        Ok(None)
+    }
+
+    fn get_window_from(&self, offset: i64) -> &[RecordTime] {
+        let index = self.window.binary_search_by_key(&offset, |record| record.offset);
+        index.map_or(&[], |index| &self.window[index..])
+    }
+
+    async fn find_timestamp(&self, offset: i64, timestamp: i64) -> Result<Option<i64>> {
+        let mut records = self.get_window_from(offset).iter();
+        if let Some(record) = records.find(|record| record.timestamp >= timestamp) {
+            return Ok(Some(record.offset));
+        }
+        let record = self.reader.find_timestamp(self.prefix, offset, timestamp).await?;
+        Ok(record.map(|record| record.offset))
+    }
+
+    async fn find_candidate(
+        &self,
+        offset: i64,
+        time_ms: i64,
+    ) -> Result<(Range<i64>, Option<(Location, i64)>)> {
+        let prefix = self.prefix.clone();
+        let find = move |shard: &Shard, source: &LogSource| {
+            shard.find_append_candidate(source, &prefix, offset, time_ms)
+        };
+        self.service.query_log(&self.reader.address, find).await
+    }
+
+    /// Returns the first offset from `offset` that was appended at or after `time_ms`, or the end.
+    async fn find_append(&self, mut offset: i64, time_ms: i64) -> Result<i64> {
+        loop {
+            let (offsets, candidate) = self.find_candidate(offset, time_ms).await?;
+            offset = offsets.start;
+            match candidate {
+                Some((Location::Sealed { chunk, shift }, _)) => {
+                    let marks = self.read_marks(&chunk, shift).await?.into_iter();
+                    let earlier = marks.take_while(|mark| mark.max_append_time_ms < time_ms);
+                    offset =
+                        earlier.map(|mark| mark.end_offset).fold(offset, i64::max).min(offsets.end);
+                    if offset < offsets.end {
+                        return Ok(offset);
+                    }
+                }
+                None if offset < self.prefix.end => {}
+                _ => return Ok(offset),
+            }
+        }
+    }
+
+    /// The marks have the offsets that the reader sees.
+    async fn read_marks(&self, chunk: &Chunk, shift: i64) -> Result<Vec<AppendMark>> {
+        let (service, chunk_id) = (self.service, self.reader.get_chunk_id(chunk));
+        let marks =
+            service.segments.read_append_marks(self.reader.get_read_class(), chunk_id).await;
+        let mut marks =
+            marks.map_err(|error| service.report_segment_error(chunk_id.segment_id, error))?;
+        marks.iter_mut().for_each(|mark| mark.end_offset += shift);
+        Ok(marks)
+    }
+
+    /// `offset` is in the prefix.
+    async fn read_record(&mut self, offset: i64) -> Result<RecordTime> {
+        if self.get_window_from(offset).is_empty() {
+            self.window = self.read_window(offset).await?;
+        }
+        Ok(*self.get_window_from(offset).first().ok_or(ReadError::Unavailable)?)
+    }
+
+    /// Reads the records from `offset` in one cached batch, or in about one block.
+    async fn read_window(&self, offset: i64) -> Result<Vec<RecordTime>> {
+        let (offsets, candidate) = self.find_candidate(offset, i64::MIN).await?;
+        let (location, last_append_time_ms) = candidate.ok_or(ReadError::Unavailable)?;
+        let marks = match &location {
+            Location::Sealed { chunk, shift } => self.read_marks(chunk, *shift).await?,
+            Location::Cached(_) => Vec::new(),
+        };
+        let piece =
+            Piece { location, offset, end_offset: offsets.end, max_bytes: MAX_BLOCK_LENGTH };
+        let mut window = Vec::new();
+        for batch in self.reader.read_piece(piece).await? {
+            let mark = marks.get(marks.partition_point(|m| m.end_offset <= batch.base_offset));
+            let append_time_ms = mark.map_or(last_append_time_ms, |mark| mark.max_append_time_ms);
+            for record in batch.decode().map_err(convert_batch_error)?.iter() {
+                let record = record.map_err(convert_batch_error)?;
+                if record.offset >= offset {
+                    let (offset, timestamp) = (record.offset, record.timestamp);
+                    window.push(RecordTime { offset, timestamp, append_time_ms });
+                }
+                if window.len() == MAX_WINDOW_LENGTH {
+                    return Ok(window);
+                }
+            }
+        }
+        Ok(window)
+    }
+}
