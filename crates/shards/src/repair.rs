@@ -22,12 +22,16 @@ fn list_local_shards(service: &ShardService) -> Vec<ShardId> {
     service.host.get_status().keys().copied().collect()
 }
 
-async fn verify_segment(service: &ShardService, segment_id: SegmentId) -> Result<(), SegmentError> {
+/// Returns whether the segment may have chunks to free.
+async fn verify_segment(
+    service: &ShardService,
+    segment_id: SegmentId,
+) -> Result<bool, SegmentError> {
     match get_live_ordinals(service, segment_id).await {
         Ok(Some(ordinals)) if !ordinals.is_empty() => {
-            service.segments.verify_segment(segment_id, &ordinals).await.map(drop)
+            Ok(service.segments.verify_segment(segment_id, &ordinals).await?.has_dead_chunks)
         }
-        _ => Ok(()),
+        _ => Ok(true),
     }
 }
 
@@ -55,7 +59,8 @@ pub async fn scrub_files(service: &ShardService) {
         };
         let segment_id = SegmentId { shard_id, seal_index };
         match verify_segment(service, segment_id).await {
-            Ok(()) => shrink_segment(service, segment_id).await,
+            Ok(false) => {}
+            Ok(true) => shrink_segment(service, segment_id).await,
             Err(error) => _ = service.report_segment_error(segment_id, error),
         }
     }

@@ -24,7 +24,8 @@ pub use segment::{
     AppendMark, BlockIndex, BlockQuery, ChunkBatch, ChunkId, ChunkIndex, ChunkKey, ChunkReader,
     ChunkSource, ClassStatistics, MAX_BLOCK_LENGTH, MAX_TRANSFER_LENGTH, ReadClass, SegmentChunk,
     SegmentError, SegmentId, SegmentManifest, SegmentStatistics, SegmentStore, SegmentStoreOptions,
-    SharedIndex, StoredSummaries, TransferClass, VerifiedBlock, build_summary_file, encode_chunk,
+    SharedIndex, StoredSummaries, TransferClass, VerifiedBlock, VerifiedSegment,
+    build_summary_file, encode_chunk,
 };
 pub use sync_monitor::SyncMonitor;
 pub use version_check::check_format_versions;

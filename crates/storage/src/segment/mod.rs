@@ -53,6 +53,14 @@ use crate::files::allow_not_found;
 use crate::format::PAGE_SIZE;
 use crate::scheduler::{IoClass, Requester};
 
+#[derive(Debug)]
+pub struct VerifiedSegment {
+    /// The length of the index and the live blocks.
+    pub byte_count: u64,
+    /// Otherwise [`SegmentStore::retain_chunks`] has nothing to free.
+    pub has_dead_chunks: bool,
+}
+
 /// All segments of a node. Only reads with [`ReadClass::Fork`] may run on `Pool::Fork`. Each list
 /// of `live_ordinals` is sorted.
 pub struct SegmentStore {
@@ -230,13 +238,12 @@ impl SegmentStore {
         Ok(self.get_chunk_reader(class).read_index(&source).await?.marks.clone())
     }
 
-    /// Verifies the index, the live blocks and the padding on disk, and returns the length of the
-    /// first two.
+    /// Verifies the index, the live blocks and the padding on disk.
     pub async fn verify_segment(
         &self,
         id: SegmentId,
         live_ordinals: &[u32],
-    ) -> Result<u64, SegmentError> {
+    ) -> Result<VerifiedSegment, SegmentError> {
         let mut file = self.directory.open_for_repair(id).await?;
         let (root, live_extents) = file.read_live_extents(live_ordinals).await?;
         let index_length: u64 =
@@ -249,7 +256,10 @@ impl SegmentStore {
             byte_count += run.length as u64;
         }
         file.check_padding(&root).await?;
-        Ok(byte_count)
+        Ok(VerifiedSegment {
+            byte_count,
+            has_dead_chunks: live_ordinals.len() < root.chunk_count as usize,
+        })
     }
 
     async fn open_for_transfer(

@@ -67,7 +67,7 @@ fn never_serves_a_flipped_bit() {
         let chunks = [build_chunk(0, 3, 100), build_chunk(1, 2, 200)];
         let store = open_store(&environment).await;
         store.write_segment(ID, &chunks).await.unwrap();
-        let checked_length = store.verify_segment(ID, &[0, 1]).await.unwrap();
+        let checked_length = store.verify_segment(ID, &[0, 1]).await.unwrap().byte_count;
         for position in (0..64).chain(4090..checked_length + 8) {
             host.get_disk().flip_bit(PATH, position, position as u8 % 8).unwrap();
             let store = open_store(&environment).await;
