@@ -92,7 +92,7 @@ async fn start_stop(replica: &CatalogReplica, budget: &PinBudget) -> Result<()> 
 }
 
 /// Commits the catalog's last stop in each shard, also if the budget has recovered since.
-async fn finish_stop(replica: &CatalogReplica, _budget: &PinBudget) -> Result<()> {
+async fn finish_stop(replica: &CatalogReplica) -> Result<()> {
     let Some((stop_id, topics)) = replica.read_local(Catalog::find_unfinished_stop).await else {
         return Ok(());
     };
@@ -115,7 +115,7 @@ pub(crate) async fn stop_continuous_forks(replica: Arc<CatalogReplica>, budget: 
         if !replica.is_leader() {
             *budget.0.lock() = BudgetState::default();
         } else if let Err(error) =
-            start_stop(&replica, &budget).await.and(finish_stop(&replica, &budget).await)
+            start_stop(&replica, &budget).await.and(finish_stop(&replica).await)
         {
             tracing::debug!(error.message, "the continuous forks are not stopped yet");
         }
