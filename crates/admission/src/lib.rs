@@ -9,9 +9,9 @@ mod work_pacer;
 pub use self::admission::Admission;
 pub use self::capacity::{check_fork_memory, check_replica_capacity, create_pin_budget_error};
 pub use self::memory::{
-    BytePermit, CacheUsage, Component, ConnectionMemory, ElasticCaches, MAX_UNRESERVED_BYTES, MIB,
-    MIN_PROGRESS_BYTES, Memory, MemoryBudget, MemoryPermit, MemoryUse, enforce_memory_limit,
-    register_memory_metrics,
+    ByteBudget, BytePermit, CacheUsage, Component, ConnectionMemory, ElasticCaches,
+    MAX_UNRESERVED_BYTES, MIB, MIN_PROGRESS_BYTES, Memory, MemoryBudget, MemoryPermit, MemoryUse,
+    enforce_memory_limit, register_memory_metrics,
 };
 pub use self::rate_limiter::RateLimiter;
 pub use self::work_pacer::{ForkWork, WorkPacer};

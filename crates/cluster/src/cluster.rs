@@ -18,7 +18,6 @@ use crate::error::{RequestError, Result};
 use crate::gossip::Gossip;
 use crate::node_files::load_map;
 use crate::peers::Peers;
-use crate::topology::list_peer_addresses;
 use crate::view::NodeReport;
 
 /// The services that run on this node. It answers the requests that the node sends to itself.
@@ -68,8 +67,9 @@ impl Cluster {
             },
         };
         let map = load_map(&environment, &config).await?;
+        map.check_node_role(config.node_id, config.role).map_err(io::Error::other)?;
         Ok(Arc::new(Self {
-            peers: Peers::new(dialer, &list_peer_addresses(&config, &map.topology)),
+            peers: Peers::new(dialer, &config, &map),
             map: ArcSwap::from_pointee(map),
             gossip: Gossip::new(&environment),
             config_admin: config.admin_password_hash.clone().map(create_config_admin),

@@ -37,7 +37,7 @@ pub use self::reports::create_node_report;
 pub use self::status::describe_cluster;
 pub use self::topology::{find_group_shard, is_only_node, list_peer_addresses};
 pub use self::traffic_class::TrafficClass;
-pub use self::upgrade::raise_protocol_version;
+pub use self::upgrade::{check_protocol_version, raise_protocol_version};
 pub use self::users::get_role_of_client_id;
 pub use self::view::{ClusterView, DiskReport, LedShard, NodeReport};
 pub use self::view_updates::{handle_disconnection, handle_report};

@@ -7,21 +7,37 @@ use std::time::Duration;
 
 use arc_swap::ArcSwap;
 use bytes::Bytes;
+use forklog_api::{NodeConfig, NodeRole};
+use forklog_core::catalog::ClusterMap;
 use forklog_core::{NodeId, encode};
 use forklog_env::Pool;
 use forklog_replication::{ANY_NODE, Channel, Dialer, RpcClient};
 
 use crate::error::{RequestError, Result};
 use crate::protocol::{PeerRequest, Relay, Request, decode_response, encode_request};
+use crate::topology::list_peer_addresses;
 
 pub(crate) const CALL_TIMEOUT: Duration = Duration::from_secs(30);
+/// A JoinGroup waits for the group's slowest member.
+const GROUP_CALL_TIMEOUT: Duration = Duration::from_secs(3600);
+const RPC_CHANNELS: &[Channel] = &[
+    Channel::ControlRpc,
+    Channel::ForkRpc,
+    Channel::RepairRpc,
+    Channel::AppendRpc,
+    Channel::GroupRpc,
+];
 
 pub fn get_pool(channel: Channel) -> Pool {
-    if channel == Channel::ForkRpc { Pool::Fork } else { Pool::Background }
+    match channel {
+        Channel::ForkRpc | Channel::AppendRpc | Channel::GroupRpc => Pool::Fork,
+        _ => Pool::Background,
+    }
 }
 
 struct PeerClient {
     address: String,
+    role: NodeRole,
     client: RpcClient,
     /// On the control channel, the node that relayed the last probe, or [`ANY_NODE`] for none.
     relay: AtomicU32,
@@ -34,9 +50,9 @@ pub struct Peers {
 }
 
 impl Peers {
-    pub fn new(dialer: Dialer, addresses: &BTreeMap<NodeId, String>) -> Self {
+    pub fn new(dialer: Dialer, config: &NodeConfig, map: &ClusterMap) -> Self {
         let peers = Self { dialer, clients: ArcSwap::default() };
-        peers.set_addresses(addresses);
+        peers.set_addresses(config, map);
         peers
     }
 
@@ -45,15 +61,22 @@ impl Peers {
     }
 
     /// Keeps the connections to peers whose address is unchanged. Calls must not overlap.
-    pub fn set_addresses(&self, addresses: &BTreeMap<NodeId, String>) {
+    pub fn set_addresses(&self, config: &NodeConfig, map: &ClusterMap) {
+        let mut addresses = list_peer_addresses(config, &map.topology);
+        let replay_nodes = map.replay.iter_members();
+        addresses.extend(replay_nodes.map(|(id, node)| (id, node.addresses.peer_address.clone())));
         let (previous, mut clients) = (self.clients.load(), BTreeMap::new());
-        for channel in [Channel::ControlRpc, Channel::ForkRpc, Channel::RepairRpc] {
+        for &channel in RPC_CHANNELS {
             for (&peer, address) in addresses.iter().filter(|(id, _)| **id != self.dialer.node_id) {
                 let known =
                     previous.get(&(channel, peer)).filter(|known| known.address == *address);
                 let create = || {
                     Arc::new(PeerClient {
                         address: address.clone(),
+                        role: match map.replay.nodes.contains_key(&peer) {
+                            true => NodeRole::Replay,
+                            false => NodeRole::Storage,
+                        },
                         client: self.create_client(peer, address, channel),
                         relay: ANY_NODE.into(),
                     })
@@ -88,12 +111,14 @@ impl Peers {
         }
     }
 
+    /// The other storage nodes.
     pub fn list_ids(&self) -> Vec<NodeId> {
         let (clients, channel) = (self.clients.load(), Channel::ControlRpc);
-        clients.range((channel, 0)..=(channel, NodeId::MAX)).map(|((_, peer), _)| *peer).collect()
+        let peers = clients.range((channel, 0)..=(channel, NodeId::MAX));
+        peers.filter(|(_, peer)| peer.role == NodeRole::Storage).map(|((_, id), _)| *id).collect()
     }
 
-    /// Sends `request` to every peer, and ignores the responses.
+    /// Sends `request` to every peer of either role, and ignores the responses.
     pub fn broadcast(&self, channel: Channel, request: &Bytes) {
         for (_, peer) in self.clients.load().range((channel, 0)..=(channel, NodeId::MAX)) {
             peer.client.send(request.clone());
@@ -109,7 +134,8 @@ impl Peers {
         let known = self.clients.load().get(&(channel, peer)).cloned().ok_or_else(|| {
             RequestError::not_leader(format!("node {peer} is not a known member of the cluster"))
         })?;
-        Ok(known.client.call(request, CALL_TIMEOUT).await?)
+        let timeout = if channel == Channel::GroupRpc { GROUP_CALL_TIMEOUT } else { CALL_TIMEOUT };
+        Ok(known.client.call(request, timeout).await?)
     }
 
     /// Calls whichever node listens on `address`, over a connection of its own.

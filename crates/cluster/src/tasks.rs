@@ -13,7 +13,10 @@ use crate::view_updates::publish_views;
 impl Cluster {
     pub fn spawn_tasks(self: &Arc<Self>) {
         self.environment.spawn(Pool::Background, probe_peers(self.clone()));
-        self.environment.spawn(Pool::Background, send_reports(self.clone()));
+        // No view lists a replay node, so it counts in no majority or clock, and is no relay.
+        if !self.config.is_replay_node() {
+            self.environment.spawn(Pool::Background, send_reports(self.clone()));
+        }
         self.environment.spawn(Pool::Background, publish_views(self.clone()));
         self.environment.spawn(Pool::Background, fetch_newer_maps(self.clone()));
     }

@@ -38,7 +38,7 @@ pub async fn raise_protocol_version(cluster: &Cluster) {
 }
 
 /// Stops a node that could not apply what the cluster may have committed.
-pub(crate) async fn check_protocol_version(cluster: &Cluster) {
+pub async fn check_protocol_version(cluster: &Cluster) {
     let (version, max_version) =
         (cluster.map.load().protocol_version, cluster.config.get_max_protocol_version());
     if version > max_version {

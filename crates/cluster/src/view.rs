@@ -70,7 +70,7 @@ pub struct Absence {
 }
 
 pub struct ClusterView {
-    /// The nodes that reported recently, this one included.
+    /// The storage nodes that reported recently, this one included.
     pub live_nodes: BTreeMap<NodeId, Arc<NodeReport>>,
     /// The nodes that have reported since this one started, but are not live.
     pub absent_nodes: BTreeMap<NodeId, Absence>,

@@ -66,15 +66,16 @@ fn publish_view(cluster: &Cluster) -> Instant {
             peer_times_ms.extend((received.get_age(now) < MAX_CLOCK_SAMPLE_AGE).then_some(time_ms));
         }
     }
-    let (previous, has_peers) =
-        (cluster.gossip.get_view(), !is_only_node(&cluster.config, &cluster.map.load().topology));
+    let (previous, is_member) = (cluster.gossip.get_view(), !cluster.config.is_replay_node());
+    let has_peers = !is_member || !is_only_node(&cluster.config, &cluster.map.load().topology);
     let clock = previous.clock.update(own_time_ms, peer_times_ms, has_peers);
     let mut view = ClusterView::new(Some(&previous), live_nodes, clock);
     (view.absent_nodes, view.clock_offsets_ms) = (absent_nodes, clock_offsets_ms);
     let find_relay = |&peer: &NodeId| Some((peer, cluster.peers.get_relay(peer)?));
     view.relays = view.live_nodes.keys().filter_map(find_relay).collect();
     let punctual = reports.values().filter(|received| !received.is_overdue(now));
-    view.has_majority = 2 * punctual.clone().count() > cluster.peers.list_ids().len() + 1;
+    view.has_majority =
+        2 * punctual.clone().count() > cluster.peers.list_ids().len() + usize::from(is_member);
     view.is_isolated = !view.has_majority
         && punctual.flat_map(|received| &received.report.led_shards).count() == 0;
     reports.iter_mut().for_each(|(&node_id, received)| received.check_claims(node_id, &view, now));

@@ -14,6 +14,7 @@ use crate::maintenance::{maintain_catalog, maintain_pin_table};
 use crate::pin_budget::{PinBudget, stop_continuous_forks};
 use crate::planning::plan_placement;
 use crate::quotas::{ClusterQuotas, maintain_quotas};
+use crate::replay_nodes::ReplayNodeMonitor;
 use crate::replica::CatalogReplica;
 use crate::usage::UsageCache;
 
@@ -28,6 +29,7 @@ pub(crate) struct Controller {
     pub quotas: Arc<ClusterQuotas>,
     pub usage: Arc<UsageCache>,
     pub pin_budget: Arc<PinBudget>,
+    pub replay_nodes: Arc<ReplayNodeMonitor>,
     pub use_reports: mpsc::Sender<UseReport>,
 }
 
@@ -35,6 +37,7 @@ impl Controller {
     pub fn start(replica: Arc<CatalogReplica>, admission: Arc<Admission>) -> Self {
         let (use_reports, report_receiver) = mpsc::channel(MAX_QUEUED_REPORT_COUNT);
         let controller = Self {
+            replay_nodes: Arc::new(ReplayNodeMonitor::new(replica.clone())),
             replica,
             admission,
             pin_table: Arc::default(),
@@ -53,6 +56,7 @@ impl Controller {
         environment.spawn(Pool::Background, maintain_pin_table(replica.clone(), pin_table.clone()));
         environment.spawn(Pool::Background, maintain_quotas(replica.clone(), quotas.clone()));
         environment.spawn(Pool::Background, plan_placement(replica.clone()));
+        environment.spawn(Pool::Background, controller.replay_nodes.clone().maintain_set());
         controller
     }
 

@@ -77,23 +77,33 @@ struct ReportTable {
 
 impl ReportTable {
     /// The time of the clock up to which all uses are known. It is 0 while a shard has no known
-    /// leader, since that can be a node that is cut off, and its clients can reach no other.
+    /// leader, since that can be a node that is cut off, and its clients can reach no other. It is also
+    /// 0 while all replay nodes are down.
     fn find_reported_ms(&mut self, replica: &CatalogReplica) -> u64 {
         let (map, view, now) =
             (replica.cluster.map.load(), replica.cluster.gossip.get_view(), Instant::now());
         self.reports.retain(|_, (_, time)| now - *time < MAX_REPORT_AGE);
-        let get_reported_ms = |(node_id, _)| {
+        let get_reported_ms = |node_id| {
             let mut reports = self.reports.values();
             let last_live_time = self.last_live_times.entry(node_id).or_insert(now);
-            if view.live_nodes.contains_key(&node_id)
-                || reports.any(|(report, _)| !report.absent_node_ids.contains(&node_id))
-            {
+            let is_live = match map.replay.nodes.get(&node_id) {
+                Some(node) => node.is_available,
+                None => {
+                    view.live_nodes.contains_key(&node_id)
+                        || reports.any(|(report, _)| !report.absent_node_ids.contains(&node_id))
+                }
+            };
+            if is_live {
                 *last_live_time = now;
             }
             (now - *last_live_time < DEAD_NODE_TIMEOUT)
                 .then(|| self.reports.get(&node_id).map_or(0, |(report, _)| report.clock_ms))
         };
-        let reported_ms = map.topology.iter_members().filter_map(get_reported_ms).min();
+        let storage_ids = map.topology.iter_members().map(|(node_id, _)| node_id);
+        let node_ids = storage_ids.chain(map.replay.iter_members().map(|(node_id, _)| node_id));
+        let are_agents_served =
+            !map.replay.is_in_use() || map.replay.iter_serving_ids().next().is_some();
+        let reported_ms = node_ids.filter_map(get_reported_ms).min().filter(|_| are_agents_served);
         let has_leader = |shard_id| view.get_shard(shard_id).leader.is_some();
         reported_ms.filter(|_| (0..map.topology.active_shard_count).all(has_leader)).unwrap_or(0)
     }

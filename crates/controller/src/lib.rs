@@ -9,6 +9,7 @@ mod maintenance;
 mod pin_budget;
 mod planning;
 mod quotas;
+mod replay_nodes;
 mod replica;
 mod requests;
 mod resolution;

@@ -158,6 +158,9 @@ impl Controller {
                 })
                 .await
             }
+            ControllerRequest::ReplayNodes(request) => {
+                self.replay_nodes.handle_request(request).await
+            }
             ControllerRequest::Query(query) => {
                 let answer = move |catalog: &Catalog| answer_query(catalog, query, now_ms);
                 replica.read_confirmed(answer).await.unwrap_or_else(encode_error)

@@ -20,6 +20,8 @@ use tokio::time::Instant;
 pub const FORK_WORK_TIMEOUT: Duration = Duration::from_secs(8);
 /// A fork that was resolved longer ago is resolved again before an append.
 pub const MAX_VALIDATION_AGE: Duration = Duration::from_millis(200);
+/// Fork batches start a new entry past this size.
+pub const MAX_FORK_ENTRY_SIZE: usize = 128 << 10;
 
 /// The batches that one shard appends in one entry.
 #[derive(Default)]
@@ -31,6 +33,10 @@ pub struct ShardAppend {
     pub byte_count: usize,
     /// The condition of an append of one batch.
     pub condition: Option<AppendCondition>,
+    /// The client connection that sent the batches.
+    pub connection_id: u64,
+    /// If present, only the leader of this term proposes the entry.
+    pub term: Option<u64>,
 }
 
 /// One for each batch of a [`ShardAppend`].
@@ -69,8 +75,8 @@ impl PendingAppend {
     }
 }
 
-/// Changes logs. A shard applies the appends of one class in the order in which their calls return.
-/// An error of such a call means that nothing was appended.
+/// Changes logs. A shard applies the appends of one class and connection in the order in which their
+/// calls return. An error of such a call means that nothing was appended.
 #[async_trait]
 pub trait LogAppender: Send + Sync {
     /// Production never waits for admission.

@@ -17,8 +17,8 @@ mod target;
 mod watchers;
 
 pub use self::appender::{
-    AppendResults, FORK_WORK_TIMEOUT, LogAppender, MAX_VALIDATION_AGE, NewStarts, PendingAppend,
-    PendingOutput, ShardAppend, wait_for_results,
+    AppendResults, FORK_WORK_TIMEOUT, LogAppender, MAX_FORK_ENTRY_SIZE, MAX_VALIDATION_AGE,
+    NewStarts, PendingAppend, PendingOutput, ShardAppend, wait_for_results,
 };
 pub use self::batch_limit::MAX_BATCH_BYTES;
 pub use self::continuous_watchers::{ChangeFlags, ContinuousWatchers, WatchNotifier};

@@ -111,7 +111,7 @@ pub(crate) async fn follow_maps(membership: Arc<Membership>) {
         let map = membership.cluster.map.load_full();
         if std::mem::replace(&mut addressed_version, map.version) < map.version {
             let addresses = list_peer_addresses(&membership.cluster.config, &map.topology);
-            membership.cluster.peers.set_addresses(&addresses);
+            membership.cluster.peers.set_addresses(&membership.cluster.config, &map);
             if let Some(controller) = membership.controller.get_replica() {
                 controller.host.set_peer_addresses(addresses.clone());
             }

@@ -6,9 +6,10 @@ use std::time::Duration;
 use forklog_access::Principal;
 use forklog_admission::{ForkWork, MemoryPermit, MemoryUse};
 use forklog_api::{AdminError, AdminRequest, AdminResponse};
-use forklog_cluster::TrafficClass;
 use forklog_cluster::protocol::TopicKey;
+use forklog_cluster::{Cluster, TrafficClass};
 use forklog_core::catalog::CatalogTime;
+use forklog_core::membership::NodeState;
 use forklog_logs::Target;
 use forklog_membership::check_readiness;
 use forklog_operations::execute_admin;
@@ -16,7 +17,7 @@ use forklog_replication::Host;
 use tokio::time::{Instant, sleep};
 
 use crate::metrics::encode_metrics;
-use crate::services::Services;
+use crate::services::{RoleServices, Services, StorageServices};
 
 const REMOVAL_POLL_INTERVAL: Duration = Duration::from_millis(250);
 const HANDOVER_TIMEOUT: Duration = Duration::from_secs(2);
@@ -25,14 +26,19 @@ const HANDOVER_TIMEOUT: Duration = Duration::from_secs(2);
 pub struct NodeHandle(pub(crate) Arc<Services>);
 
 impl NodeHandle {
-    /// A node is ready when its replicas have caught up and it knows a leader for every shard.
+    /// A storage node is ready when its replicas have caught up and it knows a leader for every
+    /// shard, and a replay node while clients are routed to it.
     pub fn check_readiness(&self) -> Result<(), String> {
-        check_readiness(&self.0.membership)
+        match &self.0.role {
+            RoleServices::Storage(storage) => check_readiness(&storage.membership),
+            RoleServices::Replay(replay) => replay.membership.check_readiness(),
+        }
     }
 
     /// A node that was removed from the cluster holds no replica, and its process should end.
     pub async fn wait_until_removed(&self) {
-        while !self.0.cluster.map.load().topology.is_removed(self.0.cluster.config.node_id) {
+        let Cluster { map, config, .. } = &*self.0.cluster;
+        while map.load().get_node_state(config.node_id) != Some(NodeState::Removed) {
             sleep(REMOVAL_POLL_INTERVAL).await;
         }
     }
@@ -88,27 +94,33 @@ impl NodeHandle {
         self.0.access.reserve_memory(principal, memory_use, byte_count).await
     }
 
-    /// Hands over the leaderships that have a successor. All acknowledged data is already durable,
+    /// Hands over the leaderships or clients that have a successor. All acknowledged data is already durable,
     /// so the process can exit at any time.
     pub async fn shut_down(&self) {
-        let services = &self.0;
-        services.shards.host.start_shutdown();
-        let controller_host = services.controller.get_replica().map(|controller| &controller.host);
-        controller_host.inspect(|host| host.start_shutdown());
-        let deadline = Instant::now() + HANDOVER_TIMEOUT;
-        let can_hand_over = || {
-            let tables =
-                [Some(services.shards.host.get_status()), controller_host.map(Host::get_status)];
-            tables
-                .iter()
-                .flatten()
-                .flat_map(|table| table.values())
-                .any(|status| status.in_sync_replicas.len() > 1)
-        };
-        while can_hand_over() && Instant::now() < deadline {
-            sleep(Duration::from_millis(10)).await;
+        match &self.0.role {
+            RoleServices::Storage(storage) => hand_over_leaderships(storage).await,
+            RoleServices::Replay(replay) => replay.membership.hand_over_clients().await,
         }
-        // Clients learn the new leaders from this node's errors, and its vote may still be needed.
-        sleep(Duration::from_millis(100)).await;
     }
+}
+
+async fn hand_over_leaderships(storage: &StorageServices) {
+    storage.shards.host.start_shutdown();
+    let controller_host = storage.controller.get_replica().map(|controller| &controller.host);
+    controller_host.inspect(|host| host.start_shutdown());
+    let deadline = Instant::now() + HANDOVER_TIMEOUT;
+    let can_hand_over = || {
+        let tables =
+            [Some(storage.shards.host.get_status()), controller_host.map(Host::get_status)];
+        tables
+            .iter()
+            .flatten()
+            .flat_map(|table| table.values())
+            .any(|status| status.in_sync_replicas.len() > 1)
+    };
+    while can_hand_over() && Instant::now() < deadline {
+        sleep(Duration::from_millis(10)).await;
+    }
+    // Clients learn the new leaders from this node's errors, and its vote may still be needed.
+    sleep(Duration::from_millis(100)).await;
 }

@@ -4,6 +4,7 @@
 mod handle;
 mod metrics;
 mod peer_requests;
+mod replay_adapter;
 mod services;
 mod startup;
 mod storage_adapter;

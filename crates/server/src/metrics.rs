@@ -8,14 +8,14 @@ use forklog_cluster::register_cluster_metrics;
 use forklog_shards::register_shard_metrics;
 use prometheus_client::registry::Registry;
 
-use crate::services::Services;
+use crate::services::{Services, StorageServices};
 
-fn list_cache_sizes(services: &Services) -> Vec<(&'static str, u64)> {
-    let [catch_up_bytes, replay_bytes] = services.shards.segments.get_cache_bytes();
+fn list_cache_sizes(storage: &StorageServices) -> Vec<(&'static str, u64)> {
+    let [catch_up_bytes, replay_bytes] = storage.shards.segments.get_cache_bytes();
     let controller_statistics =
-        services.controller.get_replica().map(|replica| replica.host.get_statistics());
+        storage.controller.get_replica().map(|replica| replica.host.get_statistics());
     vec![
-        ("write_cache", services.shards.host.get_statistics().memory_bytes.load(Relaxed)),
+        ("write_cache", storage.shards.host.get_statistics().memory_bytes.load(Relaxed)),
         ("catch_up_cache", catch_up_bytes),
         ("replay_cache", replay_bytes),
         (
@@ -34,9 +34,11 @@ pub(crate) fn encode_metrics(services: &Services, principal: &Principal) -> Stri
         registry,
         &admission.memory,
         &cluster.environment,
-        list_cache_sizes(services),
+        services.get_storage().map_or(Vec::new(), |storage| list_cache_sizes(storage)),
     );
-    register_shard_metrics(registry, &services.shards, &services.sync_monitor);
+    if let Some(storage) = services.get_storage() {
+        register_shard_metrics(registry, &storage.shards, &storage.sync_monitor);
+    }
     services.access.register_metrics(registry);
     services.operations.register_metrics(registry, principal);
     services.broker.metrics.register_metrics(registry);

@@ -7,11 +7,11 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use forklog_access::handle_direct_append;
 use forklog_cluster::protocol::{
-    AwaitMap, ChangeLostPositions, GetMap, GetReport, GetTraffic, PromoteWithFencing, Relay,
-    Report, Request, ShardRequest, encode_error, respond, respond_now,
+    AwaitMap, ChangeLostPositions, ForwardDeleteRecords, GetMap, GetReport, GetTraffic,
+    PromoteWithFencing, Relay, Report, Request, ShardRequest, encode_error, respond, respond_now,
 };
 use forklog_cluster::{
-    DiskReport, LedShard, LocalNode, NodeReport, create_node_report, get_pool,
+    DiskReport, LedShard, LocalNode, NodeReport, RequestError, create_node_report, get_pool,
     handle_disconnection, handle_report, wait_for_map,
 };
 use forklog_core::{NodeId, decode};
@@ -21,7 +21,7 @@ use forklog_replication::{Channel, RpcHandler, accept_peer, serve_rpc};
 use forklog_shards::answer_promotion_query;
 use futures::FutureExt;
 
-use crate::services::Services;
+use crate::services::{Services, StorageServices};
 
 #[async_trait]
 impl RpcHandler for Services {
@@ -60,10 +60,26 @@ impl RpcHandler for Services {
                 })
                 .await
             }
+            request => match self.get_storage() {
+                Some(storage) => self.handle_storage_request(storage, peer, request).await,
+                None => encode_error(RequestError::not_leader("a replay node has no replica")),
+            },
+        })
+    }
+}
+
+impl Services {
+    async fn handle_storage_request(
+        &self,
+        storage: &StorageServices,
+        peer: NodeId,
+        request: Request,
+    ) -> Bytes {
+        match request {
             Request::PromoteWithFencing(request) => {
                 respond(request, |PromoteWithFencing { mut query, fencing }| {
                     query.fencing = Some(fencing);
-                    answer_promotion_query(&self.shards, query)
+                    answer_promotion_query(&storage.shards, query)
                 })
                 .await
             }
@@ -73,16 +89,35 @@ impl RpcHandler for Services {
             Request::Shard(ShardRequest::DirectAppend(request)) => {
                 respond(request, |request| handle_direct_append(&self.access, request)).await
             }
-            Request::Shard(request) => self.shards.handle_request(request).await,
-            Request::Controller(request) => self.controller.handle_request(request).await,
-            Request::Membership(request) => self.membership.handle_request(peer, request).await,
-        })
+            Request::Shard(request) => storage.shards.handle_request(request).await,
+            Request::Controller(request) => storage.controller.handle_request(request).await,
+            Request::Membership(request) => storage.membership.handle_request(peer, request).await,
+            Request::ForwardAppends(request) => {
+                let (receiver, appender) = (&storage.append_receiver, &self.access.appender);
+                respond(request, |message| receiver.append_message(appender, message)).await
+            }
+            Request::ForwardDeleteRecords(request) => {
+                respond(request, |ForwardDeleteRecords { guard, starts }| {
+                    self.access.appender.delete_records(guard, starts)
+                })
+                .await
+            }
+            Request::Report(_)
+            | Request::Relay(_)
+            | Request::GetReport(_)
+            | Request::AwaitMap(_)
+            | Request::GetMap(_)
+            | Request::GetTraffic(_)
+            | Request::ChangeLostPositions(_) => unreachable!("every node answers it"),
+        }
     }
 }
 
 impl LocalNode for Services {
     fn complete_report(&self, report: &mut NodeReport) {
-        let (shards, controller) = (self.shards.host.get_status(), self.controller.get_status());
+        let Some(storage) = self.get_storage() else { return };
+        let (shards, controller) =
+            (storage.shards.host.get_status(), storage.controller.get_status());
         let led_shards = shards.iter().filter(|(_, status)| status.is_established_leader);
         report.led_shards.extend(led_shards.map(|(&shard_id, status)| LedShard {
             shard_id,
@@ -98,9 +133,9 @@ impl LocalNode for Services {
         let recovering = statuses
             .filter(|status| status.is_recovering && status.configuration.is_voter(node_id));
         report.recovering_replica_count = recovering.count() as u32;
-        report.damaged_segment_count = self.shards.count_damaged_segments();
-        report.catalog_index = report.catalog_index.max(self.shards.get_catalog_index());
-        report.disk = DiskReport::clone(&self.shards.disk_report.load());
+        report.damaged_segment_count = storage.shards.count_damaged_segments();
+        report.catalog_index = report.catalog_index.max(storage.shards.get_catalog_index());
+        report.disk = DiskReport::clone(&storage.shards.disk_report.load());
         report.is_memory_exhausted = self.admission.memory.is_exhausted();
     }
 }
@@ -113,13 +148,15 @@ pub(crate) fn serve_peer(services: &Arc<Services>, stream: Box<dyn Stream>) {
             Ok(connection) => connection,
             Err(error) => return tracing::warn!(%error, "refused a peer connection"),
         };
-        match (connection.channel, services.controller.get_replica()) {
-            (Channel::ShardRaft, _) => services.shards.host.accept_link(connection),
-            (Channel::ControllerRaft, Some(controller)) => controller.host.accept_link(connection),
-            (Channel::ControllerRaft, None) => {
-                tracing::debug!(connection.peer, "this node has no replica of the controller yet")
+        let storage = services.get_storage();
+        let controller = storage.and_then(|storage| storage.controller.get_replica());
+        match (connection.channel, storage, controller) {
+            (Channel::ShardRaft, Some(storage), _) => storage.shards.host.accept_link(connection),
+            (Channel::ControllerRaft, _, Some(replica)) => replica.host.accept_link(connection),
+            (channel @ (Channel::ShardRaft | Channel::ControllerRaft), ..) => {
+                tracing::debug!(connection.peer, ?channel, "this node has no such replica")
             }
-            (channel, _) => {
+            (channel, ..) => {
                 services.cluster.environment.clone().spawn(get_pool(channel), async move {
                     let peer = connection.peer;
                     let result = serve_rpc(connection, services.clone()).await;

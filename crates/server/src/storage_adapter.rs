@@ -8,23 +8,19 @@ use async_trait::async_trait;
 use forklog_admission::{CacheUsage, ElasticCaches};
 use forklog_api::{ClusterFormation, RecoveredGroup};
 use forklog_broker::{GroupRead, GroupStorage, LocalReplicas};
-use forklog_cluster::{Cluster, Result, TrafficClass};
+use forklog_cluster::{Result, TrafficClass};
 use forklog_core::shard::ShardCommand;
 use forklog_core::{NodeId, ShardId, TopicId, encode};
 use forklog_groups::BackendError;
-use forklog_membership::{Membership, explain_missing_map, initialize_cluster, recover_groups};
+use forklog_membership::{explain_missing_map, initialize_cluster, recover_groups};
 use forklog_operations::ClusterControl;
 use forklog_replication::{Priority, ReplicaError};
-use forklog_shards::{ShardService, measure_logs};
+use forklog_shards::measure_logs;
 use futures::future::BoxFuture;
 
-pub(crate) struct StorageAdapter {
-    pub cluster: Arc<Cluster>,
-    pub shards: Arc<ShardService>,
-    pub membership: Arc<Membership>,
-}
+use crate::services::StorageServices;
 
-impl ElasticCaches for StorageAdapter {
+impl ElasticCaches for StorageServices {
     fn get_usage(&self) -> CacheUsage {
         let statistics = self.shards.host.get_statistics();
         let [_, replay_bytes] = self.shards.segments.get_cache_bytes();
@@ -42,7 +38,7 @@ impl ElasticCaches for StorageAdapter {
 }
 
 #[async_trait]
-impl ClusterControl for StorageAdapter {
+impl ClusterControl for StorageServices {
     fn explain_missing_map(&self) -> &'static str {
         explain_missing_map(&self.membership)
     }
@@ -61,7 +57,7 @@ impl ClusterControl for StorageAdapter {
 }
 
 #[async_trait]
-impl LocalReplicas for StorageAdapter {
+impl LocalReplicas for StorageServices {
     fn has_replica(&self, shard_id: ShardId) -> bool {
         self.shards.host.get_status().contains_key(&shard_id)
     }
@@ -75,7 +71,7 @@ impl LocalReplicas for StorageAdapter {
     }
 }
 
-impl GroupStorage for StorageAdapter {
+impl GroupStorage for StorageServices {
     fn get_leader_term(&self, shard_id: ShardId) -> Option<u64> {
         let statuses = self.shards.host.get_status();
         Some(statuses.get(&shard_id).filter(|status| status.is_established_leader)?.term)

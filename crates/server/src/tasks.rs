@@ -3,33 +3,30 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use forklog_admission::Component;
+use forklog_admission::{Component, Memory};
 use forklog_controller::ControllerService;
 use forklog_core::catalog::Catalog;
 use forklog_operations::Operations;
 use forklog_shards::{ShardService, list_production_groups, scrub_files};
 use tokio::time::sleep;
 
-use crate::services::Services;
+use crate::services::StorageServices;
 
 const METADATA_INTERVAL: Duration = Duration::from_secs(5);
 const LAG_INTERVAL: Duration = Duration::from_secs(10);
 
-pub(crate) async fn measure_metadata(services: Arc<Services>) {
+pub(crate) async fn measure_metadata(storage: Arc<StorageServices>, memory: Arc<Memory>) {
     loop {
         let estimates =
-            services.shards.access_local_shards(|machine| machine.shard.estimate_log_bytes()).await;
+            storage.shards.access_local_shards(|machine| machine.shard.estimate_log_bytes()).await;
         let log_bytes = estimates.iter().map(|(_, byte_count)| byte_count).sum();
-        services.admission.memory.record(Component::ShardLogs, log_bytes);
-        if let Some(controller) = services.controller.get_replica() {
-            services.admission.memory.record(
+        memory.record(Component::ShardLogs, log_bytes);
+        if let Some(controller) = storage.controller.get_replica() {
+            memory.record(
                 Component::Catalog,
                 controller.read_local(Catalog::estimate_fork_bytes).await,
             );
-            services
-                .admission
-                .memory
-                .record(Component::PinTable, services.controller.estimate_pin_table_bytes());
+            memory.record(Component::PinTable, storage.controller.estimate_pin_table_bytes());
         }
         sleep(METADATA_INTERVAL).await;
     }

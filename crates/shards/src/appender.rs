@@ -16,7 +16,7 @@ use forklog_logs::{
     LogAppender, LogDirectory, MAX_VALIDATION_AGE, NewStarts, PendingAppend, PendingOutput,
     ShardAppend,
 };
-use forklog_replication::Replicas;
+use forklog_replication::{ReplicaError, Replicas};
 use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout_at};
 
@@ -99,6 +99,19 @@ fn check_append(cluster: &Cluster, class: TrafficClass, shard_id: ShardId) -> Re
     check_replica_capacity(cluster, class, shard_id)
 }
 
+fn check_term(
+    replicas: &mut Replicas<ShardMachine>,
+    shard_id: ShardId,
+    expected_term: Option<u64>,
+) -> Result<()> {
+    match expected_term {
+        Some(term) if Some(term) != replicas.get_mut(shard_id)?.get_leader_term() => {
+            Err(ReplicaError::NotLeader.into())
+        }
+        _ => Ok(()),
+    }
+}
+
 fn queue_append(
     service: &ShardService,
     class: TrafficClass,
@@ -120,7 +133,8 @@ fn queue_append(
     let entry = encode_with_batches(&command, &append.batches);
     let (reply, proposal) = oneshot::channel();
     service.host.run(class.get_priority(), move |replicas| {
-        let _ = reply.send(propose_entry(replicas, class, shard_id, entry));
+        let check = check_term(replicas, shard_id, append.term);
+        let _ = reply.send(check.and_then(|()| propose_entry(replicas, class, shard_id, entry)));
     });
     PendingAppend::Queued(proposal)
 }

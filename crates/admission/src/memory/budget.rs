@@ -51,9 +51,11 @@ impl MemoryBudget {
         // With a chosen segment size, more than a few segments for each replica are of no use.
         let replica_count = u64::from(config.get_initial_shard_count()) * 3
             / config.get_initial_nodes().len().max(1) as u64;
-        let segment_share = config
-            .segment_size_kb
-            .map_or(u64::MAX, |size_kb| (size_kb << 10) * 4 * replica_count.max(1));
+        let segment_share = match config.segment_size_kb {
+            _ if config.is_replay_node() => 0,
+            Some(size_kb) => (size_kb << 10) * 4 * replica_count.max(1),
+            None => u64::MAX,
+        };
         Self {
             write_cache: (total * 35 / 100).min(disk_share).min(segment_share),
             replay_cache: total * 20 / 100,

@@ -11,6 +11,7 @@ pub use self::account::register_memory_metrics;
 pub use self::budget::{MIB, MemoryBudget};
 pub use self::connections::ConnectionMemory;
 pub use self::limit::{CacheUsage, Component, ElasticCaches, Memory, enforce_memory_limit};
-pub(crate) use self::reservations::ByteBudget;
-pub use self::reservations::{BytePermit, MAX_UNRESERVED_BYTES, MIN_PROGRESS_BYTES, MemoryPermit};
+pub use self::reservations::{
+    ByteBudget, BytePermit, MAX_UNRESERVED_BYTES, MIN_PROGRESS_BYTES, MemoryPermit,
+};
 pub use self::uses::MemoryUse;

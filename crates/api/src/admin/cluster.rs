@@ -14,7 +14,10 @@ pub struct ClusterStatus {
     /// The version of the peer protocol that the cluster uses.
     pub protocol_version: u32,
     pub controller_leader: Option<u32>,
+    /// The storage nodes.
     pub nodes: Vec<NodeStatus>,
+    #[serde(default)]
+    pub replay_nodes: Vec<ReplayNodeStatus>,
     pub shards: Vec<ShardStatus>,
     pub controller_replicas: Vec<u32>,
     pub moves: Vec<ReplicaMove>,
@@ -53,6 +56,33 @@ pub struct NodeStatus {
     pub disk_used_bytes: u64,
     /// The part of `disk_used_bytes` that only pins and tails hold.
     pub fork_held_bytes: u64,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct ReplayNodeStatus {
+    pub node_id: u32,
+    pub kafka_address: String,
+    pub http_address: String,
+    pub rack: Option<String>,
+    pub state: NodeState,
+    /// The controller gets its heartbeats. Clients are routed to it if it is also active.
+    pub is_alive: bool,
+    /// The version of its binary. Empty if it has not reported.
+    pub release: String,
+    /// Null unless it is alive and the controller is available.
+    pub statistics: Option<ReplayStatistics>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct ReplayStatistics {
+    /// The bytes of about the last minute that readers got from the cache.
+    pub hit_bytes: u64,
+    /// The bytes of the same time for which they waited for a storage node.
+    pub miss_bytes: u64,
+    /// The size of the cache on disk.
+    pub cache_bytes: u64,
+    /// The replays that wait to be served.
+    pub waiting_replay_count: u64,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

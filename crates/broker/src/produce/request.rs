@@ -13,7 +13,7 @@ use forklog_core::shard::{AppendItem, Appended, BatchEvidence, FirstSequence, Se
 use forklog_kafka::protocol::ResponseError;
 use forklog_kafka::protocol::messages::{ApiKey, ProduceRequest, RequestHeader, TopicName};
 use forklog_kafka::records::{BatchContent, BatchHeader, validate_produced_batch};
-use forklog_logs::{MAX_VALIDATION_AGE, ShardAppend, Target};
+use forklog_logs::{MAX_FORK_ENTRY_SIZE, MAX_VALIDATION_AGE, ShardAppend, Target};
 use futures::future::BoxFuture;
 use smallvec::SmallVec;
 use tokio::time::{Instant, timeout_at};
@@ -23,9 +23,6 @@ use super::sources::ResolvedSources;
 use crate::client::Client;
 use crate::connection::{Connection, Outcome, decode_supported};
 use crate::session::{PartitionAppend, ProduceOutcome, RetryHistory, TrackedBatch};
-
-/// A request's fork batches start a new entry past this size.
-const MAX_FORK_ENTRY_SIZE: usize = 128 << 10;
 
 /// The batches of one request that one shard appends in one entry.
 #[derive(Default)]
@@ -163,10 +160,11 @@ impl Connection {
             }
         }
         let mut proposals = SmallVec::<[_; 1]>::new();
-        for ((class, shard_id), ShardEntry { append, partition_indexes }) in appends
+        for ((class, shard_id), ShardEntry { mut append, partition_indexes }) in appends
             .into_iter()
             .flat_map(|(key, entries)| entries.into_iter().map(move |entry| (key, entry)))
         {
+            append.connection_id = self.origin_tracker.get_origin().connection_id;
             let proposal = client
                 .access
                 .appender

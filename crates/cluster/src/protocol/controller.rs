@@ -56,6 +56,8 @@ define_requests! {
         } -> (Pins, Vec<StoppedPin>);
         /// Since protocol version 4.
         FindStoppedForks { fork_ids: Vec<TopicId> } -> Vec<TopicId>;
+        /// Since protocol version 4.
+        ReplayNodes(super::ReplayNodeRequest);
     }
 }
 

@@ -1,11 +1,12 @@
 //! The outermost enum of the peer protocol, and the requests that every node answers.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use forklog_api::TrafficCounts;
-use forklog_core::catalog::ClusterMap;
-use forklog_core::{NodeId, TopicId, encode};
+use forklog_core::catalog::{ClusterMap, RequestGuard};
+use forklog_core::{LogId, NodeId, ShardId, TopicId, encode};
 use forklog_replication::Channel;
 use serde::{Deserialize, Serialize};
 
@@ -34,6 +35,19 @@ define_requests! {
         ChangeLostPositions { changes: PositionChanges } -> ();
         /// Like `Promote`. Since protocol version 4.
         PromoteWithFencing { query: PromotionQuery, fencing: Fencing } -> Vec<PartitionAnswer>;
+        /// One client connection's appends, from a replay node. It is refused if a later message of
+        /// its stream has arrived. Since protocol version 4.
+        ForwardAppends {
+            stream_id: u64,
+            sequence: u64,
+            sender: super::AppendSender,
+            appends: Vec<super::ForwardedAppend>,
+        } -> Vec<crate::Result<Vec<super::ForwardedResult>>>;
+        /// Commits new start offsets in shards that the node leads. Since protocol version 4.
+        ForwardDeleteRecords {
+            guard: Option<RequestGuard>,
+            starts: BTreeMap<ShardId, Vec<(LogId, i64)>>,
+        } -> ();
     }
 }
 

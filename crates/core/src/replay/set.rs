@@ -47,12 +47,11 @@ pub struct ReplaySet {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ReplayCommand {
-    /// Adds a node, or updates it. With `is_new`, an ID that has another peer address is refused
-    /// while its node is available.
+    /// Adds a node, or updates it. It is refused while a node of that ID is available at another
+    /// peer address.
     RegisterNode {
         node_id: NodeId,
         addresses: ReplayAddresses,
-        is_new: bool,
     },
     SetAvailability(Vec<(NodeId, bool)>),
     /// Removes the node if it is still [`NodeState::Removing`].
@@ -86,16 +85,11 @@ impl ReplaySet {
         ReplayRouter::new(self.iter_serving_ids(), &self.hot_partitions)
     }
 
-    pub fn check_registration(
-        &self,
-        node_id: NodeId,
-        peer_address: &str,
-        is_new: bool,
-    ) -> Result<(), TopologyError> {
+    fn check_registration(&self, node_id: NodeId, peer_address: &str) -> Result<(), TopologyError> {
         match self.nodes.get(&node_id) {
             _ if self.is_removed(node_id) => Err(TopologyError::RemovedNode(node_id)),
             Some(ReplayNode { addresses, is_available: true, .. })
-                if is_new && addresses.peer_address != peer_address =>
+                if addresses.peer_address != peer_address =>
             {
                 let peer_address = addresses.peer_address.clone();
                 Err(TopologyError::NodeIdInUse { node_id, peer_address })
@@ -108,8 +102,8 @@ impl ReplaySet {
     pub fn apply(&mut self, command: ReplayCommand) -> Result<(), TopologyError> {
         let previous = self.clone();
         match command {
-            ReplayCommand::RegisterNode { node_id, addresses, is_new } => {
-                self.check_registration(node_id, &addresses.peer_address, is_new)?;
+            ReplayCommand::RegisterNode { node_id, addresses } => {
+                self.check_registration(node_id, &addresses.peer_address)?;
                 self.nodes.entry(node_id).or_default().addresses = addresses;
             }
             ReplayCommand::SetAvailability(changes) => {

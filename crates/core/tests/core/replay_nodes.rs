@@ -9,7 +9,7 @@ use forklog_core::{LogId, NodeId, decode, encode};
 
 fn create_registration(node_id: NodeId, peer_address: &str) -> ReplayCommand {
     let addresses = ReplayAddresses { peer_address: peer_address.into(), ..Default::default() };
-    ReplayCommand::RegisterNode { node_id, addresses, is_new: true }
+    ReplayCommand::RegisterNode { node_id, addresses }
 }
 
 fn create_set(node_count: u32) -> ReplaySet {

@@ -42,6 +42,10 @@ pub enum Channel {
     ControlRpc,
     ForkRpc,
     RepairRpc,
+    /// A replay node's appends. This and the next exist since protocol version 4.
+    AppendRpc,
+    /// A replay node's group requests, which can wait for minutes.
+    GroupRpc,
 }
 
 /// The first frame of a connection. Its encoding is the same in every protocol version, and a later

@@ -1,32 +1,23 @@
-//! Builds a node's layers, lowest first, and starts their tasks.
+//! Builds the layers that only a storage node has, and starts their tasks.
 
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use forklog_access::{LogAccess, SecuritySettings};
-use forklog_admission::{
-    Admission, ElasticCaches, MIB, MemoryBudget, WorkPacer, enforce_memory_limit,
-};
-use forklog_api::NodeConfig;
-use forklog_broker::Broker;
+use forklog_admission::{Admission, MIB};
 use forklog_cluster::{Cluster, is_only_node, list_peer_addresses};
 use forklog_controller::ControllerService;
-use forklog_env::{Environment, Pool};
-use forklog_isolation::ProbeSchedule;
-use forklog_logs::{DirectoryTask, LogDirectory};
+use forklog_env::Pool;
+use forklog_logs::LogDirectory;
 use forklog_membership::{Membership, load_formation_request};
-use forklog_operations::Operations;
+use forklog_replay::AppendReceiver;
 use forklog_replication::{Channel, HostOptions};
 use forklog_shards::{ShardService, ShardTasks};
 use forklog_storage::{BlobOptions, SegmentStore, SegmentStoreOptions, SyncMonitor};
 
-use crate::services::Services;
-use crate::storage_adapter::StorageAdapter;
+use super::shared::LowerLayers;
+use crate::services::{RoleServices, Services, StorageServices};
 use crate::tasks::{measure_lag, measure_metadata, scrub_replicas};
-
-/// The caches and the WAL of a smaller disk are sized as for this one.
-const MIN_DISK_MB: u64 = 64;
 
 fn create_host_options(
     cluster: &Cluster,
@@ -96,25 +87,10 @@ fn create_controller(cluster: &Arc<Cluster>, admission: &Arc<Admission>) -> Cont
     ControllerService::new(cluster.clone(), admission.clone(), options)
 }
 
-pub(crate) async fn start_services(
-    environment: Environment,
-    config: NodeConfig,
-    security: SecuritySettings,
-) -> io::Result<Arc<Services>> {
-    let disk_mb = environment.disk.get_space(&config.data_dir).await?.total_bytes / MIB;
-    let budget = MemoryBudget::new(&config, disk_mb.max(MIN_DISK_MB));
-    let max_fork_delay = Duration::from_micros(config.max_fork_delay_us);
-    let cluster = Cluster::open(environment, config, security.tls.clone()).await?;
-
-    let probe_schedule = ProbeSchedule::new(cluster.environment.get_wall_time_ms());
-    let sync_monitor = Arc::new(SyncMonitor::new(probe_schedule, max_fork_delay));
-    let admission =
-        Arc::new(Admission::new(WorkPacer::new(sync_monitor.clone(), probe_schedule), budget));
-    let (directory, directory_task) = LogDirectory::new(cluster.clone());
-
-    let (shards, shard_tasks) =
-        open_shards(&cluster, &admission, &directory, &sync_monitor).await?;
-    let controller = Arc::new(create_controller(&cluster, &admission));
+pub(super) async fn start_storage_node(layers: LowerLayers) -> io::Result<Arc<Services>> {
+    let LowerLayers { cluster, admission, directory, sync_monitor, .. } = &layers;
+    let (shards, shard_tasks) = open_shards(cluster, admission, directory, sync_monitor).await?;
+    let controller = Arc::new(create_controller(cluster, admission));
     let membership = Arc::new(Membership::new(
         cluster.clone(),
         shards.clone(),
@@ -123,54 +99,23 @@ pub(crate) async fn start_services(
     ));
     load_formation_request(&membership).await?;
     controller.restore_replica().await?;
-    let storage = Arc::new(StorageAdapter {
+    let storage = Arc::new(StorageServices {
         cluster: cluster.clone(),
+        sync_monitor: sync_monitor.clone(),
         shards: shards.clone(),
+        controller: controller.clone(),
         membership: membership.clone(),
+        append_receiver: AppendReceiver::default(),
     });
+    let role = RoleServices::Storage(storage.clone());
+    let services = layers.start_upper_layers(role, storage.clone(), shards.clone(), shards.clone());
 
-    let (reader, appender) = (shards.clone(), shards.clone());
-    let access = Arc::new(LogAccess::start(
-        cluster.clone(),
-        admission.clone(),
-        directory,
-        reader,
-        appender,
-        security,
-    ));
-    let operations = Operations::start(access.clone(), storage.clone());
-    let broker = Broker::new(operations.clone(), storage.clone());
-    let services = Arc::new(Services {
-        cluster,
-        admission,
-        sync_monitor,
-        shards,
-        controller,
-        membership,
-        access,
-        operations,
-        broker,
-    });
-    services.cluster.set_local_node(Arc::<Services>::downgrade(&services));
-    spawn_tasks(&services, storage, shard_tasks, directory_task);
-    Ok(services)
-}
-
-fn spawn_tasks(
-    services: &Arc<Services>,
-    caches: Arc<dyn ElasticCaches>,
-    shard_tasks: ShardTasks,
-    directory_task: DirectoryTask,
-) {
-    let Services { cluster, shards, controller, membership, access, operations, .. } = &**services;
-    let (environment, memory) = (&cluster.environment, &services.admission.memory);
-    cluster.spawn_tasks();
+    let environment = &services.cluster.environment;
     membership.spawn_tasks();
-    shard_tasks.spawn_tasks(shards);
+    shard_tasks.spawn_tasks(&shards);
     environment
-        .spawn(Pool::Background, enforce_memory_limit(cluster.clone(), memory.clone(), caches));
-    environment.spawn(Pool::Background, measure_metadata(services.clone()));
-    environment.spawn(Pool::Background, scrub_replicas(shards.clone(), controller.clone()));
-    environment.spawn(Pool::Fork, measure_lag(shards.clone(), operations.clone()));
-    environment.spawn(Pool::Fork, directory_task.serve(access.directory.clone(), memory.clone()));
+        .spawn(Pool::Background, measure_metadata(storage, services.admission.memory.clone()));
+    environment.spawn(Pool::Background, scrub_replicas(shards.clone(), controller));
+    environment.spawn(Pool::Fork, measure_lag(shards, services.operations.clone()));
+    Ok(services)
 }

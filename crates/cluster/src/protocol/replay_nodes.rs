@@ -1,0 +1,82 @@
+//! What replay nodes tell the controller, and the appends that they forward. All of it exists since
+//! protocol version 4.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use bytes::Bytes;
+use forklog_api::ReplayStatistics;
+use forklog_core::replay::{ReadLoad, ReplayAddresses};
+use forklog_core::shard::{AppendCondition, AppendItem, AppendResult, Appended, BatchEvidence};
+use forklog_core::{NodeId, ShardId};
+use serde::{Deserialize, Serialize};
+
+use super::typing::define_requests;
+use crate::traffic_class::TrafficClass;
+
+define_requests! {
+    pub enum ReplayNodeRequest {
+        RegisterReplayNode { cluster_uid: u64, node_id: NodeId, addresses: ReplayAddresses } -> ();
+        /// Says that the node can serve. It fails for a node that is not a member.
+        ReplayHeartbeat {
+            cluster_uid: u64,
+            node_id: NodeId,
+            is_stopping: bool,
+            report: ReplayReport,
+            /// Since the last heartbeat.
+            load: ReadLoad,
+        } -> ();
+        /// Reads each node's latest report.
+        ListReplayReports -> BTreeMap<NodeId, ReplayReport>;
+    }
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct ReplayReport {
+    /// The version of its binary.
+    pub release: String,
+    pub statistics: ReplayStatistics,
+}
+
+/// One sender's appends keep their order.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct AppendSender {
+    pub connection_id: u64,
+    pub class: TrafficClass,
+    pub principal_key: u64,
+}
+
+/// One Raft entry, whose batches the replay node has validated.
+#[derive(Serialize, Deserialize)]
+pub struct ForwardedAppend {
+    pub shard_id: ShardId,
+    /// Only the leader of this term proposes it.
+    pub term: u64,
+    pub admission_timeout: Duration,
+    pub items: Vec<AppendItem>,
+    pub batches: Vec<Bytes>,
+    pub evidence: Vec<Option<BatchEvidence>>,
+    pub byte_count: usize,
+    pub condition: Option<AppendCondition>,
+}
+
+/// An [`AppendResult`] with the fields that its encoding lacks.
+#[derive(Serialize, Deserialize)]
+pub struct ForwardedResult {
+    result: AppendResult,
+    is_retry: bool,
+    is_unverified: bool,
+}
+
+impl From<AppendResult> for ForwardedResult {
+    fn from(result: AppendResult) -> Self {
+        let Appended { is_retry, is_unverified, .. } = result.unwrap_or_default();
+        Self { result, is_retry, is_unverified }
+    }
+}
+
+impl From<ForwardedResult> for AppendResult {
+    fn from(ForwardedResult { result, is_retry, is_unverified }: ForwardedResult) -> Self {
+        result.map(|appended| Appended { is_retry, is_unverified, ..appended })
+    }
+}

@@ -1,0 +1,91 @@
+//! Tells the controller that this replay node can serve, and how it is doing.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use forklog_api::ReplayStatistics;
+use forklog_cluster::protocol::{ReplayHeartbeat, ReplayReport};
+use forklog_cluster::{Cluster, TrafficClass};
+use forklog_core::replay::{HEARTBEAT_INTERVAL_MS, ReadLoad};
+use forklog_env::Pool;
+use tokio::time::{Instant, sleep, sleep_until, timeout};
+
+use crate::registration::{check_readiness, is_registered, spawn_membership_tasks};
+
+const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(HEARTBEAT_INTERVAL_MS);
+/// Well below the time that a new leader of the controller waits for its first heartbeat.
+const CALL_TIMEOUT: Duration = Duration::from_millis(500);
+/// The hit rate covers a minute.
+const SAMPLE_COUNT: usize = (60_000 / HEARTBEAT_INTERVAL_MS) as usize;
+/// For a heartbeat, a commit, and each client's next request.
+const HANDOVER_DURATION: Duration = Duration::from_secs(1);
+
+pub struct ReplayMembership {
+    cluster: Arc<Cluster>,
+    /// The controller has accepted the last heartbeat.
+    is_connected: AtomicBool,
+    is_stopping: AtomicBool,
+}
+
+impl ReplayMembership {
+    pub fn new(cluster: Arc<Cluster>) -> Self {
+        Self { cluster, is_connected: false.into(), is_stopping: false.into() }
+    }
+
+    /// `take_sample` returns the statistics with the hits and misses since the start, and the load
+    /// since its last call.
+    pub fn spawn_tasks(
+        self: &Arc<Self>,
+        take_sample: impl Fn() -> (ReplayStatistics, ReadLoad) + Send + 'static,
+    ) {
+        let membership = self.clone();
+        spawn_membership_tasks(&self.cluster, move || membership.is_connected.load(Relaxed));
+        self.cluster.environment.spawn(Pool::Background, self.clone().send_heartbeats(take_sample));
+    }
+
+    pub fn check_readiness(&self) -> Result<(), String> {
+        check_readiness(&self.cluster)
+    }
+
+    /// Lets the other replay nodes take this one's clients.
+    pub async fn hand_over_clients(&self) {
+        self.is_stopping.store(true, Relaxed);
+        let node_id = self.cluster.config.node_id;
+        if self.cluster.map.load().replay.iter_serving_ids().any(|other_id| other_id != node_id) {
+            sleep(HANDOVER_DURATION).await;
+        }
+    }
+
+    async fn send_heartbeats(
+        self: Arc<Self>,
+        take_sample: impl Fn() -> (ReplayStatistics, ReadLoad),
+    ) {
+        let (cluster, mut samples) = (&self.cluster, VecDeque::from([ReplayStatistics::default()]));
+        loop {
+            let (start_time, (totals, load)) = (Instant::now(), take_sample());
+            samples.drain(..samples.len().saturating_sub(SAMPLE_COUNT));
+            samples.push_back(totals);
+            let statistics = ReplayStatistics {
+                hit_bytes: totals.hit_bytes - samples[0].hit_bytes,
+                miss_bytes: totals.miss_bytes - samples[0].miss_bytes,
+                ..totals
+            };
+            let heartbeat = ReplayHeartbeat {
+                cluster_uid: cluster.map.load().cluster_uid,
+                node_id: cluster.config.node_id,
+                is_stopping: self.is_stopping.load(Relaxed),
+                report: ReplayReport { release: env!("CARGO_PKG_VERSION").into(), statistics },
+                load,
+            };
+            // As fork work it could be delayed by load, which would take a working node out.
+            let call = cluster.call_controller(TrafficClass::Production, heartbeat);
+            let can_serve = is_registered(cluster) && cluster.gossip.get_view().has_majority;
+            let is_accepted = can_serve && matches!(timeout(CALL_TIMEOUT, call).await, Ok(Ok(())));
+            self.is_connected.store(is_accepted, Relaxed);
+            sleep_until(start_time + HEARTBEAT_INTERVAL).await;
+        }
+    }
+}

@@ -1,0 +1,153 @@
+//! How a replay node finds the cluster map, enters it, and follows it.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use forklog_api::{NodeConfig, NodeRole, REPLAY_PROTOCOL_VERSION};
+use forklog_cluster::protocol::{GetMap, RegisterReplayNode};
+use forklog_cluster::{
+    Cluster, RequestError, Result, TrafficClass, check_protocol_version, list_peer_addresses,
+    publish_map, store_map,
+};
+use forklog_core::membership::NodeState;
+use forklog_core::replay::ReplayAddresses;
+use forklog_env::Pool;
+use tokio::time::{Instant, sleep, timeout};
+
+pub const MISSING_MAP_REASON: &str =
+    "this replay node has not joined a cluster through its seed_addresses yet; see its log";
+
+const CHECK_INTERVAL: Duration = Duration::from_millis(250);
+/// A failure is logged at every so many attempts.
+const ATTEMPTS_PER_WARNING: usize = 40;
+/// After a restart at another address, the ID is in use until the controller misses the heartbeats.
+const MAX_REFUSAL_DURATION: Duration = Duration::from_secs(5);
+const STORE_RETRY_DELAY: Duration = Duration::from_secs(1);
+
+fn get_addresses(config: &NodeConfig) -> ReplayAddresses {
+    ReplayAddresses {
+        peer_address: config.get_advertised_peer_address().into(),
+        kafka_address: config.get_advertised_kafka_address().into(),
+        http_address: config.get_advertised_http_address(),
+        rack: config.rack.clone(),
+    }
+}
+
+pub(crate) fn is_registered(cluster: &Cluster) -> bool {
+    let (map, config) = (cluster.map.load(), &cluster.config);
+    map.replay
+        .nodes
+        .get(&config.node_id)
+        .is_some_and(|node| node.addresses == get_addresses(config))
+}
+
+/// A replay node is ready while clients are routed to it, and it reaches the storage nodes.
+pub(crate) fn check_readiness(cluster: &Cluster) -> Result<(), String> {
+    match cluster.map.load().replay.nodes.get(&cluster.config.node_id) {
+        None => Err(MISSING_MAP_REASON.into()),
+        Some(node) if node.state != NodeState::Active => Err(format!("the node is {}", node.state)),
+        Some(_) if !cluster.gossip.get_view().has_majority => {
+            Err("the node reaches no majority of the storage nodes".into())
+        }
+        Some(node) if !node.is_available || !is_registered(cluster) => {
+            Err("the controller does not route clients to this node yet".into())
+        }
+        Some(_) => Ok(()),
+    }
+}
+
+/// Asks the seeds and the known storage nodes in turn.
+async fn fetch_map(cluster: &Cluster, turn: usize) -> Result<()> {
+    let (config, own_map) = (&cluster.config, cluster.map.load_full());
+    let peers = list_peer_addresses(config, &own_map.topology);
+    let contacts = Vec::from_iter(config.seed_addresses.iter().chain(peers.values()));
+    let contact = contacts[turn % contacts.len()];
+    let create_error = |cause: &str| RequestError::not_leader(format!("{contact}: {cause}"));
+    let result = cluster.peers.call_address(contact, GetMap).await;
+    let map = result.map_err(|error| create_error(&error.message))?;
+    if map.version == 0 {
+        return Err(create_error("it is not in a cluster yet"));
+    }
+    if ![0, map.cluster_uid].contains(&own_map.cluster_uid) {
+        let message = format!("data_dir is of another cluster than {contact}; erase it");
+        return Err(RequestError::refused(message));
+    }
+    if map.protocol_version < REPLAY_PROTOCOL_VERSION {
+        return Err(create_error(&format!(
+            "a replay node needs protocol version {REPLAY_PROTOCOL_VERSION}, but the cluster is at \
+             {}: upgrade every storage node, and unset max_protocol_version",
+            map.protocol_version
+        )));
+    }
+    map.check_node_role(config.node_id, NodeRole::Replay).map_err(RequestError::refused)?;
+    publish_map(cluster, map);
+    Ok(())
+}
+
+async fn join_cluster(cluster: &Cluster, turn: usize) -> Result<()> {
+    fetch_map(cluster, turn).await?;
+    if is_registered(cluster) {
+        return Ok(());
+    }
+    let request = RegisterReplayNode {
+        cluster_uid: cluster.map.load().cluster_uid,
+        node_id: cluster.config.node_id,
+        addresses: get_addresses(&cluster.config),
+    };
+    cluster.call_controller(TrafficClass::Production, request).await
+}
+
+/// Joins whenever `is_connected` is false, since this node's map may then lack the current addresses.
+async fn maintain_registration(cluster: Arc<Cluster>, is_connected: impl Fn() -> bool) {
+    let (mut attempt_count, mut first_refusal_time) = (0, None);
+    loop {
+        if is_connected() && is_registered(&cluster) {
+            first_refusal_time = None;
+        } else {
+            match join_cluster(&cluster, attempt_count).await {
+                Ok(()) => first_refusal_time = None,
+                Err(error) if error.is_retriable() => {
+                    if attempt_count % ATTEMPTS_PER_WARNING == 0 {
+                        tracing::warn!(error.message, "cannot join the cluster; retrying");
+                    }
+                }
+                Err(error) => {
+                    let refusal_time = first_refusal_time.get_or_insert_with(Instant::now);
+                    if refusal_time.elapsed() > MAX_REFUSAL_DURATION {
+                        let reason = format!("cannot join the cluster: {}", error.message);
+                        return cluster.environment.stop_node(&reason).await;
+                    }
+                }
+            }
+            attempt_count += 1;
+        }
+        sleep(CHECK_INTERVAL).await;
+    }
+}
+
+/// The stored map lets the node restart after its seeds have left the cluster.
+async fn follow_maps(cluster: Arc<Cluster>) {
+    let mut stored_version = 0;
+    loop {
+        check_protocol_version(&cluster).await;
+        let map = cluster.map.load_full();
+        if map.version > stored_version {
+            cluster.peers.set_addresses(&cluster.config, &map);
+            match store_map(&cluster.environment, &cluster.config, &map).await {
+                Ok(()) => stored_version = map.version,
+                Err(error) => tracing::error!(%error, "cannot store the cluster map; retrying"),
+            }
+        }
+        let _ = timeout(STORE_RETRY_DELAY, cluster.gossip.map_changed.notified()).await;
+    }
+}
+
+/// `is_connected` tells whether the controller has accepted the last heartbeat.
+pub(crate) fn spawn_membership_tasks(
+    cluster: &Arc<Cluster>,
+    is_connected: impl Fn() -> bool + Send + 'static,
+) {
+    let environment = &cluster.environment;
+    environment.spawn(Pool::Background, maintain_registration(cluster.clone(), is_connected));
+    environment.spawn(Pool::Background, follow_maps(cluster.clone()));
+}

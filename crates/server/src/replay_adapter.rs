@@ -1,0 +1,80 @@
+//! Implements the upper layers' interfaces to a node's own services for a replay node, which has no replica.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use forklog_admission::{CacheUsage, ElasticCaches};
+use forklog_api::{ClusterFormation, RecoveredGroup};
+use forklog_broker::{GroupRead, GroupStorage, LocalReplicas};
+use forklog_cluster::{RequestError, Result, TrafficClass};
+use forklog_core::shard::ShardCommand;
+use forklog_core::{NodeId, ShardId, TopicId};
+use forklog_groups::BackendError;
+use forklog_operations::ClusterControl;
+use forklog_replay::MISSING_MAP_REASON;
+use futures::future::BoxFuture;
+
+use crate::services::ReplayServices;
+
+impl ElasticCaches for ReplayServices {
+    fn get_usage(&self) -> CacheUsage {
+        CacheUsage { write_bytes: 0, unflushed_bytes: 0, replay_bytes: 0 }
+    }
+
+    fn set_limits(&self, _withheld_write_bytes: u64, _replay_capacity: u64) {}
+}
+
+fn create_role_error() -> RequestError {
+    RequestError::refused("this is a replay node; send the request to a storage node")
+}
+
+#[async_trait]
+impl ClusterControl for ReplayServices {
+    fn explain_missing_map(&self) -> &'static str {
+        MISSING_MAP_REASON
+    }
+
+    async fn initialize_cluster(&self) -> Result<ClusterFormation> {
+        Err(create_role_error())
+    }
+
+    async fn recover_groups(&self, _: &BTreeSet<NodeId>, _: bool) -> Result<Vec<RecoveredGroup>> {
+        Err(create_role_error())
+    }
+}
+
+#[async_trait]
+impl LocalReplicas for ReplayServices {
+    fn has_replica(&self, _: ShardId) -> bool {
+        false
+    }
+
+    fn list_led_shards(&self) -> Vec<ShardId> {
+        Vec::new()
+    }
+
+    async fn measure_logs(&self, _: Arc<[TopicId]>) -> BTreeMap<(TopicId, u32), u64> {
+        BTreeMap::new()
+    }
+}
+
+impl GroupStorage for ReplayServices {
+    fn get_leader_term(&self, _: ShardId) -> Option<u64> {
+        None
+    }
+
+    fn read_confirmed(&self, _: TrafficClass, _: ShardId, _: u64, _: GroupRead) {}
+
+    fn read_local(&self, _: ShardId, _: GroupRead) {}
+
+    fn commit_command(
+        &self,
+        _: TrafficClass,
+        _: ShardId,
+        _: u64,
+        _: &ShardCommand,
+    ) -> BoxFuture<'static, Result<(), BackendError>> {
+        Box::pin(async { Err(BackendError::NotCoordinator) })
+    }
+}
