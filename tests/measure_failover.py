@@ -3,6 +3,7 @@
 With --data-dir, each window applies one of --faults to the next node of a `forklog dev` cluster.
 With --bootstrap-server, cause one fault in each window yourself. The clients are those of the fault
 matrix. Each producer has its own topic, and all consumers read that of one librdkafka producer.
+SARAMA_CONSUMER and FRANZ_GO_CONSUMER name builds of `tests/clients/*/consumer.go`.
 """
 
 import argparse
@@ -61,7 +62,11 @@ def list_consumer_commands(servers: str, topic: str, settings: list[str]) -> dic
         "kafka-python": [*script, "kafka-python", *settings],
         "aiokafka": [*script, "aiokafka", *settings],
         "java": [*java, str(SOURCE_DIRECTORY / "java/GroupConsumer.java"), *settings],
+        "kafkajs": ["node", str(SOURCE_DIRECTORY / "kafkajs/group_consumer.mjs")],
     }
+    for name, variable in ("sarama", "SARAMA_CONSUMER"), ("franz-go", "FRANZ_GO_CONSUMER"):
+        if program := os.environ.get(variable):
+            commands[name] = [program, *settings]
     return {name: [*start, servers, topic] for name, start in commands.items()}
 
 
