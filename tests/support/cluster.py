@@ -1,4 +1,4 @@
-"""A three-node `forklog dev` cluster on loopback."""
+"""A `forklog dev` cluster of three storage nodes on loopback."""
 
 import contextlib
 import http.client
@@ -18,7 +18,8 @@ from typing import Any
 from support.waiting import TIMEOUT_S, wait_until
 
 NODE_COUNT = 3
-PORT_COUNT = 4 * NODE_COUNT
+MAX_REPLAY_NODE_COUNT = 3
+PORT_COUNT = 3 * (NODE_COUNT + MAX_REPLAY_NODE_COUNT)
 # Below the ephemeral range, so that no outgoing connection takes the port of a killed node.
 BASE_PORTS = range(21000, 22000 - PORT_COUNT, PORT_COUNT)
 DEFAULT_BINARY = Path(__file__).parents[2] / "target/release/forklog"
@@ -57,17 +58,28 @@ class Node:
 
 
 class Cluster:
+    """With replay nodes, `nodes` and `bootstrap_servers` are those, so clients use only them."""
+
     def __init__(self, directory: Path) -> None:
         self.directory = directory
         description = json.loads((directory / "cluster.json").read_text())
-        self.bootstrap_servers: str = description["bootstrap_servers"]
+        self.storage_bootstrap_servers: str = description["bootstrap_servers"]
         self.ca_file: str | None = description.get("ca_file")
         self.admin_token_file: str | None = description.get("admin_token_file")
         fields = ("node_id", "pid", "kafka_address", "http_address", "data_dir", "command")
-        self.nodes: dict[int, Node] = {
-            node["node_id"]: Node(*(node[field] for field in fields), self.ca_file)
-            for node in description["nodes"]
-        }
+        self.storage_nodes: dict[int, Node] = {}
+        self.replay_nodes: dict[int, Node] = {}
+        for node in description["nodes"]:
+            nodes = self.replay_nodes if node.get("role") == "replay" else self.storage_nodes
+            nodes[node["node_id"]] = Node(*(node[field] for field in fields), self.ca_file)
+        self.nodes = self.replay_nodes or self.storage_nodes
+        self.bootstrap_servers = ",".join(node.kafka_address for node in self.nodes.values())
+
+    def get_node(self, index: int = 0) -> Node:
+        return list(self.nodes.values())[index]
+
+    def get_all_nodes(self) -> dict[int, Node]:
+        return self.storage_nodes | self.replay_nodes
 
     def run_command(self, *arguments: str, token: str | None = None) -> Any:
         """Returns the JSON of a `forklog` command, sent with `token` or as an administrator."""
@@ -83,14 +95,14 @@ class Cluster:
 
     def kill_nodes(self, node_ids: Iterable[int], signal_number: int = signal.SIGKILL) -> None:
         """Sends the signal to the nodes, and waits until they have exited."""
-        nodes = [self.nodes[node_id] for node_id in node_ids]
+        nodes = [self.get_all_nodes()[node_id] for node_id in node_ids]
         for node in nodes:
             os.kill(node.pid, signal_number)
         wait_until(lambda: not any(node.is_running() for node in nodes), "nodes to exit")
 
     def restart_nodes(self, node_ids: Iterable[int]) -> None:
         """Starts killed nodes, and waits until they are ready."""
-        nodes = [self.nodes[node_id] for node_id in node_ids]
+        nodes = [self.get_all_nodes()[node_id] for node_id in node_ids]
         for node in nodes:
             log_path = self.directory / f"restarted-node-{node.node_id}.log"
             node.process = start_process(node.command, log_path)
@@ -99,7 +111,7 @@ class Cluster:
 
     def kill_restarted_nodes(self) -> None:
         """Ends the processes that `forklog dev` does not know."""
-        for node in self.nodes.values():
+        for node in self.get_all_nodes().values():
             if node.process:
                 node.process.kill()
                 node.process.wait()
@@ -137,6 +149,7 @@ def run_cluster(
     settings: Iterable[str] = (),
     is_secure: bool = False,
     binary: Path | None = None,
+    replay_node_count: int = 0,
 ) -> Iterator[Cluster]:
     """Runs a cluster in `directory`. Afterwards it deletes the nodes' data and keeps their logs."""
     binary = binary or get_binary()
@@ -145,6 +158,7 @@ def run_cluster(
     command = [str(binary), "dev", "--nodes", str(NODE_COUNT), "--data-dir", str(data_directory)]
     command += [f"--set={setting}" for setting in settings]
     command += ["--secure"] if is_secure else []
+    command += [f"--replay-nodes={replay_node_count}"] if replay_node_count else []
     process = start_process([*command, "--base-port", str(find_free_base_port())], log_path)
 
     def is_ready() -> bool:
@@ -162,5 +176,5 @@ def run_cluster(
             cluster.kill_restarted_nodes()
         process.terminate()
         process.wait(TIMEOUT_S)
-        for node in cluster.nodes.values() if cluster else []:
+        for node in cluster.get_all_nodes().values() if cluster else []:
             shutil.rmtree(node.data_dir)

@@ -2,12 +2,12 @@
 
 use forklog_api::{Role, matches_any_pattern};
 use forklog_cluster::protocol::TopicKey;
-use forklog_cluster::{RequestError, Result};
+use forklog_cluster::{Identity, RequestError, Result};
 use forklog_core::fork::ForkDescriptor;
 use forklog_kafka::protocol::ResponseError;
 use forklog_logs::Target;
 
-use crate::principal::{Identity, Principal};
+use crate::principal::Principal;
 
 /// What a request does with a topic or fork.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

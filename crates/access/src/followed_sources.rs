@@ -2,14 +2,14 @@
 
 use forklog_api::CONFIG_ADMIN_NAME;
 use forklog_cluster::protocol::TopicKey;
-use forklog_cluster::{RequestError, Result};
+use forklog_cluster::{Identity, RequestError, Result};
 use forklog_core::catalog::{ClusterMap, ForkScope, UserReference};
 use forklog_core::fork::FollowedSource;
 use forklog_kafka::protocol::ResponseError;
 use forklog_logs::{LogDirectory, Target};
 
 use crate::authorization::Permission;
-use crate::principal::{Identity, Principal};
+use crate::principal::Principal;
 
 fn can_read(map: &ClusterMap, reader: &UserReference, source: &Target) -> bool {
     let Some(user) = map.users.get(&reader.name).filter(|user| user.id == reader.id) else {

@@ -6,37 +6,14 @@ use std::sync::Arc;
 
 use forklog_api::{BRANCH_SEPARATOR, BRANCH_USER_PREFIX, Role};
 use forklog_cluster::protocol::{ForkUse, PartitionAddress, TopicKey, UsedForks};
-use forklog_cluster::{Cluster, RequestError, Result, TrafficClass, get_role_of_client_id};
+use forklog_cluster::{Identity, RequestError, Result, TrafficClass, get_role_of_client_id};
 use forklog_core::TopicId;
-use forklog_core::catalog::{Branch, ForkScope, RequestOrigin, User};
+use forklog_core::catalog::{Branch, ForkScope, RequestOrigin};
 use forklog_core::shard::LogSource;
 use forklog_kafka::protocol::ResponseError;
 use forklog_logs::Target;
 
 use crate::accounts::Account;
-
-#[derive(Clone)]
-pub(crate) enum Identity {
-    /// The name is a `client.id`, which proves nothing. So it has every grant and reaches every fork.
-    Unauthenticated,
-    User(Arc<User>),
-    Branch(Arc<Branch>),
-}
-
-impl Identity {
-    /// Whether the user has changed or ended since it was found. A branch ends with its owner.
-    pub(crate) fn is_revoked(&self, cluster: &Cluster) -> bool {
-        match self {
-            Self::Unauthenticated => false,
-            Self::User(user) => cluster
-                .find_user(&user.settings.name)
-                .is_none_or(|current| current.version != user.version),
-            Self::Branch(branch) => branch.owner_id.is_some_and(|id| {
-                cluster.find_user(&branch.owner).is_none_or(|owner| owner.id != id)
-            }),
-        }
-    }
-}
 
 /// What is known about a principal's current request.
 #[derive(Clone, Copy, Default)]
@@ -71,7 +48,7 @@ pub struct Principal {
     pub role: Role,
     /// Fork capacity is shared fairly among these. A branch has its owner's.
     pub key: u64,
-    pub(crate) identity: Identity,
+    pub identity: Identity,
     pub attempt: RequestAttempt,
     /// Absent for an administrator that did not authenticate.
     pub(crate) account: Option<Arc<Account>>,

@@ -2,6 +2,9 @@
 
 use std::sync::{Arc, Mutex};
 
+use forklog_core::LogId;
+use forklog_core::replay::ReadLoad;
+use forklog_logs::Target;
 use forklog_operations::Operations;
 
 use crate::group_backend::Coordinators;
@@ -18,6 +21,8 @@ pub struct Broker {
     pub(crate) coordinators: Coordinators,
     /// Production's and the agents'.
     pub(crate) group_histories: [Mutex<GroupRequestHistory>; 2],
+    /// Only a replay node records it.
+    read_load: parking_lot::Mutex<ReadLoad>,
 }
 
 impl Broker {
@@ -27,8 +32,23 @@ impl Broker {
             metrics: BrokerMetrics::default(),
             coordinators: Coordinators::new(&operations.access, &storage),
             group_histories: Default::default(),
+            read_load: Default::default(),
             operations,
             replicas: storage,
         })
+    }
+
+    pub(crate) fn record_read(&self, target: &Target, partition: u32, byte_count: u64) {
+        if target.is_fork() && self.operations.access.cluster.config.is_replay_node() {
+            let root_log_id = LogId { owner_id: target.get_placement().root_id, partition };
+            self.read_load.lock().add_reads(root_log_id, byte_count, [target.get_id()]);
+        }
+    }
+
+    /// Returns the reads of forks since the last call.
+    pub fn take_read_load(&self) -> ReadLoad {
+        let mut load = std::mem::take(&mut *self.read_load.lock());
+        load.remove_small_partitions();
+        load
     }
 }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use forklog_access::{LogAccess, Permission, Principal, check_reference};
 use forklog_cluster::protocol::TopicKey;
-use forklog_cluster::{RequestError, Result, TrafficClass};
+use forklog_cluster::{ClientRoutes, RequestError, Result, TrafficClass};
 use forklog_core::{ShardId, TopicId};
 use forklog_kafka::protocol::ResponseError;
 use forklog_logs::{FORK_WORK_TIMEOUT, Target};
@@ -31,6 +31,8 @@ pub(crate) struct Client {
     pub accept_time: Instant,
     /// The last silent loss of a node that needs no further error on this connection.
     pub reported_loss_time: Option<Instant>,
+    /// Likewise, the last version of the set of replay nodes.
+    pub reported_replay_version: u32,
 }
 
 impl Client {
@@ -129,11 +131,19 @@ impl Client {
         }
     }
 
-    /// The leader's ID and epoch, if another node is known to lead the shard.
+    pub fn create_routes(&self) -> ClientRoutes {
+        let cluster = &self.access.cluster;
+        cluster.create_routes(self.principal.is_agent() || cluster.config.is_replay_node())
+    }
+
+    /// The leader's ID and epoch, if another storage node is known to lead the shard. A client of the
+    /// replay nodes gets none, so that it refreshes its brokers too.
     pub fn find_other_leader(&self, target: &Target, shard_id: ShardId) -> Option<(i32, i32)> {
-        let view = self.access.cluster.gossip.get_view();
-        let shard = view.get_shard(shard_id);
-        let leader = shard.leader.filter(|&leader| leader != self.access.cluster.config.node_id)?;
-        Some((leader as i32, target.get_leader_epoch(&self.access.cluster.map.load(), shard.term)))
+        let (routes, config) = (self.create_routes(), &self.access.cluster.config);
+        let leader = routes.view.get_shard(shard_id).leader.filter(|&leader| {
+            leader != config.node_id && !config.is_replay_node() && !routes.are_to_replay_nodes()
+        })?;
+        let epoch = target.get_leader_epoch(&routes.map, routes.get_leader_version(shard_id));
+        Some((leader as i32, epoch))
     }
 }

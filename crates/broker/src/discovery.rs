@@ -5,6 +5,7 @@ use std::io;
 use std::time::Duration;
 
 use forklog_cluster::{RequestError, Result};
+use forklog_core::replay::ReplayNode;
 use forklog_kafka::protocol::messages::ApiKey;
 
 use crate::client::Client;
@@ -13,9 +14,33 @@ use crate::client::Client;
 const MINORITY_DISCOVERY_TIME: Duration = Duration::from_secs(1);
 
 impl Client {
+    /// Fails while the client's routes do not lead to this node.
+    pub(crate) fn check_route(&self) -> Result<()> {
+        let cluster = &self.access.cluster;
+        if cluster.config.is_replay_node() {
+            let map = cluster.map.load();
+            if !map.replay.nodes.get(&cluster.config.node_id).is_some_and(ReplayNode::is_serving) {
+                return Err(RequestError::not_leader("this replay node is out of service; retry"));
+            }
+        } else if self.principal.is_agent() && cluster.map.load().replay.is_in_use() {
+            return Err(RequestError::not_leader("the replay nodes serve agents; retry"));
+        }
+        Ok(())
+    }
+
     /// Fails once after each silent loss of a node. That node sends its clients no error, so only an
-    /// error from a live one makes them refresh their metadata before a request times out.
+    /// error from a live one makes them refresh their metadata before a request times out. On a replay
+    /// node, it fails once after each change of the routes.
     pub(crate) fn check_metadata_age(&mut self) -> Result<()> {
+        if self.access.cluster.config.is_replay_node() {
+            let version = self.access.cluster.map.load().replay.version;
+            return match std::mem::replace(&mut self.reported_replay_version, version) == version {
+                true => Ok(()),
+                false => Err(RequestError::not_leader(
+                    "the replay nodes have changed; refresh the metadata, and retry",
+                )),
+            };
+        }
         let loss_time = self.access.cluster.gossip.get_view().silent_loss_time;
         if std::mem::replace(&mut self.reported_loss_time, loss_time) >= loss_time
             || self.is_forklog_client

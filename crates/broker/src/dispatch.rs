@@ -3,11 +3,9 @@
 use std::io;
 
 use bytes::{BufMut, Bytes};
-use forklog_access::Principal;
 use forklog_admission::ForkWork;
 use forklog_api::{ADMIN_API_KEY, AdminError, AdminErrorKind};
 use forklog_cluster::TrafficClass;
-use forklog_groups::RequestContext;
 use forklog_kafka::protocol::ResponseError;
 use forklog_kafka::protocol::messages::{
     ApiKey, RequestHeader, SaslAuthenticateResponse, SaslHandshakeResponse,
@@ -16,6 +14,9 @@ use forklog_kafka::wire::{decode_request, encode_response};
 use forklog_operations::execute_admin;
 
 use crate::connection::{Connection, create_protocol_error};
+use crate::group_caller::GroupCaller;
+use crate::group_proxy::proxy_request;
+use crate::group_requests::{GroupRequest, match_group_request};
 use crate::versions::{is_supported, list_versions};
 
 /// The largest batch of a fork fits, even if JSON takes six bytes for each of its bytes.
@@ -85,32 +86,6 @@ impl Connection {
                     .map_err(io::Error::other)
             }};
         }
-        macro_rules! coordinate {
-            ($method:ident) => {{
-                let mut context = self.create_group_context(version);
-                context.principal.attempt.origin = None;
-                coordinate!($method, context, decode!())
-            }};
-            (unless_late $method:ident) => {{
-                let (mut context, request) = (self.create_group_context(version), decode!());
-                context.is_late = !self.admit_group_mutation(&request);
-                coordinate!($method, context, request)
-            }};
-            ($method:ident, $context:expr, $request:expr) => {{
-                let (context, request) = ($context, $request);
-                // Boxed, so that an idle connection does not allocate every handler's state.
-                respond!(
-                    Box::pin(
-                        self.client
-                            .broker
-                            .coordinators
-                            .select(&self.client.principal)
-                            .$method(&context, request)
-                    )
-                    .await
-                )
-            }};
-        }
         let client = &mut self.client;
         match key {
             ApiKey::Fetch => self.handle_fetch(correlation_id, version, decode!()).await,
@@ -156,34 +131,43 @@ impl Connection {
             ApiKey::FindCoordinator => {
                 respond!(Box::pin(client.find_coordinator(version, decode!())).await)
             }
-            ApiKey::JoinGroup => coordinate!(join_group),
-            ApiKey::SyncGroup => coordinate!(sync_group),
-            ApiKey::Heartbeat => coordinate!(heartbeat),
-            ApiKey::LeaveGroup => coordinate!(leave_group),
-            ApiKey::OffsetCommit => coordinate!(unless_late commit_offsets),
-            ApiKey::OffsetFetch => coordinate!(fetch_offsets),
-            ApiKey::OffsetDelete => coordinate!(unless_late delete_offsets),
-            ApiKey::ListGroups => coordinate!(list_groups),
-            ApiKey::DescribeGroups => coordinate!(describe_groups),
-            ApiKey::ConsumerGroupHeartbeat => coordinate!(heartbeat_consumer),
-            ApiKey::ConsumerGroupDescribe => coordinate!(describe_consumer_groups),
-            ApiKey::DeleteGroups => coordinate!(unless_late delete_groups),
-            _ => unreachable!("{key:?} is advertised without a handler"),
+            _ => Box::pin(self.handle_group_request(key, (correlation_id, version), body)).await,
         }
     }
 
-    fn create_group_context(&self, version: i16) -> RequestContext<Principal> {
+    async fn handle_group_request(
+        &mut self,
+        key: ApiKey,
+        (correlation_id, version): (i32, i16),
+        mut body: Bytes,
+    ) -> io::Result<()> {
         let client = &self.client;
-        let host = client.remote_address.rsplit_once(':').map_or("", |(host, _)| host);
-        RequestContext {
-            namespace: client.principal.get_group_namespace(),
-            client_id: client.client_id.to_string(),
-            client_host: format!("/{host}"),
+        let caller = GroupCaller {
+            broker: &client.broker,
+            principal: &client.principal,
+            client_id: &client.client_id,
+            remote_address: &client.remote_address,
+            origin: self.origin_tracker.get_origin(),
+            min_send_instant: self.origin_tracker.get_min_send_instant(),
+            connection_logs: &self.group_logs,
             version,
-            principal: client.principal.clone(),
-            is_late: false,
-            connection_logs: self.group_logs.clone(),
+        };
+        macro_rules! respond {
+            ($request:ty) => {{
+                let request: $request =
+                    decode_request(&mut body, version).map_err(create_protocol_error)?;
+                let (response, is_settled) = match client.access.cluster.config.is_replay_node() {
+                    true => Box::pin(proxy_request(client, &caller, request)).await,
+                    false => (request.coordinate(&caller).await, true),
+                };
+                if !is_settled {
+                    self.origin_tracker.change_connection_id();
+                }
+                encode_response(&mut self.output, correlation_id, version, &response)
+            }};
         }
+        match_group_request!(key, respond, unreachable!("{key:?} is advertised without a handler"))
+            .map_err(io::Error::other)
     }
 
     async fn handle_admin(

@@ -1,4 +1,4 @@
-//! FindCoordinator. A group's coordinator is its shard's leader.
+//! FindCoordinator. A group's coordinator is its shard's leader, or the replay node that is its proxy.
 
 use forklog_cluster::find_group_shard;
 use forklog_groups::GroupKey;
@@ -39,9 +39,10 @@ impl Client {
                 .with_error_code(error.code)
                 .with_error_message(Some(error.message.into()));
         }
-        let leader = find_group_shard(&self.access.cluster.map.load().topology, &key)
-            .and_then(|shard_id| self.access.cluster.gossip.get_view().get_shard(shard_id).leader);
-        let brokers = list_brokers(&self.access.cluster.gossip.get_view());
+        let routes = self.create_routes();
+        let leader = find_group_shard(&routes.map.topology, &key)
+            .and_then(|shard_id| routes.find_coordinator(shard_id));
+        let brokers = list_brokers(&routes);
         match brokers.into_iter().find(|(node_id, ..)| Some(*node_id as u32) == leader) {
             Some((node_id, host, port, _)) => entry
                 .with_node_id(BrokerId(node_id))

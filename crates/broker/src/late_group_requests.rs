@@ -12,7 +12,7 @@ use forklog_kafka::protocol::messages::{
     DeleteGroupsRequest, GroupId, OffsetCommitRequest, OffsetDeleteRequest,
 };
 
-use crate::connection::Connection;
+use crate::group_caller::GroupCaller;
 
 /// Above the retry backoff of clients.
 const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(2);
@@ -59,13 +59,12 @@ fn compute_hash(value: impl Hash) -> u64 {
     HashMap::<(), ()>::default().hasher().hash_one(value)
 }
 
-impl Connection {
+impl GroupCaller<'_> {
     /// Returns false if the sender of `request` may have given up. Otherwise it records the request.
     pub(crate) fn admit_group_mutation(&self, request: &impl GroupMutation) -> bool {
-        let (access, principal) = (&self.client.access, &self.client.principal);
-        let connection_id = self.origin_tracker.get_origin().connection_id;
-        let min_send_instant = self.origin_tracker.get_min_send_instant();
-        let history = &self.client.broker.group_histories[usize::from(principal.is_agent())];
+        let (access, principal) = (&self.broker.operations.access, self.principal);
+        let (connection_id, min_send_instant) = (self.origin.connection_id, self.min_send_instant);
+        let history = &self.broker.group_histories[usize::from(principal.is_agent())];
         let mut hashes = Vec::new();
         let changes = request.list_changes().into_iter();
         for (group_id, change) in changes.filter(|(id, _)| principal.can_use_group(id)) {

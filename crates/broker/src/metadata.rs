@@ -5,8 +5,8 @@ use std::io;
 use bytes::{BufMut, Bytes, BytesMut};
 use forklog_access::Permission;
 use forklog_admission::{ForkWork, MemoryPermit, MemoryUse};
-use forklog_cluster::{ClusterView, TrafficClass};
-use forklog_core::catalog::ClusterMap;
+use forklog_cluster::{ClientRoutes, TrafficClass};
+use forklog_core::{LogId, NodeId};
 use forklog_kafka::protocol::ResponseError;
 use forklog_kafka::protocol::messages::describe_cluster_response::DescribeClusterBroker;
 use forklog_kafka::protocol::messages::metadata_request::MetadataRequestTopic;
@@ -36,34 +36,42 @@ const ENCODED_PARTITION_BYTES: usize = 48;
 const MIN_RESERVED_RESPONSE_BYTES: usize = 256 << 10;
 const BROKER_ENDPOINT_TYPE: i8 = 1;
 
-fn describe_partitions(
-    target: &Target,
-    map: &ClusterMap,
-    view: &ClusterView,
-) -> Vec<MetadataResponsePartition> {
-    let placement = target.get_placement();
+fn describe_partitions(target: &Target, routes: &ClientRoutes) -> Vec<MetadataResponsePartition> {
+    let (placement, ClientRoutes { map, view, .. }) = (target.get_placement(), routes);
     let to_brokers = |node_ids: &mut dyn Iterator<Item = &u32>| {
         node_ids.map(|&id| BrokerId(id as i32)).collect()
     };
     let describe = |partition: u32| {
         let shard_id = placement.get_shard_id(partition);
-        let (shard, replicas) = (view.get_shard(shard_id), map.topology.get_replicas(shard_id));
-        MetadataResponsePartition::default()
+        let leader = routes.find_leader(&placement, LogId { owner_id: target.get_id(), partition });
+        let entry = MetadataResponsePartition::default()
             .with_partition_index(partition as i32)
-            .with_error_code(if shard.leader.is_some() {
-                0
-            } else {
-                ResponseError::LeaderNotAvailable.code()
-            })
-            .with_leader_id(BrokerId(shard.leader.map_or(-1, |leader| leader as i32)))
-            .with_leader_epoch(target.get_leader_epoch(map, shard.term))
+            .with_error_code(leader.map_or(ResponseError::LeaderNotAvailable.code(), |_| 0))
+            .with_leader_id(BrokerId(leader.map_or(-1, |leader| leader as i32)))
+            .with_leader_epoch(target.get_leader_epoch(map, routes.get_leader_version(shard_id)));
+        if routes.are_to_replay_nodes() {
+            return entry
+                .with_replica_nodes(to_brokers(&mut leader.iter()))
+                .with_isr_nodes(to_brokers(&mut leader.iter()));
+        }
+        let replicas = map.topology.get_replicas(shard_id);
+        entry
             .with_replica_nodes(to_brokers(&mut replicas.iter()))
-            .with_isr_nodes(to_brokers(&mut shard.in_sync_replicas.iter()))
+            .with_isr_nodes(to_brokers(&mut view.get_shard(shard_id).in_sync_replicas.iter()))
             .with_offline_replicas(to_brokers(
                 &mut replicas.iter().filter(|id| !view.live_nodes.contains_key(id)),
             ))
     };
     (0..placement.partition_count).map(describe).collect()
+}
+
+/// Every node accepts the requests that clients send to the controller, so it is `own_id` if that
+/// is among the brokers.
+fn select_controller(routes: &ClientRoutes, own_id: NodeId) -> BrokerId {
+    let brokers = routes.list_brokers();
+    let own_index = brokers.iter().position(|broker| broker.node_id == own_id);
+    let index = own_index.or((own_id as usize).checked_rem(brokers.len()));
+    BrokerId(index.map_or(own_id, |index| brokers[index].node_id) as i32)
 }
 
 /// Encodes `response` with the partitions that `describe` returns for the index of each topic. They
@@ -151,13 +159,12 @@ impl Client {
             }
             topic.error_code == 0
         });
-        let (map, view) =
-            (self.access.cluster.map.load_full(), self.access.cluster.gossip.get_view().clone());
+        let routes = self.create_routes();
         let mut response = MetadataResponse::default()
-            .with_brokers(describe_brokers!(view, MetadataResponseBroker, with_node_id))
+            .with_brokers(describe_brokers!(routes, MetadataResponseBroker, with_node_id))
             .with_cluster_id(Some(self.access.cluster.config.cluster_id.clone().into()))
             // Every node accepts the requests that clients send to the controller.
-            .with_controller_id(BrokerId(self.access.cluster.config.node_id as i32))
+            .with_controller_id(select_controller(&routes, self.access.cluster.config.node_id))
             .with_topics(topics);
         if request.include_cluster_authorized_operations {
             response.cluster_authorized_operations = get_cluster_operations(&self.principal);
@@ -169,7 +176,7 @@ impl Client {
             let mut targets = targets.iter().peekable();
             encode_metadata(correlation_id, version, response, |topic_index| {
                 let target = targets.next_if(|(index, _)| *index == topic_index);
-                target.map_or(Vec::new(), |(_, target)| describe_partitions(target, &map, &view))
+                target.map_or(Vec::new(), |(_, target)| describe_partitions(target, &routes))
             })
         };
         if self.get_class() == TrafficClass::Fork {
@@ -246,18 +253,14 @@ impl Client {
                     "the controller has no listener; use bootstrap.servers".into(),
                 ));
         }
-        let mut response = DescribeClusterResponse::default();
+        let (routes, mut response) = (self.create_routes(), DescribeClusterResponse::default());
         if request.include_cluster_authorized_operations {
             response.cluster_authorized_operations = get_cluster_operations(&self.principal);
         }
         response
             .with_cluster_id(self.access.cluster.config.cluster_id.clone().into())
-            .with_controller_id(BrokerId(self.access.cluster.config.node_id as i32))
-            .with_brokers(describe_brokers!(
-                self.access.cluster.gossip.get_view(),
-                DescribeClusterBroker,
-                with_broker_id
-            ))
+            .with_controller_id(select_controller(&routes, self.access.cluster.config.node_id))
+            .with_brokers(describe_brokers!(routes, DescribeClusterBroker, with_broker_id))
     }
 }
 

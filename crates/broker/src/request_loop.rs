@@ -45,6 +45,7 @@ impl Broker {
             is_forklog_client: false,
             accept_time: Instant::now(),
             reported_loss_time: access.cluster.gossip.get_view().silent_loss_time,
+            reported_replay_version: access.cluster.map.load().replay.version,
         };
         // The first request decides the pool, so that agents' connections never reach production.
         let connection = Connection::new(client, min_connect_time);

@@ -1,29 +1,20 @@
 //! The parts that several responses share.
 
-use std::sync::Arc;
-
-use forklog_cluster::{Cluster, ClusterView, NodeReport, Result};
+use forklog_cluster::{BrokerEntry, ClientRoutes, Cluster, Result};
 use forklog_core::TopicId;
 use forklog_kafka::protocol::ResponseError;
 use forklog_kafka::protocol::protocol::StrBytes;
 use uuid::Uuid;
 
-/// The live nodes: ID, host, port and rack. A node without a majority may itself be cut off, so
-/// it also lists the absent ones.
-pub(crate) fn list_brokers(view: &ClusterView) -> Vec<(i32, StrBytes, i32, Option<StrBytes>)> {
-    let describe = |(node_id, report): (&u32, &Arc<NodeReport>)| {
-        let (host, port) = report.kafka_address.rsplit_once(':')?;
+/// Each broker's ID, host, port and rack.
+pub(crate) fn list_brokers(routes: &ClientRoutes) -> Vec<(i32, StrBytes, i32, Option<StrBytes>)> {
+    let describe = |BrokerEntry { node_id, kafka_address, rack }| {
+        let (host, port) = kafka_address.rsplit_once(':')?;
         let host = host.trim_start_matches('[').trim_end_matches(']');
-        Some((
-            *node_id as i32,
-            host.to_owned().into(),
-            port.parse().ok()?,
-            report.rack.clone().map(Into::into),
-        ))
+        let rack = rack.map(|rack| rack.to_owned().into());
+        Some((node_id as i32, host.to_owned().into(), port.parse().ok()?, rack))
     };
-    let absent = view.absent_nodes.iter().filter(|_| !view.has_majority);
-    let absent = absent.map(|(node_id, absence)| (node_id, &absence.last_report));
-    view.live_nodes.iter().chain(absent).filter_map(describe).collect()
+    routes.list_brokers().into_iter().filter_map(describe).collect()
 }
 
 pub(crate) fn encode_topic_id(cluster: &Cluster, topic_id: TopicId) -> Uuid {
@@ -32,11 +23,11 @@ pub(crate) fn encode_topic_id(cluster: &Cluster, topic_id: TopicId) -> Uuid {
 
 /// Kafka has a type with these four fields for each response that lists brokers.
 macro_rules! describe_brokers {
-    ($view:expr, $type:ty, $with_id:ident) => {{
+    ($routes:expr, $type:ty, $with_id:ident) => {{
         let describe = |(id, host, port, rack): (i32, _, _, _)| {
             <$type>::default().$with_id(id.into()).with_host(host).with_port(port).with_rack(rack)
         };
-        $crate::responses::list_brokers(&$view).into_iter().map(describe).collect()
+        $crate::responses::list_brokers(&$routes).into_iter().map(describe).collect()
     }};
 }
 pub(crate) use describe_brokers;

@@ -17,6 +17,7 @@ mod peers;
 mod probes;
 pub mod protocol;
 mod reports;
+mod routes;
 mod status;
 mod tasks;
 mod topology;
@@ -29,15 +30,18 @@ mod view_updates;
 pub use self::catalog_changes::{change_topology, commit_change, commit_command};
 pub use self::cluster::{Cluster, LocalNode};
 pub use self::error::{RequestError, Result, convert_batch_error, create_stopped_error};
-pub use self::map::{publish_map, wait_for_map, wait_for_map_everywhere};
+pub use self::map::{
+    publish_map, wait_for_map, wait_for_map_everywhere, wait_for_map_on_replay_nodes,
+};
 pub use self::metrics::{Label, escape_label_value, register_cluster_metrics, register_constants};
 pub use self::node_files::{check_directory_owner, store_map};
 pub use self::peers::get_pool;
 pub use self::reports::create_node_report;
+pub use self::routes::{BrokerEntry, ClientRoutes};
 pub use self::status::describe_cluster;
 pub use self::topology::{find_group_shard, is_only_node, list_peer_addresses};
 pub use self::traffic_class::TrafficClass;
 pub use self::upgrade::{check_protocol_version, raise_protocol_version};
-pub use self::users::get_role_of_client_id;
+pub use self::users::{Identity, get_role_of_client_id};
 pub use self::view::{ClusterView, DiskReport, LedShard, NodeReport};
 pub use self::view_updates::{handle_disconnection, handle_report};

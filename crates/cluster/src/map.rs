@@ -4,6 +4,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use forklog_core::NodeId;
 use forklog_core::catalog::ClusterMap;
 use forklog_replication::Channel;
 use tokio::time::{sleep, timeout};
@@ -72,11 +73,26 @@ pub async fn wait_for_map(cluster: &Cluster, version: u64) -> Result<()> {
     Ok(timeout(PROPAGATION_TIMEOUT, poll_version).await?)
 }
 
-/// Waits briefly until all live nodes have `version`, so that a client sees its change on any node.
+async fn wait_for_map_on_nodes(cluster: &Cluster, version: u64, node_ids: Vec<NodeId>) {
+    let call_node = |node_id| cluster.call(node_id, TrafficClass::Production, AwaitMap { version });
+    let calls = futures::future::join_all(node_ids.into_iter().map(call_node));
+    let _ = timeout(PROPAGATION_TIMEOUT, calls).await;
+}
+
+/// Waits briefly until the live nodes have `version`, so that a client sees its change on any node.
+/// A storage node's clients do not wait for replay nodes.
 pub async fn wait_for_map_everywhere(cluster: &Cluster, version: u64) {
-    let view = cluster.gossip.get_view().clone();
-    let node_ids = view.live_nodes.keys();
-    let calls = node_ids
-        .map(|&node_id| cluster.call(node_id, TrafficClass::Production, AwaitMap { version }));
-    let _ = timeout(PROPAGATION_TIMEOUT, futures::future::join_all(calls)).await;
+    let mut node_ids = Vec::from_iter(cluster.gossip.get_view().live_nodes.keys().copied());
+    if cluster.config.is_replay_node() {
+        node_ids
+            .extend(cluster.map.load().replay.iter_serving_ids().chain([cluster.config.node_id]));
+    }
+    wait_for_map_on_nodes(cluster, version, node_ids).await;
+}
+
+/// Waits briefly until the available replay nodes have this node's map.
+pub async fn wait_for_map_on_replay_nodes(cluster: &Cluster) {
+    let map = cluster.map.load_full();
+    let nodes = map.replay.iter_members().filter(|(_, node)| node.is_available);
+    wait_for_map_on_nodes(cluster, map.version, nodes.map(|(node_id, _)| node_id).collect()).await;
 }

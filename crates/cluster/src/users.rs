@@ -3,11 +3,35 @@
 use std::sync::Arc;
 
 use forklog_api::{CONFIG_ADMIN_NAME, Quotas, Role};
-use forklog_core::catalog::User;
+use forklog_core::catalog::{Branch, User};
+use serde::{Deserialize, Serialize};
 
 use crate::cluster::Cluster;
 
 const AGENT_CLIENT_ID_PREFIX: &str = "agent-";
+
+#[derive(Clone, Serialize, Deserialize)]
+pub enum Identity {
+    /// The name is a `client.id`, which proves nothing. So it has every grant and reaches every fork.
+    Unauthenticated,
+    User(Arc<User>),
+    Branch(Arc<Branch>),
+}
+
+impl Identity {
+    /// Whether the user has changed or ended since it was found. A branch ends with its owner.
+    pub fn is_revoked(&self, cluster: &Cluster) -> bool {
+        match self {
+            Self::Unauthenticated => false,
+            Self::User(user) => cluster
+                .find_user(&user.settings.name)
+                .is_none_or(|current| current.version != user.version),
+            Self::Branch(branch) => branch.owner_id.is_some_and(|id| {
+                cluster.find_user(&branch.owner).is_none_or(|owner| owner.id != id)
+            }),
+        }
+    }
+}
 
 pub fn get_role_of_client_id(client_id: &str) -> Role {
     if client_id.starts_with(AGENT_CLIENT_ID_PREFIX) { Role::Agent } else { Role::Admin }

@@ -36,8 +36,17 @@ impl ConnectionLogs {
     }
 
     pub(crate) fn set_log_id(&self, group_id: &str, topic_name: &str, log_id: u64) {
+        self.insert_entries([(hash_names(group_id, topic_name), log_id)]);
+    }
+
+    /// A proxy holds the entries, and passes them to the coordinator with each request.
+    pub fn list_entries(&self) -> BTreeMap<u64, u64> {
+        self.0.lock().clone()
+    }
+
+    pub fn insert_entries(&self, entries: impl IntoIterator<Item = (u64, u64)>) {
         let mut log_ids = self.0.lock();
-        log_ids.insert(hash_names(group_id, topic_name), log_id);
+        log_ids.extend(entries);
         if log_ids.len() > MAX_LOGS_PER_CONNECTION {
             // The oldest logs are the likeliest to have no reader left.
             let mut ids = Vec::from_iter(log_ids.values().copied());

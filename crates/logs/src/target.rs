@@ -92,8 +92,9 @@ impl Target {
     }
 
     /// Rises with leadership and with each reuse of the name, and is above the epoch of the batches.
-    pub fn get_leader_epoch(&self, map: &ClusterMap, term: u64) -> i32 {
-        let step = i32::try_from(u64::from(self.get_epoch_base()) + term).unwrap_or(i32::MAX);
+    pub fn get_leader_epoch(&self, map: &ClusterMap, leader_version: u64) -> i32 {
+        let step =
+            i32::try_from(u64::from(self.get_epoch_base()) + leader_version).unwrap_or(i32::MAX);
         self.get_log_epoch(map).map_or(0, LogEpoch::get_value).saturating_add(step)
     }
 

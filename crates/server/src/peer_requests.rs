@@ -96,6 +96,9 @@ impl Services {
                 let (receiver, appender) = (&storage.append_receiver, &self.access.appender);
                 respond(request, |message| receiver.append_message(appender, message)).await
             }
+            Request::ForwardGroupRequest(request) => {
+                respond(request, |request| self.broker.answer_forwarded_request(request)).await
+            }
             Request::ForwardDeleteRecords(request) => {
                 respond(request, |ForwardDeleteRecords { guard, starts }| {
                     self.access.appender.delete_records(guard, starts)

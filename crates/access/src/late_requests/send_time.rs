@@ -34,6 +34,12 @@ impl OriginTracker {
         self.origin
     }
 
+    /// Call it after answering a request that can still arrive at another node. The later requests
+    /// then replace it, as those of another connection would.
+    pub fn change_connection_id(&mut self) {
+        self.origin.connection_id = self.origin.connection_id.wrapping_add(1);
+    }
+
     /// For comparisons with what this process has done.
     pub fn get_min_send_instant(&self) -> Instant {
         self.min_send_instant

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use forklog_api::{BRANCH_USER_PREFIX, CONFIG_ADMIN_NAME, Credential, Role, Secret};
 use forklog_cluster::protocol::{FindBranch, GetUserVersion};
-use forklog_cluster::{RequestError, Result, TrafficClass};
+use forklog_cluster::{Identity, RequestError, Result, TrafficClass};
 use forklog_core::catalog::Branch;
 use forklog_env::Pool;
 use forklog_kafka::protocol::ResponseError;
@@ -13,7 +13,7 @@ use forklog_security::sasl::{ClientLogin, SaslError};
 use forklog_security::{PasswordHash, generate_password};
 
 use super::state::Security;
-use crate::principal::{Identity, Principal};
+use crate::principal::Principal;
 
 const PASSWORD_LENGTH_RANGE: std::ops::RangeInclusive<usize> = 16..=256;
 const MAX_REMEMBERED_PASSWORDS: usize = 20_000;
@@ -45,6 +45,21 @@ impl Security {
             }
         };
         self.attach_account(Principal::new(&name, role, identity))
+    }
+
+    /// Returns the principal that a replay node has authenticated, unless this node knows the user
+    /// in another version.
+    pub fn adopt_identity(&self, identity: Identity, client_id: &str) -> Result<Principal> {
+        match identity {
+            Identity::Unauthenticated if self.cluster.config.is_authentication_required() => {
+                Err(RequestError::refused("the replay node lacks admin_password_hash"))
+            }
+            Identity::Unauthenticated => Ok(self.identify_client(client_id)),
+            _ if identity.is_revoked(&self.cluster) => {
+                Err(RequestError::not_leader("the user has changed; retry"))
+            }
+            _ => Ok(self.create_principal(identity)),
+        }
     }
 
     fn attach_account(&self, principal: Principal) -> Principal {
@@ -185,7 +200,7 @@ impl Security {
     pub async fn create_credential(
         &self,
         class: TrafficClass,
-        user_name: String,
+        (user_name, role): (String, Role),
         password: Option<Secret>,
     ) -> Result<(Credential, Secret)> {
         let password = password.map_or_else(generate_password, |password| password.0);
@@ -197,12 +212,10 @@ impl Security {
                 "a password has {min} to {max} printable ASCII characters, without spaces"
             )));
         }
-        let view = self.cluster.gossip.get_view().clone();
-        let addresses: Vec<_> =
-            view.live_nodes.values().map(|report| &*report.kafka_address).collect();
+        let addresses = self.cluster.create_routes(role == Role::Agent).format_bootstrap_servers();
         let protocol = if self.tls.is_some() { "SASL_SSL" } else { "SASL_PLAINTEXT" };
         let properties = [
-            ("bootstrap.servers", &*addresses.join(",")),
+            ("bootstrap.servers", &*addresses),
             ("security.protocol", protocol),
             ("sasl.mechanism", ClientLogin::MECHANISM.get_name()),
             ("sasl.username", &user_name),

@@ -3,11 +3,12 @@
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, OnceLock, Weak};
 
+use forklog_cluster::Identity;
 use forklog_core::TopicId;
 use futures::task::AtomicWaker;
 use tokio::sync::mpsc;
 
-use crate::principal::{Identity, Principal};
+use crate::principal::Principal;
 
 pub(crate) struct ConnectionState {
     pub(crate) identity: Identity,

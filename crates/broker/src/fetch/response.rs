@@ -48,6 +48,9 @@ impl Connection {
                 if class == TrafficClass::Fork {
                     self.client.access.security.charge_replay(&self.client.principal, byte_count);
                 }
+                if let Ok(target) = &topic.target {
+                    self.client.broker.record_read(target, slot.partition as u32, byte_count);
+                }
                 partition.batches = batches;
             }
             Content::Failed(error) => {
@@ -66,16 +69,24 @@ impl Connection {
         partition
     }
 
-    /// Gives one partition the error that makes the client refresh its metadata, if that is due.
+    /// Gives one partition the error that makes the client refresh its metadata, if that is due. All
+    /// get it if the client belongs to other nodes.
     fn request_metadata_refresh(&mut self, contents: &mut Vec<(u32, Content)>) {
-        let Err(error) = self.client.check_metadata_age() else { return };
+        let (error, max_count) = match (self.client.check_route(), self.client.check_metadata_age())
+        {
+            (Err(error), _) => (error, usize::MAX),
+            (_, Err(error)) => (error, 1),
+            _ => return,
+        };
         if contents.is_empty() {
             let slot_index = self.fetch_session.slots.iter().position(|slot| slot.is_member);
             contents.extend(slot_index.map(|slot_index| (slot_index as u32, Content::Empty)));
         }
-        let mut contents = contents.iter_mut().map(|(_, content)| content);
-        if let Some(content) = contents.find(|content| !matches!(content, Content::Failed(_))) {
-            *content = Content::Failed(error);
+        let contents = contents.iter_mut().map(|(_, content)| content);
+        for content in
+            contents.filter(|content| !matches!(content, Content::Failed(_))).take(max_count)
+        {
+            *content = Content::Failed(error.clone());
         }
     }
 
@@ -106,11 +117,7 @@ impl Connection {
             .collect();
         let mut endpoints = Vec::new();
         if partitions.iter().any(|partition| partition.current_leader.is_some()) {
-            endpoints = describe_brokers!(
-                self.client.access.cluster.gossip.get_view(),
-                NodeEndpoint,
-                with_node_id
-            );
+            endpoints = describe_brokers!(self.client.create_routes(), NodeEndpoint, with_node_id);
         }
         encode_fetch_response(
             &mut self.output,

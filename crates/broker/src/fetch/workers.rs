@@ -68,7 +68,7 @@ impl Connection {
 
     /// Fails if the client may mean an earlier log of the slot's name.
     fn build_source(&mut self, slot_index: u32) -> Result<(ShardId, Arc<LogSource>)> {
-        let (session, access) = (&self.fetch_session, &self.client.access);
+        let session = &self.fetch_session;
         let slot = &session.slots[slot_index as usize];
         let target = session.topics[slot.topic_index].target.as_ref().map_err(Clone::clone)?;
         let partition = target.check_partition(slot.partition)?;
@@ -77,15 +77,13 @@ impl Connection {
         if !target.may_have_predecessor() {
             return Ok((shard_id, Arc::new(source)));
         }
-        let (map, term) =
-            (access.cluster.map.load(), access.cluster.gossip.get_view().get_shard(shard_id).term);
+        let routes = self.client.create_routes();
+        let (map, leader_version) = (&routes.map, routes.get_leader_version(shard_id));
         // kafka-python can fetch before it has validated its position.
         let has_old_epoch = slot.fetch_offset > 0
-            && target
-                .get_log_epoch(&map)
-                .is_some_and(|log| log.supersedes(slot.last_fetched_epoch));
+            && target.get_log_epoch(map).is_some_and(|log| log.supersedes(slot.last_fetched_epoch));
         let has_old_metadata = LogEpoch::identifies_log(slot.leader_epoch)
-            && slot.leader_epoch < target.get_leader_epoch(&map, term);
+            && slot.leader_epoch < target.get_leader_epoch(map, leader_version);
         if self.take_lost_position(slot_index, shard_id, source.log_id.owner_id)? || has_old_epoch {
             let message = "the offset belongs to a topic or fork that was dropped";
             return Err(RequestError::new(ResponseError::OffsetOutOfRange, message));

@@ -89,6 +89,7 @@ impl Connection {
             self.release_production_memory();
         }
         // Without a response, a refusal would lose the records.
+        let route_check = (request.acks != 0).then(|| self.client.check_route());
         let mut metadata_check = (request.acks != 0).then(|| self.client.check_metadata_age());
         let (client, fork_deadline) = (&self.client, self.client.get_fork_deadline());
         let fork_timeout = fork_deadline - Instant::now();
@@ -130,6 +131,7 @@ impl Connection {
                 };
                 let preparation = async {
                     check_request(request.acks, request.transactional_id.is_some())?;
+                    route_check.clone().transpose()?;
                     // Only an idempotent producer keeps its order across a retry.
                     if header.is_some_and(|header| header.producer_id >= 0) {
                         metadata_check.take().transpose()?;

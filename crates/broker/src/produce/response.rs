@@ -110,11 +110,8 @@ impl Connection {
                 .push(TopicProduceResponse::default().with_partition_responses(vec![partition]));
         }
         if has_leader_hint {
-            response.node_endpoints = describe_brokers!(
-                self.client.access.cluster.gossip.get_view(),
-                NodeEndpoint,
-                with_node_id
-            );
+            response.node_endpoints =
+                describe_brokers!(self.client.create_routes(), NodeEndpoint, with_node_id);
         }
         encode_response(&mut self.output, header.correlation_id, api_version, &response)
             .map_err(io::Error::other)

@@ -7,7 +7,7 @@ use forklog_cluster::protocol::{
     ChangeLostPositions, PositionChanges, PositionKey, RELEASE_0_2_VERSION,
 };
 use forklog_cluster::{Cluster, TrafficClass};
-use forklog_core::{TopicId, compute_digest};
+use forklog_core::{NodeId, TopicId, compute_digest};
 use futures::future::{RemoteHandle, join_all};
 use tokio::sync::mpsc;
 
@@ -74,13 +74,25 @@ impl Announcer {
         let changes = PositionChanges { client_digest: self.client_digest, entries };
         let cluster = self.cluster.clone();
         Some(self.cluster.environment.spawn_with_handle(class.get_worker_pool(), async move {
-            let node_ids = Vec::from_iter(cluster.gossip.get_view().live_nodes.keys().copied());
+            let node_ids = list_receivers(&cluster, class);
             let send = |node_id| {
                 cluster.call(node_id, class, ChangeLostPositions { changes: changes.clone() })
             };
             join_all(node_ids.into_iter().map(send)).await;
         }))
     }
+}
+
+/// The nodes that a client of `class` can turn to next.
+fn list_receivers(cluster: &Cluster, class: TrafficClass) -> BTreeSet<NodeId> {
+    let is_replay_node = cluster.config.is_replay_node();
+    let mut node_ids = BTreeSet::from([cluster.config.node_id]);
+    // On a storage node, a connection of the fork class may or may not be an agent's.
+    for prefers_replay_nodes in [is_replay_node, is_replay_node || class == TrafficClass::Fork] {
+        let routes = cluster.create_routes(prefers_replay_nodes);
+        node_ids.extend(routes.list_brokers().iter().map(|broker| broker.node_id));
+    }
+    node_ids
 }
 
 impl Drop for Announcer {

@@ -48,6 +48,14 @@ define_requests! {
             guard: Option<RequestGuard>,
             starts: BTreeMap<ShardId, Vec<(LogId, i64)>>,
         } -> ();
+        /// A Kafka group request of a replay node's client. It returns the response's body, and the
+        /// entries of `connection_logs` that changed. Since protocol version 4.
+        ForwardGroupRequest {
+            client: super::ForwardedClient,
+            api_key: i16,
+            version: i16,
+            body: Bytes,
+        } -> (Bytes, BTreeMap<u64, TopicId>);
     }
 }
 

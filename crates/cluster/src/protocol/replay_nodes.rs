@@ -1,4 +1,4 @@
-//! What replay nodes tell the controller, and the appends that they forward. All of it exists since
+//! What replay nodes tell the controller, and the requests that they forward. All of it exists since
 //! protocol version 4.
 
 use std::collections::BTreeMap;
@@ -6,13 +6,15 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use forklog_api::ReplayStatistics;
+use forklog_core::catalog::RequestOrigin;
 use forklog_core::replay::{ReadLoad, ReplayAddresses};
 use forklog_core::shard::{AppendCondition, AppendItem, AppendResult, Appended, BatchEvidence};
-use forklog_core::{NodeId, ShardId};
+use forklog_core::{NodeId, ShardId, TopicId};
 use serde::{Deserialize, Serialize};
 
 use super::typing::define_requests;
 use crate::traffic_class::TrafficClass;
+use crate::users::Identity;
 
 define_requests! {
     pub enum ReplayNodeRequest {
@@ -36,6 +38,17 @@ pub struct ReplayReport {
     /// The version of its binary.
     pub release: String,
     pub statistics: ReplayStatistics,
+}
+
+/// The state of a client's connection that its group's coordinator needs.
+#[derive(Serialize, Deserialize)]
+pub struct ForwardedClient {
+    pub identity: Identity,
+    pub client_id: String,
+    pub remote_address: String,
+    pub origin: RequestOrigin,
+    /// The entries of its [`forklog_groups::ConnectionLogs`].
+    pub connection_logs: BTreeMap<u64, TopicId>,
 }
 
 /// One sender's appends keep their order.

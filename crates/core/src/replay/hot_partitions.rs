@@ -11,6 +11,7 @@ const WINDOW_MS: u64 = 3000;
 const MIN_WINDOW_BYTES: u64 = 32 << 20;
 /// Hashing cannot spread fewer forks evenly.
 const MIN_FORKS_PER_NODE: usize = 2;
+const MAX_REPORTED_PARTITIONS: u64 = 32;
 const MAX_COUNTED_FORKS: usize = 256;
 /// A partition keeps its nodes for this long after it last needed them.
 const RETENTION_MS: u64 = 300_000;
@@ -20,6 +21,8 @@ const RETENTION_MS: u64 = 300_000;
 pub struct ReadLoad {
     /// By partition of a topic: the bytes, and some of the forks that were read.
     partitions: BTreeMap<LogId, (u64, BTreeSet<TopicId>)>,
+    /// Includes the partitions that were left out.
+    total_bytes: u64,
 }
 
 impl ReadLoad {
@@ -31,7 +34,14 @@ impl ReadLoad {
     ) {
         let (total, known_ids) = self.partitions.entry(root_log_id).or_default();
         *total += byte_count;
+        self.total_bytes += byte_count;
         known_ids.extend(fork_ids.into_iter().take(MAX_COUNTED_FORKS - known_ids.len()));
+    }
+
+    /// Leaves out the partitions that are too small a part of one node's load to be hot.
+    pub fn remove_small_partitions(&mut self) {
+        self.partitions
+            .retain(|_, (byte_count, _)| *byte_count >= self.total_bytes / MAX_REPORTED_PARTITIONS);
     }
 }
 
@@ -45,9 +55,11 @@ pub struct HotPartitionDetector {
 
 impl HotPartitionDetector {
     pub fn add_load(&mut self, load: ReadLoad) {
+        let total_bytes = self.load.total_bytes + load.total_bytes;
         for (log_id, (byte_count, fork_ids)) in load.partitions {
             self.load.add_reads(log_id, byte_count, fork_ids);
         }
+        self.load.total_bytes = total_bytes;
     }
 
     /// At the end of a window, returns the successor of `current` if that differs. It gives a
@@ -62,8 +74,7 @@ impl HotPartitionDetector {
             return None;
         }
         self.window_start_ms = now_ms;
-        let partitions = std::mem::take(&mut self.load).partitions;
-        let total_bytes: u64 = partitions.values().map(|(byte_count, _)| byte_count).sum();
+        let ReadLoad { partitions, total_bytes } = std::mem::take(&mut self.load);
         let mut planned = current.clone();
         planned.retain(|log_id, _| {
             now_ms - *self.last_needed_ms.entry(*log_id).or_insert(now_ms) < RETENTION_MS

@@ -6,10 +6,10 @@ use std::collections::BTreeMap;
 
 use crate::{LogId, NodeId, ShardId, TopicId};
 
-pub struct ReplayRouter<'set> {
+pub struct ReplayRouter {
     /// Each serving node's ID and the hash of that.
     nodes: Vec<(NodeId, u64)>,
-    hot_partitions: &'set BTreeMap<LogId, u32>,
+    hot_partitions: BTreeMap<LogId, u32>,
 }
 
 /// SplitMix64. Nodes of all releases must compute the same routes, so it cannot change.
@@ -28,10 +28,10 @@ fn select_node(nodes: &[(NodeId, u64)], key: u64) -> Option<NodeId> {
     nodes.iter().max_by_key(|(_, hash)| hash_integer(key ^ hash)).map(|(node_id, _)| *node_id)
 }
 
-impl<'set> ReplayRouter<'set> {
+impl ReplayRouter {
     pub(super) fn new(
         node_ids: impl Iterator<Item = NodeId>,
-        hot_partitions: &'set BTreeMap<LogId, u32>,
+        hot_partitions: BTreeMap<LogId, u32>,
     ) -> Self {
         let nodes = node_ids.map(|node_id| (node_id, hash_integer(node_id.into()))).collect();
         Self { nodes, hot_partitions }

@@ -81,8 +81,8 @@ impl ReplaySet {
         self.nodes.values().any(|node| node.state == NodeState::Active)
     }
 
-    pub fn create_router(&self) -> ReplayRouter<'_> {
-        ReplayRouter::new(self.iter_serving_ids(), &self.hot_partitions)
+    pub fn create_router(&self) -> ReplayRouter {
+        ReplayRouter::new(self.iter_serving_ids(), self.hot_partitions.clone())
     }
 
     fn check_registration(&self, node_id: NodeId, peer_address: &str) -> Result<(), TopologyError> {

@@ -4,7 +4,9 @@ use std::collections::BTreeSet;
 
 use forklog_access::{AuditedAction, LogAccess, Principal};
 use forklog_api::{NodeState, RecoveredGroup};
-use forklog_cluster::{Result, commit_change, wait_for_map_everywhere};
+use forklog_cluster::{
+    Result, commit_change, wait_for_map_everywhere, wait_for_map_on_replay_nodes,
+};
 use forklog_core::NodeId;
 use forklog_core::catalog::CatalogCommand;
 use forklog_core::membership::TopologyCommand;
@@ -19,7 +21,7 @@ pub(crate) async fn set_node_state(
     state: NodeState,
 ) -> Result<NodeState> {
     commit_node_state(access, principal, node_id, state).await?;
-    let is_removed = access.cluster.map.load().topology.is_removed(node_id);
+    let is_removed = access.cluster.map.load().get_node_state(node_id) == Some(NodeState::Removed);
     Ok(if is_removed { NodeState::Removed } else { state })
 }
 
@@ -43,6 +45,9 @@ async fn commit_node_state(
         command,
     );
     wait_for_map_everywhere(&access.cluster, commit_change(&access.cluster, command).await?).await;
+    if access.cluster.map.load().replay.nodes.contains_key(&node_id) {
+        wait_for_map_on_replay_nodes(&access.cluster).await;
+    }
     Ok(())
 }
 

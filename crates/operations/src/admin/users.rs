@@ -5,7 +5,9 @@ use forklog_api::{
     CONFIG_ADMIN_NAME, Credential, ForkSummary, Grants, Role, Secret, UserDescription, UserSettings,
 };
 use forklog_cluster::protocol::GetQuotaUsage;
-use forklog_cluster::{Cluster, RequestError, Result, TrafficClass, commit_command};
+use forklog_cluster::{
+    Cluster, RequestError, Result, TrafficClass, commit_command, wait_for_map_on_replay_nodes,
+};
 use forklog_core::catalog::{CatalogCommand, CatalogError, ForkScope, MAX_SHARES_PER_FORK};
 use forklog_kafka::protocol::ResponseError;
 use forklog_logs::Target;
@@ -46,9 +48,9 @@ async fn commit_user_change(
     command: CatalogCommand,
 ) -> Result<()> {
     check_user_name(action.resource)?;
-    change_map(&access.cluster, access.guards.audit_command(principal, action, command))
-        .await
-        .map(drop)
+    change_map(&access.cluster, access.guards.audit_command(principal, action, command)).await?;
+    wait_for_map_on_replay_nodes(&access.cluster).await;
+    Ok(())
 }
 
 fn describe_change<'a>(action: &'static str, settings: &'a UserSettings) -> AuditedAction<'a> {
@@ -65,7 +67,11 @@ pub(crate) async fn create_user(
     check_settings(&settings)?;
     let (credential, password_hash) = access
         .security
-        .create_credential(TrafficClass::Production, settings.name.clone(), password)
+        .create_credential(
+            TrafficClass::Production,
+            (settings.name.clone(), settings.role),
+            password,
+        )
         .await?;
     let command = CatalogCommand::CreateUser { settings: settings.clone(), password_hash };
     if let Err(error) =
@@ -147,8 +153,11 @@ pub(crate) async fn reset_password(
     name: String,
     password: Option<Secret>,
 ) -> Result<Credential> {
-    let (credential, password_hash) =
-        access.security.create_credential(TrafficClass::Production, name.clone(), password).await?;
+    let role = access.cluster.find_user(&name).map_or(Role::Service, |user| user.settings.role);
+    let (credential, password_hash) = access
+        .security
+        .create_credential(TrafficClass::Production, (name.clone(), role), password)
+        .await?;
     let command = CatalogCommand::SetPassword { name: name.clone(), password_hash };
     commit_user_change(
         access,

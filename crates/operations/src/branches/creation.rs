@@ -9,7 +9,7 @@ use forklog_access::{
 use forklog_api::{
     BRANCH_SEPARATOR, BRANCH_USER_PREFIX, BranchOptions, BranchSummary, CreatedBranch, Credential,
     FORK_HISTORY_MS, FORK_LEASE_MS, FORK_MODE, FORK_OFFSETS, FORK_PROMOTE_ENABLE, FORK_TIMESTAMP,
-    MAX_MESSAGE_BYTES, Secret, format_fork_offsets,
+    MAX_MESSAGE_BYTES, Role, Secret, format_fork_offsets,
 };
 use forklog_cluster::protocol::{FindBranch, TopicKey};
 use forklog_cluster::{Cluster, RequestError, Result, TrafficClass, commit_command};
@@ -152,7 +152,7 @@ pub(crate) async fn create_branch(
     let user_name = format!("{BRANCH_USER_PREFIX}{name}");
     let (credential, password_hash) = access
         .security
-        .create_credential(TrafficClass::Fork, user_name, options.password.clone())
+        .create_credential(TrafficClass::Fork, (user_name, Role::Agent), options.password.clone())
         .await?;
     match commit_branch(access, principal, &options, password_hash).await {
         Err(error) if error.is(ResponseError::TopicAuthorizationFailed) => return Err(error),

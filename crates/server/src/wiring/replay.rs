@@ -3,6 +3,7 @@
 use std::io;
 use std::sync::Arc;
 
+use forklog_api::ReplayStatistics;
 use forklog_replay::{RemoteAppender, ReplayMembership};
 
 use super::missing_reader::MissingReader;
@@ -18,6 +19,7 @@ pub(super) async fn start_replay_node(layers: LowerLayers) -> io::Result<Arc<Ser
     let role = RoleServices::Replay(replay.clone());
     let services = layers.start_upper_layers(role, replay.clone(), reader, appender);
 
-    replay.membership.spawn_tasks(Default::default);
+    let broker = services.broker.clone();
+    replay.membership.spawn_tasks(move || (ReplayStatistics::default(), broker.take_read_load()));
     Ok(services)
 }

@@ -1,0 +1,88 @@
+//! Answers the group requests that replay nodes pass to this storage node.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::{Bytes, BytesMut};
+use forklog_access::Principal;
+use forklog_admission::ForkWork;
+use forklog_cluster::protocol::ForwardGroupRequest;
+use forklog_cluster::{Cluster, RequestError, Result};
+use forklog_core::TopicId;
+use forklog_core::catalog::CatalogTime;
+use forklog_env::Pool;
+use forklog_groups::ConnectionLogs;
+use forklog_kafka::protocol::messages::ApiKey;
+use forklog_kafka::protocol::protocol::Encodable;
+use forklog_kafka::wire::decode_request;
+use tokio::time::Instant;
+
+use crate::broker::Broker;
+use crate::group_caller::GroupCaller;
+use crate::group_requests::{GroupRequest, match_group_request};
+
+/// The response's body, and the entries of the connection's logs that changed.
+type ForwardedResponse = (Bytes, BTreeMap<u64, TopicId>);
+
+/// Returns an instant that is not later than `time`.
+fn convert_to_instant(cluster: &Cluster, time: CatalogTime) -> Result<Instant> {
+    let now = Instant::now();
+    let age_us = cluster.get_change_time_us().saturating_sub(time.time_us).max(0);
+    now.checked_sub(Duration::from_micros(age_us as u64))
+        .ok_or_else(|| RequestError::not_leader("the request's send time is unknown; retry"))
+}
+
+impl Broker {
+    /// Call it on the fork pool.
+    pub async fn answer_forwarded_request(
+        self: &Arc<Self>,
+        request: ForwardGroupRequest,
+    ) -> Result<ForwardedResponse> {
+        let (access, client) = (&self.operations.access, &request.client);
+        let principal =
+            access.security.adopt_identity(client.identity.clone(), &client.client_id)?;
+        access.admit_fork_work(&principal, ForkWork::Request).await;
+        // A thread of idle priority must not hold the locks of production's coordinator.
+        let pool = if principal.is_agent() { Pool::Fork } else { Pool::Production };
+        let task = self.clone().coordinate_request(principal, request);
+        access.cluster.environment.spawn_with_handle(pool, task).await
+    }
+
+    async fn coordinate_request(
+        self: Arc<Self>,
+        principal: Principal,
+        request: ForwardGroupRequest,
+    ) -> Result<ForwardedResponse> {
+        let ForwardGroupRequest { client, api_key, version, mut body } = request;
+        let (cluster, connection_logs) =
+            (&self.operations.access.cluster, Arc::<ConnectionLogs>::default());
+        connection_logs.insert_entries(client.connection_logs.clone());
+        let caller = GroupCaller {
+            broker: &self,
+            principal: &principal,
+            client_id: &client.client_id,
+            remote_address: &client.remote_address,
+            origin: client.origin,
+            min_send_instant: convert_to_instant(cluster, client.origin.min_send_time)?,
+            connection_logs: &connection_logs,
+            version,
+        };
+        let mut response = BytesMut::new();
+        macro_rules! respond {
+            ($request:ty) => {{
+                let request: $request =
+                    decode_request(&mut body, version).map_err(RequestError::invalid_request)?;
+                request.coordinate(&caller).await.encode(&mut response, version)
+            }};
+        }
+        let create_error =
+            || RequestError::invalid_request(format!("API key {api_key} is not a group request"));
+        let key = ApiKey::try_from(api_key).map_err(|_| create_error())?;
+        match_group_request!(key, respond, return Err(create_error()))
+            .map_err(RequestError::timed_out)?;
+        let mut changed_logs = connection_logs.list_entries();
+        changed_logs.retain(|hash, log_id| client.connection_logs.get(hash) != Some(log_id));
+        Ok((response.freeze(), changed_logs))
+    }
+}

@@ -1,0 +1,62 @@
+//! The requests that a group's coordinator answers.
+
+use forklog_kafka::protocol::messages;
+use forklog_kafka::protocol::protocol::Request;
+use futures::future::BoxFuture;
+
+use crate::group_caller::GroupCaller;
+
+pub(crate) trait GroupRequest: Request {
+    /// Passes the request to this node's coordinator.
+    fn coordinate<'a>(self, caller: &'a GroupCaller<'_>) -> BoxFuture<'a, Self::Response>;
+}
+
+macro_rules! implement_group_requests {
+    ($($request:ident => $method:ident $(if $admit:ident)?,)*) => {$(
+        impl GroupRequest for messages::$request {
+            fn coordinate<'a>(self, caller: &'a GroupCaller<'_>) -> BoxFuture<'a, Self::Response> {
+                let context = caller.create_context(None$(.or(Some(!caller.$admit(&self))))?);
+                let coordinator = caller.broker.coordinators.select(caller.principal);
+                Box::pin(async move { coordinator.$method(&context, self).await })
+            }
+        }
+    )*};
+}
+
+implement_group_requests! {
+    JoinGroupRequest => join_group,
+    SyncGroupRequest => sync_group,
+    HeartbeatRequest => heartbeat,
+    LeaveGroupRequest => leave_group,
+    ConsumerGroupHeartbeatRequest => heartbeat_consumer,
+    OffsetCommitRequest => commit_offsets if admit_group_mutation,
+    OffsetDeleteRequest => delete_offsets if admit_group_mutation,
+    DeleteGroupsRequest => delete_groups if admit_group_mutation,
+    OffsetFetchRequest => fetch_offsets,
+    ListGroupsRequest => list_groups,
+    DescribeGroupsRequest => describe_groups,
+    ConsumerGroupDescribeRequest => describe_consumer_groups,
+}
+
+/// Evaluates `$handler!(Type)` with the request type of `$key`, or `$otherwise` for another API.
+macro_rules! match_group_request {
+    ($key:expr, $handler:ident, $otherwise:expr) => {{
+        use forklog_kafka::protocol::messages::*;
+        match $key {
+            ApiKey::JoinGroup => $handler!(JoinGroupRequest),
+            ApiKey::SyncGroup => $handler!(SyncGroupRequest),
+            ApiKey::Heartbeat => $handler!(HeartbeatRequest),
+            ApiKey::LeaveGroup => $handler!(LeaveGroupRequest),
+            ApiKey::ConsumerGroupHeartbeat => $handler!(ConsumerGroupHeartbeatRequest),
+            ApiKey::OffsetCommit => $handler!(OffsetCommitRequest),
+            ApiKey::OffsetDelete => $handler!(OffsetDeleteRequest),
+            ApiKey::DeleteGroups => $handler!(DeleteGroupsRequest),
+            ApiKey::OffsetFetch => $handler!(OffsetFetchRequest),
+            ApiKey::ListGroups => $handler!(ListGroupsRequest),
+            ApiKey::DescribeGroups => $handler!(DescribeGroupsRequest),
+            ApiKey::ConsumerGroupDescribe => $handler!(ConsumerGroupDescribeRequest),
+            _ => $otherwise,
+        }
+    }};
+}
+pub(crate) use match_group_request;

@@ -1,0 +1,97 @@
+//! The nodes that a client sees as brokers, leaders and coordinators: either storage nodes or replay
+//! nodes, whatever it asks about.
+
+use std::sync::Arc;
+
+use forklog_core::catalog::ClusterMap;
+use forklog_core::membership::NodeState;
+use forklog_core::replay::ReplayRouter;
+use forklog_core::{LogId, NodeId, Placement, ShardId};
+
+use crate::cluster::Cluster;
+use crate::view::ClusterView;
+
+pub struct BrokerEntry<'routes> {
+    pub node_id: NodeId,
+    pub kafka_address: &'routes str,
+    pub rack: Option<&'routes str>,
+}
+
+pub struct ClientRoutes {
+    pub map: Arc<ClusterMap>,
+    pub view: Arc<ClusterView>,
+    /// Present for a client of the replay nodes.
+    replay_router: Option<ReplayRouter>,
+}
+
+impl Cluster {
+    /// The routes are to the storage nodes unless `prefers_replay_nodes`, or if the cluster has no
+    /// replay node.
+    pub fn create_routes(&self, prefers_replay_nodes: bool) -> ClientRoutes {
+        let (map, view) = (self.map.load_full(), self.gossip.get_view().clone());
+        let replay_router =
+            (prefers_replay_nodes && map.replay.is_in_use()).then(|| map.replay.create_router());
+        ClientRoutes { map, view, replay_router }
+    }
+}
+
+impl ClientRoutes {
+    pub fn are_to_replay_nodes(&self) -> bool {
+        self.replay_router.is_some()
+    }
+
+    /// The nodes that can serve. A client forgets all others, so it also gets the absent ones if this
+    /// node may itself be cut off, or if no replay node is available.
+    pub fn list_brokers(&self) -> Vec<BrokerEntry<'_>> {
+        if self.are_to_replay_nodes() {
+            return self.list_replay_brokers(self.map.replay.iter_serving_ids().next().is_none());
+        }
+        let absent = self.view.absent_nodes.iter().filter(|_| !self.view.has_majority);
+        let absent = absent.map(|(node_id, absence)| (node_id, &absence.last_report));
+        let reports = self.view.live_nodes.iter().chain(absent);
+        Vec::from_iter(reports.map(|(&node_id, report)| BrokerEntry {
+            node_id,
+            kafka_address: &report.kafka_address,
+            rack: report.rack.as_deref(),
+        }))
+    }
+
+    fn list_replay_brokers(&self, includes_unavailable: bool) -> Vec<BrokerEntry<'_>> {
+        let nodes = self.map.replay.iter_members().filter(|(_, node)| {
+            node.state == NodeState::Active && (node.is_available || includes_unavailable)
+        });
+        Vec::from_iter(nodes.map(|(node_id, node)| BrokerEntry {
+            node_id,
+            kafka_address: &node.addresses.kafka_address,
+            rack: node.addresses.rack.as_deref(),
+        }))
+    }
+
+    /// The value of `bootstrap.servers` for a new credential.
+    pub fn format_bootstrap_servers(&self) -> String {
+        let brokers = match self.are_to_replay_nodes() {
+            true => self.list_replay_brokers(true),
+            false => self.list_brokers(),
+        };
+        Vec::from_iter(brokers.iter().map(|broker| broker.kafka_address)).join(",")
+    }
+
+    pub fn find_leader(&self, placement: &Placement, log_id: LogId) -> Option<NodeId> {
+        match &self.replay_router {
+            Some(router) => router.find_leader(placement.root_id, log_id),
+            None => self.view.get_shard(placement.get_shard_id(log_id.partition)).leader,
+        }
+    }
+
+    pub fn find_coordinator(&self, shard_id: ShardId) -> Option<NodeId> {
+        let leader = self.view.get_shard(shard_id).leader?;
+        self.replay_router.as_ref().map_or(Some(leader), |router| router.find_coordinator(shard_id))
+    }
+
+    /// The part of a leader epoch that rises whenever [`Self::find_leader`] can change.
+    pub fn get_leader_version(&self, shard_id: ShardId) -> u64 {
+        let set = &self.map.replay;
+        let version = if self.are_to_replay_nodes() { set.version } else { set.storage_version };
+        self.view.get_shard(shard_id).term + u64::from(version)
+    }
+}
