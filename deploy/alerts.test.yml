@@ -34,3 +34,17 @@ tests:
         exp_samples:
           - {labels: '{alertname="ForklogProductionAppendsFail", error="NotEnoughReplicas"}', value: 1}
           - {labels: '{alertname="ForklogConsumerLagGrowing", group="stuck"}', value: 1}
+  - name: one replay node fails, and later the other
+    interval: 1m
+    input_series:
+      - {series: 'forklog_active_replay_nodes{job="forklog", instance="a"}', values: 2x9}
+      - {series: 'forklog_serving_replay_nodes{job="forklog", instance="a"}', values: 1x4 0x4}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 4m
+        exp_samples:
+          - {labels: '{alertname="ForklogReplayNodeDown"}', value: 1}
+      - expr: count by (alertname) (ALERTS{alertstate="firing", severity="critical"})
+        eval_time: 7m
+        exp_samples:
+          - {labels: '{alertname="ForklogAgentsNotServed"}', value: 1}

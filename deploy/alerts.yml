@@ -42,6 +42,15 @@ groups:
         annotations:
           summary: "The controller has no leader: forks, retention and repair have stopped."
           action: "Start the controller's voters before the disks fill."
+      - alert: ForklogAgentsNotServed
+        expr: >
+          quantile by (job) (0.5, forklog_active_replay_nodes) > 0
+          and quantile by (job) (0.5, forklog_serving_replay_nodes) == 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "All replay nodes are down, so agents get only retriable errors."
+          action: "Start a replay node, or remove them all to return agents to the storage nodes."
 
   - name: forklog-redundancy
     rules:
@@ -114,6 +123,14 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} lacks disk space or memory, so forks are refused."
           action: "Run `forklog fork usage`, and drop forks or add capacity."
+      - alert: ForklogReplayNodeDown
+        expr: >
+          quantile by (job) (0.5, forklog_active_replay_nodes - forklog_serving_replay_nodes) > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "A replay node is down or cut off, so the others serve its agents."
+          action: "Run `forklog cluster status`, and start or remove the node that it names."
       - alert: ForklogConsumerLagGrowing
         # A group's series moves to another node with its coordinator.
         expr: >

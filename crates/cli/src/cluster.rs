@@ -45,6 +45,7 @@ pub async fn run_cluster(
     let status = execute_admin!(client, ClusterStatus)?;
     output.print_result(&status, || {
         let mut sections = vec![format_summary(&status), format_nodes(&status)];
+        sections.extend((!status.replay_nodes.is_empty()).then(|| format_replay_nodes(&status)));
         sections.extend(includes_shards.then(|| format_shards(&status)));
         sections.push(format_problems(&status));
         sections.join("\n")
@@ -82,10 +83,7 @@ fn format_nodes(status: &ClusterStatus) -> String {
             node.node_id.to_string(),
             node.kafka_address.clone(),
             format_optional(node.rack.as_ref()),
-            match (if node.is_alive { "alive" } else { "down" }, node.state) {
-                (liveness, NodeState::Active) => liveness.into(),
-                (liveness, state) => format!("{liveness}, {state}"),
-            },
+            format_state(node.is_alive, node.state),
             node.release.clone(),
             node.leader_count.to_string(),
             node.replica_count.to_string(),
@@ -104,6 +102,34 @@ fn format_nodes(status: &ClusterStatus) -> String {
         "DISK",
         "HELD BY FORKS",
     ];
+    format_table(header, rows)
+}
+
+fn format_state(is_alive: bool, state: NodeState) -> String {
+    match (if is_alive { "alive" } else { "down" }, state) {
+        (liveness, NodeState::Active) => liveness.into(),
+        (liveness, state) => format!("{liveness}, {state}"),
+    }
+}
+
+fn format_replay_nodes(status: &ClusterStatus) -> String {
+    let rows = status.replay_nodes.iter().map(|node| {
+        let hit_percent = node.statistics.and_then(|statistics| {
+            (100 * statistics.hit_bytes).checked_div(statistics.hit_bytes + statistics.miss_bytes)
+        });
+        [
+            node.node_id.to_string(),
+            node.kafka_address.clone(),
+            format_optional(node.rack.as_ref()),
+            format_state(node.is_alive, node.state),
+            node.release.clone(),
+            format_optional(node.statistics.map(|statistics| format_size(statistics.cache_bytes))),
+            format_optional(hit_percent.map(|percent| format!("{percent}%"))),
+            format_optional(node.statistics.map(|statistics| statistics.waiting_replay_count)),
+        ]
+    });
+    let header =
+        ["REPLAY NODE", "ADDRESS", "RACK", "STATE", "RELEASE", "CACHE", "HIT RATE", "BACKLOG"];
     format_table(header, rows)
 }
 

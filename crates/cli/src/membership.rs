@@ -37,7 +37,7 @@ Keep it out of start-up scripts: erased nodes that are cut off from their cluste
 Example:
   forklog cluster init --bootstrap-server 10.0.0.1:9092")]
     Init,
-    /// Move all replicas off nodes, which stay members
+    /// Move all replicas or agents off nodes, which stay members
     #[command(after_help = "Example:\n  forklog cluster drain 4")]
     Drain(DrainArguments),
     /// Let a drained node take replicas again, or cancel its removal
@@ -109,7 +109,9 @@ fn inspect_node(status: &ClusterStatus, node_id: u32) -> (NodeState, usize) {
         let mut moves = status.moves.iter().filter(|moving| moving.shard_id == *shard_id);
         replicas.contains(&node_id) || moves.any(|moving| moving.members.contains(&node_id))
     };
-    (node.map_or(NodeState::Removed, |node| node.state), groups.filter(is_held).count())
+    let replay_node = status.replay_nodes.iter().find(|node| node.node_id == node_id);
+    let state = node.map(|node| node.state).or(replay_node.map(|node| node.state));
+    (state.unwrap_or(NodeState::Removed), groups.filter(is_held).count())
 }
 
 async fn drain_nodes(
@@ -155,6 +157,7 @@ fn print_state(
         (NodeState::Active, _) => format!("Node {node_id} is active."),
         (NodeState::Removed, _) => format!("Node {node_id} is removed."),
         (NodeState::Draining, 0) => format!("Node {node_id} is drained."),
+        (NodeState::Removing, 0) => format!("Node {node_id} is being removed."),
         _ => format!("Node {node_id} has {replica_count} replicas left to move."),
     })
 }

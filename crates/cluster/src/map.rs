@@ -93,6 +93,5 @@ pub async fn wait_for_map_everywhere(cluster: &Cluster, version: u64) {
 /// Waits briefly until the available replay nodes have this node's map.
 pub async fn wait_for_map_on_replay_nodes(cluster: &Cluster) {
     let map = cluster.map.load_full();
-    let nodes = map.replay.iter_members().filter(|(_, node)| node.is_available);
-    wait_for_map_on_nodes(cluster, map.version, nodes.map(|(node_id, _)| node_id).collect()).await;
+    wait_for_map_on_nodes(cluster, map.version, map.replay.iter_available_ids().collect()).await;
 }

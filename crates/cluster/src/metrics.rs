@@ -1,5 +1,6 @@
 //! The health of the cluster, as this node sees it.
 
+use forklog_api::NodeState;
 use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::metrics::info::Info;
 use prometheus_client::registry::Registry;
@@ -21,11 +22,23 @@ pub fn register_cluster_metrics(registry: &mut Registry, cluster: &Cluster) {
     let under_replicated_shards = status.shards.iter().filter(|shard| {
         shard.leader == Some(cluster.config.node_id) && shard.is_under_replicated()
     });
+    let active_replay_nodes =
+        status.replay_nodes.iter().filter(|node| node.state == NodeState::Active);
     register_constants(
         registry,
         [
-            ("live_nodes", "Nodes that reported recently", view.live_nodes.len() as u64),
-            ("member_nodes", "Nodes that belong to the cluster", status.nodes.len() as u64),
+            ("live_nodes", "Storage nodes that reported recently", view.live_nodes.len() as u64),
+            ("member_nodes", "Storage nodes that belong to the cluster", status.nodes.len() as u64),
+            (
+                "active_replay_nodes",
+                "Replay nodes that are not drained or removed",
+                active_replay_nodes.clone().count() as u64,
+            ),
+            (
+                "serving_replay_nodes",
+                "Active replay nodes to which clients are routed",
+                active_replay_nodes.filter(|node| node.is_alive).count() as u64,
+            ),
             (
                 "leaderless_shards",
                 "Shards of which this node knows no leader",

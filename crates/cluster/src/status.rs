@@ -1,7 +1,9 @@
 //! The nodes and shards of the cluster, as this node sees them.
 
-use forklog_api::{ClusterStatus, NodeStatus, ReplicaMove, ShardStatus};
+use forklog_api::{ClusterStatus, NodeStatus, ReplayNodeStatus, ReplicaMove, ShardStatus};
+use forklog_core::NodeId;
 use forklog_core::membership::{Assignment, Group, Topology};
+use forklog_core::replay::ReplayNode;
 
 use crate::cluster::Cluster;
 use crate::topology::list_peer_addresses;
@@ -15,6 +17,18 @@ pub(crate) fn list_moves(topology: &Topology) -> Vec<ReplicaMove> {
         target_replicas: assignment.target.voters.clone(),
     };
     moving.map(describe_move).collect()
+}
+
+fn describe_replay_node((node_id, node): (NodeId, &ReplayNode)) -> ReplayNodeStatus {
+    ReplayNodeStatus {
+        node_id,
+        kafka_address: node.addresses.kafka_address.clone(),
+        http_address: node.addresses.http_address.clone(),
+        rack: node.addresses.rack.clone(),
+        state: node.state,
+        is_alive: node.is_available,
+        ..ReplayNodeStatus::default()
+    }
 }
 
 /// Returns what this node knows without a request to another, and no problems.
@@ -59,6 +73,7 @@ pub fn describe_cluster(cluster: &Cluster, view: &ClusterView) -> ClusterStatus 
         protocol_version: map.protocol_version,
         controller_leader: view.controller_leader,
         nodes,
+        replay_nodes: map.replay.iter_members().map(describe_replay_node).collect(),
         shards,
         controller_replicas: map.topology.controller.get_replicas().to_vec(),
         moves: list_moves(&map.topology),

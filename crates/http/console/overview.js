@@ -108,6 +108,18 @@ function createTiles(status, samples) {
   );
 }
 
+function createIdentityCells(node, badge) {
+  return [
+    [
+      html(`i.dot.${node.is_alive ? "good" : "bad"}`),
+      `Node ${node.node_id}`,
+      !node.is_alive && html("span.badge.bad", {}, "down"),
+      badge && html("span.badge", {}, badge),
+    ],
+    html("code", {}, node.kafka_address, node.rack && ` · ${node.rack}`),
+  ];
+}
+
 function createNodeTable(status) {
   const maxBytes = Math.max(1, ...status.nodes.map((node) => node.disk_used_bytes));
   const createDiskCells = (node) => [
@@ -118,18 +130,27 @@ function createNodeTable(status) {
     formatBytes(node.fork_held_bytes),
   ];
   const createCells = (node) => [
-    [
-      html(`i.dot.${node.is_alive ? "good" : "bad"}`),
-      `Node ${node.node_id}`,
-      !node.is_alive && html("span.badge.bad", {}, "down"),
-      node.node_id === status.controller_leader && html("span.badge", {}, "controller"),
-    ],
-    html("code", {}, node.kafka_address, node.rack && ` · ${node.rack}`),
+    ...createIdentityCells(node, node.node_id === status.controller_leader && "controller"),
     `${node.leader_count} of ${node.replica_count}`,
     ...(node.release ? createDiskCells(node) : ["Unknown", "Unknown"]),
   ];
   const headings = ["Node", "Address", "Leads>", "Disk>", "Held by forks>"];
   return [html("h2", {}, "Nodes"), createTable(headings, status.nodes.map(createCells))];
+}
+
+function createReplayNodeCard({ replay_nodes }) {
+  const createStatisticsCells = ({ cache_bytes, hit_bytes, miss_bytes, waiting_replay_count }) => [
+    formatBytes(cache_bytes),
+    hit_bytes + miss_bytes ? `${Math.floor((100 * hit_bytes) / (hit_bytes + miss_bytes))}%` : "–",
+    formatCount(waiting_replay_count),
+  ];
+  const createCells = (node) => [
+    ...createIdentityCells(node, node.state !== "active" && node.state),
+    ...(node.statistics ? createStatisticsCells(node.statistics) : Array(3).fill("Unknown")),
+  ];
+  const headings = ["Node", "Address", "Cache>", "Hit rate>", "Backlog>"];
+  const table = createTable(headings, replay_nodes.map(createCells));
+  return html("section.card.scroll", {}, html("h2", {}, "Replay nodes"), table);
 }
 
 function createShardGrid({ shards }) {
@@ -188,7 +209,8 @@ export function showOverview(main, _parameters, viewSignal) {
       setChildren(tiles, createTiles(status, samples));
       setChildren(nodes, createNodeTable(status));
       setChildren(shards, createShardGrid(status));
-      setChildren(topology, nodes, shards);
+      const replayNodes = status.replay_nodes.length > 0 && createReplayNodeCard(status);
+      setChildren(topology, nodes, shards, replayNodes);
       charts.setSamples(samples);
       clusterId = status.cluster_id;
     } catch (error) {

@@ -120,7 +120,9 @@ async fn fetch_samples(cluster: &Cluster, node_id: NodeId, after_ms: i64) -> Vec
 pub(crate) async fn get_traffic(cluster: &Cluster, after_ms: i64) -> TrafficHistory {
     let view = cluster.gossip.get_view().clone();
     let settled_ms = view.clock.get_time_ms() - SETTLING_TIME_MS;
-    let fetches = view.live_nodes.keys().map(|&node_id| fetch_samples(cluster, node_id, after_ms));
+    let map = cluster.map.load_full();
+    let node_ids = view.live_nodes.keys().copied().chain(map.replay.iter_available_ids());
+    let fetches = node_ids.map(|node_id| fetch_samples(cluster, node_id, after_ms));
     let mut sums = BTreeMap::<i64, NodeSample>::new();
     for sample in join_all(fetches).await.into_iter().flatten() {
         let sum = sums.entry(sample.time_ms).or_default();

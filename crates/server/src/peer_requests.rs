@@ -60,6 +60,9 @@ impl RpcHandler for Services {
                 })
                 .await
             }
+            Request::Shard(ShardRequest::Records(request)) => {
+                handle_record_request(&self.access, *request).await
+            }
             request => match self.get_storage() {
                 Some(storage) => self.handle_storage_request(storage, peer, request).await,
                 None => encode_error(RequestError::not_leader("a replay node has no replica")),
@@ -82,9 +85,6 @@ impl Services {
                     answer_promotion_query(&storage.shards, query)
                 })
                 .await
-            }
-            Request::Shard(ShardRequest::Records(request)) => {
-                handle_record_request(&self.access, *request).await
             }
             Request::Shard(ShardRequest::DirectAppend(request)) => {
                 respond(request, |request| handle_direct_append(&self.access, request)).await

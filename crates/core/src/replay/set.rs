@@ -72,7 +72,12 @@ impl ReplaySet {
         self.nodes.iter().filter(|(_, node)| node.is_serving()).map(|(node_id, _)| *node_id)
     }
 
-    pub fn is_removed(&self, node_id: NodeId) -> bool {
+    /// Includes the nodes that are drained.
+    pub fn iter_available_ids(&self) -> impl Iterator<Item = NodeId> {
+        self.iter_members().filter(|(_, node)| node.is_available).map(|(node_id, _)| node_id)
+    }
+
+    fn is_removed(&self, node_id: NodeId) -> bool {
         self.nodes.get(&node_id).is_some_and(|node| node.state == NodeState::Removed)
     }
 

@@ -6,6 +6,7 @@ use forklog_cluster::protocol::CountForks;
 use forklog_cluster::{Cluster, RequestError, TrafficClass, describe_cluster};
 
 use super::problems::{find_divergences, find_problems};
+use super::replay_nodes::{add_replay_reports, find_replay_problems};
 
 pub(crate) async fn get_cluster_status(cluster: &Cluster, principal: &Principal) -> ClusterStatus {
     let view = cluster.gossip.get_view().clone();
@@ -22,6 +23,10 @@ pub(crate) async fn get_cluster_status(cluster: &Cluster, principal: &Principal)
         principal,
         fork_count.as_ref().err(),
     ));
+    if fork_count.is_ok() {
+        add_replay_reports(cluster, &mut status.replay_nodes).await;
+    }
+    problems.extend(find_replay_problems(&status.replay_nodes));
     problems.sort_by_key(|(health, _)| std::cmp::Reverse(*health));
     status.fork_count = fork_count.ok();
     status.health = problems.first().map(|(health, _)| *health).unwrap_or_default();

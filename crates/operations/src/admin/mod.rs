@@ -5,6 +5,7 @@ mod dispatch;
 mod fork_lifecycle;
 mod membership;
 mod problems;
+mod replay_nodes;
 mod topics;
 mod users;
 

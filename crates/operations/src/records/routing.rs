@@ -1,4 +1,4 @@
-//! Sends a request to the leader of a partition, and again after a failure.
+//! Sends a request to the leader or the replay node of a partition, and again after a failure.
 
 use forklog_access::{LogAccess, Principal};
 use forklog_cluster::protocol::{PartitionAddress, PartitionRequest, PeerRequest, RecordRequest};
@@ -26,14 +26,25 @@ impl TargetReader<'_> {
         let shard_id = target.get_placement().get_shard_id(partition);
         let create_request = &create_request;
         let call = |target: Target| async move {
-            let leader =
-                access.cluster.gossip.get_view().get_partition_leader(shard_id, partition)?;
             let source = target.get_source(partition).into();
             let address = PartitionAddress { class, ..principal.create_address(&target, source) };
-            access
-                .cluster
-                .call(leader, class, PartitionRequest { address, request: create_request() })
-                .await
+            let (cluster, log_id) = (&access.cluster, address.source.log_id);
+            let call_node = |node_id| {
+                let (address, request) = (address.clone(), create_request());
+                cluster.call(node_id, class, PartitionRequest { address, request })
+            };
+            if !cluster.config.is_replay_node() {
+                let leader = cluster.gossip.get_view().get_partition_leader(shard_id, partition)?;
+                return call_node(leader).await;
+            }
+            // Any replay node can answer, but the partition's own has it in its cache.
+            let (router, own_id) =
+                (cluster.map.load().replay.create_router(), cluster.config.node_id);
+            let node_id = router.find_leader(address.source.root_id, log_id).unwrap_or(own_id);
+            match call_node(node_id).await {
+                Err(error) if error.is_retriable() && node_id != own_id => call_node(own_id).await,
+                result => result,
+            }
         };
         retry_on_target(&access.directory, target, call).await
     }
