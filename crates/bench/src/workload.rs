@@ -342,7 +342,7 @@ impl Workload {
             ("history-batch-kb", self.history_batch_kb as f64, 1.0, 900.0),
             ("agents", self.agents.into(), 0.0, 1e6),
             ("forks-per-minute", self.forks_per_minute, 0.01, 1e7),
-            ("fork-records", self.fork_records.into(), 1.0, 1e6),
+            ("fork-records", self.fork_records.into(), 0.0, 1e6),
             ("followed-partitions", self.followed_partitions.into(), 1.0, self.partitions.into()),
             ("nested-share", self.nested_share, 0.0, 1.0),
             ("wide-share", self.wide_share, 0.0, 1.0),
