@@ -26,11 +26,12 @@ const RPC_CHANNELS: &[Channel] = &[
     Channel::RepairRpc,
     Channel::AppendRpc,
     Channel::GroupRpc,
+    Channel::ChunkRpc,
 ];
 
 pub fn get_pool(channel: Channel) -> Pool {
     match channel {
-        Channel::ForkRpc | Channel::AppendRpc | Channel::GroupRpc => Pool::Fork,
+        Channel::ForkRpc | Channel::AppendRpc | Channel::GroupRpc | Channel::ChunkRpc => Pool::Fork,
         _ => Pool::Background,
     }
 }

@@ -4,13 +4,13 @@ use std::ops::Range;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 use forklog_cluster::Result;
-use forklog_core::shard::Chunk;
+use forklog_cluster::protocol::ChunkAddress;
 use forklog_storage::BlockQuery;
 use futures::{StreamExt, stream};
 use tokio::time::Instant;
 
 use crate::partition_reader::PartitionReader;
-use crate::reader::Span;
+use crate::shard_access::Span;
 
 /// A chunk is summarized in parts of about this size, which bounds the work of one step.
 const PART_BYTES: u32 = 1 << 20;
@@ -28,18 +28,24 @@ pub struct Selection {
     pub read_bytes: usize,
 }
 
-/// Splits a span at the bounds of its chunk's parts, and narrows the chunk to each part.
-fn split_span((offsets, sealed): Span) -> Vec<Span> {
-    let Some((chunk, shift)) = sealed else { return vec![(offsets, None)] };
+/// A span, and the stored offsets of the part of its chunk that holds it.
+type Part = (Span, Range<i64>);
+
+/// Splits a span at the bounds of its chunk's parts.
+fn split_span((offsets, sealed): Span) -> Vec<Part> {
+    let Some((ChunkAddress { chunk, .. }, shift)) = sealed else {
+        return vec![((offsets, None), 0..0)];
+    };
     let part_count = chunk.byte_count.div_ceil(PART_BYTES).max(1);
     let length = ((chunk.end_offset - chunk.base_offset) as u64).div_ceil(part_count.into());
     let create_part = |base_offset: i64| {
         let end_offset = (base_offset + length as i64).min(chunk.end_offset);
-        let part = Chunk { base_offset, end_offset, ..chunk };
-        (base_offset.max(offsets.start)..end_offset.min(offsets.end), Some((part, shift)))
+        let held_offsets =
+            (base_offset + shift).max(offsets.start)..(end_offset + shift).min(offsets.end);
+        ((held_offsets, sealed), base_offset..end_offset)
     };
     let parts = (chunk.base_offset..chunk.end_offset).step_by(length as usize).map(create_part);
-    parts.filter(|(offsets, _)| !offsets.is_empty()).collect()
+    parts.filter(|((offsets, _), _)| !offsets.is_empty()).collect()
 }
 
 /// Shifts the stored offsets of `blocks`, and restricts them to `offsets`.
@@ -71,24 +77,22 @@ impl PartitionReader<'_> {
         read_bytes: &AtomicUsize,
     ) -> Result<Option<SpanSelection>> {
         let Some((chunk, shift)) = sealed else { return Ok(None) };
-        let (class, chunk_id) = (self.get_read_class(), self.get_chunk_id(&chunk));
-        let blocks = self.logs.select_summarized_blocks(class, chunk_id, query, read_bytes).await?;
+        let (reader, source) = self.logs.open_chunk(self.get_read_class(), chunk);
+        let blocks = reader.select_summarized_blocks(&*source, query, read_bytes).await;
+        let blocks = blocks.map_err(|error| self.logs.report_chunk_error(chunk, error))?;
         Ok(blocks.map(|blocks| (clip_blocks(blocks, shift, &offsets), offsets.end)))
     }
 
     async fn select_in_span(
         &self,
-        (offsets, sealed): Span,
+        ((offsets, sealed), part): Part,
         query: &BlockQuery,
         read_bytes: &AtomicUsize,
     ) -> Result<SpanSelection> {
-        let Some((part, shift)) = sealed else { return Ok((vec![offsets.clone()], offsets.end)) };
-        let (chunk_id, stored) =
-            (self.get_chunk_id(&part), part.base_offset - shift..part.end_offset - shift);
-        let blocks = self
-            .logs
-            .select_blocks(self.get_read_class(), chunk_id, stored, query, read_bytes)
-            .await?;
+        let Some((chunk, shift)) = sealed else { return Ok((vec![offsets.clone()], offsets.end)) };
+        let (reader, source) = self.logs.open_chunk(self.get_read_class(), chunk);
+        let blocks = reader.select_blocks(&*source, part, query, read_bytes).await;
+        let blocks = blocks.map_err(|error| self.logs.report_chunk_error(chunk, error))?;
         Ok((clip_blocks(blocks, shift, &offsets), offsets.end))
     }
 
@@ -101,7 +105,10 @@ impl PartitionReader<'_> {
     ) -> Result<Selection> {
         let read_bytes = AtomicUsize::new(0);
         let examined_end = offsets.start;
-        let spans = self.logs.list_spans(&self.address, offsets).await?;
+        let spans = self
+            .logs
+            .query_shard(&self.address, |access, log| access.list_spans(log, offsets))
+            .await?;
         let mut selection = Selection { candidates: Vec::new(), examined_end, read_bytes: 0 };
         let get_read_bytes = || read_bytes.load(Ordering::Relaxed);
 

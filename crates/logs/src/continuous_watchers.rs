@@ -98,6 +98,11 @@ impl ContinuousWatchers {
         ChangeFlags(source.list_growing_logs().into_iter().map(add_to_group).collect())
     }
 
+    pub fn is_watched(&self, log_id: LogId) -> bool {
+        let watchers = self.0.get(&log_id).map_or(&[][..], |group| &group.watchers);
+        watchers.iter().rev().any(|(_, watcher)| !watcher.is_cancelled())
+    }
+
     pub fn notify(&mut self, log_id: LogId) {
         if !self.0.is_empty()
             && let Some(group) = self.0.remove(&log_id)

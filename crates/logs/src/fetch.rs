@@ -12,11 +12,17 @@ use crate::continuous_watchers::ChangeFlags;
 use crate::read_plan::ReadPlan;
 use crate::watchers::Subscriber;
 
+/// Orders the arrival of a request against the confirmations that a replay node has begun.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct ReadTicket(pub u64);
+
 pub struct SlotRead {
     pub slot_index: u32,
     pub address: PartitionAddress,
     pub fetch_offset: i64,
     pub max_bytes: usize,
+    /// The previous read of the slot ended at `fetch_offset`.
+    pub is_continuation: bool,
     /// Present unless the log is watched already.
     pub watch_token: Option<Weak<()>>,
 }
@@ -55,6 +61,12 @@ pub struct FetchContext {
     pub remaining_bytes: usize,
     /// Nothing is in the response yet, so one batch is sent whatever its size.
     pub is_response_empty: bool,
+    /// With a ticket, the offsets of a continuation can be unconfirmed. Before a response leaves a
+    /// client at their end, the caller confirms them: see [`ReadPlan::is_end_unconfirmed`] and
+    /// `LogReader::confirm_watchers`.
+    pub ticket: Option<ReadTicket>,
+    /// No offsets may be unconfirmed.
+    pub is_final: bool,
 }
 
 impl FetchContext {

@@ -8,13 +8,14 @@ use forklog_admission::{Admission, ForkWork};
 use forklog_cluster::protocol::PartitionAddress;
 use forklog_cluster::{Result, TrafficClass, convert_batch_error};
 use forklog_core::fork::Prefix;
-use forklog_core::shard::{Chunk, Location, LogSource};
+use forklog_core::shard::{Location, LogSource, ReadError};
 use forklog_kafka::records::{RecordPosition, StoredBatch};
-use forklog_storage::{ChunkId, ReadClass, SegmentId};
+use forklog_storage::ReadClass;
 use tokio::time::Instant;
 
 use crate::read_plan::{Piece, ReadPlan};
 use crate::reader::LogReader;
+use crate::shard_access::ShardAccess;
 
 /// Use it on the worker pool of its class.
 pub struct PartitionReader<'a> {
@@ -34,26 +35,21 @@ impl PartitionReader<'_> {
         }
     }
 
-    pub fn get_chunk_id(&self, chunk: &Chunk) -> ChunkId {
-        ChunkId {
-            segment_id: SegmentId { shard_id: self.address.shard_id, seal_index: chunk.seal_index },
-            ordinal: chunk.ordinal,
-        }
-    }
-
     pub async fn read_piece(&self, piece: Piece) -> Result<Vec<StoredBatch>> {
         let mut batches = match piece.location {
             Location::Cached(batches) => batches,
-            Location::Sealed { chunk, shift } => {
-                let chunk_id = self.get_chunk_id(&chunk);
-                let read = self.logs.read_chunk(
-                    self.get_read_class(),
-                    chunk_id,
-                    piece.offset - shift..piece.end_offset - shift,
-                    piece.max_bytes,
-                );
-                let mut batches = read.await?;
+            Location::Sealed { chunk, shift, log_id } => {
+                let chunk = self.address.locate_chunk(log_id, chunk, shift);
+                let (reader, source) = self.logs.open_chunk(self.get_read_class(), chunk);
+                let offsets = piece.offset - shift..piece.end_offset - shift;
+                let batches = reader.read_batches(&*source, offsets, piece.max_bytes).await;
+                let mut batches =
+                    batches.map_err(|error| self.logs.report_chunk_error(chunk, error))?;
                 batches.iter_mut().for_each(|batch| batch.base_offset += shift);
+                // A provisional chunk lacks the records that were deleted before it was fetched.
+                if batches.first().is_none_or(|first| first.base_offset > piece.offset) {
+                    return Err(ReadError::Unavailable.into());
+                }
                 batches
             }
         };
@@ -91,6 +87,30 @@ impl PartitionReader<'_> {
         Ok(batches)
     }
 
+    /// Locates the first records from `offset` that may have a time at or after `timestamp`, within
+    /// `prefix` or else the whole log. It reads no chunk.
+    pub async fn find_timestamp_candidate(
+        &self,
+        prefix: Option<Prefix>,
+        offset: i64,
+        timestamp: i64,
+    ) -> Result<Option<(Range<i64>, Location)>> {
+        let find = move |ShardAccess { shard, .. }: ShardAccess, log: &PartitionAddress| {
+            let prefix =
+                prefix.map_or_else(|| shard.get_contents(&log.source, log.catalog_index), Ok)?;
+            Ok(shard.find_timestamp_candidate(&log.source, &prefix, offset, timestamp)?)
+        };
+        self.logs.query_shard(&self.address, find).await
+    }
+
+    /// Returns the next run of a continuous fork's own records from `offset`.
+    pub async fn find_own_records(&self, offset: i64) -> Result<Option<Range<i64>>> {
+        let find = move |access: ShardAccess, log: &PartitionAddress| {
+            Ok(access.shard.find_own_records(log.source.log_id, offset))
+        };
+        self.logs.query_shard(&self.address, find).await
+    }
+
     /// Finds the first record of `prefix`, from `offset`, whose time is at or after `timestamp`.
     pub async fn find_timestamp(
         &self,
@@ -99,10 +119,8 @@ impl PartitionReader<'_> {
         timestamp: i64,
     ) -> Result<Option<RecordPosition>> {
         loop {
-            let candidate = self
-                .logs
-                .find_timestamp_candidate(&self.address, Some(prefix.clone()), offset, timestamp)
-                .await?;
+            let candidate =
+                self.find_timestamp_candidate(Some(prefix.clone()), offset, timestamp).await?;
             let Some((offsets, location)) = candidate else { return Ok(None) };
             offset = offsets.end;
             let record = match location {
@@ -110,15 +128,13 @@ impl PartitionReader<'_> {
                     let Some(batch) = batches.first() else { continue };
                     batch.find_timestamp(offsets, timestamp).map_err(convert_batch_error)?
                 }
-                Location::Sealed { chunk, shift } => {
-                    let chunk_id = self.get_chunk_id(&chunk);
-                    let find = self.logs.find_timestamp_in_chunk(
-                        self.get_read_class(),
-                        chunk_id,
-                        offsets.start - shift..offsets.end - shift,
-                        timestamp,
-                    );
-                    let record = find.await?;
+                Location::Sealed { chunk, shift, log_id } => {
+                    let chunk = self.address.locate_chunk(log_id, chunk, shift);
+                    let (reader, source) = self.logs.open_chunk(self.get_read_class(), chunk);
+                    let offsets = offsets.start - shift..offsets.end - shift;
+                    let record = reader.find_timestamp(&*source, offsets, timestamp).await;
+                    let record =
+                        record.map_err(|error| self.logs.report_chunk_error(chunk, error))?;
                     record.map(|record| RecordPosition { offset: record.offset + shift, ..record })
                 }
             };
@@ -152,7 +168,10 @@ impl PartitionReader<'_> {
             return Ok(self);
         }
         let mut source = LogSource::clone(&self.address.source);
-        match self.logs.get_inherited_offsets(&self.address).await? {
+        let get_inherited_offsets = |access: ShardAccess, log: &PartitionAddress| {
+            Ok(access.shard.get_log(log.source.log_id).map(|tail| tail.get_inherited_offsets()))
+        };
+        match self.logs.query_shard(&self.address, get_inherited_offsets).await? {
             Some(offsets) => source.prefix.resolve_to(offsets),
             None => source.prefix = self.resolve_prefix(source.prefix).await?,
         }
@@ -166,6 +185,12 @@ impl PartitionReader<'_> {
         offsets: Range<i64>,
         max_bytes: usize,
     ) -> Result<Vec<StoredBatch>> {
-        self.read_batches(self.logs.plan_read(&self.address, offsets, max_bytes).await?).await
+        let plan_read = move |access: ShardAccess, log: &PartitionAddress| {
+            Ok(ReadPlan::new(access.shard, &log.source, offsets, max_bytes)?)
+        };
+        let batches =
+            self.read_batches(self.logs.query_shard(&self.address, plan_read).await?).await?;
+        self.logs.record_served_bytes(batches.iter().map(|batch| batch.bytes.len()).sum());
+        Ok(batches)
     }
 }

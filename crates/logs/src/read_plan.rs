@@ -25,6 +25,8 @@ pub struct ReadPlan {
     pub byte_count: usize,
     /// A limit ends it, so a later append would not extend it.
     pub is_full: bool,
+    /// The end offset that came with it can be older than the request.
+    pub is_end_unconfirmed: bool,
 }
 
 impl ReadPlan {

@@ -1,77 +1,49 @@
 //! The interface through which every read reaches a log.
 
 use std::ops::Range;
-use std::sync::atomic::AtomicUsize;
 use std::time::Duration;
 
 use async_trait::async_trait;
-use forklog_cluster::protocol::PartitionAddress;
-use forklog_cluster::{Result, TrafficClass};
+use forklog_cluster::protocol::{ChunkAddress, PartitionAddress};
+use forklog_cluster::{RequestError, Result, TrafficClass};
 use forklog_core::ShardId;
 use forklog_core::fork::Prefix;
-use forklog_core::shard::{Chunk, Location};
-use forklog_kafka::records::{RecordPosition, StoredBatch};
-use forklog_storage::{BlockQuery, ChunkId, ReadClass};
+use forklog_storage::{ChunkReader, ChunkSource, ReadClass, SegmentError};
+use tokio::sync::oneshot;
+use tokio::time::timeout;
 
-use crate::fetch::{FetchContext, SlotRead, SlotResult};
-use crate::read_plan::ReadPlan;
+use crate::fetch::{FetchContext, ReadTicket, SlotRead, SlotResult};
+use crate::shard_access::ShardAccess;
+use crate::watchers::{Subscriber, Watcher};
 
-/// Consecutive offsets and, if they are sealed, their chunk and the shift of its offsets.
-pub type Span = (Range<i64>, Option<(Chunk, i64)>);
-
-/// Reads sealed chunks, which are immutable. Its offsets are those stored in the chunk.
-#[async_trait]
-pub trait SealedChunkReader: Send + Sync {
-    /// Returns whole batches from the start of `offsets`: at least one, and up to `max_bytes`.
-    async fn read_chunk(
-        &self,
-        class: ReadClass,
-        chunk_id: ChunkId,
-        offsets: Range<i64>,
-        max_bytes: usize,
-    ) -> Result<Vec<StoredBatch>>;
-
-    /// Finds the first record of `offsets` whose time is at or after `timestamp`.
-    async fn find_timestamp_in_chunk(
-        &self,
-        class: ReadClass,
-        chunk_id: ChunkId,
-        offsets: Range<i64>,
-        timestamp: i64,
-    ) -> Result<Option<RecordPosition>>;
-
-    /// Returns the offsets of the blocks that may match `query`, or `None` without stored summaries.
-    /// It adds the bytes that it reads to `read_bytes`.
-    async fn select_summarized_blocks(
-        &self,
-        class: ReadClass,
-        chunk_id: ChunkId,
-        query: &BlockQuery,
-        read_bytes: &AtomicUsize,
-    ) -> Result<Option<Vec<Range<i64>>>>;
-
-    /// Like [`Self::select_summarized_blocks`], but computes the summaries that `offsets` lack.
-    async fn select_blocks(
-        &self,
-        class: ReadClass,
-        chunk_id: ChunkId,
-        offsets: Range<i64>,
-        query: &BlockQuery,
-        read_bytes: &AtomicUsize,
-    ) -> Result<Vec<Range<i64>>>;
-}
+pub type ShardQuery = Box<dyn FnOnce(ShardAccess<'_>) + Send>;
 
 /// What a shard's leader knows about its logs. `PartitionReader` builds reads, time lookups and
 /// searches on it.
 ///
 /// Only the methods that say so confirm leadership. The others describe committed records, which never change.
 #[async_trait]
-pub trait LogReader: SealedChunkReader {
+pub trait LogReader: Send + Sync {
     /// Whether this node answers fetches for `shard_id`. It is only a hint.
     fn serves_shard(&self, shard_id: ShardId) -> bool;
 
-    /// Plans each of `reads`, or watches its log if it is at the end. Leadership is confirmed at a
-    /// time after the call, so no answer is stale.
+    /// Marks the arrival of a request. Only a reader of mirrors, which serves every shard, returns one.
+    fn create_ticket(&self) -> Option<ReadTicket> {
+        None
+    }
+
+    /// Notifies the watchers in `shard_ids` of each append that was acknowledged before `ticket`.
+    /// Returns the shards for which it could not.
+    async fn confirm_watchers(
+        &self,
+        _ticket: ReadTicket,
+        _shard_ids: Vec<ShardId>,
+    ) -> Vec<ShardId> {
+        Vec::new()
+    }
+
+    /// Plans each of `reads`, or watches its log if it is at the end. No answer is stale, except as
+    /// [`FetchContext::ticket`] describes.
     async fn read_slots(
         &self,
         class: TrafficClass,
@@ -89,47 +61,52 @@ pub trait LogReader: SealedChunkReader {
     /// Returns the readable offsets, and whether the log is a stopped fork. A quorum confirms them.
     async fn confirm_offsets(&self, address: &PartitionAddress) -> Result<(Range<i64>, bool)>;
 
+    /// Runs `query` on a state that has all records which `address` inherits, and all that an earlier
+    /// call has confirmed. It can run on the replication thread, so its work must be bounded.
+    async fn run_query(&self, address: &PartitionAddress, query: ShardQuery) -> Result<()>;
+
+    fn open_chunk(
+        &self,
+        class: ReadClass,
+        address: ChunkAddress,
+    ) -> (&ChunkReader, Box<dyn ChunkSource + '_>);
+
+    fn report_chunk_error(&self, address: ChunkAddress, error: SegmentError) -> RequestError;
+
+    /// Reports the bytes of batches that a client or a scan has received.
+    fn record_served_bytes(&self, _byte_count: usize) {}
+}
+
+impl dyn LogReader + '_ {
+    /// See [`LogReader::run_query`].
+    pub async fn query_shard<T: Send + 'static>(
+        &self,
+        address: &PartitionAddress,
+        query: impl FnOnce(ShardAccess<'_>, &PartitionAddress) -> Result<T> + Send + 'static,
+    ) -> Result<T> {
+        let ((sender, mut receiver), owned_address) = (oneshot::channel(), address.clone());
+        let query: ShardQuery =
+            Box::new(move |access| drop(sender.send(query(access, &owned_address))));
+        self.run_query(address, query).await?;
+        receiver.try_recv().expect("the query has run")
+    }
+
     /// Returns once the log may have a record at `offset`, and after `max_wait` at the latest.
-    async fn wait_for_record(
+    pub async fn wait_for_record(
         &self,
         address: &PartitionAddress,
         offset: i64,
         max_wait: Duration,
-    ) -> Result<()>;
-
-    /// Plans a read of at least one batch, and about `max_bytes`, from the start of `offsets`.
-    async fn plan_read(
-        &self,
-        address: &PartitionAddress,
-        offsets: Range<i64>,
-        max_bytes: usize,
-    ) -> Result<ReadPlan>;
-
-    /// Returns the offsets that a fork's tail inherits, or `None` if it has no tail.
-    async fn get_inherited_offsets(&self, address: &PartitionAddress)
-    -> Result<Option<Range<i64>>>;
-
-    /// Locates the first records from `offset` that may have a time at or after `timestamp`, within
-    /// `prefix` or else the whole log. It reads no chunk.
-    async fn find_timestamp_candidate(
-        &self,
-        address: &PartitionAddress,
-        prefix: Option<Prefix>,
-        offset: i64,
-        timestamp: i64,
-    ) -> Result<Option<(Range<i64>, Location)>>;
-
-    /// Returns the next run of a continuous fork's own records from `offset`.
-    async fn find_own_records(
-        &self,
-        address: &PartitionAddress,
-        offset: i64,
-    ) -> Result<Option<Range<i64>>>;
-
-    /// Lists spans from the start of `offsets`, up to the first that is examined in memory.
-    async fn list_spans(
-        &self,
-        address: &PartitionAddress,
-        offsets: Range<i64>,
-    ) -> Result<Vec<Span>>;
+    ) -> Result<()> {
+        let ((subscriber, mut changes), owned_token) = (Subscriber::new(), std::sync::Arc::new(()));
+        let token = std::sync::Arc::downgrade(&owned_token);
+        let watcher = Watcher { subscriber, slot_index: 0, token, is_sent_batches: false };
+        // A watcher that is not added is dropped, which closes the channel and so ends the wait.
+        self.query_shard(address, move |mut access, address| {
+            access.watch_offset(address, offset, watcher)
+        })
+        .await?;
+        let _ = timeout(max_wait, changes.recv()).await;
+        Ok(())
+    }
 }

@@ -79,6 +79,10 @@ impl Watchers {
         self.0.entry(log_id).or_default().push(watcher);
     }
 
+    pub fn is_watched(&self, log_id: LogId) -> bool {
+        self.0.get(&log_id).is_some_and(|watchers| watchers.iter().rev().any(|w| !w.is_cancelled()))
+    }
+
     pub fn remove_cancelled(&mut self) {
         self.0.retain(|_, watchers| {
             watchers.retain(|watcher| !watcher.is_cancelled());

@@ -8,7 +8,7 @@ use forklog_cluster::register_cluster_metrics;
 use forklog_shards::register_shard_metrics;
 use prometheus_client::registry::Registry;
 
-use crate::services::{Services, StorageServices};
+use crate::services::{RoleServices, Services, StorageServices};
 
 fn list_cache_sizes(storage: &StorageServices) -> Vec<(&'static str, u64)> {
     let [catch_up_bytes, replay_bytes] = storage.shards.segments.get_cache_bytes();
@@ -30,15 +30,17 @@ pub(crate) fn encode_metrics(services: &Services, principal: &Principal) -> Stri
     let Services { cluster, admission, .. } = services;
     register_cluster_metrics(registry, cluster);
     admission.register_metrics(registry);
-    register_memory_metrics(
-        registry,
-        &admission.memory,
-        &cluster.environment,
-        services.get_storage().map_or(Vec::new(), |storage| list_cache_sizes(storage)),
-    );
-    if let Some(storage) = services.get_storage() {
-        register_shard_metrics(registry, &storage.shards, &storage.sync_monitor);
-    }
+    let caches = match &services.role {
+        RoleServices::Storage(storage) => {
+            register_shard_metrics(registry, &storage.shards, &storage.sync_monitor);
+            list_cache_sizes(storage)
+        }
+        RoleServices::Replay(replay) => {
+            replay.reader.register_metrics(registry);
+            replay.reader.list_memory_components()
+        }
+    };
+    register_memory_metrics(registry, &admission.memory, &cluster.environment, caches);
     services.access.register_metrics(registry);
     services.operations.register_metrics(registry, principal);
     services.broker.metrics.register_metrics(registry);

@@ -90,6 +90,9 @@ impl Services {
                 respond(request, |request| handle_direct_append(&self.access, request)).await
             }
             Request::Shard(request) => storage.shards.handle_request(request).await,
+            Request::Mirror(request) => {
+                storage.shards.clone().handle_mirror_request(peer, request).await
+            }
             Request::Controller(request) => storage.controller.handle_request(request).await,
             Request::Membership(request) => storage.membership.handle_request(peer, request).await,
             Request::ForwardAppends(request) => {

@@ -17,12 +17,20 @@ use futures::future::BoxFuture;
 
 use crate::services::ReplayServices;
 
+/// The mirrors and the chunk cache take the share of the write cache.
 impl ElasticCaches for ReplayServices {
     fn get_usage(&self) -> CacheUsage {
-        CacheUsage { write_bytes: 0, unflushed_bytes: 0, replay_bytes: 0 }
+        let replay_bytes = self.reader.get_block_cache().get_cache_bytes();
+        CacheUsage {
+            write_bytes: self.reader.get_fixed_memory_bytes(),
+            unflushed_bytes: 0,
+            replay_bytes,
+        }
     }
 
-    fn set_limits(&self, _withheld_write_bytes: u64, _replay_capacity: u64) {}
+    fn set_limits(&self, _withheld_write_bytes: u64, replay_capacity: u64) {
+        self.reader.get_block_cache().set_cache_capacity(replay_capacity);
+    }
 }
 
 fn create_role_error() -> RequestError {

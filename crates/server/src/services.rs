@@ -9,6 +9,7 @@ use forklog_cluster::Cluster;
 use forklog_controller::ControllerService;
 use forklog_membership::Membership;
 use forklog_operations::Operations;
+use forklog_remote_logs::RemoteReader;
 use forklog_replay::{AppendReceiver, ReplayMembership};
 use forklog_shards::ShardService;
 use forklog_storage::SyncMonitor;
@@ -38,6 +39,7 @@ pub(crate) struct StorageServices {
 
 pub(crate) struct ReplayServices {
     pub membership: Arc<ReplayMembership>,
+    pub reader: Arc<RemoteReader>,
 }
 
 impl Services {

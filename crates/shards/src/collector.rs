@@ -41,6 +41,7 @@ pub(crate) async fn collect_garbage(service: Arc<ShardService>) {
                 .access_shard(Priority::Low, shard_id, |machine| {
                     machine.watchers.remove_cancelled();
                     machine.continuous_watchers.remove_cancelled();
+                    machine.subscriptions.remove_expired();
                 })
                 .await;
         }

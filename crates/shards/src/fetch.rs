@@ -5,9 +5,7 @@ use std::time::Duration;
 
 use forklog_cluster::{RequestError, Result, TrafficClass};
 use forklog_kafka::protocol::ResponseError;
-use forklog_logs::{
-    FetchContext, ReadPlan, SlotRead, SlotResult, SlotState, WatchNotifier, Watcher,
-};
+use forklog_logs::{FetchContext, SlotRead, SlotResult, SlotState, WatchNotifier};
 use forklog_replication::{Host, Replica, ReplicaError, Replicas};
 
 use crate::machine::ShardMachine;
@@ -25,52 +23,11 @@ impl SlotReader {
         read: &SlotRead,
     ) -> Result<(Range<i64>, SlotState)> {
         let lease = replica.get_lease().ok_or(ReplicaError::NotLeader)?.clone();
-        let machine = replica.get_machine_mut();
-        let offsets =
-            machine.shard.get_offsets(&read.address.source, read.address.catalog_index)?;
-        if read.fetch_offset == offsets.end {
-            let mut flags = None;
-            if let Some(token) = read.watch_token.clone() {
-                let (subscriber, is_sent_batches) = (
-                    self.context.subscriber.clone(),
-                    read.address.class == TrafficClass::Production,
-                );
-                let watcher =
-                    Watcher { subscriber, slot_index: read.slot_index, token, is_sent_batches };
-                if read.address.source.prefix.is_continuous {
-                    flags = Some(machine.continuous_watchers.add(
-                        &read.address.source,
-                        watcher,
-                        &self.notifier,
-                    ));
-                } else {
-                    machine.watchers.add(read.address.source.log_id, watcher);
-                }
-            }
-            let is_stopped = machine.shard.find_stop_offset(&read.address.source).is_some();
-            return Ok((offsets, SlotState::AtEnd { lease, flags, is_stopped }));
-        }
-        if !offsets.contains(&read.fetch_offset) {
-            return Err(RequestError::new(ResponseError::OffsetOutOfRange, ""));
-        }
-        if self.context.remaining_bytes == 0 && !self.context.is_response_empty {
-            return Ok((offsets, SlotState::Deferred));
-        }
-        let max_bytes = read.max_bytes.min(self.context.remaining_bytes);
-        let plan = ReadPlan::new(
-            &machine.shard,
-            &read.address.source,
-            read.fetch_offset..offsets.end,
-            max_bytes,
-        )?;
-        Ok((
-            offsets,
-            if self.context.reserve_bytes(plan.byte_count) {
-                SlotState::Readable(plan)
-            } else {
-                SlotState::Deferred
-            },
-        ))
+        replica.get_machine_mut().open_access(&self.notifier).read_slot(
+            &mut self.context,
+            read,
+            &lease,
+        )
     }
 
     /// Returns `None` if the answer needs a quorum round.

@@ -7,8 +7,10 @@ use std::ops::Range;
 use bytes::Bytes;
 use forklog_core::LazyChanges;
 use forklog_core::shard::{SealedChunks, Shard, ShardOutput, find_topic_batches};
-use forklog_logs::{ContinuousWatchers, Watchers};
+use forklog_logs::{ContinuousWatchers, ShardAccess, WatchNotifier, Watchers};
 use forklog_replication::{GroupId, StateMachine};
+
+use crate::subscriptions::Subscriptions;
 
 pub struct ShardMachine {
     pub shard: Shard,
@@ -20,6 +22,20 @@ pub struct ShardMachine {
     pub applied_bytes: u64,
     pub watchers: Watchers,
     pub continuous_watchers: ContinuousWatchers,
+    pub(crate) subscriptions: Subscriptions,
+}
+
+impl ShardMachine {
+    pub(crate) fn open_access<'a>(&'a mut self, notifier: &'a WatchNotifier) -> ShardAccess<'a> {
+        let Self { shard, durable_index, watchers, continuous_watchers, .. } = self;
+        ShardAccess {
+            shard,
+            durable_index: *durable_index,
+            watchers,
+            continuous_watchers,
+            notifier,
+        }
+    }
 }
 
 impl StateMachine for ShardMachine {
@@ -35,6 +51,7 @@ impl StateMachine for ShardMachine {
             applied_bytes: 0,
             watchers: Watchers::default(),
             continuous_watchers: ContinuousWatchers::default(),
+            subscriptions: Subscriptions::default(),
         })
     }
 
@@ -43,9 +60,11 @@ impl StateMachine for ShardMachine {
         let output = self.shard.apply(term, command, |(log_id, batch)| {
             self.watchers.notify(log_id, batch, command.len());
             self.continuous_watchers.notify(log_id);
+            self.subscriptions.record_change(log_id);
         });
         if matches!(output, ShardOutput::TopicClosed) {
             self.watchers.remove_all();
+            self.subscriptions.record_change_of_all();
         }
         output
     }
@@ -78,5 +97,6 @@ impl StateMachine for ShardMachine {
     fn handle_leadership_loss(&mut self) {
         self.watchers.remove_all();
         self.continuous_watchers.remove_all();
+        self.subscriptions.remove_all();
     }
 }

@@ -106,6 +106,16 @@ pub fn register_shard_metrics(
         "Time spent in group commits",
         ConstCounter::new(sync_monitor.get_total_latency().as_secs_f64()),
     );
+    registry.register(
+        "replay_sent_bytes",
+        "Records sent to replay nodes",
+        service.mirrors.sent_bytes.clone(),
+    );
+    registry.register(
+        "replay_requests",
+        "Read requests from replay nodes",
+        service.mirrors.requests.clone(),
+    );
     register_segment_statistics(registry, service);
     register_gauges(registry, service);
 }

@@ -59,7 +59,6 @@ impl Cut {
     /// Cuts `contents` at offsets, which can take reads of records.
     async fn resolve_prefix(
         self,
-        service: &ShardService,
         reader: &PartitionReader<'_>,
         contents: Prefix,
     ) -> Result<Prefix> {
@@ -70,7 +69,7 @@ impl Cut {
         let mut prefix = reader.resolve_prefix(contents).await?;
         let (partition, start, end) =
             (reader.address.source.log_id.partition, prefix.start, prefix.end);
-        let mut search = TimeSearch::new(service, reader, &prefix);
+        let mut search = TimeSearch::new(reader, &prefix);
         let (end_offset, point_time_ms) = match self.point {
             PointRequest::Timestamp(time_ms) => (search.find_offset(time_ms).await?, Some(time_ms)),
             PointRequest::Offset(offset) if !(start..=end).contains(&offset) => {
@@ -145,8 +144,7 @@ pub(crate) async fn answer_point_query(
         let mut prefixes = Vec::new();
         for (partition, mut prefix, pending_cut) in read.await?? {
             if let Some((cut, source)) = pending_cut {
-                prefix =
-                    Box::pin(cut.resolve_prefix(service, &create_reader(source), prefix)).await?;
+                prefix = Box::pin(cut.resolve_prefix(&create_reader(source), prefix)).await?;
             }
             prefixes.push((partition, prefix));
         }

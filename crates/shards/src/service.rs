@@ -17,6 +17,7 @@ use prometheus_client::metrics::counter::Counter;
 use crate::files::ShardFiles;
 use crate::machine::ShardMachine;
 use crate::promotion_resources::PromotionResources;
+use crate::subscriptions::MirrorClients;
 use crate::tail_meter::TailMeter;
 
 pub struct ShardService {
@@ -29,6 +30,7 @@ pub struct ShardService {
     pub(crate) files: ShardFiles,
     pub(crate) promotions: PromotionResources,
     pub(crate) notifier: WatchNotifier,
+    pub(crate) mirrors: MirrorClients,
     pub(crate) tail_meter: TailMeter,
     pub(crate) catalog_index: AtomicU64,
     pub(crate) repaired_segments: Counter,

@@ -25,6 +25,7 @@ use crate::reclamation::free_dead_chunks;
 use crate::repair::repair_segments;
 use crate::retention::enforce_retention;
 use crate::service::ShardService;
+use crate::subscriptions::MirrorClients;
 use crate::summaries::{SUMMARY_QUEUE_LENGTH, summarize_segments};
 use crate::tail_meter::{TailMeter, TailReporter};
 
@@ -57,6 +58,7 @@ impl ShardService {
         let service = Self {
             host: Host::open(options, Arc::new(files.clone())).await?,
             notifier: WatchNotifier::spawn(&cluster.environment),
+            mirrors: MirrorClients::new(&cluster.environment),
             disk_report: ArcSwap::default(),
             promotions: PromotionResources::default(),
             catalog_index: AtomicU64::new(0),

@@ -5,13 +5,13 @@
 
 use std::ops::Range;
 
+use forklog_cluster::protocol::PartitionAddress;
 use forklog_cluster::{Result, convert_batch_error};
+use forklog_core::LogId;
 use forklog_core::fork::{MAX_TIMESTAMP_LEAD_MS, Prefix, is_postdated};
-use forklog_core::shard::{Chunk, Location, LogSource, ReadError, Shard};
-use forklog_logs::{PartitionReader, Piece};
+use forklog_core::shard::{Chunk, Location, ReadError};
+use forklog_logs::{PartitionReader, Piece, ShardAccess};
 use forklog_storage::{AppendMark, MAX_BLOCK_LENGTH};
-
-use crate::service::ShardService;
 
 /// The end of a longer run of postdated records is found by bisection.
 const MAX_SCANNED_RUN_LENGTH: i64 = 1024;
@@ -32,7 +32,6 @@ impl RecordTime {
 }
 
 pub(crate) struct TimeSearch<'a> {
-    service: &'a ShardService,
     reader: &'a PartitionReader<'a>,
     prefix: &'a Prefix,
     /// The consecutive records that were read last.
@@ -41,12 +40,8 @@ pub(crate) struct TimeSearch<'a> {
 
 impl<'a> TimeSearch<'a> {
     /// `prefix` is resolved.
-    pub fn new(
-        service: &'a ShardService,
-        reader: &'a PartitionReader<'a>,
-        prefix: &'a Prefix,
-    ) -> Self {
-        Self { service, reader, prefix, window: Vec::new() }
+    pub fn new(reader: &'a PartitionReader<'a>, prefix: &'a Prefix) -> Self {
+        Self { reader, prefix, window: Vec::new() }
     }
 
     /// Returns the offset of the first record that counts as at or after `time_ms`, or the end.
@@ -119,10 +114,10 @@ impl<'a> TimeSearch<'a> {
         time_ms: i64,
     ) -> Result<(Range<i64>, Option<(Location, i64)>)> {
         let prefix = self.prefix.clone();
-        let find = move |shard: &Shard, source: &LogSource| {
-            shard.find_append_candidate(source, &prefix, offset, time_ms)
+        let find = move |access: ShardAccess, log: &PartitionAddress| {
+            Ok(access.shard.find_append_candidate(&log.source, &prefix, offset, time_ms)?)
         };
-        self.service.query_log(&self.reader.address, find).await
+        self.reader.logs.query_shard(&self.reader.address, find).await
     }
 
     /// Returns the first offset from `offset` that was appended at or after `time_ms`, or the end.
@@ -131,8 +126,8 @@ impl<'a> TimeSearch<'a> {
             let (offsets, candidate) = self.find_candidate(offset, time_ms).await?;
             offset = offsets.start;
             match candidate {
-                Some((Location::Sealed { chunk, shift }, _)) => {
-                    let marks = self.read_marks(&chunk, shift).await?.into_iter();
+                Some((Location::Sealed { chunk, shift, log_id }, _)) => {
+                    let marks = self.read_marks(log_id, chunk, shift).await?.into_iter();
                     let earlier = marks.take_while(|mark| mark.max_append_time_ms < time_ms);
                     offset =
                         earlier.map(|mark| mark.end_offset).fold(offset, i64::max).min(offsets.end);
@@ -147,12 +142,12 @@ impl<'a> TimeSearch<'a> {
     }
 
     /// The marks have the offsets that the reader sees.
-    async fn read_marks(&self, chunk: &Chunk, shift: i64) -> Result<Vec<AppendMark>> {
-        let (service, chunk_id) = (self.service, self.reader.get_chunk_id(chunk));
-        let marks =
-            service.segments.read_append_marks(self.reader.get_read_class(), chunk_id).await;
-        let mut marks =
-            marks.map_err(|error| service.report_segment_error(chunk_id.segment_id, error))?;
+    async fn read_marks(&self, log_id: LogId, chunk: Chunk, shift: i64) -> Result<Vec<AppendMark>> {
+        let (logs, chunk) =
+            (self.reader.logs, self.reader.address.locate_chunk(log_id, chunk, shift));
+        let (reader, source) = logs.open_chunk(self.reader.get_read_class(), chunk);
+        let index = reader.read_index(&*source).await;
+        let mut marks = index.map_err(|error| logs.report_chunk_error(chunk, error))?.marks.clone();
         marks.iter_mut().for_each(|mark| mark.end_offset += shift);
         Ok(marks)
     }
@@ -170,7 +165,9 @@ impl<'a> TimeSearch<'a> {
         let (offsets, candidate) = self.find_candidate(offset, i64::MIN).await?;
         let (location, last_append_time_ms) = candidate.ok_or(ReadError::Unavailable)?;
         let marks = match &location {
-            Location::Sealed { chunk, shift } => self.read_marks(chunk, *shift).await?,
+            Location::Sealed { chunk, shift, log_id } => {
+                self.read_marks(*log_id, *chunk, *shift).await?
+            }
             Location::Cached(_) => Vec::new(),
         };
         let piece =

@@ -1,6 +1,7 @@
 //! Fetch.
 
 mod announcements;
+mod confirmation;
 mod forks;
 mod pass;
 mod request;

@@ -55,6 +55,7 @@ impl Connection {
         let (max_bytes, min_bytes) =
             (request.max_bytes.max(0) as usize, request.min_bytes.max(0) as usize);
         drop(request);
+        let ticket = self.client.access.reader.create_ticket();
         self.resolve_session_topics().await;
         let _uses = self.track_fetched_forks();
         if self.client.get_class() == TrafficClass::Fork {
@@ -69,7 +70,14 @@ impl Connection {
 
         self.fetch_session.check_leases(&self.client.access.cluster.environment);
         self.fetch_session.check_change_flags();
-        let mut pass = self.read_dirty_slots(max_bytes).await;
+        let mut context = FetchContext {
+            subscriber: self.fetch_session.subscriber.clone(),
+            remaining_bytes: max_bytes,
+            is_response_empty: true,
+            ticket,
+            is_final: false,
+        };
+        let mut pass = self.read_dirty_slots(context.clone()).await;
         let mut has_waited = false;
         while pass.byte_count < min_bytes.min(max_bytes.max(1)) && !pass.has_failure_or_surplus {
             if pass.byte_count > 0 {
@@ -95,19 +103,18 @@ impl Connection {
                     _ => break,
                 }
             }
-            let mut unchanged = std::mem::take(&mut pass.contents);
-            self.requeue_slots(&unchanged);
-            pass = self.read_dirty_slots(max_bytes).await;
-            // Offsets that an earlier pass learned are still news to the client.
-            unchanged.retain(|(_, content)| matches!(content, Content::Empty));
-            if !unchanged.is_empty() {
-                let read_again: forklog_env::HashSet<_> =
-                    pass.contents.iter().map(|(index, _)| *index).collect();
-                unchanged.retain(|(index, _)| !read_again.contains(index));
-            }
-            pass.contents.append(&mut unchanged);
+            pass = self.repeat_pass(pass, context.clone()).await;
+        }
+        if let Some(ticket) = ticket
+            && Box::pin(self.confirm_watched_slots(ticket)).await
+        {
+            context.is_final = true;
+            pass = self.repeat_pass(pass, context).await;
         }
         self.read_planned_batches(&mut pass, max_bytes).await;
+        if ticket.is_some() {
+            Box::pin(self.confirm_reached_ends(&mut pass)).await;
+        }
         if pass.has_failure_or_surplus {
             Box::pin(self.announce_lost_positions(&pass)).await;
         }
@@ -116,6 +123,26 @@ impl Connection {
         self.report_stopped_forks(&mut pass);
         self.encode_fetch(correlation_id, version, is_full, pass.contents);
         Ok(())
+    }
+
+    /// Failed slots keep their errors, since that of a lost position is reported only once.
+    async fn repeat_pass(&mut self, mut pass: Pass, context: FetchContext) -> Pass {
+        let mut unchanged = std::mem::take(&mut pass.contents);
+        let failed = Vec::from_iter(
+            unchanged.extract_if(.., |(_, content)| matches!(content, Content::Failed(_))),
+        );
+        self.requeue_slots(&unchanged);
+        pass = self.read_dirty_slots(context).await;
+        // Offsets that an earlier pass learned are still news to the client.
+        unchanged.retain(|(_, content)| matches!(content, Content::Empty));
+        if !unchanged.is_empty() {
+            let read_again: forklog_env::HashSet<_> =
+                pass.contents.iter().map(|(index, _)| *index).collect();
+            unchanged.retain(|(index, _)| !read_again.contains(index));
+        }
+        pass.has_failure_or_surplus |= !failed.is_empty();
+        pass.contents.extend(unchanged.into_iter().chain(failed));
+        pass
     }
 
     async fn resolve_session_topics(&mut self) {
@@ -160,16 +187,9 @@ impl Connection {
     }
 
     /// Serves each dirty slot from the batches that its shard has sent, or else asks the shard.
-    async fn read_dirty_slots(&mut self, max_bytes: usize) -> Pass {
+    async fn read_dirty_slots(&mut self, mut context: FetchContext) -> Pass {
         let session = &mut self.fetch_session;
-        while let Ok(change) = session.changes.try_recv() {
-            session.accept_change(change);
-        }
-        let mut context = FetchContext {
-            subscriber: session.subscriber.clone(),
-            remaining_bytes: max_bytes,
-            is_response_empty: true,
-        };
+        session.accept_changes();
         let (mut pass, mut deferred, mut unknown) = (Pass::default(), Vec::new(), Vec::new());
         while let Some(slot_index) = session.dirty_slots.pop_front() {
             let slot = &mut session.slots[slot_index as usize];
@@ -219,7 +239,7 @@ impl Connection {
         };
         let session = &mut self.fetch_session;
         let slot = &mut session.slots[read.slot_index as usize];
-        slot.offsets = offsets;
+        (slot.offsets, slot.continuation_offset) = (offsets, Some(read.fetch_offset));
         let was_end_reported = session.stopped_slots.remove(&read.slot_index) == Some(true);
         match state {
             SlotState::AtEnd { lease, flags, is_stopped } => {
@@ -233,6 +253,7 @@ impl Connection {
                 session.leases.entry(read.address.shard_id).or_insert(lease);
             }
             SlotState::Readable(mut plan) => {
+                slot.is_end_unconfirmed = plan.is_end_unconfirmed;
                 pass.byte_count += plan.byte_count;
                 pass.has_failure_or_surplus |= plan.is_full;
                 pass.contents.push((

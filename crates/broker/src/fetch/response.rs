@@ -45,6 +45,7 @@ impl Connection {
                 }
                 let byte_count = count_bytes(&batches) as u64;
                 metrics.fetched_bytes.inc_by(byte_count);
+                self.client.access.reader.record_served_bytes(byte_count as usize);
                 if class == TrafficClass::Fork {
                     self.client.access.security.charge_replay(&self.client.principal, byte_count);
                 }

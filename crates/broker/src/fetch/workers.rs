@@ -139,7 +139,15 @@ impl Connection {
             let address = principal.create_address(target, source);
             let (fetch_offset, max_bytes) = (slot.fetch_offset, slot.max_bytes);
             let watch_token = (!slot.is_watched).then(|| Arc::downgrade(&slot.watch_token));
-            Some(SlotRead { slot_index, address, fetch_offset, max_bytes, watch_token })
+            let is_continuation = slot.continuation_offset == Some(fetch_offset);
+            Some(SlotRead {
+                slot_index,
+                address,
+                fetch_offset,
+                max_bytes,
+                is_continuation,
+                watch_token,
+            })
         };
         slot_indexes.iter().copied().filter_map(create_read).collect()
     }

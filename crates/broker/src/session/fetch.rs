@@ -1,7 +1,7 @@
 //! What a connection remembers of the partitions that it fetches, so that a fetch costs what
 //! changed. A client without fetch sessions gets the same saving from one request to the next.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -55,6 +55,10 @@ pub(crate) struct Slot {
     pub source: Option<(ShardId, Arc<LogSource>)>,
     /// The readable offsets. Unless the slot is dirty, `fetch_offset` is their end.
     pub offsets: Range<i64>,
+    /// See `ReadPlan::is_end_unconfirmed`.
+    pub is_end_unconfirmed: bool,
+    /// Where the last read of `source` ended.
+    pub continuation_offset: Option<i64>,
     /// What the client was last told of `offsets`.
     pub reported_offsets: Option<Range<i64>>,
     /// The shard will notify the session of the next append.
@@ -74,6 +78,7 @@ fn hash_name(name: &str) -> u64 {
 impl Slot {
     /// Notes that the client is sent the records from `fetch_offset` up to `end_offset`.
     pub fn record_position(&mut self, end_offset: i64) {
+        self.continuation_offset = Some(end_offset);
         if let Some((_, source)) = &self.source {
             let log_id = source.log_id.owner_id;
             self.position =
@@ -244,6 +249,8 @@ impl FetchSession {
                 is_member: false,
                 source: None,
                 offsets: -1..-1,
+                is_end_unconfirmed: false,
+                continuation_offset: None,
                 reported_offsets: None,
                 is_watched: false,
                 watch_token: Arc::new(()),
@@ -294,6 +301,12 @@ impl FetchSession {
         }
     }
 
+    pub(crate) fn accept_changes(&mut self) {
+        while let Ok(change) = self.changes.try_recv() {
+            self.accept_change(change);
+        }
+    }
+
     pub(crate) fn accept_change(&mut self, change: LogChange) {
         self.subscriber.release_change(&change);
         let LogChange { slot_index, log_id, batch, .. } = change;
@@ -326,9 +339,21 @@ impl FetchSession {
             .extract_if(.., |_, lease| !lease.is_valid(now))
             .map(|(shard_id, _)| shard_id)
             .collect();
-        for slot_index in 0..if lapsed.is_empty() { 0 } else { self.slots.len() } {
+        self.unwatch_shards(&lapsed);
+    }
+
+    /// The shards of the members that are at their end.
+    pub(crate) fn list_watched_shards(&self) -> Vec<ShardId> {
+        let clean_slots = self.slots.iter().filter(|slot| slot.is_member && !slot.is_dirty);
+        let shard_ids = clean_slots.filter_map(|slot| Some(slot.source.as_ref()?.0));
+        Vec::from_iter(BTreeSet::from_iter(shard_ids))
+    }
+
+    /// Makes the next pass ask `shard_ids` about all their slots.
+    pub(crate) fn unwatch_shards(&mut self, shard_ids: &[ShardId]) {
+        for slot_index in 0..if shard_ids.is_empty() { 0 } else { self.slots.len() } {
             let slot = &mut self.slots[slot_index];
-            if slot.source.as_ref().is_some_and(|(shard_id, _)| lapsed.contains(shard_id)) {
+            if slot.source.as_ref().is_some_and(|(shard_id, _)| shard_ids.contains(shard_id)) {
                 slot.tail = None;
                 self.mark_dirty(slot_index as u32);
             }
@@ -401,7 +426,7 @@ impl FetchSession {
         if !is_same {
             for slot_index in topic.slot_indexes.values().copied().collect::<Vec<_>>() {
                 let slot = &mut self.slots[slot_index as usize];
-                slot.source = None;
+                (slot.source, slot.continuation_offset) = (None, None);
                 slot.cancel_watch();
                 self.mark_dirty(slot_index);
             }

@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use super::controller::ControllerRequest;
 use super::membership::MembershipRequest;
+use super::mirrors::MirrorRequest;
 use super::promotion::{Fencing, PartitionAnswer, PromotionQuery};
 use super::shards::ShardRequest;
 use super::typing::{PeerRequest, define_requests};
@@ -56,6 +57,7 @@ define_requests! {
             version: i16,
             body: Bytes,
         } -> (Bytes, BTreeMap<u64, TopicId>);
+        Mirror(MirrorRequest);
     }
 }
 

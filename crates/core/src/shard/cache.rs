@@ -58,6 +58,20 @@ impl OpenChunk {
     }
 }
 
+/// Describes a non-empty part of one chunk. `max_timestamp` also covers the batches before the part.
+pub(super) fn summarize_batches(batches: &[CachedBatch], seal_index: u64) -> Chunk {
+    let last = &batches[batches.len() - 1];
+    Chunk {
+        base_offset: batches[0].batch.base_offset,
+        end_offset: last.batch.get_end_offset(),
+        max_timestamp: last.running_max_timestamp,
+        max_append_time_ms: batches.iter().map(|cached| cached.append_time_ms).fold(0, i64::max),
+        seal_index,
+        ordinal: 0,
+        byte_count: batches.iter().map(|cached| cached.batch.bytes.len() as u32).sum(),
+    }
+}
+
 /// The batches of a chunk from the one that holds `offset`.
 pub(super) fn get_batches_from(batches: &[CachedBatch], offset: i64) -> &[CachedBatch] {
     let started_count = batches.partition_point(|cached| cached.batch.base_offset <= offset);

@@ -108,6 +108,16 @@ impl ChunkList {
         self.pages.iter().flat_map(|page| page.chunks.iter())
     }
 
+    /// The chunks that end after `offset`.
+    pub fn iter_from(&self, offset: i64) -> impl Iterator<Item = &Chunk> {
+        let pages = self.pages[self.find_page_index(offset)..].iter();
+        pages.flat_map(move |page| page.get_chunks_from(offset))
+    }
+
+    pub fn count_chunks(&self) -> usize {
+        self.pages.iter().map(|page| page.chunks.len()).sum()
+    }
+
     /// The chunks that end after the start of `offsets` and at or below their end, in at most
     /// `page_budget` pages. Moves the start past them. Only the iteration does work for each chunk.
     pub fn share_chunks(

@@ -128,6 +128,17 @@ impl MergeLists {
         self.lists.get(&log_id)
     }
 
+    pub fn get_runs_from(&self, log_id: LogId, first_index: usize) -> &[Run] {
+        self.get(log_id).and_then(|list| list.runs.get(first_index..)).unwrap_or_default()
+    }
+
+    /// For a mirror, which takes no checkpoints.
+    pub fn append_runs(&mut self, log_id: LogId, runs: &[Run]) {
+        if !runs.is_empty() {
+            self.lists.entry(log_id).or_default().runs.extend(runs);
+        }
+    }
+
     /// Places the own records from `own_offset` after the parent's below `omitted_offsets`. The
     /// fork never shows the parent's records within that range, which is empty for an append.
     pub fn start_run(&mut self, log_id: LogId, own_offset: i64, omitted_offsets: Range<i64>) {

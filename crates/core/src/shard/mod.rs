@@ -10,6 +10,7 @@ mod deletion;
 mod idempotency;
 mod log;
 mod merge_list;
+mod mirror;
 mod producer;
 mod promotion;
 mod read;
@@ -40,6 +41,7 @@ pub use self::idempotency::{
 pub use self::log::Log;
 use self::merge_list::MergeLists;
 pub use self::merge_list::{MAX_RUN_COUNT, OwnRun};
+pub use self::mirror::{ChunkChanges, LogCursor, LogDelta};
 use self::producer::ProducerTable;
 pub use self::producer::{BatchEvidence, SessionId, is_sequence_after};
 pub use self::promotion::{

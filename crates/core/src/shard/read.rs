@@ -44,13 +44,15 @@ pub enum Location {
     Sealed {
         chunk: Chunk,
         shift: i64,
+        /// The log that holds the chunk.
+        log_id: LogId,
     },
 }
 
 impl Location {
-    fn from_chunk(chunk: Chunk, shift: i64) -> Self {
+    fn from_chunk(chunk: Chunk, shift: i64, log_id: LogId) -> Self {
         let (base_offset, end_offset) = (chunk.base_offset + shift, chunk.end_offset + shift);
-        Self::Sealed { chunk: Chunk { base_offset, end_offset, ..chunk }, shift }
+        Self::Sealed { chunk: Chunk { base_offset, end_offset, ..chunk }, shift, log_id }
     }
 
     /// The offsets and the maximum timestamp of the chunk, or of the first batch.
@@ -125,7 +127,7 @@ impl Shard {
             let (held_offsets, location) =
                 match self.find_chunk_part(log, &state, offset).ok_or(ReadError::Unavailable)? {
                     ChunkPart::Evicted(chunk) => {
-                        (offset..chunk.end_offset, Location::from_chunk(chunk, shift))
+                        (offset..chunk.end_offset, Location::from_chunk(chunk, shift, log_id))
                     }
                     ChunkPart::Cached(batches, end_offset) => {
                         let Some(batch) = find_batch_by_timestamp(batches, timestamp) else {
@@ -213,7 +215,7 @@ impl Shard {
         let first_part =
             self.find_chunk_part(log, &state, offsets.start).ok_or(ReadError::Unavailable)?;
         if let ChunkPart::Evicted(chunk) = first_part {
-            return Ok((Location::from_chunk(chunk, shift), end_offset));
+            return Ok((Location::from_chunk(chunk, shift, log_id), end_offset));
         }
         let (mut next_part, mut batches, mut byte_count) = (Some(first_part), Vec::new(), 0);
         'parts: while let Some(ChunkPart::Cached(part, next_offset)) = next_part {
@@ -235,7 +237,7 @@ impl Shard {
     pub fn locate_chunk(&self, source: &LogSource, offset: i64) -> Option<Location> {
         let Span { log_id, offsets, shift } = self.find_source_span(source, offset).ok()?;
         let chunk = *self.get_log(log_id)?.get_state().chunks.find_chunk(offsets.start)?;
-        Some(Location::from_chunk(chunk, shift))
+        Some(Location::from_chunk(chunk, shift, log_id))
     }
 
     /// Returns the first chunk or cached batch of `prefix`, from `offset`, that may have a record

@@ -14,7 +14,7 @@ use super::checkpoint::Key;
 use super::{LogSource, Shard};
 use crate::{LogId, TopicId};
 
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Stop {
     follower_ids: RangeInclusive<TopicId>,
     /// By partition. One that is missing had no record.
@@ -22,7 +22,7 @@ pub(super) struct Stop {
 }
 
 /// A shard's stops by topic, oldest first.
-#[derive(Clone, Default, Serialize, Deserialize)]
+#[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct StopTable(pub(super) BTreeMap<TopicId, Vec<Stop>>);
 
 impl StopTable {

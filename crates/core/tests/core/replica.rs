@@ -1,11 +1,13 @@
-//! A shard with its checkpoint and segments in memory, driven as the Raft host drives it.
+//! A shard with its checkpoint and segments in memory, driven as the Raft host drives it. Each read
+//! is repeated on a mirror, which must agree.
 
+use std::cell::{Ref, RefCell};
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use forklog_core::fork::Prefix;
-use forklog_core::shard::{Location, LogSource, ReadError, Shard, ShardOutput};
-use forklog_core::{Change, ShardId};
+use forklog_core::shard::{Location, LogCursor, LogSource, ReadError, Shard, ShardOutput};
+use forklog_core::{Change, LogId, ShardId};
 use forklog_kafka::records::StoredBatch;
 
 pub type Entries = BTreeMap<Bytes, Bytes>;
@@ -34,13 +36,14 @@ pub struct Replica {
     pub chunks: BTreeMap<(u64, u32), Vec<StoredBatch>>,
     seal_index: u64,
     entries_since_checkpoint: Vec<Bytes>,
+    mirror: RefCell<(Shard, BTreeMap<LogId, LogCursor>)>,
 }
 
 impl Replica {
     pub fn new(shard_id: ShardId) -> Self {
         let shard = Shard::restore(shard_id, Entries::new()).unwrap();
-        let (entries, chunks, entries_since_checkpoint) = Default::default();
-        Self { shard_id, shard, entries, chunks, seal_index: 0, entries_since_checkpoint }
+        let (entries, chunks, entries_since_checkpoint, mirror) = Default::default();
+        Self { shard_id, shard, entries, chunks, seal_index: 0, entries_since_checkpoint, mirror }
     }
 
     pub fn apply(&mut self, entry: &Bytes) -> ShardOutput {
@@ -76,12 +79,54 @@ impl Replica {
         }
     }
 
+    fn update_mirror(&self, source: &LogSource) -> Ref<'_, Shard> {
+        {
+            let (mirror, cursors) = &mut *self.mirror.borrow_mut();
+            mirror.set_min_catalog_index(self.shard.get_min_catalog_index());
+            mirror.set_stops(self.shard.get_stops().clone());
+            let max_record_bytes = self.entries_since_checkpoint.len() % 3 * 300;
+            for log_id in source.iter_log_ids() {
+                let (cursor, durable_index) =
+                    (cursors.entry(log_id).or_default(), self.seal_index & !1);
+                let delta =
+                    self.shard.create_log_delta(log_id, *cursor, durable_index, max_record_bytes);
+                assert!(delta.is_complete);
+                mirror.apply_log_delta(std::mem::replace(cursor, delta.cursor), delta);
+            }
+        }
+        Ref::map(self.mirror.borrow(), |(mirror, _)| mirror)
+    }
+
+    fn load_own_batches(
+        &self,
+        log_id: LogId,
+        mut offsets: std::ops::Range<i64>,
+    ) -> Vec<StoredBatch> {
+        let source = LogSource { log_id, root_id: log_id.owner_id, prefix: Prefix::default() };
+        let mut batches = Vec::new();
+        loop {
+            offsets.start = self.shard.skip_deleted_offsets(log_id, offsets.start);
+            if offsets.is_empty() {
+                return batches;
+            }
+            let (location, _) = self.shard.locate_batches(&source, offsets.start, 0).unwrap();
+            let loaded = self.load_batches(location).into_iter();
+            batches.extend(loaded.filter(|batch| offsets.contains(&batch.base_offset)));
+            offsets.start = batches.last().unwrap().get_end_offset();
+        }
+    }
+
     /// Panics if the location is a chunk that was freed.
     fn load_batches(&self, location: Location) -> Vec<StoredBatch> {
         match location {
             Location::Cached(batches) => batches,
-            Location::Sealed { chunk, shift } => {
-                let mut batches = self.chunks[&(chunk.seal_index, chunk.ordinal)].clone();
+            Location::Sealed { chunk, shift, log_id } => {
+                let mut batches = match chunk.get_provisional_offsets() {
+                    Some(offsets) => {
+                        self.load_own_batches(log_id, offsets.start..offsets.end - shift)
+                    }
+                    None => self.chunks[&(chunk.seal_index, chunk.ordinal)].clone(),
+                };
                 batches.iter_mut().for_each(|batch| batch.base_offset += shift);
                 batches
             }
@@ -94,9 +139,22 @@ impl Replica {
         prefix: &Prefix,
         timestamp: i64,
     ) -> Result<Option<i64>, ReadError> {
+        let offset = self.find_timestamp_in(&self.shard, source, prefix, timestamp)?;
+        let mirror = self.update_mirror(&LogSource { prefix: prefix.clone(), ..source.clone() });
+        assert_eq!(self.find_timestamp_in(&mirror, source, prefix, timestamp), Ok(offset));
+        Ok(offset)
+    }
+
+    fn find_timestamp_in(
+        &self,
+        shard: &Shard,
+        source: &LogSource,
+        prefix: &Prefix,
+        timestamp: i64,
+    ) -> Result<Option<i64>, ReadError> {
         let mut offset = prefix.start;
         while let Some((offsets, location)) =
-            self.shard.find_timestamp_candidate(source, prefix, offset, timestamp)?
+            shard.find_timestamp_candidate(source, prefix, offset, timestamp)?
         {
             for batch in self.load_batches(location) {
                 if let Some(record) = batch.find_timestamp(offsets.clone(), timestamp).unwrap() {
@@ -142,10 +200,23 @@ impl Replica {
         max_bytes: usize,
     ) -> Result<(i64, Vec<Record>), ReadError> {
         let source = self.resolve_source(source)?;
-        let offsets = self.shard.get_offsets(&source, catalog_index)?;
+        let read = |shard: &Shard| self.read_records_in(shard, &source, catalog_index, max_bytes);
+        let records = read(&self.shard)?;
+        assert_eq!(read(&self.update_mirror(&source)).as_ref(), Ok(&records));
+        Ok(records)
+    }
+
+    fn read_records_in(
+        &self,
+        shard: &Shard,
+        source: &LogSource,
+        catalog_index: u64,
+        max_bytes: usize,
+    ) -> Result<(i64, Vec<Record>), ReadError> {
+        let offsets = shard.get_offsets(source, catalog_index)?;
         let (mut offset, mut records) = (offsets.start, Vec::new());
         while offset < offsets.end {
-            let (location, end_offset) = self.shard.locate_batches(&source, offset, max_bytes)?;
+            let (location, end_offset) = shard.locate_batches(source, offset, max_bytes)?;
             let mut batches = self.load_batches(location);
             batches.retain(|b| b.get_end_offset() > offset && b.base_offset < end_offset);
             assert!(batches[0].base_offset <= offset, "the first batch has offset {offset}");

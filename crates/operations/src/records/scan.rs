@@ -180,8 +180,7 @@ impl Scanner<'_> {
     async fn examine_own_records(&mut self) -> Result<()> {
         loop {
             let Range { start, end } = self.builder.offsets;
-            let own_offsets =
-                self.reader.logs.find_own_records(&self.reader.address, start).await?;
+            let own_offsets = self.reader.find_own_records(start).await?;
             let own_offsets = own_offsets.unwrap_or(end..end);
             self.builder.skip_to(own_offsets.start);
             if self.builder.is_complete() || !self.examine_records(own_offsets.end.min(end)).await?
@@ -195,10 +194,9 @@ impl Scanner<'_> {
     async fn examine_candidates(&mut self, query: BlockQuery, min_timestamp: i64) -> Result<()> {
         loop {
             if min_timestamp > i64::MIN {
-                let PartitionReader { logs, ref address, .. } = self.reader;
                 let Range { start, end } = self.builder.offsets;
                 let candidate =
-                    logs.find_timestamp_candidate(address, None, start, min_timestamp).await?;
+                    self.reader.find_timestamp_candidate(None, start, min_timestamp).await?;
                 self.builder.skip_to(candidate.map_or(end, |(offsets, _)| offsets.start));
             }
             if self.builder.is_complete() {

@@ -46,6 +46,8 @@ pub enum Channel {
     AppendRpc,
     /// A replay node's group requests, which can wait for minutes.
     GroupRpc,
+    /// The cache misses of a replay node, which would delay its other calls.
+    ChunkRpc,
 }
 
 /// The first frame of a connection. Its encoding is the same in every protocol version, and a later

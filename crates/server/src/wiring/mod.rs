@@ -1,6 +1,5 @@
 //! Builds a node's layers, lowest first, and starts their tasks.
 
-mod missing_reader;
 mod replay;
 mod shared;
 mod storage;

@@ -4,22 +4,32 @@ use std::io;
 use std::sync::Arc;
 
 use forklog_api::ReplayStatistics;
+use forklog_remote_logs::RemoteReader;
 use forklog_replay::{RemoteAppender, ReplayMembership};
 
-use super::missing_reader::MissingReader;
 use super::shared::LowerLayers;
 use crate::services::{ReplayServices, RoleServices, Services};
 
 pub(super) async fn start_replay_node(layers: LowerLayers) -> io::Result<Arc<Services>> {
     let cluster = &layers.cluster;
-    let reader = Arc::new(MissingReader);
+    let reader =
+        RemoteReader::start(cluster.clone(), layers.admission.memory.budget.replay_cache).await;
     let appender = Arc::new(RemoteAppender::new(cluster.clone()));
     let membership = Arc::new(ReplayMembership::new(cluster.clone()));
-    let replay = Arc::new(ReplayServices { membership });
+    let replay = Arc::new(ReplayServices { membership, reader: reader.clone() });
     let role = RoleServices::Replay(replay.clone());
-    let services = layers.start_upper_layers(role, replay.clone(), reader, appender);
+    let services = layers.start_upper_layers(role, replay.clone(), reader.clone(), appender);
 
     let broker = services.broker.clone();
-    replay.membership.spawn_tasks(move || (ReplayStatistics::default(), broker.take_read_load()));
+    replay.membership.spawn_tasks(move || {
+        let (served, cache) = reader.get_cache_statistics();
+        let statistics = ReplayStatistics {
+            hit_bytes: served.hit_bytes,
+            miss_bytes: served.miss_bytes,
+            cache_bytes: cache.disk_bytes,
+            waiting_replay_count: 0,
+        };
+        (statistics, broker.take_read_load())
+    });
     Ok(services)
 }

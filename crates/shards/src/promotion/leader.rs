@@ -20,7 +20,7 @@ use forklog_core::shard::{
 };
 use forklog_core::{LogId, ShardId, TopicId};
 use forklog_kafka::protocol::ResponseError;
-use forklog_logs::PartitionReader;
+use forklog_logs::{PartitionReader, ShardAccess};
 use futures::future::{join_all, try_join_all};
 use tokio::time::{Instant, timeout_at};
 
@@ -158,10 +158,10 @@ impl<'a> PartitionWork<'a> {
     }
 
     async fn get_parent_offsets(&self, parent: &PartitionReader<'_>) -> Result<Range<i64>> {
-        let catalog_index = parent.address.catalog_index;
-        let get_offsets =
-            move |shard: &Shard, source: &LogSource| shard.get_offsets(source, catalog_index);
-        self.service.query_log(&parent.address, get_offsets).await
+        let get_offsets = |access: ShardAccess, log: &PartitionAddress| {
+            Ok(access.shard.get_offsets(&log.source, log.catalog_index)?)
+        };
+        parent.logs.query_shard(&parent.address, get_offsets).await
     }
 
     async fn run(&self, tail: TailState) -> Result<PartitionResult> {

@@ -14,6 +14,7 @@ use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
 use super::Lifetime;
+use super::entries::count_bytes;
 use super::format::{Head, MAX_PART_LENGTH, get_entry_key};
 use super::store::EntryStore;
 use crate::{ChunkSource, SegmentError, SharedIndex, VerifiedBlock};
@@ -79,13 +80,21 @@ pub(super) struct Fills {
     permits: Semaphore,
     permit_count: usize,
     pub missed_bytes: AtomicU64,
+    pub prefetched_bytes: AtomicU64,
 }
 
 impl Fills {
     pub fn new(store: Arc<EntryStore>, buffer_bytes: usize) -> Self {
         let permit_count = (buffer_bytes / MAX_PART_LENGTH).max(16);
         let (active, permits) = (Mutex::default(), Semaphore::new(permit_count));
-        Self { store, active, permits, permit_count, missed_bytes: AtomicU64::new(0) }
+        Self {
+            store,
+            active,
+            permits,
+            permit_count,
+            missed_bytes: 0.into(),
+            prefetched_bytes: 0.into(),
+        }
     }
 
     pub fn is_busy(&self) -> bool {
@@ -121,10 +130,9 @@ impl Fills {
         let _permit = self.permits.acquire().await;
         let (key, result) = (fill.get_entry_key(), fill.fetch_pieces().await);
         if let Ok(pieces) = &result {
-            if fill.cause != FillCause::Prefetch {
-                let byte_count: usize = pieces.iter().map(Bytes::len).sum();
-                self.missed_bytes.fetch_add(byte_count as u64, Relaxed);
-            }
+            let is_prefetch = fill.cause == FillCause::Prefetch;
+            let counter = if is_prefetch { &self.prefetched_bytes } else { &self.missed_bytes };
+            counter.fetch_add(count_bytes(pieces) as u64, Relaxed);
             self.store.wait_for_write_queue().await;
             self.store.insert_entry(key, pieces.clone(), fill.lifetime);
         }

@@ -24,7 +24,9 @@ use self::fills::{Fill, FillCause, Fills};
 pub use self::format::decode_cache_files;
 use self::format::{Head, get_entry_key, iter_parts};
 use self::store::EntryStore;
-use crate::{ChunkKey, ChunkSource, SegmentError, SharedIndex, VerifiedBlock};
+use crate::{
+    ChunkIndex, ChunkKey, ChunkSource, SegmentError, SharedIndex, StoredSummaries, VerifiedBlock,
+};
 
 /// A miss also fetches this many later parts of its chunk, if the fill queue is short.
 const READ_AHEAD_PART_COUNT: usize = 2;
@@ -44,6 +46,7 @@ pub struct ChunkCacheStatistics {
     pub memory_bytes: u64,
     /// Fetched for readers, read-ahead included.
     pub missed_bytes: u64,
+    pub prefetched_bytes: u64,
     pub disk_read_bytes: u64,
     /// Failed or corrupt reads, and failed writes.
     pub disk_error_count: u64,
@@ -70,6 +73,34 @@ impl ChunkCache {
         CachedChunk { cache: self.clone(), origin, lifetime, head_block: OnceLock::new() }
     }
 
+    /// Adds a chunk that the caller has built, unless the write queue is full.
+    pub fn insert_chunk(
+        &self,
+        chunk_key: ChunkKey,
+        (index, blocks): (ChunkIndex, Vec<VerifiedBlock>),
+        lifetime: Lifetime,
+    ) {
+        for part in iter_parts(&index) {
+            let pieces = blocks[part.clone()].iter().map(|block| block.0.clone()).collect();
+            self.store.insert_entry(get_entry_key(chunk_key, Some(part.start)), pieces, lifetime);
+        }
+        let block = Head::has_block(&index).then(|| blocks[0].clone());
+        let head = Head { index: index.into(), block }.encode(chunk_key);
+        self.store.insert_entry(get_entry_key(chunk_key, None), [head].into(), lifetime);
+    }
+
+    /// Frees a chunk of one block.
+    pub fn remove_short_chunk(&self, chunk_key: ChunkKey) {
+        for first_block in [None, Some(0)] {
+            self.store.remove_entry(get_entry_key(chunk_key, first_block));
+        }
+    }
+
+    /// Whether the cache holds the chunk's index, and so all of a short chunk.
+    pub fn has_chunk(&self, chunk_key: ChunkKey) -> bool {
+        self.store.has_entry(get_entry_key(chunk_key, None))
+    }
+
     /// Whether a chunk that no reader has asked for can be added without an eviction.
     pub fn has_spare_capacity(&self) -> bool {
         self.store.has_spare_capacity()
@@ -82,6 +113,7 @@ impl ChunkCache {
             disk_bytes: counters.disk_bytes.load(Relaxed),
             disk_limit_bytes: counters.disk_limit_bytes.load(Relaxed),
             memory_bytes: counters.memory_bytes.load(Relaxed),
+            prefetched_bytes: self.fills.prefetched_bytes.load(Relaxed),
             missed_bytes: self.fills.missed_bytes.load(Relaxed),
             disk_read_bytes: counters.disk_read_bytes.load(Relaxed),
             disk_error_count: counters.disk_error_count.load(Relaxed),
@@ -165,31 +197,6 @@ impl CachedChunk {
     }
 }
 
-impl ChunkCache {
-    /// Adds a chunk that the caller has built, unless the write queue is full.
-    pub fn insert_chunk(
-        &self,
-        chunk_key: ChunkKey,
-        (index, blocks): (crate::ChunkIndex, Vec<VerifiedBlock>),
-        lifetime: Lifetime,
-    ) {
-        for part in iter_parts(&index) {
-            let pieces = blocks[part.clone()].iter().map(|block| block.0.clone()).collect();
-            self.store.insert_entry(get_entry_key(chunk_key, Some(part.start)), pieces, lifetime);
-        }
-        let block = Head::has_block(&index).then(|| blocks[0].clone());
-        let head = Head { index: index.into(), block }.encode(chunk_key);
-        self.store.insert_entry(get_entry_key(chunk_key, None), [head].into(), lifetime);
-    }
-
-    /// Frees a chunk of one block.
-    pub fn remove_short_chunk(&self, chunk_key: ChunkKey) {
-        for first_block in [None, Some(0)] {
-            self.store.remove_entry(get_entry_key(chunk_key, first_block));
-        }
-    }
-}
-
 #[async_trait]
 impl ChunkSource for CachedChunk {
     fn get_key(&self) -> ChunkKey {
@@ -232,5 +239,9 @@ impl ChunkSource for CachedChunk {
         };
         let fill = self.create_fill(Some((index.clone(), part)), cause);
         self.read_or_fetch(fill, read_stored, convert_fetched).await
+    }
+
+    async fn read_summaries(&self) -> Result<StoredSummaries, SegmentError> {
+        self.origin.read_summaries().await
     }
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_128;
 
 use super::index::{BlockIndex, ChunkIndex};
@@ -68,7 +68,7 @@ impl std::ops::Deref for SharedIndex {
 }
 
 /// Search summaries that a chunk's index lacks.
-#[derive(Default)]
+#[derive(Default, Serialize, Deserialize)]
 pub struct StoredSummaries(pub(super) ChunkSummaries);
 
 /// One sealed chunk: in a local segment, in a replay node's cache, on a peer or in an object.

@@ -52,7 +52,7 @@ impl Shard {
         }
         Ok(match self.find_chunk_part(log, &state, offset).ok_or(ReadError::Unavailable)? {
             ChunkPart::Evicted(chunk) => {
-                let location = Location::from_chunk(chunk, span.shift);
+                let location = Location::from_chunk(chunk, span.shift, span.log_id);
                 (offset..chunk.end_offset, Some((location, chunk.max_append_time_ms)))
             }
             ChunkPart::Cached(batches, end_offset) => {

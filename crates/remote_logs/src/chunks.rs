@@ -1,0 +1,190 @@
+//! Opens a mirror's chunks through the cache. A new real chunk is rebuilt from the cached provisional
+//! chunks that it supersedes, so that its records do not cross the network again.
+
+use std::ops::Range;
+use std::sync::{Arc, OnceLock};
+
+use async_trait::async_trait;
+use forklog_cluster::Cluster;
+use forklog_cluster::protocol::{ChunkAddress, HistoryId};
+use forklog_core::shard::{Chunk, ChunkChanges};
+use forklog_core::{LogId, ShardId};
+use forklog_env::{HashMap, Pool};
+use forklog_storage::{
+    BlockIndex, CachedChunk, ChunkBatch, ChunkCache, ChunkKey, ChunkReader, ChunkSource, Lifetime,
+    SegmentError, SharedIndex, StoredSummaries, VerifiedBlock, encode_chunk,
+};
+use parking_lot::Mutex;
+use tokio::sync::Semaphore;
+
+use crate::peer_chunks::{PeerChunk, ProvisionalChunk, get_provisional_key};
+
+const CONCURRENT_REBUILD_COUNT: usize = 4;
+
+/// A log as one leader has it.
+#[derive(Clone, Copy)]
+pub(crate) struct LogHistory {
+    pub shard_id: ShardId,
+    pub log_id: LogId,
+    pub history_id: HistoryId,
+}
+
+impl LogHistory {
+    fn get_address(self, chunk: Chunk) -> ChunkAddress {
+        ChunkAddress { shard_id: self.shard_id, log_id: self.log_id, chunk }
+    }
+
+    fn get_key(self, provisional_chunk: Chunk) -> ChunkKey {
+        get_provisional_key(self.history_id, self.get_address(provisional_chunk))
+    }
+}
+
+type Superseded = Arc<(LogHistory, Vec<Chunk>)>;
+
+#[derive(Clone)]
+pub(crate) struct ChunkStore {
+    cluster: Arc<Cluster>,
+    pub cache: ChunkCache,
+    pub reader: Arc<ChunkReader>,
+    /// By the key of each real chunk that waits to be rebuilt.
+    superseded: Arc<Mutex<HashMap<ChunkKey, Superseded>>>,
+    rebuild_permits: Arc<Semaphore>,
+}
+
+impl ChunkStore {
+    pub fn new(cluster: Arc<Cluster>, cache: ChunkCache, reader: ChunkReader) -> Self {
+        let rebuild_permits = Arc::new(Semaphore::new(CONCURRENT_REBUILD_COUNT));
+        Self { cluster, cache, reader: reader.into(), superseded: Arc::default(), rebuild_permits }
+    }
+
+    fn open_peer_chunk(&self, address: ChunkAddress) -> PeerChunk {
+        PeerChunk { cluster: self.cluster.clone(), address }
+    }
+
+    pub fn open_real_chunk(&self, address: ChunkAddress) -> CachedChunk {
+        let peer = self.open_peer_chunk(address);
+        let key = peer.get_key();
+        let origin: Arc<dyn ChunkSource> = match self.superseded.lock().get(&key).cloned() {
+            Some(superseded) => Arc::new(RebuiltChunk { store: self.clone(), peer, superseded }),
+            None => Arc::new(peer),
+        };
+        self.cache.open_chunk(origin, Lifetime::Persistent)
+    }
+
+    pub fn open_provisional_chunk(
+        &self,
+        history_id: HistoryId,
+        address: ChunkAddress,
+    ) -> CachedChunk {
+        let (peer, content) = (self.open_peer_chunk(address), OnceLock::new());
+        self.cache.open_chunk(
+            Arc::new(ProvisionalChunk { peer, history_id, content }),
+            Lifetime::Temporary,
+        )
+    }
+
+    pub fn remove_provisional_chunks(
+        &self,
+        log: LogHistory,
+        chunks: impl IntoIterator<Item = Chunk>,
+    ) {
+        chunks.into_iter().for_each(|chunk| self.cache.remove_short_chunk(log.get_key(chunk)));
+    }
+
+    pub fn apply_changes(&self, log: LogHistory, changes: ChunkChanges) {
+        for (chunk, batches) in changes.released {
+            let batches = Vec::from_iter(batches.into_iter().map(|cached| ChunkBatch {
+                batch: cached.batch,
+                append_time_ms: cached.append_time_ms,
+            }));
+            self.cache.insert_chunk(
+                log.get_key(chunk),
+                encode_chunk(&batches),
+                Lifetime::Temporary,
+            );
+        }
+        for (chunk, provisional_chunks) in &changes.superseding {
+            let key = self.open_peer_chunk(log.get_address(*chunk)).get_key();
+            self.superseded.lock().insert(key, Arc::new((log, provisional_chunks.clone())));
+        }
+        if !changes.superseding.is_empty() {
+            let rebuild = self.clone().rebuild_chunks(log, changes.superseding);
+            self.cluster.environment.spawn(Pool::Fork, rebuild);
+        }
+    }
+
+    /// Leaves a chunk to its readers if most of it would have to be fetched.
+    async fn rebuild_chunks(self, log: LogHistory, superseding: Vec<(Chunk, Vec<Chunk>)>) {
+        let _permit = self.rebuild_permits.acquire().await;
+        for (chunk, mut provisional_chunks) in superseding {
+            let cached =
+                provisional_chunks.iter().filter(|&&part| self.cache.has_chunk(log.get_key(part)));
+            let cached_bytes: u64 = cached.map(|part| u64::from(part.byte_count)).sum();
+            let source = self.open_real_chunk(log.get_address(chunk));
+            if 2 * cached_bytes >= chunk.byte_count.into()
+                && let Err(error) = source.prefetch(false).await
+            {
+                tracing::debug!(?chunk, %error, "cannot rebuild a chunk");
+            }
+            self.superseded.lock().remove(&source.get_key());
+            provisional_chunks.retain(|part| part.end_offset <= chunk.end_offset);
+            self.remove_provisional_chunks(log, provisional_chunks);
+        }
+    }
+}
+
+struct RebuiltChunk {
+    store: ChunkStore,
+    peer: PeerChunk,
+    superseded: Superseded,
+}
+
+impl RebuiltChunk {
+    /// The provisional chunks with the records of `block`, if any of them is cached.
+    fn find_parts(&self, block: &BlockIndex) -> Option<&[Chunk]> {
+        let (log, chunks) = &*self.superseded;
+        let parts = &chunks[chunks.partition_point(|part| part.end_offset <= block.base_offset)..];
+        let parts = &parts[..parts.partition_point(|part| part.base_offset < block.end_offset)];
+        parts.iter().any(|&part| self.store.cache.has_chunk(log.get_key(part))).then_some(parts)
+    }
+
+    async fn rebuild_block(&self, block: &BlockIndex) -> Option<VerifiedBlock> {
+        let (log, parts) = (self.superseded.0, self.find_parts(block)?);
+        let mut bytes = Vec::with_capacity(block.get_length());
+        for &part in parts {
+            let source = self.store.open_provisional_chunk(log.history_id, log.get_address(part));
+            let offsets = block.base_offset..block.end_offset;
+            let batches =
+                self.store.reader.read_batches(&source, offsets, usize::MAX).await.ok()?;
+            batches.iter().for_each(|batch| batch.encode(&mut bytes));
+        }
+        block.verify_content(bytes.into()).ok()
+    }
+}
+
+#[async_trait]
+impl ChunkSource for RebuiltChunk {
+    fn get_key(&self) -> ChunkKey {
+        self.peer.get_key()
+    }
+
+    async fn read_index(&self) -> Result<SharedIndex, SegmentError> {
+        self.peer.read_index().await
+    }
+
+    async fn read_blocks(
+        &self,
+        index: &SharedIndex,
+        Range { start, end }: Range<usize>,
+    ) -> Result<Vec<VerifiedBlock>, SegmentError> {
+        if let Some(block) = self.rebuild_block(&index.blocks[start]).await {
+            return Ok(vec![block]);
+        }
+        let is_cached = |&next: &usize| self.find_parts(&index.blocks[next]).is_some();
+        self.peer.read_blocks(index, start..(start + 1..end).find(is_cached).unwrap_or(end)).await
+    }
+
+    async fn read_summaries(&self) -> Result<StoredSummaries, SegmentError> {
+        self.peer.read_summaries().await
+    }
+}

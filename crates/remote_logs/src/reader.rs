@@ -1,0 +1,294 @@
+//! The remote [`LogReader`]: decides how fresh a mirror each read needs, and runs it there.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use forklog_cluster::protocol::{ChunkAddress, PartitionAddress};
+use forklog_cluster::{Cluster, RequestError, Result, TrafficClass};
+use forklog_core::ShardId;
+use forklog_core::fork::Prefix;
+use forklog_core::shard::Shard;
+use forklog_env::Pool;
+use forklog_logs::{
+    FetchContext, LogReader, ReadLease, ReadPlan, ReadTicket, ShardQuery, SlotRead, SlotResult,
+    SlotState, WatchNotifier,
+};
+use forklog_storage::{
+    ChunkCache, ChunkCacheOptions, ChunkCacheStatistics, ChunkReader, ChunkSource, ReadClass,
+    SegmentError,
+};
+use futures::future::join_all;
+use prometheus_client::registry::Registry;
+
+use crate::chunks::ChunkStore;
+use crate::metrics::{HitCounter, ServedBytes, register_cache_metrics};
+use crate::mirror::{Freshness, Mirror, MirrorSize, Round};
+use crate::mirrors::{Mirrors, create_unconfirmed_error};
+use crate::prefetch::Prefetcher;
+use crate::sync::Synchronizer;
+
+const CACHE_DIRECTORY_NAME: &str = "chunk-cache";
+/// Shares of `memory_limit_mb`, out of the one that a storage node gives its write cache.
+const CACHE_METADATA_PERCENT: u64 = 15;
+const MIRRORED_BATCH_PERCENT: u64 = 10;
+const MIRRORED_METADATA_PERCENT: u64 = 10;
+
+/// A mirror notifies its watchers when its subscription ends, so no time limits a watch.
+struct MirrorLease;
+
+impl ReadLease for MirrorLease {
+    fn is_valid(&self, _now: Duration) -> bool {
+        true
+    }
+}
+
+pub struct RemoteReader {
+    mirrors: Mirrors,
+    chunks: ChunkStore,
+    notifier: WatchNotifier,
+    lease: Arc<MirrorLease>,
+    hits: HitCounter,
+}
+
+/// Clients take a high watermark for the end only once their position reaches it. So a continuation
+/// that stays below the known end waits for no leader, and one at the end waits only before its response.
+fn choose_freshness(mirror: &Mirror, context: &FetchContext, read: &SlotRead) -> Freshness {
+    let ticket = context.ticket.expect("a fetch takes a ticket");
+    let PartitionAddress { source, catalog_index, .. } = &read.address;
+    let confirmed = Freshness::Lease(ticket);
+    let Ok(offsets) = mirror.shard.get_offsets(source, *catalog_index) else { return confirmed };
+    if !(offsets.start..=offsets.end).contains(&read.fetch_offset) {
+        // A position above the end is usually only ahead of the mirror.
+        return if mirror.is_fresh(confirmed) { Freshness::Quorum(ticket) } else { confirmed };
+    }
+    if !read.is_continuation
+        || context.is_final
+        || !mirror.is_recently_confirmed()
+        || mirror.is_fresh(confirmed)
+    {
+        return confirmed;
+    }
+    let (unread, max_bytes) =
+        (read.fetch_offset..offsets.end, read.max_bytes.min(context.remaining_bytes));
+    let stays_unconfirmed = unread.is_empty()
+        || max_bytes == 0
+        || ReadPlan::new(&mirror.shard, source, unread, max_bytes).is_ok_and(|plan| plan.is_full);
+    if stays_unconfirmed { Freshness::Any } else { confirmed }
+}
+
+/// Demands what `read` needs, and returns whether the mirror has it.
+fn demand_slot(mirror: &mut Mirror, next: Round, context: &FetchContext, read: &SlotRead) -> bool {
+    mirror.demand_logs(&read.address.source, next)
+        && mirror.demand_freshness(choose_freshness(mirror, context, read))
+}
+
+impl RemoteReader {
+    /// Opens the cache, and starts the tasks.
+    pub async fn start(cluster: Arc<Cluster>, block_cache_bytes: u64) -> Arc<Self> {
+        let (environment, config) = (&cluster.environment, &cluster.config);
+        let get_memory_share = |percent| (config.memory_limit_mb << 20) * percent / 100;
+        let options = ChunkCacheOptions {
+            directory: config.data_dir.join(CACHE_DIRECTORY_NAME),
+            max_disk_bytes: config.disk_limit_mb.map_or(u64::MAX, |limit_mb| limit_mb << 20),
+            max_memory_bytes: get_memory_share(CACHE_METADATA_PERCENT),
+        };
+        let cache = ChunkCache::open(environment, options).await;
+        let chunk_reader = ChunkReader::new(environment, Pool::Fork, block_cache_bytes);
+        let reader = Arc::new(Self {
+            mirrors: Mirrors::new(environment.generate_random_u64()),
+            chunks: ChunkStore::new(cluster.clone(), cache, chunk_reader),
+            notifier: WatchNotifier::spawn(environment),
+            lease: Arc::new(MirrorLease),
+            hits: HitCounter::default(),
+        });
+        let max_size = MirrorSize {
+            batch_bytes: get_memory_share(MIRRORED_BATCH_PERCENT) as usize,
+            metadata_bytes: get_memory_share(MIRRORED_METADATA_PERCENT) as usize,
+        };
+        let [sync_inputs, prefetch_inputs] = [(); 2].map(|()| (cluster.clone(), reader.clone()));
+        environment.spawn(Pool::Fork, async move {
+            let (cluster, Self { mirrors, chunks, .. }) = (&*sync_inputs.0, &*sync_inputs.1);
+            Synchronizer { cluster, mirrors, chunks, max_size }.sync_mirrors().await
+        });
+        environment.spawn(Pool::Fork, async move {
+            let (cluster, Self { mirrors, chunks, .. }) =
+                (&*prefetch_inputs.0, &*prefetch_inputs.1);
+            Prefetcher { cluster, mirrors, chunks }.fill_cache().await
+        });
+        reader
+    }
+
+    pub fn get_cache_statistics(&self) -> (ServedBytes, ChunkCacheStatistics) {
+        (self.hits.get_served_bytes(), self.chunks.cache.get_statistics())
+    }
+
+    pub fn get_block_cache(&self) -> &ChunkReader {
+        &self.chunks.reader
+    }
+
+    /// Returns the name and the memory of each component.
+    pub fn list_memory_components(&self) -> Vec<(&'static str, u64)> {
+        let MirrorSize { batch_bytes, metadata_bytes } = self.mirrors.measure_mirrors();
+        vec![
+            ("replay_cache", self.chunks.reader.get_cache_bytes()),
+            ("chunk_cache_metadata", self.chunks.cache.get_statistics().memory_bytes),
+            ("mirrors", (batch_bytes + metadata_bytes) as u64),
+        ]
+    }
+
+    /// The memory of all components but the block cache.
+    pub fn get_fixed_memory_bytes(&self) -> u64 {
+        self.list_memory_components()[1..].iter().map(|(_, byte_count)| byte_count).sum()
+    }
+
+    pub fn register_metrics(&self, registry: &mut Registry) {
+        let (served, cache) = self.get_cache_statistics();
+        register_cache_metrics(registry, served, cache);
+    }
+
+    /// Returns `None` while the mirror lacks what `read` needs.
+    fn try_read_slot(
+        &self,
+        (mirror, next): (&mut Mirror, Round),
+        context: &mut FetchContext,
+        read: &SlotRead,
+    ) -> Option<Result<(Range<i64>, SlotState)>> {
+        demand_slot(mirror, next, context, read).then(|| {
+            let mut result =
+                mirror.access_shard(&read.address.source, &self.notifier, |mut access| {
+                    access.read_slot(context, read, &self.lease)
+                });
+            if let (Ok((_, SlotState::Readable(plan))), Some(ticket)) =
+                (&mut result, context.ticket)
+            {
+                plan.is_end_unconfirmed = !mirror.is_fresh(Freshness::Lease(ticket));
+            }
+            result
+        })
+    }
+
+    /// Runs `read` on the mirror, once a quorum has confirmed `ticket`.
+    async fn read_confirmed<T>(
+        &self,
+        address: &PartitionAddress,
+        ticket: ReadTicket,
+        read: impl Fn(&Shard) -> T,
+    ) -> Result<T> {
+        let try_read = move |mirror: &mut Mirror, next| {
+            let is_fresh = mirror.demand_freshness(Freshness::Quorum(ticket));
+            (mirror.demand_logs(&address.source, next) && is_fresh).then(|| read(&mirror.shard))
+        };
+        self.mirrors.wait_for_mirror(address.shard_id, try_read).await
+    }
+}
+
+#[async_trait]
+impl LogReader for RemoteReader {
+    fn serves_shard(&self, _: ShardId) -> bool {
+        true
+    }
+
+    fn create_ticket(&self) -> Option<ReadTicket> {
+        Some(self.mirrors.peek_next_round().ticket)
+    }
+
+    async fn confirm_watchers(&self, ticket: ReadTicket, shard_ids: Vec<ShardId>) -> Vec<ShardId> {
+        let confirm_shard = |shard_id| async move {
+            let demand = |mirror: &mut Mirror, _| {
+                mirror.demand_freshness(Freshness::Lease(ticket)).then_some(())
+            };
+            self.mirrors.wait_for_mirror(shard_id, demand).await.err().map(|_| shard_id)
+        };
+        join_all(shard_ids.into_iter().map(confirm_shard)).await.into_iter().flatten().collect()
+    }
+
+    /// All demands are made first, so that they share syncs. The reads then run in order, as they
+    /// share the byte budget.
+    async fn read_slots(
+        &self,
+        _: TrafficClass,
+        context: &mut FetchContext,
+        reads: Vec<SlotRead>,
+    ) -> Vec<SlotResult> {
+        for read in reads.iter().skip(1) {
+            self.mirrors.access_mirror(read.address.shard_id, |mirror, next| {
+                demand_slot(mirror, next, context, read)
+            });
+        }
+        let (mut results, mut failed_shard_ids) =
+            (Vec::with_capacity(reads.len()), BTreeSet::new());
+        for read in reads {
+            let shard_id = read.address.shard_id;
+            let try_read =
+                |mirror: &mut Mirror, next| self.try_read_slot((mirror, next), context, &read);
+            let result = match failed_shard_ids.contains(&shard_id) {
+                true => Err(create_unconfirmed_error(shard_id)),
+                false => self.mirrors.wait_for_mirror(shard_id, try_read).await,
+            };
+            failed_shard_ids.extend(result.is_err().then_some(shard_id));
+            results.push((read, result.flatten()));
+        }
+        results
+    }
+
+    async fn confirm_contents(
+        &self,
+        _: TrafficClass,
+        addresses: Vec<PartitionAddress>,
+    ) -> Vec<Result<Prefix>> {
+        let ticket = self.mirrors.peek_next_round().ticket;
+        let confirm_log = |log: PartitionAddress| async move {
+            let read = |shard: &Shard| shard.get_contents(&log.source, log.catalog_index);
+            Ok(self.read_confirmed(&log, ticket, read).await??)
+        };
+        join_all(addresses.into_iter().map(confirm_log)).await
+    }
+
+    async fn confirm_offsets(&self, address: &PartitionAddress) -> Result<(Range<i64>, bool)> {
+        let PartitionAddress { source, catalog_index, .. } = address;
+        let read = |shard: &Shard| {
+            Ok((
+                shard.get_offsets(source, *catalog_index)?,
+                shard.find_stop_offset(source).is_some(),
+            ))
+        };
+        self.read_confirmed(address, self.mirrors.peek_next_round().ticket, read).await?
+    }
+
+    async fn run_query(&self, address: &PartitionAddress, query: ShardQuery) -> Result<()> {
+        let mut query = Some(query);
+        let try_read = |mirror: &mut Mirror, next| {
+            let query = query.take_if(|_| mirror.demand_logs(&address.source, next))?;
+            mirror.access_shard(&address.source, &self.notifier, query);
+            Some(())
+        };
+        self.mirrors.wait_for_mirror(address.shard_id, try_read).await
+    }
+
+    fn open_chunk(
+        &self,
+        _: ReadClass,
+        address: ChunkAddress,
+    ) -> (&ChunkReader, Box<dyn ChunkSource + '_>) {
+        let source = match address.chunk.get_provisional_offsets() {
+            None => self.chunks.open_real_chunk(address),
+            Some(_) => {
+                let history_id = self.mirrors.get_mirror(address.shard_id).state.lock().history_id;
+                self.chunks.open_provisional_chunk(history_id, address)
+            }
+        };
+        (&self.chunks.reader, Box::new(source))
+    }
+
+    /// Clients retry this error without telling the application.
+    fn report_chunk_error(&self, _: ChunkAddress, error: SegmentError) -> RequestError {
+        RequestError::not_leader(format!("the replay node cannot fetch a chunk: {error}"))
+    }
+
+    fn record_served_bytes(&self, byte_count: usize) {
+        self.hits.record_served_bytes(byte_count as u64, self.chunks.cache.get_statistics());
+    }
+}

@@ -1,0 +1,105 @@
+//! Serves the cache misses of replay nodes, on any replica, as fork work.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use forklog_admission::ForkWork;
+use forklog_cluster::protocol::{
+    ChunkAddress, HistoryId, PartitionAddress, ReadChunkIndex, ReadChunkSummaries, ReadRecords,
+};
+use forklog_cluster::{Result, TrafficClass};
+use forklog_core::NodeId;
+use forklog_core::fork::Prefix;
+use forklog_core::shard::{LogSource, ReadError};
+use forklog_logs::{LogReader, Piece};
+use forklog_replication::{Priority, ReplicaError, Replicas};
+use forklog_storage::{ReadClass, StoredSummaries};
+
+use crate::machine::ShardMachine;
+use crate::service::ShardService;
+
+/// The pacer delays all other fork work by the cost that it admits at once.
+const MAX_ADMITTED_BYTES: usize = 256 << 10;
+
+/// A replay node shares the capacity for fork work like one principal.
+fn get_principal_key(peer: NodeId) -> u64 {
+    !u64::from(peer)
+}
+
+pub(crate) async fn read_records(
+    service: &ShardService,
+    peer: NodeId,
+    ReadRecords { shard_id, log_id, mut offsets, byte_count, history_id }: ReadRecords,
+) -> Result<Bytes> {
+    let source =
+        Arc::new(LogSource { log_id, root_id: log_id.owner_id, prefix: Prefix::default() });
+    let (class, principal_key) = (TrafficClass::Fork, get_principal_key(peer));
+    let address = PartitionAddress { class, principal_key, shard_id, source, catalog_index: 0 };
+    let (reader, process_id) = (service.open_partition(address), service.mirrors.process_id);
+    let byte_count = (byte_count as usize).min(forklog_logs::MAX_BATCH_BYTES as usize);
+    for admitted_bytes in (0..byte_count).step_by(MAX_ADMITTED_BYTES) {
+        let byte_count = (byte_count - admitted_bytes).min(MAX_ADMITTED_BYTES);
+        service.admission.pacer.admit_work(principal_key, ForkWork::Response { byte_count }).await;
+    }
+    let mut records = Vec::with_capacity(byte_count);
+    while !offsets.is_empty() && records.len() < byte_count {
+        let (source, start, max_bytes) =
+            (reader.address.source.clone(), offsets.start, byte_count - records.len());
+        let locate_piece = move |replicas: &mut Replicas<ShardMachine>| -> Result<Piece> {
+            let replica = replicas.get_mut(shard_id)?;
+            let own_history_id =
+                replica.get_leader_term().map(|term| HistoryId { process_id, term });
+            if history_id.is_some() && history_id != own_history_id {
+                return Err(ReplicaError::NotLeader.into());
+            }
+            let shard = &replica.get_machine().shard;
+            let offset = shard.skip_deleted_offsets(log_id, start);
+            let (location, end_offset) = shard.locate_batches(&source, offset, max_bytes)?;
+            Ok(Piece { location, offset, end_offset, max_bytes })
+        };
+        let piece = service.host.call(Priority::Low, locate_piece).await?;
+        for batch in reader.read_piece(piece).await? {
+            if batch.base_offset < offsets.end {
+                batch.encode(&mut records);
+            }
+            offsets.start = batch.get_end_offset();
+        }
+    }
+    service.mirrors.sent_bytes.inc_by(records.len() as u64);
+    Ok(records.into())
+}
+
+/// Fails unless this replica's segment holds exactly that chunk. Returns the class to read it in.
+async fn admit_chunk_read(
+    service: &ShardService,
+    peer: NodeId,
+    ChunkAddress { shard_id, log_id, chunk }: ChunkAddress,
+) -> Result<ReadClass> {
+    let has_chunk = move |machine: &mut ShardMachine| {
+        machine.shard.has_durable_chunk(log_id, &chunk, machine.durable_index)
+    };
+    if !service.access_shard(Priority::Low, shard_id, has_chunk).await? {
+        return Err(ReadError::Unavailable.into());
+    }
+    Ok(ReadClass::Fork { principal: get_principal_key(peer), fork_id: log_id.owner_id })
+}
+
+pub(crate) async fn read_chunk_index(
+    service: &ShardService,
+    peer: NodeId,
+    ReadChunkIndex { address }: ReadChunkIndex,
+) -> Result<Bytes> {
+    let (reader, source) =
+        service.open_chunk(admit_chunk_read(service, peer, address).await?, address);
+    let index = reader.read_index(&*source).await;
+    Ok(index.map_err(|error| service.report_chunk_error(address, error))?.encode())
+}
+
+pub(crate) async fn read_chunk_summaries(
+    service: &ShardService,
+    peer: NodeId,
+    ReadChunkSummaries { address }: ReadChunkSummaries,
+) -> Result<StoredSummaries> {
+    let (_, source) = service.open_chunk(admit_chunk_read(service, peer, address).await?, address);
+    Ok(source.read_summaries().await?)
+}

@@ -1,0 +1,120 @@
+//! Answers the requests with which replay nodes keep their mirrors current.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use forklog_cluster::Result;
+use forklog_cluster::protocol::{
+    AwaitChange, ConfirmLeadership, HistoryId, MirrorRequest, ShardDelta, SubscriptionChanges,
+    SyncMirrors, respond,
+};
+use forklog_core::NodeId;
+use forklog_env::Pool;
+use forklog_replication::{Priority, Replicas};
+use futures::future::join_all;
+use tokio::time::timeout;
+
+use crate::machine::ShardMachine;
+use crate::mirror_reads::{read_chunk_index, read_chunk_summaries, read_records};
+use crate::service::ShardService;
+use crate::subscriptions::SyncContext;
+
+/// Bounds the time that one sync takes on the replication thread.
+const MAX_SYNC_ITEM_COUNT: usize = 1024;
+/// Bounds the time for which one sync occupies the link.
+const MAX_SYNC_RECORD_BYTES: usize = 512 << 10;
+const CHANGE_TIMEOUT: Duration = Duration::from_secs(10);
+const QUORUM_TIMEOUT: Duration = Duration::from_secs(1);
+
+async fn sync_mirrors(
+    service: &ShardService,
+    node_id: NodeId,
+    SyncMirrors { sync_id, shards }: SyncMirrors,
+) -> Result<Vec<Option<ShardDelta>>> {
+    let mut context = SyncContext {
+        node_id,
+        sync_id,
+        signal: service.mirrors.get_signal(node_id),
+        remaining_items: MAX_SYNC_ITEM_COUNT,
+        remaining_record_bytes: MAX_SYNC_RECORD_BYTES,
+    };
+    let (process_id, sent_bytes) = (service.mirrors.process_id, service.mirrors.sent_bytes.clone());
+    let create_deltas = move |replicas: &mut Replicas<ShardMachine>| {
+        context.signal.set_raised(false);
+        let now = replicas.get_time_since_boot();
+        let create_delta = |changes: SubscriptionChanges| {
+            let replica = replicas.get_mut(changes.shard_id).ok()?;
+            let history_id = HistoryId { process_id, term: replica.get_leader_term()? };
+            let leadership = (history_id, replica.get_lease()?.is_valid(now));
+            let ShardMachine { shard, durable_index, subscriptions, .. } =
+                replica.get_machine_mut();
+            subscriptions.create_delta((shard, *durable_index), leadership, &mut context, changes)
+        };
+        let deltas = shards.into_iter().map(create_delta).collect();
+        sent_bytes.inc_by((MAX_SYNC_RECORD_BYTES - context.remaining_record_bytes) as u64);
+        deltas
+    };
+    Ok(service.host.call(Priority::Low, create_deltas).await)
+}
+
+async fn confirm_leadership(
+    service: &ShardService,
+    ConfirmLeadership { shard_ids }: ConfirmLeadership,
+) -> Result<Vec<Option<HistoryId>>> {
+    let process_id = service.mirrors.process_id;
+    let confirm_shard = |shard_id| async move {
+        let round = service.host.read_confirmed(Priority::Low, shard_id, |_, term| term);
+        Some(HistoryId { process_id, term: timeout(QUORUM_TIMEOUT, round).await.ok()?.ok()? })
+    };
+    Ok(join_all(shard_ids.into_iter().map(confirm_shard)).await)
+}
+
+/// Returns the response, and the request's label in the metrics.
+async fn answer_request(
+    service: &ShardService,
+    peer: NodeId,
+    request: MirrorRequest,
+) -> (Bytes, &'static str) {
+    match request {
+        MirrorRequest::SyncMirrors(request) => {
+            (respond(request, |request| sync_mirrors(service, peer, request)).await, "sync")
+        }
+        MirrorRequest::AwaitChange(request) => {
+            let signal = service.mirrors.get_signal(peer);
+            let change = timeout(CHANGE_TIMEOUT, signal.wait_until_raised());
+            (respond(request, |AwaitChange| async { Ok(change.await.is_ok()) }).await, "wait")
+        }
+        MirrorRequest::ConfirmLeadership(request) => {
+            (respond(request, |request| confirm_leadership(service, request)).await, "quorum")
+        }
+        MirrorRequest::ReadRecords(request) => {
+            (respond(request, |request| read_records(service, peer, request)).await, "records")
+        }
+        MirrorRequest::ReadChunkIndex(request) => {
+            (respond(request, |request| read_chunk_index(service, peer, request)).await, "index")
+        }
+        MirrorRequest::ReadChunkSummaries(request) => {
+            let read = |request| read_chunk_summaries(service, peer, request);
+            (respond(request, read).await, "summaries")
+        }
+    }
+}
+
+impl ShardService {
+    pub async fn handle_mirror_request(
+        self: Arc<Self>,
+        peer: NodeId,
+        request: MirrorRequest,
+    ) -> Bytes {
+        let (is_slow, environment) =
+            (matches!(request, MirrorRequest::ReadRecords(_)), self.cluster.environment.clone());
+        let answer = async move {
+            let (response, kind) = answer_request(&self, peer, request).await;
+            self.mirrors.requests.get_or_create(&[("kind", kind)]).inc();
+            response
+        };
+        // The requests of a peer connection share one task.
+        if is_slow { environment.spawn_with_handle(Pool::Fork, answer).await } else { answer.await }
+    }
+}

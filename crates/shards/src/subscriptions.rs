@@ -1,0 +1,224 @@
+//! Which logs each replay node mirrors, and which of them have changed since its last sync. An append
+//! costs one lookup, however many readers wait on replay nodes.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::task::Poll;
+use std::time::Duration;
+
+use forklog_cluster::protocol::{HistoryId, LogSubscription, ShardDelta, SubscriptionChanges};
+use forklog_core::shard::{LogCursor, Shard, StopTable};
+use forklog_core::{LogId, NodeId};
+use forklog_env::{Environment, HashMap};
+use futures::task::AtomicWaker;
+use parking_lot::Mutex;
+use prometheus_client::metrics::counter::Counter;
+use prometheus_client::metrics::family::Family;
+use smallvec::SmallVec;
+use tokio::time::Instant;
+
+const SUBSCRIPTION_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// Raised when a log that one replay node watches has changed. It takes no lock.
+#[derive(Default)]
+pub(crate) struct ChangeSignal {
+    is_raised: AtomicBool,
+    waker: AtomicWaker,
+}
+
+impl ChangeSignal {
+    pub fn set_raised(&self, is_raised: bool) {
+        self.is_raised.store(is_raised, SeqCst);
+        if is_raised {
+            self.waker.wake();
+        }
+    }
+
+    pub fn wait_until_raised(&self) -> impl Future<Output = ()> {
+        std::future::poll_fn(|context| {
+            self.waker.register(context.waker());
+            if self.is_raised.load(SeqCst) { Poll::Ready(()) } else { Poll::Pending }
+        })
+    }
+}
+
+/// What a storage node keeps for all replay nodes.
+pub(crate) struct MirrorClients {
+    pub process_id: u64,
+    /// Only fork threads take the lock.
+    signals: Mutex<HashMap<NodeId, Arc<ChangeSignal>>>,
+    pub sent_bytes: Counter,
+    pub requests: Family<[(&'static str, &'static str); 1], Counter>,
+}
+
+impl MirrorClients {
+    pub fn new(environment: &Environment) -> Self {
+        let (signals, sent_bytes, requests) = Default::default();
+        Self { process_id: environment.generate_random_u64(), signals, sent_bytes, requests }
+    }
+
+    pub fn get_signal(&self, node_id: NodeId) -> Arc<ChangeSignal> {
+        self.signals.lock().entry(node_id).or_default().clone()
+    }
+}
+
+/// One sync of one replay node, across shards.
+pub(crate) struct SyncContext {
+    pub node_id: NodeId,
+    pub sync_id: u64,
+    pub signal: Arc<ChangeSignal>,
+    /// What its deltas may still hold. See `LogDelta::count_items`.
+    pub remaining_items: usize,
+    pub remaining_record_bytes: usize,
+}
+
+struct Subscription {
+    sync_id: u64,
+    sync_time: Instant,
+    signal: Arc<ChangeSignal>,
+    logs: HashMap<LogId, LogSubscription>,
+    changed_log_ids: BTreeSet<LogId>,
+    /// These two are as of the last sync.
+    durable_index: u64,
+    stops: Option<StopTable>,
+}
+
+#[derive(Default)]
+pub(crate) struct Subscriptions {
+    by_node: BTreeMap<NodeId, Subscription>,
+    /// The nodes that have the current state of each log. It can list former subscribers.
+    current_node_ids: HashMap<LogId, SmallVec<[NodeId; 4]>>,
+}
+
+impl Subscriptions {
+    pub fn record_change(&mut self, log_id: LogId) {
+        if self.current_node_ids.is_empty() {
+            return;
+        }
+        for node_id in self.current_node_ids.remove(&log_id).unwrap_or_default() {
+            if let Some(subscription) = self.by_node.get_mut(&node_id)
+                && let Some(log) = subscription.logs.get(&log_id)
+            {
+                subscription.changed_log_ids.insert(log_id);
+                if log.is_watched {
+                    subscription.signal.set_raised(true);
+                }
+            }
+        }
+    }
+
+    pub fn record_change_of_all(&mut self) {
+        self.current_node_ids.clear();
+        for subscription in self.by_node.values_mut() {
+            subscription.changed_log_ids.extend(subscription.logs.keys());
+            subscription.signal.set_raised(true);
+        }
+    }
+
+    pub fn remove_all(&mut self) {
+        std::mem::take(self).by_node.values().for_each(|removed| removed.signal.set_raised(true));
+    }
+
+    pub fn remove_expired(&mut self) {
+        let expired =
+            self.by_node.iter().filter(|(_, s)| s.sync_time.elapsed() > SUBSCRIPTION_TIMEOUT);
+        for node_id in Vec::from_iter(expired.map(|(node_id, _)| *node_id)) {
+            self.remove_node(node_id);
+        }
+    }
+
+    fn remove_node(&mut self, node_id: NodeId) {
+        for log_id in self.by_node.remove(&node_id).into_iter().flat_map(|s| s.logs.into_keys()) {
+            self.set_current(log_id, node_id, false);
+        }
+    }
+
+    fn set_current(&mut self, log_id: LogId, node_id: NodeId, is_current: bool) {
+        let node_ids = self.current_node_ids.entry(log_id).or_default();
+        node_ids.retain(|other| *other != node_id);
+        node_ids.extend(is_current.then_some(node_id));
+        if node_ids.is_empty() {
+            self.current_node_ids.remove(&log_id);
+        }
+    }
+
+    /// Returns `None` if a sync or its response was lost.
+    fn take_subscription(
+        &mut self,
+        context: &SyncContext,
+        previous_sync_id: Option<u64>,
+    ) -> Option<Subscription> {
+        let (node_id, sync_id, sync_time) = (context.node_id, context.sync_id, Instant::now());
+        if let Some(previous_sync_id) = previous_sync_id {
+            self.by_node.get(&node_id).filter(|known| known.sync_id == previous_sync_id)?;
+            return Some(Subscription { sync_id, sync_time, ..self.by_node.remove(&node_id)? });
+        }
+        self.remove_node(node_id);
+        let (signal, (logs, changed_log_ids, durable_index, stops)) =
+            (context.signal.clone(), Default::default());
+        Some(Subscription {
+            sync_id,
+            sync_time,
+            signal,
+            logs,
+            changed_log_ids,
+            durable_index,
+            stops,
+        })
+    }
+
+    pub fn create_delta(
+        &mut self,
+        (shard, durable_index): (&Shard, u64),
+        (history_id, has_lease): (HistoryId, bool),
+        context: &mut SyncContext,
+        changes: SubscriptionChanges,
+    ) -> Option<ShardDelta> {
+        let mut subscription = self.take_subscription(context, changes.previous_sync_id)?;
+        let Subscription { logs, changed_log_ids, stops, durable_index: synced_index, .. } =
+            &mut subscription;
+        for (log_id, change) in changes.logs {
+            if let Some(mut log) = change {
+                if changes.history_id != history_id {
+                    log.cursor = LogCursor::default();
+                }
+                logs.insert(log_id, log);
+                changed_log_ids.insert(log_id);
+            } else {
+                logs.remove(&log_id);
+                changed_log_ids.remove(&log_id);
+                self.set_current(log_id, context.node_id, false);
+            }
+        }
+        if std::mem::replace(synced_index, durable_index) != durable_index {
+            let unsealed = logs.iter().filter(|(_, log)| log.cursor.has_unsealed_records());
+            changed_log_ids.extend(unsealed.map(|(log_id, _)| log_id));
+        }
+        let mut deltas = Vec::new();
+        while context.remaining_items > 0
+            && let Some(log_id) = changed_log_ids.pop_first()
+        {
+            let cursor = &mut logs.get_mut(&log_id).expect("a changed log is subscribed").cursor;
+            let max_bytes = context.remaining_record_bytes;
+            let delta = shard.create_log_delta(log_id, *cursor, durable_index, max_bytes);
+            *cursor = delta.cursor;
+            context.remaining_record_bytes -= delta.count_record_bytes();
+            context.remaining_items = context.remaining_items.saturating_sub(delta.count_items());
+            self.set_current(log_id, context.node_id, delta.is_complete);
+            changed_log_ids.extend((!delta.is_complete).then_some(log_id));
+            deltas.push(delta);
+        }
+        let has_new_stops = stops.as_ref() != Some(shard.get_stops());
+        let delta = ShardDelta {
+            history_id,
+            has_lease,
+            min_catalog_index: shard.get_min_catalog_index(),
+            stops: has_new_stops.then(|| stops.insert(shard.get_stops().clone()).clone()),
+            logs: deltas,
+            deferred_log_ids: changed_log_ids.iter().copied().collect(),
+        };
+        self.by_node.insert(context.node_id, subscription);
+        Some(delta)
+    }
+}
