@@ -1,7 +1,6 @@
 //! A continuous fork receives new records, so it is readable only while their sources are.
 
 use forklog_api::CONFIG_ADMIN_NAME;
-use forklog_cluster::protocol::TopicKey;
 use forklog_cluster::{Identity, RequestError, Result};
 use forklog_core::catalog::{ClusterMap, ForkScope, UserReference};
 use forklog_core::fork::FollowedSource;
@@ -34,7 +33,7 @@ impl Principal {
         let mut reader_of_dropped_fork = None;
         for FollowedSource { source_id, reader } in descriptor.followed_sources.iter().rev() {
             let reader = reader_of_dropped_fork.take().unwrap_or(reader);
-            match directory.look_up(TopicKey::Id(*source_id), None).await {
+            match directory.revalidate(*source_id).await {
                 Err(error) if error.is_not_found() => reader_of_dropped_fork = Some(reader),
                 Err(error) => return Err(error),
                 Ok(source) if can_read(&directory.cluster.map.load(), reader, &source) => {}

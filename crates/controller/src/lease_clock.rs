@@ -14,7 +14,8 @@ use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep_until};
 
 use crate::fork_summaries::list_fork_ids;
-use crate::replica::{CONTROLLER_GROUP_ID, CatalogReplica};
+use crate::machine::CONTROLLER_GROUP_ID;
+use crate::replica::CatalogReplica;
 
 /// The clock stops this far past the time that all nodes have reported.
 const MAX_UNREPORTED_MS: u64 = 2000;

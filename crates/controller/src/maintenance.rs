@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use arc_swap::ArcSwapOption;
-use forklog_cluster::protocol::{CloseTopic, RELEASE_0_2_VERSION};
+use forklog_cluster::protocol::{CloseTopic, DESCRIPTOR_LEASE_TIMEOUT, RELEASE_0_2_VERSION};
 use forklog_cluster::{Cluster, Result, TrafficClass, publish_map, raise_protocol_version};
 use forklog_core::NodeId;
 use forklog_core::catalog::{Catalog, CatalogCommand, PinTable};
@@ -17,7 +17,7 @@ use tokio::time::{Instant, sleep};
 use crate::replica::CatalogReplica;
 
 const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(100);
-const MIN_PIN_TABLE_INTERVAL: Duration = Duration::from_secs(1);
+const MIN_PIN_TABLE_INTERVAL: Duration = Duration::from_millis(250);
 const MAX_PIN_TABLE_INTERVAL: Duration = Duration::from_secs(10);
 /// About a millisecond of work.
 const PIN_ROWS_BETWEEN_YIELDS: u32 = 50_000;
@@ -112,9 +112,12 @@ pub(crate) async fn maintain_pin_table(
                 tokio::task::yield_now().await;
             }
         }
-        pin_table.store(Some(Arc::new(table)));
         interval =
             (start_time.elapsed() * 10).clamp(MIN_PIN_TABLE_INTERVAL, MAX_PIN_TABLE_INTERVAL);
+        // A shard that has acted on the table refuses descriptors with a lower catalog index. After
+        // this delay, no valid lease has one.
+        sleep(DESCRIPTOR_LEASE_TIMEOUT).await;
+        pin_table.store(Some(Arc::new(table)));
     }
 }
 

@@ -1,6 +1,5 @@
 //! This node's replica of the catalog: its state machine, reads and commits.
 
-use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 
@@ -9,52 +8,18 @@ use bytes::Bytes;
 use forklog_cluster::protocol::{Committed, GetCatalogSnapshot};
 use forklog_cluster::{Cluster, RequestError, Result, list_peer_addresses, publish_map};
 use forklog_core::catalog::{Catalog, CatalogCommand};
-use forklog_core::{LazyChanges, NodeId, decode, encode};
+use forklog_core::{NodeId, encode};
+use forklog_env::Pool;
 use forklog_replication::{
-    Channel, GroupFiles, GroupId, Host, HostOptions, Priority, StateMachine,
+    Channel, GroupFiles, GroupId, Host, HostOptions, Priority, ReplicaError, Replicas,
 };
+use tokio::sync::{Semaphore, oneshot};
 
-pub const CONTROLLER_GROUP_ID: GroupId = 0;
+use crate::lease_table::LeaseTable;
+use crate::machine::{CONTROLLER_GROUP_ID, CatalogMachine};
+use crate::revocation::LeaseRevoker;
+
 const MAX_FORK_COUNT: usize = 500_000;
-
-pub struct CatalogMachine(pub Catalog);
-
-fn list_starts(prefixes: &forklog_core::fork::PrefixTable) -> Vec<(u32, i64)> {
-    let mut starts = Vec::new();
-    prefixes.visit_rows(|partition, prefix| starts.push((partition, prefix.start)));
-    starts
-}
-
-impl StateMachine for CatalogMachine {
-    type Output = Committed;
-    type Files = ();
-
-    fn restore(_group_id: GroupId, entries: BTreeMap<Bytes, Bytes>) -> io::Result<Self> {
-        Catalog::restore(entries).map(Self)
-    }
-
-    fn apply(&mut self, index: u64, _term: u64, command: &Bytes) -> Committed {
-        let command: CatalogCommand = decode(command).expect("a committed entry is a command");
-        let proposals = command.list_new_forks().to_vec();
-        let result = self.0.apply(index, command);
-        let has_proposed_starts = proposals.iter().all(|proposal| {
-            self.0.get_fork(&proposal.name).is_some_and(|fork| {
-                fork.descriptor.created_at_ms == proposal.created_at_ms
-                    && list_starts(&fork.descriptor.prefixes) == list_starts(&proposal.prefixes)
-            })
-        });
-        Committed {
-            result,
-            map_version: self.0.get_map().version,
-            catalog_index: self.0.get_index(),
-            has_proposed_starts,
-        }
-    }
-
-    fn take_checkpoint(&mut self, _index: u64) -> (LazyChanges, ()) {
-        (Box::new(self.0.take_checkpoint().into_iter()), ())
-    }
-}
 
 struct CatalogFiles(Arc<Cluster>);
 
@@ -96,6 +61,7 @@ impl GroupFiles<CatalogMachine> for CatalogFiles {
 pub struct CatalogReplica {
     pub host: Host<CatalogMachine>,
     pub(crate) cluster: Arc<Cluster>,
+    revoker: LeaseRevoker,
 }
 
 impl CatalogReplica {
@@ -103,6 +69,7 @@ impl CatalogReplica {
         options.peer_addresses = list_peer_addresses(&cluster.config, &cluster.map.load().topology);
         Ok(Self {
             host: Host::open(options, Arc::new(CatalogFiles(cluster.clone()))).await?,
+            revoker: LeaseRevoker::start(&cluster),
             cluster,
         })
     }
@@ -126,7 +93,7 @@ impl CatalogReplica {
     ) -> T {
         self.host
             .call(Priority::High, |replicas| match replicas.get_mut(CONTROLLER_GROUP_ID) {
-                Ok(replica) => read(&replica.get_machine().0),
+                Ok(replica) => read(&replica.get_machine().catalog),
                 Err(_) => read(&Catalog::default()),
             })
             .await
@@ -138,34 +105,80 @@ impl CatalogReplica {
     ) -> Result<T> {
         let seen_index = self.cluster.gossip.get_view().highest_catalog_index;
         let read_if_whole = move |machine: &mut CatalogMachine, _| {
-            check_catalog_index(&machine.0, seen_index).map(|()| read(&machine.0))
+            check_catalog_index(&machine.catalog, seen_index).map(|()| read(&machine.catalog))
         };
         self.host.read_confirmed(Priority::High, CONTROLLER_GROUP_ID, read_if_whole).await?
     }
 
+    /// While the leader's Raft lease is valid, first runs `read` with `false`. If that returns `None`,
+    /// it runs with `true` after a quorum round, and must then return a result.
+    pub(crate) async fn read_with_leases<T: Send + 'static>(
+        &self,
+        read: impl Fn(&Catalog, &mut LeaseTable, bool) -> Option<T> + Send + 'static,
+    ) -> Result<T> {
+        let seen_index = self.cluster.gossip.get_view().highest_catalog_index;
+        let read_if_whole = move |machine: &mut CatalogMachine, term, is_confirmed| {
+            let (catalog, table) = machine.get_leader_state(term);
+            let check = check_catalog_index(catalog, seen_index);
+            check.map(|()| read(catalog, table, is_confirmed)).transpose()
+        };
+        self.host
+            .read_leased_or_confirmed(Priority::High, CONTROLLER_GROUP_ID, read_if_whole)
+            .await?
+    }
+
     pub(crate) async fn commit(&self, command: &CatalogCommand) -> Result<Committed> {
+        self.commit_with_permit(command, None).await
+    }
+
+    /// Ends the descriptor leases that `command` conflicts with, and only then takes one of
+    /// `permits`, so that a dead holder delays no other command.
+    pub(crate) async fn commit_with_permit(
+        &self,
+        command: &CatalogCommand,
+        permits: Option<&Semaphore>,
+    ) -> Result<Committed> {
+        let guard = match command.find_changed_forks() {
+            Some(selector) => Some(self.revoker.end_leases(&self.host, selector).await?),
+            None => None,
+        };
+        let _permit = match permits {
+            Some(permits) => permits.acquire().await.ok(),
+            None => None,
+        };
         let is_new_fork = !command.list_new_forks().is_empty();
         let seen_index = match command {
             CatalogCommand::SkipLostEntries { .. } => 0,
             _ => self.cluster.gossip.get_view().highest_catalog_index,
         };
         let command = encode(command);
-        let (reply, result) = tokio::sync::oneshot::channel();
-        let propose = move |replicas: &mut forklog_replication::Replicas<CatalogMachine>| {
+        let (reply, mut result) = oneshot::channel();
+        let expected_term = guard.as_ref().map(|guard| guard.term);
+        if guard.is_some() {
+            // The guard must last until the entry is applied, even if this future is dropped.
+            let (sender, receiver) = oneshot::channel();
+            let output = std::mem::replace(&mut result, receiver);
+            self.cluster.environment.spawn(Pool::Background, async move {
+                let output = output.await;
+                drop(guard);
+                let _ = output.map(|output| sender.send(output));
+            });
+        }
+        let propose = move |replicas: &mut Replicas<CatalogMachine>| {
             let replica = replicas.get_mut(CONTROLLER_GROUP_ID)?;
-            replica.get_leader_term().ok_or(forklog_replication::ReplicaError::NotLeader)?;
-            if is_new_fork && replica.get_machine().0.get_fork_count() >= MAX_FORK_COUNT {
+            let is_expected = |term: &u64| expected_term.is_none_or(|expected| expected == *term);
+            replica.get_leader_term().filter(is_expected).ok_or(ReplicaError::NotLeader)?;
+            if is_new_fork && replica.get_machine().catalog.get_fork_count() >= MAX_FORK_COUNT {
                 let message = format!(
                     "the cluster has {MAX_FORK_COUNT} live forks, which is the limit; drop some"
                 );
                 return Err(RequestError::refused(message));
             }
-            check_catalog_index(&replica.get_machine().0, seen_index)
+            check_catalog_index(&replica.get_machine().catalog, seen_index)
                 .map(|()| replica.propose(command, reply))
         };
         self.host.call(Priority::High, propose).await?;
-        let committed =
-            result.await.unwrap_or(Err(forklog_replication::ReplicaError::OutcomeUnknown))?;
+        let committed = result.await.unwrap_or(Err(ReplicaError::OutcomeUnknown))?;
         if committed.map_version > self.cluster.map.load().version {
             publish_map(&self.cluster, self.read_local(|catalog| catalog.get_map().clone()).await);
         }

@@ -7,8 +7,8 @@ use forklog_admission::check_fork_memory;
 use forklog_cluster::protocol::{
     Commit, CommitGuarded, Committed, ControllerRequest, CountForks, FindStoppedForks,
     GetCatalogSnapshot, GetForkSummary, GetPinTableIndex, GetPins, GetPinsAndStops, ListForks,
-    ListForksOf, MeasureForks, Pins, ReportDisk, ReportUses, Resolve, encode_error, respond,
-    respond_now,
+    ListForksOf, LookUpDescriptors, MeasureForks, Pins, RenewLeases, ReportDisk, Resolve,
+    encode_error, respond,
 };
 use forklog_cluster::{RequestError, Result};
 use forklog_core::catalog::{Catalog, CatalogCommand, PinTable};
@@ -19,9 +19,9 @@ use crate::catalog_queries::answer_query;
 use crate::controller::Controller;
 use crate::fork_summaries::{list_fork_ids, list_forks, summarize_fork};
 use crate::lease_clock::accept_uses;
+use crate::machine::CONTROLLER_GROUP_ID;
 use crate::pin_budget::accept_forecast;
-use crate::replica::CONTROLLER_GROUP_ID;
-use crate::resolution::resolve_keys;
+use crate::resolution::{answer_queries, resolve_keys};
 use crate::usage::list_usage;
 
 fn collect_pins(
@@ -67,11 +67,14 @@ impl Controller {
                 .await
             }
             ControllerRequest::GetPinTableIndex(request) => {
-                respond_now(request, |GetPinTableIndex| Ok(self.get_pin_table()?.catalog_index))
+                respond(request, |GetPinTableIndex| async {
+                    Ok(self.get_pin_table().await?.catalog_index)
+                })
+                .await
             }
             ControllerRequest::GetPins(request) => {
-                respond_now(request, |GetPins { shard_id, topic_logs, owner_ids }| {
-                    let table = self.get_pin_table()?;
+                respond(request, |GetPins { shard_id, topic_logs, owner_ids }| async move {
+                    let table = self.get_pin_table().await?;
                     if table.iter_stopped_pins(shard_id).next().is_some() {
                         return Err(RequestError::timed_out(
                             "the sender's cluster map is outdated",
@@ -79,17 +82,26 @@ impl Controller {
                     }
                     Ok(collect_pins(&table, shard_id, topic_logs, owner_ids))
                 })
+                .await
             }
             ControllerRequest::GetPinsAndStops(request) => {
-                respond_now(request, |GetPinsAndStops { shard_id, topic_logs, owner_ids }| {
-                    let table = self.get_pin_table()?;
+                respond(request, |GetPinsAndStops { shard_id, topic_logs, owner_ids }| async move {
+                    let table = self.get_pin_table().await?;
                     let stopped_pins = table.iter_stopped_pins(shard_id).collect();
                     Ok((collect_pins(&table, shard_id, topic_logs, owner_ids), stopped_pins))
                 })
+                .await
             }
-            ControllerRequest::ReportUses(request) => {
-                respond(request, |ReportUses { report }| {
-                    accept_uses(replica, &self.use_reports, report)
+            ControllerRequest::LookUpDescriptors(request) => {
+                respond(request, |LookUpDescriptors { holder, queries }| {
+                    answer_queries(replica, &self.quotas, holder, queries)
+                })
+                .await
+            }
+            ControllerRequest::RenewLeases(request) => {
+                respond(request, |RenewLeases { holder, queries, report }| async move {
+                    let clock_ms = accept_uses(replica, &self.use_reports, report).await?;
+                    Ok((answer_queries(replica, &self.quotas, holder, queries).await?, clock_ms))
                 })
                 .await
             }
@@ -168,9 +180,11 @@ impl Controller {
         }
     }
 
-    fn get_pin_table(&self) -> Result<Arc<PinTable>> {
+    async fn get_pin_table(&self) -> Result<Arc<PinTable>> {
+        let min_index = self.replica.read_local(Catalog::get_rewind_index).await;
         self.pin_table
             .load_full()
+            .filter(|table| table.catalog_index >= min_index)
             .ok_or_else(|| RequestError::timed_out("the pin table is not built yet"))
     }
 
@@ -190,7 +204,8 @@ impl Controller {
                 ResponseError::PolicyViolation,
             )?;
         }
-        let _permit = if is_fork_work { self.fork_proposals.acquire().await.ok() } else { None };
-        self.replica.commit(&command).await
+        self.replica
+            .commit_with_permit(&command, is_fork_work.then_some(&self.fork_proposals))
+            .await
     }
 }

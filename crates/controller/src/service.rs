@@ -11,8 +11,9 @@ use forklog_core::membership::Assignment;
 use forklog_replication::{HostOptions, StatusTable};
 
 use crate::controller::Controller;
+use crate::machine::CONTROLLER_GROUP_ID;
 use crate::maintenance::list_initial_voters;
-use crate::replica::{CONTROLLER_GROUP_ID, CatalogReplica};
+use crate::replica::CatalogReplica;
 
 pub struct ControllerService {
     cluster: Arc<Cluster>,

@@ -1,32 +1,53 @@
-//! The fork descriptors that a node has fetched from the controller, within a memory budget.
+//! The fork descriptors that a node has fetched from the controller, and its leases on them. All
+//! times are times since boot, which also advance while the machine is suspended.
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use forklog_cluster::protocol::TopicKey;
+use forklog_cluster::protocol::{DESCRIPTOR_LEASE_DURATION, TopicKey};
 use forklog_core::TopicId;
 use forklog_core::fork::ForkDescriptor;
 use forklog_env::HashMap;
 
-pub(crate) struct CachedFork {
+use crate::target::Target;
+
+/// A lease is renewed for this long after the last lookup of its fork.
+const RENEWAL_IDLE_TIMEOUT: Duration = Duration::from_secs(1);
+/// A descriptor leaves the cache this long after its last lookup.
+const EVICTION_IDLE_TIMEOUT: Duration = Duration::from_secs(45);
+
+#[derive(Clone)]
+pub(crate) struct ForkVersion {
     pub descriptor: Arc<ForkDescriptor>,
-    /// A time since boot, which also advances while the machine is suspended.
-    pub covered_until: Option<Duration>,
-    was_used: bool,
+    /// `descriptor` was current at this index.
+    pub catalog_index: u64,
 }
 
-impl CachedFork {
-    /// A descriptor from the network has its own copy of its baselines.
-    fn get_weight(&self) -> u64 {
-        self.descriptor.estimate_memory_bytes()
-            + self.descriptor.prefixes.get_baseline_heap_size() as u64
+impl From<ForkVersion> for Target {
+    fn from(ForkVersion { descriptor, catalog_index }: ForkVersion) -> Self {
+        Self::Fork { descriptor, catalog_index }
     }
+}
+
+struct CachedFork {
+    version: ForkVersion,
+    lease_end_time: Duration,
+    last_lookup_time: Duration,
+    weight: u64,
+}
+
+/// A descriptor from the network has its own copy of its baselines.
+fn get_weight(descriptor: &ForkDescriptor) -> u64 {
+    descriptor.estimate_memory_bytes() + descriptor.prefixes.get_baseline_heap_size() as u64
 }
 
 #[derive(Default)]
 pub(crate) struct DescriptorCache {
     forks: HashMap<TopicId, CachedFork>,
+    /// The newest of the cached forks with each name.
     ids: HashMap<String, TopicId>,
+    /// A revocation can arrive before the response that grants its lease.
+    revocation_times: HashMap<TopicId, Duration>,
     used_bytes: u64,
     capacity: u64,
 }
@@ -40,59 +61,91 @@ impl DescriptorCache {
         self.used_bytes
     }
 
-    pub fn find(&mut self, key: &TopicKey) -> Option<&CachedFork> {
-        let fork = match key {
+    fn find_fork(&mut self, key: &TopicKey) -> Option<&mut CachedFork> {
+        match key {
             TopicKey::Name(name) => self.forks.get_mut(self.ids.get(name)?),
             TopicKey::Id(id) => self.forks.get_mut(id),
-        }?;
-        fork.was_used = true;
-        Some(fork)
+        }
     }
 
-    pub fn insert(&mut self, descriptor: Arc<ForkDescriptor>, covered_until: Option<Duration>) {
-        let fork_id = descriptor.id;
-        self.remove(fork_id);
-        self.ids.insert(descriptor.name.clone(), fork_id);
-        let fork = CachedFork { descriptor, covered_until, was_used: true };
-        self.used_bytes += fork.get_weight();
+    /// Returns the fork that `key` denotes at `now`, if a lease shows that.
+    pub fn find_leased(&mut self, key: &TopicKey, now: Duration) -> Option<ForkVersion> {
+        let fork = self.find_fork(key)?;
+        fork.last_lookup_time = now;
+        (now < fork.lease_end_time).then(|| fork.version.clone())
+    }
+
+    /// Returns the fork that `key` denoted last, which can be outdated.
+    pub fn find_last_version(&mut self, key: &TopicKey) -> Option<ForkVersion> {
+        Some(self.find_fork(key)?.version.clone())
+    }
+
+    /// Stores the answer to a request that was sent at `request_time`.
+    pub fn insert(&mut self, version: ForkVersion, request_time: Duration, lease: Duration) {
+        let fork_id = version.descriptor.id;
+        let is_revoked = self.revocation_times.get(&fork_id) >= Some(&request_time);
+        let lease_end_time = if is_revoked { Duration::ZERO } else { request_time + lease };
+        let weight = get_weight(&version.descriptor);
+        if let Some(fork) = self.forks.get_mut(&fork_id) {
+            // A lease that is valid now also covers each later version, since that is unchanged.
+            fork.lease_end_time = fork.lease_end_time.max(lease_end_time);
+            if version.catalog_index > fork.version.catalog_index {
+                self.used_bytes = self.used_bytes + weight - fork.weight;
+                (fork.version, fork.weight) = (version, weight);
+            }
+            return;
+        }
+        let newest_id = self.ids.entry(version.descriptor.name.clone()).or_insert(fork_id);
+        *newest_id = fork_id.max(*newest_id);
+        self.used_bytes += weight;
+        let fork = CachedFork { version, lease_end_time, last_lookup_time: request_time, weight };
         self.forks.insert(fork_id, fork);
+        self.shrink_to_capacity();
     }
 
     fn remove(&mut self, fork_id: TopicId) {
-        if let Some(fork) = self.forks.remove(&fork_id) {
-            self.used_bytes -= fork.get_weight();
-            self.ids.remove(&fork.descriptor.name);
+        let Some(CachedFork { version, weight, .. }) = self.forks.remove(&fork_id) else { return };
+        self.used_bytes -= weight;
+        if self.ids.get(&version.descriptor.name) == Some(&fork_id) {
+            self.ids.remove(&version.descriptor.name);
         }
     }
 
-    /// `None` stands for all forks.
-    pub fn invalidate(&mut self, fork_ids: Option<Vec<TopicId>>) {
-        match fork_ids {
-            Some(fork_ids) => fork_ids.into_iter().for_each(|fork_id| self.remove(fork_id)),
-            None => *self = Self::new(self.capacity),
-        }
+    /// Also ends the lease that the response to any earlier request grants.
+    pub fn revoke_lease(&mut self, fork_id: TopicId, now: Duration) {
+        self.revocation_times.insert(fork_id, now);
+        self.remove(fork_id);
     }
 
-    /// Removes the forks that were not used since the previous call.
-    pub fn remove_unused(&mut self) {
-        let take_unused_id = |(fork_id, fork): (&TopicId, &mut CachedFork)| {
-            (!std::mem::take(&mut fork.was_used)).then_some(*fork_id)
-        };
-        let fork_ids = self.forks.iter_mut().filter_map(take_unused_id).collect();
-        self.invalidate(Some(fork_ids));
+    /// The leased forks that are in use.
+    pub fn list_renewals(&self, now: Duration) -> Vec<ForkVersion> {
+        let forks = self.forks.values().filter(|fork| {
+            now < fork.lease_end_time && now < fork.last_lookup_time + RENEWAL_IDLE_TIMEOUT
+        });
+        forks.map(|fork| fork.version.clone()).collect()
+    }
+
+    pub fn remove_unused(&mut self, now: Duration) {
+        let forks = self.forks.iter();
+        let unused = forks.filter(|(_, fork)| fork.last_lookup_time + EVICTION_IDLE_TIMEOUT <= now);
+        for fork_id in Vec::from_iter(unused.map(|(fork_id, _)| *fork_id)) {
+            self.remove(fork_id);
+        }
+        self.revocation_times.retain(|_, time| now <= *time + DESCRIPTOR_LEASE_DURATION);
+        self.revocation_times.shrink_to(2 * self.revocation_times.len());
         self.forks.shrink_to(2 * self.forks.len());
         self.ids.shrink_to(2 * self.ids.len());
     }
 
-    /// Above the capacity, frees a quarter of it: the unused forks first, and then the oldest.
-    pub fn shrink_to_capacity(&mut self) {
+    /// Above the capacity, frees a quarter of it, starting with the least recently used forks.
+    fn shrink_to_capacity(&mut self) {
         if self.used_bytes <= self.capacity {
             return;
         }
-        self.remove_unused();
-        let mut fork_ids = Vec::from_iter(self.forks.keys().copied());
-        fork_ids.sort_unstable();
-        for fork_id in fork_ids {
+        let forks = self.forks.iter().map(|(fork_id, fork)| (fork.last_lookup_time, *fork_id));
+        let mut forks = Vec::from_iter(forks);
+        forks.sort_unstable();
+        for (_, fork_id) in forks {
             if self.used_bytes > self.capacity / 4 * 3 {
                 self.remove(fork_id);
             }

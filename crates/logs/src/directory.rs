@@ -1,42 +1,61 @@
 //! Resolves names that the cluster map lacks, which are mostly forks.
 //!
-//! Descriptors are fetched on demand and cached. Each answer follows a controller read that began
-//! after the request, and that names the forks dropped since the previous read. One such read serves
-//! all requests that are waiting.
+//! A fork on whose descriptor this node holds a lease is resolved without a request. Every other
+//! answer follows a controller read that began after the lookup. See `journal/descriptor-leases.md`.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use forklog_admission::{Component, Memory};
-use forklog_cluster::protocol::{ForkUse, Lookup, Resolve, TopicKey, UsedForks};
-use forklog_cluster::{Cluster, RequestError, Result, TrafficClass};
+use forklog_cluster::protocol::{
+    DESCRIPTOR_LEASE_DURATION, DescriptorAnswer, DescriptorAnswers, DescriptorQuery, ForkUse,
+    LeaseHolder, LookUpDescriptors, RELEASE_0_2_VERSION, RenewLeases, TopicKey, UsedForks,
+};
+use forklog_cluster::{Cluster, RequestError, Result};
 use forklog_core::TopicId;
 use forklog_core::catalog::{ForkScope, Topic};
 use forklog_env::Pool;
 use forklog_kafka::protocol::ResponseError;
-use tokio::sync::{mpsc, oneshot};
-use tokio::time::{Instant, timeout};
+use parking_lot::Mutex;
+use tokio::sync::{Semaphore, mpsc, oneshot};
+use tokio::time::{sleep, timeout};
 
-use crate::descriptor_cache::{CachedFork, DescriptorCache};
+use crate::descriptor_cache::{DescriptorCache, ForkVersion};
 use crate::fork_uses::{UseGuard, UseReporter, UseTracker};
 use crate::tail_quotas::OwnersOverQuota;
 use crate::target::Target;
+use crate::unleased_lookup::look_up_without_leases;
 
-/// A descriptor that was not used for one or two of these leaves the cache.
-const SWEEP_INTERVAL: Duration = Duration::from_secs(30);
-const MAX_KEYS_PER_ROUND: usize = 4096;
+const MAX_LOOKUPS_PER_REQUEST: usize = 4096;
+/// Further lookups wait, and then share one request.
+const MAX_CONCURRENT_REQUESTS: usize = 4;
+const RENEWAL_INTERVAL: Duration = Duration::from_millis(500);
+const RENEWAL_TIMEOUT: Duration = Duration::from_secs(3);
 
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
 struct Query {
     key: TopicKey,
     /// The query renews the lease of a fork that is in this scope.
     use_scope: Option<ForkScope>,
-    /// Reports the use unless the controller answers the query.
+    requests_lease: bool,
+}
+
+impl Query {
+    fn create_message(&self, cached: Option<&ForkVersion>) -> DescriptorQuery {
+        let Self { key, use_scope, requests_lease } = self.clone();
+        let cached_version = cached.map(|fork| (fork.descriptor.id, fork.catalog_index));
+        DescriptorQuery { key, cached_version, use_scope, requests_lease }
+    }
+}
+
+struct Waiter {
+    /// Reports the use unless the lookup is answered.
     use_guard: Option<UseGuard>,
     reply: oneshot::Sender<Result<Target>>,
 }
 
-impl Query {
+impl Waiter {
     fn send_answer(self, answer: Result<Target>) {
         self.use_guard.inspect(UseGuard::cancel_report);
         let _ = self.reply.send(answer);
@@ -47,24 +66,36 @@ pub struct LogDirectory {
     pub cluster: Arc<Cluster>,
     pub owners_over_quota: OwnersOverQuota,
     pub uses: UseTracker,
-    queries: mpsc::UnboundedSender<Query>,
+    holder: LeaseHolder,
+    /// Only fork threads wait for this lock.
+    cache: Mutex<DescriptorCache>,
+    lookups: mpsc::UnboundedSender<(Query, Waiter)>,
 }
 
-pub struct DirectoryTask(mpsc::UnboundedReceiver<Query>, UseReporter);
+pub struct DirectoryTask(mpsc::UnboundedReceiver<(Query, Waiter)>, UseReporter);
 
 impl LogDirectory {
-    pub fn new(cluster: Arc<Cluster>) -> (Arc<Self>, DirectoryTask) {
-        let (queries, receiver) = mpsc::unbounded_channel();
+    pub fn new(cluster: Arc<Cluster>, memory: &Memory) -> (Arc<Self>, DirectoryTask) {
+        let (lookups, receiver) = mpsc::unbounded_channel();
         let (uses, reporter) = UseTracker::new();
-        (
-            Arc::new(Self {
-                cluster,
-                owners_over_quota: OwnersOverQuota::default(),
-                uses,
-                queries,
-            }),
-            DirectoryTask(receiver, reporter),
-        )
+        let process_id = cluster.environment.generate_random_u64();
+        let directory = Self {
+            holder: LeaseHolder { node_id: cluster.config.node_id, process_id },
+            cache: Mutex::new(DescriptorCache::new(memory.budget.descriptor_cache)),
+            owners_over_quota: OwnersOverQuota::default(),
+            cluster,
+            uses,
+            lookups,
+        };
+        (Arc::new(directory), DirectoryTask(receiver, reporter))
+    }
+
+    fn get_time(&self) -> Duration {
+        self.cluster.environment.get_time_since_boot()
+    }
+
+    fn has_leases(&self) -> bool {
+        self.cluster.map.load().protocol_version >= RELEASE_0_2_VERSION
     }
 
     pub fn find_topic(&self, key: &TopicKey) -> Option<Arc<Topic>> {
@@ -77,151 +108,175 @@ impl LogDirectory {
 
     /// Confirms again that a topic or fork exists. Only for an ID that was already authorized.
     pub fn revalidate(&self, id: TopicId) -> impl Future<Output = Result<Target>> + use<> {
-        self.look_up(TopicKey::Id(id), None)
+        self.start_lookup(Query { key: TopicKey::Id(id), use_scope: None, requests_lease: true })
     }
 
-    /// Authorizes nothing.
+    /// Authorizes nothing. Only a use takes a descriptor lease, so that the lookup before a drop
+    /// causes no revocation.
     pub fn look_up(
         &self,
         key: TopicKey,
         use_scope: Option<ForkScope>,
     ) -> impl Future<Output = Result<Target>> + use<> {
-        let pending = self.find_topic(&key).ok_or_else(|| {
+        self.start_lookup(Query { key, requests_lease: use_scope.is_some(), use_scope })
+    }
+
+    fn start_lookup(&self, query: Query) -> impl Future<Output = Result<Target>> + use<> {
+        let find_leased = || self.cache.try_lock()?.find_leased(&query.key, self.get_time());
+        let topic = self.find_topic(&query.key).map(Target::Topic);
+        let known = topic.or_else(|| find_leased().map(Target::from));
+        let pending = known.ok_or_else(|| {
             let (reply, result) = oneshot::channel();
-            let create_use = |scope| ForkUse { forks: UsedForks::One(key.clone()), scope };
-            let use_guard = use_scope.clone().map(|scope| self.uses.record_use(create_use(scope)));
-            let _ = self.queries.send(Query { key, use_scope, use_guard, reply });
+            let create_use = |scope| ForkUse { forks: UsedForks::One(query.key.clone()), scope };
+            let use_guard =
+                query.use_scope.clone().map(|scope| self.uses.record_use(create_use(scope)));
+            let _ = self.lookups.send((query, Waiter { use_guard, reply }));
             result
         });
         async move {
             match pending {
-                Ok(topic) => Ok(Target::Topic(topic)),
+                Ok(target) => Ok(target),
                 Err(result) => result
                     .await
                     .unwrap_or_else(|_| Err(RequestError::not_leader("the node is stopping"))),
             }
         }
     }
-}
 
-impl CachedFork {
-    fn needs_renewal(&self, query: &Query, now: Duration) -> bool {
-        self.covered_until.is_some_and(|time| time <= now)
-            && query.use_scope.as_ref().is_some_and(|scope| scope.contains_fork(&self.descriptor))
+    /// After it succeeds, this node resolves `fork_ids` only with new answers of the controller.
+    pub fn revoke_leases(&self, holder: LeaseHolder, fork_ids: &[TopicId]) -> Result<()> {
+        if holder != self.holder {
+            return Err(RequestError::not_leader("another process of this node holds the leases"));
+        }
+        let mut cache = self.cache.lock();
+        let now = self.get_time();
+        fork_ids.iter().for_each(|&fork_id| cache.revoke_lease(fork_id, now));
+        Ok(())
     }
-}
 
-struct ForkCache {
-    validated_index: u64,
-    descriptors: DescriptorCache,
-}
-
-impl ForkCache {
-    fn accept_lookup(
-        &mut self,
-        key: &TopicKey,
-        lookup: Lookup,
+    /// Caches the `response` to `queries`, which were sent at `request_time`, and returns their results.
+    fn accept_answers(
+        &self,
+        queries: Vec<(Query, Option<ForkVersion>)>,
+        response: DescriptorAnswers,
         request_time: Duration,
-    ) -> Result<Target> {
-        match lookup {
-            Lookup::Topic(topic) => Ok(Target::Topic(topic)),
-            Lookup::Fork { descriptor, covered_ms } => {
-                let covered_until =
-                    covered_ms.map(|covered_ms| request_time + Duration::from_millis(covered_ms));
-                self.descriptors.insert(descriptor.clone(), covered_until);
-                Ok(Target::Fork { descriptor, catalog_index: self.validated_index })
+    ) -> Vec<Result<Target>> {
+        self.owners_over_quota.replace_owners(response.owners_over_quota);
+        let mut cache = self.cache.lock();
+        let accept_answer =
+            |((query, cached), answer): ((Query, Option<ForkVersion>), _)| match answer {
+                DescriptorAnswer::Topic(topic) => Ok(Target::Topic(topic)),
+                DescriptorAnswer::Fork { descriptor, catalog_index, lease_ms } => {
+                    let descriptor =
+                        descriptor.or(cached.map(|fork| fork.descriptor)).ok_or_else(|| {
+                            RequestError::timed_out("the controller's response lacks a descriptor")
+                        })?;
+                    let version = ForkVersion { descriptor, catalog_index };
+                    let lease =
+                        Duration::from_millis(lease_ms.into()).min(DESCRIPTOR_LEASE_DURATION);
+                    cache.insert(version.clone(), request_time, lease);
+                    Ok(version.into())
+                }
+                DescriptorAnswer::Missing { has_expired } => Err(match query.key {
+                    TopicKey::Name(name) if has_expired => RequestError::new(
+                        ResponseError::UnknownTopicOrPartition,
+                        format!("the fork {name} expired: its lease ended without use"),
+                    ),
+                    key => key.create_missing_error(),
+                }),
+            };
+        queries.into_iter().zip(response.answers).map(accept_answer).collect()
+    }
+
+    /// Answers `lookups` with one request at most.
+    async fn answer_lookups(&self, lookups: Vec<(Query, Waiter)>) {
+        let (mut waiters, request_time) = (BTreeMap::<_, Vec<_>>::new(), self.get_time());
+        for (query, waiter) in lookups.into_iter().filter(|(_, waiter)| !waiter.reply.is_closed()) {
+            let leased = self.cache.lock().find_leased(&query.key, request_time);
+            match leased {
+                Some(version) => waiter.send_answer(Ok(version.into())),
+                None => waiters.entry(query).or_default().push(waiter),
             }
-            Lookup::Missing { has_expired } => Err(match key {
-                TopicKey::Name(name) if has_expired => RequestError::new(
-                    ResponseError::UnknownTopicOrPartition,
-                    format!("the fork {name} expired: its lease ended without use"),
-                ),
-                _ => key.create_missing_error(),
-            }),
+        }
+        if waiters.is_empty() {
+            return;
+        }
+        let add_version = |(query, waiters): (Query, _)| {
+            let cached = self.cache.lock().find_last_version(&query.key);
+            ((query, cached), waiters)
+        };
+        let (queries, waiters): (Vec<_>, Vec<_>) = waiters.into_iter().map(add_version).unzip();
+        let request = LookUpDescriptors { holder: self.holder, queries: create_messages(&queries) };
+        let response = match self.has_leases() {
+            true => self.cluster.query_catalog(request).await,
+            false => look_up_without_leases(&self.cluster, request.queries).await,
+        };
+        match response {
+            Ok(response) => {
+                let results = self.accept_answers(queries, response, request_time);
+                for (result, waiters) in results.into_iter().zip(waiters) {
+                    waiters.into_iter().for_each(|waiter| waiter.send_answer(result.clone()));
+                }
+            }
+            Err(RequestError { message, .. }) => {
+                let error =
+                    RequestError::not_leader(format!("cannot reach the fork catalog: {message}"));
+                for waiter in waiters.into_iter().flatten() {
+                    let _ = waiter.reply.send(Err(error.clone()));
+                }
+            }
         }
     }
 
-    /// Answers `queries`, except those whose cached fork this round invalidates, and those that
-    /// are found to need a renewal.
-    async fn run_round(&mut self, directory: &LogDirectory, queries: Vec<Query>) -> Vec<Query> {
-        let request_time = directory.cluster.environment.get_time_since_boot();
-        let mut keys = BTreeMap::<TopicKey, bool>::new();
-        for query in &queries {
-            let is_use = match self.descriptors.find(&query.key) {
-                Some(fork) if !fork.needs_renewal(query, request_time) => continue,
-                Some(_) => true,
-                None => matches!(query.use_scope, Some(ForkScope::All)),
+    /// Runs on the fork pool, so that the leases of forks also wait while that pool cannot read its
+    /// requests.
+    async fn renew_leases(self: Arc<Self>, mut reporter: UseReporter, memory: Arc<Memory>) {
+        loop {
+            sleep(RENEWAL_INTERVAL).await;
+            let (report, request_time) = (reporter.create_report(&self.cluster), self.get_time());
+            let renewals = {
+                let mut cache = self.cache.lock();
+                cache.remove_unused(request_time);
+                memory.record(Component::DescriptorCache, cache.get_used_bytes());
+                cache.list_renewals(request_time)
             };
-            *keys.entry(query.key.clone()).or_default() |= is_use;
-        }
-        let request = Resolve {
-            validated_index: self.validated_index,
-            keys: keys.clone().into_iter().collect(),
-        };
-        let resolution = match directory.cluster.call_controller(TrafficClass::Fork, request).await
-        {
-            Ok(resolution) => resolution,
-            Err(error) => {
-                let error = RequestError::not_leader(format!(
-                    "cannot reach the fork catalog: {}",
-                    error.message
-                ));
-                queries.into_iter().for_each(|query| drop(query.reply.send(Err(error.clone()))));
-                return Vec::new();
+            if !self.has_leases() {
+                reporter.acknowledge_report(0);
+                continue;
             }
-        };
-        self.validated_index = resolution.catalog_index;
-        self.descriptors.invalidate(resolution.invalidations);
-        directory.owners_over_quota.replace_owners(resolution.owners_over_quota);
-        let mut results = BTreeMap::new();
-        for (key, lookup) in keys.keys().zip(resolution.lookups) {
-            let result = self.accept_lookup(key, lookup, request_time);
-            results.insert(key, result);
-        }
-        let (mut unanswered, catalog_index) = (Vec::new(), self.validated_index);
-        for query in queries {
-            let result = results.get(&query.key).cloned().or_else(|| {
-                let fork = self.descriptors.find(&query.key)?;
-                Some(Ok(Target::Fork { descriptor: fork.descriptor.clone(), catalog_index }))
-            });
-            let is_renewal_due = keys.get(&query.key) == Some(&false)
-                && self
-                    .descriptors
-                    .find(&query.key)
-                    .is_some_and(|fork| fork.needs_renewal(&query, request_time));
-            match result.filter(|_| !is_renewal_due) {
-                Some(result) => query.send_answer(result),
-                None => unanswered.push(query),
+            let create_query = |version: ForkVersion| {
+                let key = TopicKey::Id(version.descriptor.id);
+                (Query { key, use_scope: None, requests_lease: true }, Some(version))
+            };
+            let queries = Vec::from_iter(renewals.into_iter().map(create_query));
+            let request =
+                RenewLeases { holder: self.holder, queries: create_messages(&queries), report };
+            if let Ok(Ok((response, clock_ms))) =
+                timeout(RENEWAL_TIMEOUT, self.cluster.query_catalog(request)).await
+            {
+                self.accept_answers(queries, response, request_time);
+                reporter.acknowledge_report(clock_ms);
             }
         }
-        unanswered
     }
+}
+
+fn create_messages(queries: &[(Query, Option<ForkVersion>)]) -> Vec<DescriptorQuery> {
+    queries.iter().map(|(query, cached)| query.create_message(cached.as_ref())).collect()
 }
 
 impl DirectoryTask {
-    pub async fn serve(mut self, directory: Arc<LogDirectory>, memory: Arc<Memory>) {
-        directory
-            .cluster
-            .environment
-            .spawn(Pool::Fork, self.1.send_reports(directory.cluster.clone()));
-        let descriptors = DescriptorCache::new(memory.budget.descriptor_cache);
-        let mut cache = ForkCache { validated_index: 0, descriptors };
-        let (mut queries, mut last_sweep) = (Vec::new(), Instant::now());
-        loop {
-            if queries.is_empty() {
-                let _ = timeout(SWEEP_INTERVAL, self.0.recv_many(&mut queries, MAX_KEYS_PER_ROUND))
-                    .await;
-            }
-            queries.retain(|query| !query.reply.is_closed());
-            if !queries.is_empty() {
-                queries = cache.run_round(&directory, queries).await;
-            }
-            if last_sweep.elapsed() >= SWEEP_INTERVAL {
-                last_sweep = Instant::now();
-                cache.descriptors.remove_unused();
-            }
-            cache.descriptors.shrink_to_capacity();
-            memory.record(Component::DescriptorCache, cache.descriptors.get_used_bytes());
+    pub async fn serve(self, directory: Arc<LogDirectory>, memory: Arc<Memory>) {
+        let (Self(mut queue, reporter), environment) = (self, &directory.cluster.environment);
+        environment.spawn(Pool::Fork, directory.clone().renew_leases(reporter, memory));
+        let permits = Arc::new(Semaphore::new(MAX_CONCURRENT_REQUESTS));
+        while let Ok(permit) = permits.clone().acquire_owned().await {
+            let (directory, mut lookups) = (directory.clone(), Vec::new());
+            queue.recv_many(&mut lookups, MAX_LOOKUPS_PER_REQUEST).await;
+            environment.spawn(Pool::Fork, async move {
+                directory.answer_lookups(lookups).await;
+                drop(permit);
+            });
         }
     }
 }

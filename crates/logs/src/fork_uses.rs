@@ -1,4 +1,4 @@
-//! Reports to the controller each use of a fork that has not renewed its lease by itself: one that
+//! Collects for the controller each use of a fork that has not renewed its lease by itself: one that
 //! failed, was abandoned, or is still in progress. Leases run only as far as every node has
 //! reported: see `controller/src/lease_clock.rs`.
 
@@ -7,15 +7,11 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use forklog_cluster::protocol::{
-    ForkUse, RELEASE_0_2_VERSION, ReportUses, TopicKey, UseReport, UsedForks,
-};
-use forklog_cluster::{Cluster, TrafficClass};
+use forklog_cluster::Cluster;
+use forklog_cluster::protocol::{ForkUse, TopicKey, UseReport, UsedForks};
 use tokio::sync::mpsc;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::Instant;
 
-const REPORT_INTERVAL: Duration = Duration::from_millis(500);
-const REPORT_TIMEOUT: Duration = Duration::from_secs(3);
 /// The slack of a lease covers a request that is shorter than this.
 const MIN_REPORTED_DURATION: Duration = Duration::from_secs(1);
 const MAX_PENDING_USE_COUNT: usize = 32_768;
@@ -59,7 +55,7 @@ impl UseTracker {
     pub fn new() -> (Self, UseReporter) {
         let (sender, receiver) = mpsc::unbounded_channel();
         let (active_uses, pending_uses) = Default::default();
-        (Self(sender), UseReporter { receiver, active_uses, pending_uses })
+        (Self(sender), UseReporter { receiver, active_uses, pending_uses, clock_ms: 0 })
     }
 
     fn add_use(&self, fork_use: ForkUse, due_time: Instant) -> UseGuard {
@@ -85,6 +81,8 @@ pub struct UseReporter {
     active_uses: Vec<Arc<TrackedUse>>,
     /// No acknowledged report has these.
     pending_uses: BTreeSet<ForkUse>,
+    /// The time of the lease clock in the last acknowledgement.
+    clock_ms: u64,
 }
 
 impl UseReporter {
@@ -103,31 +101,21 @@ impl UseReporter {
         });
     }
 
-    /// Runs on the fork pool, so that leases also wait while that pool cannot read its requests.
-    pub async fn send_reports(mut self, cluster: Arc<Cluster>) {
-        let mut clock_ms = 0;
-        loop {
-            sleep(REPORT_INTERVAL).await;
-            self.collect_uses();
-            let (map, view) = (cluster.map.load_full(), cluster.gossip.get_view().clone());
-            if map.protocol_version < RELEASE_0_2_VERSION {
-                self.pending_uses.clear();
-                continue;
-            }
-            let member_ids = map.topology.iter_members().map(|(node_id, _)| node_id);
-            let report = UseReport {
-                node_id: cluster.config.node_id,
-                clock_ms,
-                uses: self.pending_uses.iter().cloned().collect(),
-                absent_node_ids: member_ids
-                    .filter(|id| !view.live_nodes.contains_key(id))
-                    .collect(),
-            };
-            let call = cluster.call_controller(TrafficClass::Fork, ReportUses { report });
-            if let Ok(Ok(current_ms)) = timeout(REPORT_TIMEOUT, call).await {
-                clock_ms = current_ms;
-                self.pending_uses.clear();
-            }
+    pub fn create_report(&mut self, cluster: &Cluster) -> UseReport {
+        self.collect_uses();
+        let (map, view) = (cluster.map.load(), cluster.gossip.get_view());
+        let member_ids = map.topology.iter_members().map(|(node_id, _)| node_id);
+        UseReport {
+            node_id: cluster.config.node_id,
+            clock_ms: self.clock_ms,
+            uses: self.pending_uses.iter().cloned().collect(),
+            absent_node_ids: member_ids.filter(|id| !view.live_nodes.contains_key(id)).collect(),
         }
+    }
+
+    /// The controller has accepted the last report when its lease clock was at `clock_ms`.
+    pub fn acknowledge_report(&mut self, clock_ms: u64) {
+        self.clock_ms = clock_ms;
+        self.pending_uses.clear();
     }
 }

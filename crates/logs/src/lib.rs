@@ -15,6 +15,7 @@ mod reader;
 mod shard_access;
 mod tail_quotas;
 mod target;
+mod unleased_lookup;
 mod watchers;
 
 pub use self::appender::{

@@ -18,7 +18,7 @@ const CLOCK_SLACK_MS: i64 = 1000;
 #[derive(Clone)]
 pub enum Target {
     Topic(Arc<Topic>),
-    /// The fork existed at `catalog_index`, which was confirmed after the request arrived.
+    /// The fork existed at `catalog_index`, and at some time after the request arrived.
     Fork {
         descriptor: Arc<ForkDescriptor>,
         catalog_index: u64,

@@ -8,7 +8,8 @@ use bytes::Bytes;
 use forklog_access::handle_direct_append;
 use forklog_cluster::protocol::{
     AwaitMap, ChangeLostPositions, ForwardDeleteRecords, GetMap, GetReport, GetTraffic,
-    PromoteWithFencing, Relay, Report, Request, ShardRequest, encode_error, respond, respond_now,
+    PromoteWithFencing, Relay, Report, Request, RevokeLeases, ShardRequest, encode_error, respond,
+    respond_now,
 };
 use forklog_cluster::{
     DiskReport, LedShard, LocalNode, NodeReport, RequestError, create_node_report, get_pool,
@@ -63,6 +64,11 @@ impl RpcHandler for Services {
             Request::Shard(ShardRequest::Records(request)) => {
                 handle_record_request(&self.access, *request).await
             }
+            Request::RevokeLeases(request) => {
+                respond_now(request, |RevokeLeases { holder, fork_ids }| {
+                    self.access.directory.revoke_leases(holder, &fork_ids)
+                })
+            }
             request => match self.get_storage() {
                 Some(storage) => self.handle_storage_request(storage, peer, request).await,
                 None => encode_error(RequestError::not_leader("a replay node has no replica")),
@@ -114,6 +120,7 @@ impl Services {
             | Request::AwaitMap(_)
             | Request::GetMap(_)
             | Request::GetTraffic(_)
+            | Request::RevokeLeases(_)
             | Request::ChangeLostPositions(_) => unreachable!("every node answers it"),
         }
     }

@@ -113,7 +113,7 @@ pub(crate) async fn answer_point_query(
                 *source = Arc::unwrap_or_clone(reader.address.source);
             }
         }
-        let read_shard = move |machine: &mut ShardMachine, is_confirmed: bool| {
+        let read_shard = move |machine: &mut ShardMachine, _term, is_confirmed: bool| {
             let read_partition = |(source, point): &PartitionQuery| {
                 let contents = match point {
                     PointRequest::Continuous => {

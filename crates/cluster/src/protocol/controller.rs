@@ -13,6 +13,7 @@ use forklog_core::shard::PinnedRanges;
 use forklog_core::{LogId, NodeId, ShardId, TopicId};
 use serde::{Deserialize, Serialize};
 
+use super::descriptor_leases::{DescriptorAnswers, DescriptorQuery, LeaseHolder};
 use super::disk_forecast::DiskForecast;
 use super::fork_uses::UseReport;
 use super::resolution::{Resolution, TopicKey};
@@ -23,7 +24,7 @@ use crate::error::Result;
 define_requests! {
     pub enum ControllerRequest {
         Commit { command: CatalogCommand, is_fork_work: bool } -> Committed;
-        /// A key with `true` counts as a use of the fork.
+        /// A key with `true` counts as a use of the fork. Only below protocol version 4.
         Resolve { validated_index: u64, keys: Vec<(TopicKey, bool)> } -> Resolution;
         GetPinTableIndex -> u64;
         GetPins { shard_id: ShardId, topic_logs: Vec<LogId>, owner_ids: Vec<TopicId> } -> Pins;
@@ -44,8 +45,15 @@ define_requests! {
         GetCatalogSnapshot -> Bytes;
         /// Also sends `catalog_index` and `has_proposed_starts`. Since protocol version 4.
         CommitGuarded { command: CatalogCommand, is_fork_work: bool } -> (u64, bool, Committed);
-        /// Also reads the lease clock. Since protocol version 4.
-        ReportUses { report: UseReport } -> u64;
+        /// Since protocol version 4.
+        LookUpDescriptors { holder: LeaseHolder, queries: Vec<DescriptorQuery> } -> DescriptorAnswers;
+        /// Renews descriptor leases, and the leases of the forks in `report`. Also reads the lease
+        /// clock. Since protocol version 4.
+        RenewLeases {
+            holder: LeaseHolder,
+            queries: Vec<DescriptorQuery>,
+            report: UseReport,
+        } -> (DescriptorAnswers, u64);
         /// Also lists the topics that have forks. Since protocol version 4.
         ReportDisk { node_id: NodeId, forecast: DiskForecast } -> Vec<TopicId>;
         /// Since protocol version 4.

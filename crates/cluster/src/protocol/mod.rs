@@ -4,6 +4,7 @@
 //! service's `handle_request`. Send it only at a protocol version that has it.
 
 mod controller;
+mod descriptor_leases;
 mod disk_forecast;
 mod filter;
 mod fork_uses;
@@ -19,6 +20,7 @@ mod typing;
 mod versions;
 
 pub use self::controller::*;
+pub use self::descriptor_leases::*;
 pub use self::disk_forecast::*;
 pub use self::filter::*;
 pub use self::fork_uses::*;

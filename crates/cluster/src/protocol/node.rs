@@ -34,6 +34,8 @@ define_requests! {
         Relay { sender: NodeId, receiver: NodeId, channel: Channel, request: Bytes };
         /// Since protocol version 4.
         ChangeLostPositions { changes: PositionChanges } -> ();
+        /// Ends descriptor leases. Since protocol version 4.
+        RevokeLeases { holder: super::LeaseHolder, fork_ids: Vec<TopicId> } -> ();
         /// Like `Promote`. Since protocol version 4.
         PromoteWithFencing { query: PromotionQuery, fencing: Fencing } -> Vec<PartitionAnswer>;
         /// One client connection's appends, from a replay node. It is refused if a later message of

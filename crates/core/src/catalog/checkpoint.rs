@@ -127,8 +127,9 @@ impl Catalog {
             }
         }
         catalog.dirty_keys.clear();
-        catalog.invalidation_floor_index = catalog.counters.index;
+        catalog.min_change_index = catalog.counters.index;
         catalog.release_index = catalog.counters.index;
+        catalog.rewind_index = catalog.counters.index;
         Ok(catalog)
     }
 }

@@ -90,6 +90,7 @@ pub enum CatalogCommand {
     },
     CreateFork(Box<NewFork>),
     /// Restarts the leases of forks or branches, and changes their length if `lease_ms` is given.
+    /// With `lease_ms`, `fork_ids` names a branch instead of any of its forks.
     RenewForks {
         fork_ids: Vec<TopicId>,
         lease_ms: Option<i64>,

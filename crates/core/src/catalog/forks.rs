@@ -16,7 +16,6 @@ pub const MAX_TICK_MS: u64 = 500;
 /// The tick in flight and the next can both count time from before a renewal.
 const CLOCK_SLACK_MS: u64 = 2 * MAX_TICK_MS;
 const MAX_EXPIRATIONS_PER_TICK: usize = 2000;
-const MAX_INVALIDATIONS: usize = 65_536;
 const MAX_RECENTLY_EXPIRED_NAMES: usize = 4096;
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -50,6 +49,8 @@ pub struct ForkEntry {
     /// Without expiry for a fork in a branch.
     pub(super) lease: Lease,
     pub(super) tail_usage: TailUsage,
+    /// The index of the last command that replaced `descriptor`, or 0.
+    pub(super) change_index: u64,
 }
 
 /// What a new fork takes from its parent.
@@ -137,13 +138,6 @@ impl Catalog {
     /// Best effort, for error messages.
     pub fn has_recently_expired(&self, name: &str) -> bool {
         self.recently_expired_names.iter().any(|expired| expired == name)
-    }
-
-    /// The forks that were dropped or given another lease after `index`, or `None` if that is too long ago.
-    pub fn list_invalidations_after(&self, index: u64) -> Option<Vec<TopicId>> {
-        let first = self.invalidations.partition_point(|(other, _)| *other <= index);
-        (index >= self.invalidation_floor_index)
-            .then(|| self.invalidations.range(first..).map(|(_, id)| *id).collect())
     }
 
     pub(super) fn create_fork(&mut self, mut fork: NewFork) -> CatalogResult {
@@ -266,7 +260,12 @@ impl Catalog {
         self.fork_ids.insert(descriptor.name.clone(), descriptor.id);
         self.forks.insert(
             descriptor.id,
-            ForkEntry { descriptor: Arc::new(descriptor), lease, tail_usage: TailUsage::default() },
+            ForkEntry {
+                descriptor: Arc::new(descriptor),
+                lease,
+                tail_usage: TailUsage::default(),
+                change_index: 0,
+            },
         );
     }
 
@@ -279,32 +278,18 @@ impl Catalog {
         let lease = Lease::start(length_ms.unwrap_or(previous.length_ms), self.counters.clock_ms);
         self.expirations.extend(lease.get_expiry_ms().map(|expiry_ms| (expiry_ms, id)));
         self.dirty_keys.insert(Key::Lease(id));
-        let fork_ids = match self.branches.get_mut(&id) {
-            Some(branch) => {
-                branch.lease = lease;
-                branch.fork_ids.iter().copied().collect()
-            }
-            None => {
-                self.forks.get_mut(&id).expect("the lease was found").lease = lease;
-                vec![id]
-            }
-        };
+        match self.branches.get_mut(&id) {
+            Some(branch) => branch.lease = lease,
+            None => self.forks.get_mut(&id).expect("the lease was found").lease = lease,
+        }
         if length_ms.is_some() {
             // Nodes must not rely on the coverage of the earlier lease.
-            fork_ids.into_iter().for_each(|fork_id| self.invalidate_cached_fork(fork_id));
-        }
-    }
-
-    pub(super) fn invalidate_cached_fork(&mut self, fork_id: TopicId) {
-        self.invalidations.push_back((self.counters.index, fork_id));
-        if self.invalidations.len() > MAX_INVALIDATIONS {
-            self.invalidation_floor_index =
-                self.invalidations.pop_front().map_or(0, |(index, _)| index);
+            self.last_change_index = self.counters.index;
         }
     }
 
     pub(super) fn drop_fork(&mut self, fork_id: TopicId) -> String {
-        let ForkEntry { descriptor, lease, tail_usage } =
+        let ForkEntry { descriptor, lease, tail_usage, .. } =
             self.forks.remove(&fork_id).expect("the fork exists");
         if let Some(expiry_ms) = lease.get_expiry_ms() {
             self.expirations.remove(&(expiry_ms, fork_id));
@@ -324,7 +309,7 @@ impl Catalog {
         );
         self.dirty_keys.extend([Key::Fork(fork_id), Key::Lease(fork_id)]);
         self.release_index = self.counters.index;
-        self.invalidate_cached_fork(fork_id);
+        self.last_change_index = self.counters.index;
         self.fork_ids.remove_entry(&descriptor.name).expect("a fork has its name").0
     }
 

@@ -71,8 +71,7 @@ impl Catalog {
         self.counters.skipped_entry_count += skipped_count;
         self.counters.index += skipped_count;
         self.counters.last_id += skipped_count;
-        self.invalidations.clear();
-        self.invalidation_floor_index = self.counters.index;
+        self.min_change_index = self.counters.index;
         self.release_index = self.counters.index;
         if map.version <= self.map.version {
             return;
@@ -128,6 +127,12 @@ impl Catalog {
         let fork_ids: Vec<_> = forks.map(|fork| fork.descriptor.id).collect();
         fork_ids.iter().for_each(|&fork_id| drop(self.drop_fork(fork_id)));
         self.release_index = self.counters.index;
+        self.rewind_index = self.counters.index;
         fork_ids.len() as u64
+    }
+
+    /// A pin table from before this index can have start offsets that would trim new records.
+    pub fn get_rewind_index(&self) -> u64 {
+        self.rewind_index
     }
 }

@@ -7,6 +7,7 @@ mod branches;
 mod checkpoint;
 mod cluster_map;
 mod command;
+mod descriptor_changes;
 mod forks;
 mod late_requests;
 mod membership;
@@ -28,6 +29,7 @@ pub use self::branches::{Branch, BranchEntry, CopiedOffsets, MAX_FORKS_PER_BRANC
 use self::checkpoint::Key;
 pub use self::cluster_map::{ClusterMap, Topic, TopicConfig};
 pub use self::command::{CatalogCommand, CatalogError, CatalogResult, NewFork};
+pub use self::descriptor_changes::ForkSelector;
 pub use self::forks::{ForkEntry, MAX_TICK_MS};
 pub use self::late_requests::RequestGuard;
 pub use self::pins::{CatalogSnapshot, PinTable, StoppedPin};
@@ -82,12 +84,15 @@ pub struct Catalog {
     request_history: request_history::RequestHistory,
     dirty_keys: BTreeSet<Key>,
     baselines: Baselines,
-    /// (index, fork) after `invalidation_floor_index`, for nodes that validate their caches.
-    invalidations: VecDeque<(u64, TopicId)>,
-    invalidation_floor_index: u64,
+    /// The index of the last command that dropped or changed a fork, or set the length of its lease.
+    last_change_index: u64,
+    /// Any fork can have changed up to this index, since checkpoints lack the indexes of changes.
+    min_change_index: u64,
     recently_expired_names: VecDeque<String>,
     /// The index of the last command that can have made data deletable.
     release_index: u64,
+    /// No command after this index has lowered a start offset.
+    rewind_index: u64,
     /// The estimated memory of `forks` and `baselines`.
     fork_bytes: u64,
 }

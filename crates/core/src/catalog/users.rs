@@ -156,11 +156,12 @@ impl Catalog {
         let fork_id = descriptor.id;
         let (descriptor, entry) =
             (Arc::new(descriptor), self.forks.get_mut(&fork_id).expect("the fork exists"));
+        entry.change_index = self.counters.index;
         let previous = std::mem::replace(&mut entry.descriptor, descriptor.clone());
         self.remove_from_user_index(&previous);
         self.add_to_user_index(&descriptor);
         self.dirty_keys.insert(Key::Fork(fork_id));
-        self.invalidate_cached_fork(fork_id);
+        self.last_change_index = self.counters.index;
         Ok(fork_id)
     }
 

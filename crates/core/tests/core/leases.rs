@@ -61,7 +61,8 @@ fn renewal_changes_the_length_and_invalidates_caches() {
         let index = cluster.catalog.get_index();
         let (fork_ids, lease_ms) = (vec![fork_id], Some(lease_ms));
         cluster.commit(CatalogCommand::RenewForks { fork_ids, lease_ms }).unwrap();
-        assert_eq!(cluster.catalog.list_invalidations_after(index), Some(vec![fork_id]));
+        assert!(cluster.catalog.may_have_changed_any_fork_after(index));
+        assert!(!cluster.catalog.may_have_changed_any_fork_after(index + 1));
         assert_eq!(measure_lifetime_ms(&mut cluster), expected_lifetime_ms);
     }
 }

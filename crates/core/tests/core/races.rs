@@ -128,9 +128,9 @@ fn reused_name_gets_a_new_id_and_invalidates_caches() {
     cluster.drop_name("fork");
     cluster.restart();
     assert!(cluster.create_fork("fork", topic_id, 0..10) > old_id);
-    assert_eq!(cluster.catalog.list_invalidations_after(validated_index), Some(vec![old_id]));
+    assert!(cluster.catalog.may_have_changed_any_fork_after(validated_index));
     let restored = forklog_core::catalog::Catalog::restore(cluster.catalog_entries.clone());
-    assert_eq!(restored.unwrap().list_invalidations_after(validated_index), None);
+    assert!(restored.unwrap().may_have_changed_any_fork_after(validated_index));
     let command = CatalogCommand::Drop { name: "fork".to_owned(), expected_id: Some(old_id) };
     assert_eq!(cluster.commit(command), Err(CatalogError::NotFound));
 }

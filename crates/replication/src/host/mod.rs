@@ -167,11 +167,12 @@ impl<M: StateMachine> Host<M> {
         async move { result.await.map_err(|_| ReplicaError::NotLeader) }
     }
 
-    /// While the leader's lease is valid, first runs `read` with `false`. If that returns `None`, it
-    /// runs with `true` as in [`Self::read_confirmed`], and must then return a result.
+    /// While the leader's lease is valid, first runs `read` on the state, the term and `false`. If
+    /// that returns `None`, it runs with `true` as in [`Self::read_confirmed`], and must then return
+    /// a result.
     pub fn read_leased_or_confirmed<
         T: Send + 'static,
-        F: Fn(&mut M, bool) -> Option<T> + Send + 'static,
+        F: Fn(&mut M, u64, bool) -> Option<T> + Send + 'static,
     >(
         &self,
         priority: Priority,
@@ -183,10 +184,11 @@ impl<M: StateMachine> Host<M> {
             let now = replicas.get_time_since_boot();
             let Ok(replica) = replicas.get_mut(group_id) else { return };
             let has_lease = replica.get_lease().is_some_and(|lease| lease.is_valid(now));
-            match has_lease.then(|| read(replica.get_machine_mut(), false)).flatten() {
-                None => {
-                    replica.read_confirmed(move |machine, _| drop(reply.send(read(machine, true))))
-                }
+            let term = replica.get_leader_term().filter(|_| has_lease);
+            match term.and_then(|term| read(replica.get_machine_mut(), term, false)) {
+                None => replica.read_confirmed(move |machine, term| {
+                    drop(reply.send(read(machine, term, true)))
+                }),
                 value => drop(reply.send(value)),
             }
         });

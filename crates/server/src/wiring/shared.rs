@@ -46,7 +46,7 @@ impl LowerLayers {
         let sync_monitor = Arc::new(SyncMonitor::new(probe_schedule, max_fork_delay));
         let admission =
             Arc::new(Admission::new(WorkPacer::new(sync_monitor.clone(), probe_schedule), budget));
-        let (directory, directory_task) = LogDirectory::new(cluster.clone());
+        let (directory, directory_task) = LogDirectory::new(cluster.clone(), &admission.memory);
         Ok(Self { cluster, sync_monitor, admission, directory, directory_task, security })
     }
 

@@ -102,11 +102,16 @@ fn creation_does_not_succeed_while_the_parent_has_not_applied_its_start() {
             cluster.wait_until_healthy().await?;
             sleep(Duration::from_secs(10)).await;
             let (name, delay_ms) = (format!("fork-{start}"), start as u64 % 6);
-            let request = json!({"name": name, "parent": "wide", "partitions": index.to_string()});
+            // A fork point below the end needs no quorum, so the creation can follow the pause.
+            let request = json!({
+                "name": name, "parent": "wide",
+                "partitions": index.to_string(), "offsets": {index.to_string(): 99},
+            });
             let request = serde_json::from_value(json!({"create_fork": request}))?;
             let admin = scenario.connect(cluster.get_node(voters[0])).await?;
             let create = async {
                 let mut is_created = false;
+                sleep(Duration::from_millis(30)).await;
                 for _ in 0..2 {
                     is_created |= admin.execute_admin(&request).await.is_ok();
                 }
@@ -257,6 +262,8 @@ fn log_directory_description_omits_no_fork_without_an_error() {
         let node = &scenario.cluster.nodes[0];
         let connection = scenario.connect(node).await?;
         scenario.cluster.isolate_node(node);
+        // Until its Raft lease ends, the controller's leader resolves the fork by itself.
+        sleep(Duration::from_millis(405)).await;
         let topic = DescribableLogDirTopic::default()
             .with_topic(create_topic_name(FORK))
             .with_partitions(vec![0]);

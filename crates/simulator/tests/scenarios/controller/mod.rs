@@ -1,5 +1,6 @@
 //! The fork catalog when its voters stop or lose their disks.
 
+mod descriptor_leases;
 mod leases;
 mod stale_maps;
 
