@@ -130,7 +130,7 @@ pub struct Shard {
 
 impl Shard {
     /// Applies a committed entry, and calls `on_change` with each appended batch, and without one
-    /// for each log that has acknowledged a retry or whose start may move.
+    /// for each log that has acknowledged a retry, whose start may move, or whose merge list has grown.
     pub fn apply(
         &mut self,
         term: u64,

@@ -191,6 +191,7 @@ impl Shard {
         if self.merge_lists.get(fork_log_id).is_some() && !is_stopped {
             // The fork has these records already.
             self.merge_lists.start_run(fork_log_id, unpromoted.end, parent_offsets.clone());
+            on_change((fork_log_id, None));
         }
         let promotions = self.promotions.entry(fork_log_id).or_default();
         promotions.reserve_exact(1);
