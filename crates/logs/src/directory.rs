@@ -70,6 +70,7 @@ pub struct LogDirectory {
     /// Only fork threads wait for this lock.
     cache: Mutex<DescriptorCache>,
     lookups: mpsc::UnboundedSender<(Query, Waiter)>,
+    prefetch_permit: Arc<Semaphore>,
 }
 
 pub struct DirectoryTask(mpsc::UnboundedReceiver<(Query, Waiter)>, UseReporter);
@@ -86,6 +87,7 @@ impl LogDirectory {
             cluster,
             uses,
             lookups,
+            prefetch_permit: Arc::new(Semaphore::new(1)),
         };
         (Arc::new(directory), DirectoryTask(receiver, reporter))
     }
@@ -119,6 +121,17 @@ impl LogDirectory {
         use_scope: Option<ForkScope>,
     ) -> impl Future<Output = Result<Target>> + use<> {
         self.start_lookup(Query { key, requests_lease: use_scope.is_some(), use_scope })
+    }
+
+    /// Takes a lease on a new fork while its creation is answered, so that its first use on this node
+    /// needs no request. A burst of creations takes one at a time.
+    pub fn prefetch_descriptor(&self, fork_id: TopicId) {
+        if self.has_leases()
+            && let Ok(permit) = self.prefetch_permit.clone().try_acquire_owned()
+        {
+            let lookup = self.revalidate(fork_id);
+            self.cluster.environment.spawn(Pool::Fork, async move { drop((lookup.await, permit)) });
+        }
     }
 
     fn start_lookup(&self, query: Query) -> impl Future<Output = Result<Target>> + use<> {

@@ -83,7 +83,10 @@ pub async fn create_fork(
         }
         Err(error) => Err(error),
         Ok(created) => {
-            operations.created_forks.inc_by((!is_dry_run).into());
+            if !is_dry_run {
+                operations.created_forks.inc();
+                access.directory.prefetch_descriptor(created.0);
+            }
             Ok(created)
         }
     }
