@@ -262,8 +262,8 @@ fn log_directory_description_omits_no_fork_without_an_error() {
         let node = &scenario.cluster.nodes[0];
         let connection = scenario.connect(node).await?;
         scenario.cluster.isolate_node(node);
-        // Until its Raft lease ends, the controller's leader resolves the fork by itself.
-        sleep(Duration::from_millis(405)).await;
+        // Until its Raft lease and its descriptor lease end, the node resolves the fork by itself.
+        sleep(Duration::from_secs(2)).await;
         let topic = DescribableLogDirTopic::default()
             .with_topic(create_topic_name(FORK))
             .with_partitions(vec![0]);
