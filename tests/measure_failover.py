@@ -149,7 +149,7 @@ def main() -> None:
                 cleanup.callback(cluster.kill_restarted_nodes)
                 # The previous window's last records are delivered first.
                 time.sleep(1)
-                node_id = window_index % len(cluster.nodes) + 1
+                node_id = cluster.get_node(window_index % len(cluster.nodes)).node_id
                 apply_fault(cluster, node_id, fault, arguments.fault_s)
             time.sleep(max(0, end_time - time.monotonic()))
         time.sleep(3)

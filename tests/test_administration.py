@@ -33,6 +33,7 @@ def test_describe_cluster(cluster: Cluster, raw: RawClient) -> None:
     assert connection.call(request).error_code == ErrorCode.MISMATCHED_ENDPOINT_TYPE
 
 
+@pytest.mark.storage_only
 def test_describe_log_dirs_reports_only_own_records(
     confluent: ConfluentClient, raw: RawClient, topic: str, fork: str
 ) -> None:
@@ -127,10 +128,11 @@ def test_null_value_does_not_reset_retention(
 
 def test_node_describes_only_its_own_configs(raw: RawClient) -> None:
     resource_type = DescribeConfigsRequest.DescribeConfigsResource
+    names = [str(raw.cluster.get_node(index).node_id) for index in (0, 1)]
     resources = [
-        resource_type(resource_type=BROKER_RESOURCE, resource_name=name) for name in ("1", "2", "")
+        resource_type(resource_type=BROKER_RESOURCE, resource_name=name) for name in (*names, "")
     ]
-    response = raw.connect_node(1).call(DescribeConfigsRequest(version=4, resources=resources))
+    response = raw.connect_node().call(DescribeConfigsRequest(version=4, resources=resources))
     results = [(result.error_code, bool(result.configs)) for result in response.results]
     assert results == [(0, True), (ErrorCode.INVALID_REQUEST, False), (0, False)]
 

@@ -22,8 +22,12 @@ Config = dict[str, str]
 
 
 @pytest.fixture(params=["plain", "secure"])
-def cluster(request: pytest.FixtureRequest, tmp_path: Path) -> Iterator[Cluster]:
-    with run_cluster(tmp_path, is_secure=request.param == "secure") as cluster:
+def cluster(
+    request: pytest.FixtureRequest, tmp_path: Path, replay_node_count: int
+) -> Iterator[Cluster]:
+    with run_cluster(
+        tmp_path, is_secure=request.param == "secure", replay_node_count=replay_node_count
+    ) as cluster:
         yield cluster
 
 
@@ -104,7 +108,7 @@ def test_application_runs_on_production_and_two_branches(
     grants = ["--read=shipments,routes", "--write=shipments,routes", "--group=router"]
     service = cluster.run_command("user", "create", "router", "--role=service", *grants)
     agent = cluster.run_command("user", "create", "planner", "--role=agent", grants[0])
-    production: Config = service["kafka_config"]
+    production: Config = cluster.get_kafka_config(service)
 
     def create_branch(name: str, *options: str) -> Any:
         arguments = ["branch", "create", name, "--topics=shipments,routes", *options]

@@ -19,7 +19,7 @@ ROOT = Path(__file__).parents[1]
 
 
 def run_command(cluster: Cluster, *arguments: str) -> subprocess.CompletedProcess[str]:
-    command = [cluster.nodes[1].command[0], *arguments]
+    command = [cluster.get_node().command[0], *arguments]
     command += ["--bootstrap-server", cluster.bootstrap_servers]
     return subprocess.run(command, capture_output=True, text=True, timeout=TIMEOUT_S, check=False)
 

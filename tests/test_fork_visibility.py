@@ -15,7 +15,8 @@ pytestmark = pytest.mark.parametrize("protocol", ["classic", "consumer"])
 
 def create_user(cluster: Cluster, name: str, role: str) -> Any:
     grants = ["--read=*", *(["--group=*"] if role == "service" else [])]
-    return cluster.run_command("user", "create", name, f"--role={role}", *grants)
+    user = cluster.run_command("user", "create", name, f"--role={role}", *grants)
+    return user | {"kafka_config": cluster.get_kafka_config(user)} if role == "service" else user
 
 
 def share_new_forks(cluster: Cluster, topic: str, names: list[str]) -> None:

@@ -65,9 +65,11 @@ def wait_for_assignments(*expected: tuple[Member, int]) -> None:
 
 
 @pytest.fixture(scope="module")
-def cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Cluster]:
+def cluster(tmp_path_factory: pytest.TempPathFactory, replay_node_count: int) -> Iterator[Cluster]:
     settings = ["group_consumer_heartbeat_interval_ms=200"]
-    with run_cluster(tmp_path_factory.mktemp("groups"), settings) as cluster:
+    with run_cluster(
+        tmp_path_factory.mktemp("groups"), settings, replay_node_count=replay_node_count
+    ) as cluster:
         yield cluster
 
 

@@ -33,8 +33,10 @@ class Event:
 
 
 @pytest.fixture(scope="module")
-def cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Cluster]:
-    with run_cluster(tmp_path_factory.mktemp("search"), SETTINGS) as cluster:
+def cluster(tmp_path_factory: pytest.TempPathFactory, replay_node_count: int) -> Iterator[Cluster]:
+    with run_cluster(
+        tmp_path_factory.mktemp("search"), SETTINGS, replay_node_count=replay_node_count
+    ) as cluster:
         yield cluster
 
 
@@ -154,7 +156,7 @@ def test_first_search_of_compressed_records_skips_blocks(
     cluster: Cluster, api: HttpClient, topic: str
 ) -> None:
     def list_summary_files() -> set[Path]:
-        directories = [Path(node.data_dir) for node in cluster.nodes.values()]
+        directories = [Path(node.data_dir) for node in cluster.storage_nodes.values()]
         paths = [path for root in directories for path in root.glob("segments/*/*.summary")]
         return {path for path in paths if path.stat().st_size > 0}
 

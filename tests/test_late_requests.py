@@ -22,8 +22,10 @@ DELETE_TOPICS_API_KEY = 20
 
 
 @pytest.fixture(scope="module")
-def cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Cluster]:
-    with run_cluster(tmp_path_factory.mktemp("late")) as cluster:
+def cluster(tmp_path_factory: pytest.TempPathFactory, replay_node_count: int) -> Iterator[Cluster]:
+    with run_cluster(
+        tmp_path_factory.mktemp("late"), replay_node_count=replay_node_count
+    ) as cluster:
         yield cluster
 
 
@@ -98,7 +100,7 @@ def test_http_requests_in_the_backlog_do_not_run_after_their_retries(
     api.create_fork(fork, name)
     api.append_values(fork, ["reviewed"])
     requests = [("POST", f"/v1/forks/{fork}/promote", 200), ("DELETE", f"/v1/forks/{fork}-2", 404)]
-    node, connections = cluster.nodes[1], []
+    node, connections = cluster.get_node(), []
     with pause_node(cluster, node) as other_node:
         connect_after_failover(other_node)
         api = HttpClient(other_node.http_address)

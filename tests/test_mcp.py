@@ -53,7 +53,7 @@ def anyio_backend() -> str:
 
 @pytest.fixture(params=["http", "http-handshake", "stdio"])
 async def agent(request: pytest.FixtureRequest, cluster: Cluster) -> AsyncIterator[Agent]:
-    node = cluster.nodes[2]
+    node = cluster.get_node(1)
     arguments = ["mcp", "--bootstrap-server", cluster.bootstrap_servers]
     stdio = mcp.StdioServerParameters(command=node.command[0], args=arguments)
     server = stdio if request.param == "stdio" else f"http://{node.http_address}/mcp"

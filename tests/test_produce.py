@@ -145,6 +145,7 @@ def test_invalid_batches_are_refused(raw: RawClient, topic: str) -> None:
     assert connection.produce_batch(topic, batch).base_offset == 0
 
 
+@pytest.mark.storage_only
 def test_misdirected_batch_has_no_offset(raw: RawClient, topic: str) -> None:
     batch = build_batch([b"value"], raw.allocate_producer_id())
     leader_id = raw.find_leader(topic)

@@ -91,7 +91,7 @@ def test_large_metadata_response_is_built_off_the_production_thread(
     cluster: Cluster, confluent: ConfluentClient, raw: RawClient, name: str
 ) -> None:
     confluent.create_topic(name, 50_000)
-    connection, pid = raw.connect_node(1), cluster.nodes[1].pid
+    connection, pid = raw.connect_node(), cluster.get_node().pid
     cpu_ns = measure_cpu_ns(pid)
     for _ in range(20):
         connection.send_requests(build_metadata(name))

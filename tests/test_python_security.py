@@ -12,8 +12,10 @@ from support.waiting import TIMEOUT_S
 
 
 @pytest.fixture(scope="module")
-def cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Cluster]:
-    with run_cluster(tmp_path_factory.mktemp("python"), is_secure=True) as cluster:
+def cluster(tmp_path_factory: pytest.TempPathFactory, replay_node_count: int) -> Iterator[Cluster]:
+    with run_cluster(
+        tmp_path_factory.mktemp("python"), is_secure=True, replay_node_count=replay_node_count
+    ) as cluster:
         yield cluster
 
 
@@ -51,7 +53,7 @@ def list_values(topic: forklog.Topic) -> list[bytes | None]:
 
 def test_wrong_credential_or_authority_is_reported(cluster: Cluster) -> None:
     cluster_token = Path(cluster.admin_token_file).read_text()
-    for http_address in [None, cluster.nodes[1].http_address]:
+    for http_address in [None, cluster.get_node().http_address]:
         options = {"http_address": http_address, "ca_file": cluster.ca_file}
         with pytest.raises(forklog.PermissionDeniedError):
             forklog.Client(cluster.bootstrap_servers, token="admin:wrong", **options).list_topics()

@@ -78,11 +78,15 @@ class Load:
 
 
 @contextlib.contextmanager
-def run_loads(client: Client, topic: str, fork: str) -> Iterator[list[Load]]:
-    """Creates a topic and an empty fork of it, and loads both."""
+def run_loads(
+    client: Client, topic: str, fork: str, second_fork: str | None = None
+) -> Iterator[list[Load]]:
+    """Creates a topic and an empty fork of it, and loads both, or the fork and `second_fork`."""
     client.create_topic(topic, PARTITION_COUNT)
     client.create_fork(fork, topic)
-    loads = [Load(client.open_producer(), log) for log in [topic, fork]]
+    if second_fork:
+        client.create_fork(second_fork, topic)
+    loads = [Load(client.open_producer(), log) for log in [second_fork or topic, fork]]
     with ThreadPoolExecutor() as executor:
         futures = [executor.submit(load.send_until_stopped) for load in loads]
         try:

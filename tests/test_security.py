@@ -23,8 +23,10 @@ MECHANISMS = ["SCRAM-SHA-256", "SCRAM-SHA-512", "PLAIN"]
 
 
 @pytest.fixture(scope="module")
-def secure(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Cluster]:
-    with run_cluster(tmp_path_factory.mktemp("secure"), is_secure=True) as cluster:
+def secure(tmp_path_factory: pytest.TempPathFactory, replay_node_count: int) -> Iterator[Cluster]:
+    with run_cluster(
+        tmp_path_factory.mktemp("secure"), is_secure=True, replay_node_count=replay_node_count
+    ) as cluster:
         yield cluster
 
 
@@ -46,8 +48,8 @@ def find_first_error(config: dict[str, Any]) -> confluent_kafka.KafkaError:
 
 
 @pytest.mark.parametrize("mechanism", MECHANISMS)
-def test_librdkafka_authenticates(service: Any, name: str, mechanism: str) -> None:
-    config = {**service["kafka_config"], "sasl.mechanism": mechanism}
+def test_librdkafka_authenticates(secure: Cluster, service: Any, name: str, mechanism: str) -> None:
+    config = {**secure.get_kafka_config(service), "sasl.mechanism": mechanism}
     # The value spans many TLS records.
     value = bytes(range(256)) * 3000
     producer = confluent_kafka.Producer({**config, "enable.idempotence": True})
@@ -106,7 +108,7 @@ def exchange_frames(connection: socket.socket, frame: bytes) -> bytes:
 def test_sasl_messages_follow_handshake_version_0_without_kafka_headers(
     secure: Cluster, service: Any, name: str
 ) -> None:
-    with open_tls(secure, secure.nodes[1].kafka_address) as connection:
+    with open_tls(secure, secure.get_node().kafka_address) as connection:
         handshake = struct.pack(">hhihh", 17, 0, 1, -1, 5) + b"PLAIN"
         assert exchange_frames(connection, handshake)[:6] == struct.pack(">ih", 1, 0)
         assert exchange_frames(connection, f"\0{name}\0{service['password']}".encode()) == b""
@@ -115,7 +117,7 @@ def test_sasl_messages_follow_handshake_version_0_without_kafka_headers(
 
 
 def test_request_above_4096_bytes_is_refused_before_authentication(secure: Cluster) -> None:
-    with open_tls(secure, secure.nodes[1].kafka_address) as connection:
+    with open_tls(secure, secure.get_node().kafka_address) as connection:
         # The node closes the connection at the prefix, long before its handshake timeout.
         connection.settimeout(8)
         connection.sendall(struct.pack(">i", 4097))
@@ -134,7 +136,7 @@ def test_token_ends_with_its_password_and_no_file_has_a_password(
 ) -> None:
     def get_status(token: str) -> int:
         connection = http.client.HTTPConnection("localhost")
-        connection.sock = open_tls(secure, secure.nodes[2].http_address)
+        connection.sock = open_tls(secure, secure.get_node(1).http_address)
         connection.request("GET", "/v1/topics", headers={"Authorization": f"Bearer {token}"})
         with connection.getresponse() as response:
             return response.status
@@ -200,7 +202,7 @@ def test_offsets_of_topic_without_grant_get_an_error(
 ) -> None:
     """Without the error, a consumer whose grant returns would reset its position."""
     secure.run_command("user", "alter", name, "--read=", "--write=")
-    consumer = confluent_kafka.Consumer({**service["kafka_config"], "group.id": name})
+    consumer = confluent_kafka.Consumer({**secure.get_kafka_config(service), "group.id": name})
     position = confluent_kafka.TopicPartition(name, 0, 0)
     [result] = consumer.committed([position], TIMEOUT_S)
     with pytest.raises(confluent_kafka.KafkaException, match="TOPIC_AUTHORIZATION_FAILED"):
@@ -210,7 +212,9 @@ def test_offsets_of_topic_without_grant_get_an_error(
 
 
 def test_monitoring_user_sees_the_lag(secure: Cluster, service: Any, name: str) -> None:
-    producer = confluent_kafka.Producer({**service["kafka_config"], "enable.idempotence": True})
+    producer = confluent_kafka.Producer(
+        {**secure.get_kafka_config(service), "enable.idempotence": True}
+    )
     for _ in range(1000):
         producer.produce(name, b"event", partition=0)
     assert producer.flush(TIMEOUT_S) == 0

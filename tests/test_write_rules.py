@@ -43,7 +43,7 @@ class Writer:
     def append_by_mcp(self, name: str, value: str) -> str:
         flags = ["mcp", "--bootstrap-server", self.cluster.bootstrap_servers, *self.flags]
         server = mcp.StdioServerParameters(
-            command=self.cluster.nodes[1].command[0], args=flags, env=self.environment
+            command=self.cluster.get_node().command[0], args=flags, env=self.environment
         )
         arguments = {"records": [{"value": value}], "idempotency_key": uuid.uuid4().hex}
 
@@ -69,7 +69,7 @@ PATHS = [*DIRECT_PATHS, Writer.append_by_promotion]
 
 
 def create_writer(cluster: Cluster, client_id: str) -> Writer:
-    api = HttpClient(cluster.nodes[1].http_address, {"X-Client-Id": client_id})
+    api = HttpClient(cluster.get_node().http_address, {"X-Client-Id": client_id})
     kafka_config = {"bootstrap.servers": cluster.bootstrap_servers, "client.id": client_id}
     return Writer(cluster, api, kafka_config, ["--client-id", client_id])
 

@@ -81,6 +81,20 @@ class Cluster:
     def get_all_nodes(self) -> dict[int, Node]:
         return self.storage_nodes | self.replay_nodes
 
+    def list_storage_connections(self) -> set[tuple[int, ...]]:
+        """The port pairs of open and recently closed client connections to the storage nodes."""
+        nodes = self.storage_nodes.values()
+        addresses = [item for node in nodes for item in (node.kafka_address, node.http_address)]
+        ports = {int(address.rsplit(":", 1)[1]) for address in addresses}
+        rows = (line.split()[1:3] for line in Path("/proc/net/tcp").read_text().splitlines()[1:])
+        pairs = (tuple(sorted(int(address[-4:], 16) for address in row)) for row in rows)
+        return {pair for pair in pairs if ports.intersection(pair)}
+
+    def get_kafka_config(self, service: Any) -> dict[str, str]:
+        """A service's credential lists the storage nodes, and the result lists `nodes`."""
+        addresses = {"bootstrap.servers": self.bootstrap_servers} if self.replay_nodes else {}
+        return service["kafka_config"] | addresses
+
     def run_command(self, *arguments: str, token: str | None = None) -> Any:
         """Returns the JSON of a `forklog` command, sent with `token` or as an administrator."""
         variables = {

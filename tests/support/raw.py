@@ -120,7 +120,8 @@ def build_metadata(topic: str) -> Any:
 
 
 class Connection:
-    def __init__(self, address: str) -> None:
+    def __init__(self, address: str, client_id: str = "raw") -> None:
+        self.client_id = client_id
         host, port = address.rsplit(":", 1)
         self.socket = socket.create_connection((host, int(port)), TIMEOUT_S)
         self.reader = self.socket.makefile("rb")
@@ -134,7 +135,7 @@ class Connection:
     def send_requests(self, *requests: Any) -> None:
         """Sends all `requests` in one write."""
         for request in requests:
-            request.with_header(next(self.correlation_ids), "raw")
+            request.with_header(next(self.correlation_ids), self.client_id)
             if request.expect_response():
                 self.pending_headers.append(request.header)
         self.socket.sendall(b"".join(item.encode(header=True, framed=True) for item in requests))

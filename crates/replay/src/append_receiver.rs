@@ -90,3 +90,48 @@ impl AppendReceiver {
         Ok(results)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::pin::pin;
+
+    use forklog_cluster::TrafficClass;
+    use futures::FutureExt;
+
+    use super::*;
+
+    fn create_message(stream_id: u64, sequence: u64, connection_id: u64) -> ForwardAppends {
+        let sender = AppendSender { connection_id, class: TrafficClass::Fork, principal_key: 1 };
+        ForwardAppends { stream_id, sequence, sender, appends: Vec::new() }
+    }
+
+    #[test]
+    fn refuses_a_repeated_or_passed_message_but_accepts_a_gap() {
+        let receiver = AppendReceiver::default();
+        let is_accepted = |stream_id, sequence, connection_id| {
+            let message = create_message(stream_id, sequence, connection_id);
+            receiver.lock_sender(&message).now_or_never().unwrap().is_ok()
+        };
+        assert!(is_accepted(1, 1, 0) && is_accepted(1, 3, 0));
+        // Another stream's senders cause a sweep.
+        assert!((1..3 * MIN_SWEEP_LENGTH as u64).all(|index| is_accepted(2, index, index)));
+        assert!(receiver.0.lock().sender_locks.len() <= MIN_SWEEP_LENGTH);
+        assert!(!is_accepted(1, 2, 0) && !is_accepted(1, 3, 0));
+    }
+
+    #[test]
+    fn message_waits_only_for_the_earlier_ones_of_its_sender() {
+        let receiver = AppendReceiver::default();
+        let messages =
+            [(1, 7), (2, 7), (3, 7), (4, 8)].map(|(sequence, id)| create_message(1, sequence, id));
+        let first = receiver.lock_sender(&messages[0]).now_or_never();
+        let mut second = pin!(receiver.lock_sender(&messages[1]));
+        let mut third = pin!(receiver.lock_sender(&messages[2]));
+        assert!((&mut second).now_or_never().is_none() && (&mut third).now_or_never().is_none());
+        assert!(receiver.lock_sender(&messages[3]).now_or_never().unwrap().is_ok());
+        drop(first);
+        assert!((&mut third).now_or_never().is_none());
+        assert!(second.now_or_never().unwrap().is_ok());
+        assert!(third.now_or_never().unwrap().is_ok());
+    }
+}

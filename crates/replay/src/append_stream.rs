@@ -19,6 +19,8 @@ use futures::stream::FuturesUnordered;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::Instant;
 
+use crate::metrics::ForwardingMetrics;
+
 /// The fork appends in flight, which the storage node holds in memory.
 const WINDOW_BYTES: usize = 4 << 20;
 const MAX_APPENDS_PER_WRITE: usize = 4096;
@@ -74,6 +76,7 @@ fn send_results(waiters: Vec<Waiter>, results: Result<Vec<ForwardedResult>>) {
 async fn send_messages(
     cluster: &Cluster,
     leader: NodeId,
+    metrics: ForwardingMetrics,
     mut queue: mpsc::UnboundedReceiver<QueuedAppend>,
 ) {
     let (stream_id, mut sequence) = (cluster.environment.generate_random_u64(), 0);
@@ -87,9 +90,12 @@ async fn send_messages(
         }
         let mut messages = BTreeMap::<AppendSender, Message>::new();
         for (sender, append, waiter) in queued.drain(..) {
+            metrics.batches.inc_by(waiter.batch_count as u64);
             messages.entry(sender).or_default().add_append(append, waiter);
         }
         for (sender, Message { entries: appends, waiters, .. }) in messages {
+            metrics.entries.inc_by(appends.len() as u64);
+            metrics.messages.inc();
             sequence += 1;
             let request = ForwardAppends { stream_id, sequence, sender, appends };
             calls.push(async move {
@@ -112,11 +118,12 @@ pub(crate) struct AppendStream {
 }
 
 impl AppendStream {
-    pub fn open(cluster: Arc<Cluster>, leader: NodeId) -> Self {
+    pub fn open(cluster: Arc<Cluster>, leader: NodeId, metrics: ForwardingMetrics) -> Self {
         let ((queue, receiver), environment) =
             (mpsc::unbounded_channel(), cluster.environment.clone());
-        environment
-            .spawn(Pool::Fork, async move { send_messages(&cluster, leader, receiver).await });
+        environment.spawn(Pool::Fork, async move {
+            send_messages(&cluster, leader, metrics, receiver).await
+        });
         Self { queue, window: ByteBudget::new(WINDOW_BYTES) }
     }
 

@@ -17,15 +17,17 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, timeout_at};
 
 use crate::append_stream::AppendStream;
+use crate::metrics::ForwardingMetrics;
 
 pub struct RemoteAppender {
     cluster: Arc<Cluster>,
+    pub metrics: ForwardingMetrics,
     streams: Mutex<BTreeMap<NodeId, Arc<AppendStream>>>,
 }
 
 impl RemoteAppender {
     pub fn new(cluster: Arc<Cluster>) -> Self {
-        Self { cluster, streams: Mutex::default() }
+        Self { cluster, metrics: ForwardingMetrics::default(), streams: Mutex::default() }
     }
 
     /// Also returns the leader's term.
@@ -45,7 +47,8 @@ impl RemoteAppender {
     ) -> Result<Arc<AppendStream>> {
         let (leader, term) = self.find_leader(shard_id)?;
         append.term = Some(term);
-        let open_stream = || Arc::new(AppendStream::open(self.cluster.clone(), leader));
+        let open_stream =
+            || Arc::new(AppendStream::open(self.cluster.clone(), leader, self.metrics.clone()));
         Ok(self.streams.lock().entry(leader).or_insert_with(open_stream).clone())
     }
 }

@@ -4,9 +4,11 @@ mod append_receiver;
 mod append_stream;
 mod appender;
 mod membership;
+mod metrics;
 mod registration;
 
 pub use self::append_receiver::AppendReceiver;
 pub use self::appender::RemoteAppender;
 pub use self::membership::ReplayMembership;
+pub use self::metrics::ForwardingMetrics;
 pub use self::registration::MISSING_MAP_REASON;

@@ -36,6 +36,7 @@ pub(crate) fn encode_metrics(services: &Services, principal: &Principal) -> Stri
             list_cache_sizes(storage)
         }
         RoleServices::Replay(replay) => {
+            replay.appender.metrics.register_metrics(registry);
             replay.reader.register_metrics(registry);
             replay.reader.list_memory_components()
         }

@@ -10,7 +10,7 @@ use forklog_controller::ControllerService;
 use forklog_membership::Membership;
 use forklog_operations::Operations;
 use forklog_remote_logs::RemoteReader;
-use forklog_replay::{AppendReceiver, ReplayMembership};
+use forklog_replay::{AppendReceiver, RemoteAppender, ReplayMembership};
 use forklog_shards::ShardService;
 use forklog_storage::SyncMonitor;
 
@@ -39,6 +39,7 @@ pub(crate) struct StorageServices {
 
 pub(crate) struct ReplayServices {
     pub membership: Arc<ReplayMembership>,
+    pub appender: Arc<RemoteAppender>,
     pub reader: Arc<RemoteReader>,
 }
 

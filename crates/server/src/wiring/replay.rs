@@ -16,7 +16,8 @@ pub(super) async fn start_replay_node(layers: LowerLayers) -> io::Result<Arc<Ser
         RemoteReader::start(cluster.clone(), layers.admission.memory.budget.replay_cache).await;
     let appender = Arc::new(RemoteAppender::new(cluster.clone()));
     let membership = Arc::new(ReplayMembership::new(cluster.clone()));
-    let replay = Arc::new(ReplayServices { membership, reader: reader.clone() });
+    let replay =
+        Arc::new(ReplayServices { membership, reader: reader.clone(), appender: appender.clone() });
     let role = RoleServices::Replay(replay.clone());
     let services = layers.start_upper_layers(role, replay.clone(), reader.clone(), appender);
 

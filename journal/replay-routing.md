@@ -1,0 +1,48 @@
+# Routing to replay nodes
+
+The options here were reasoned, not measured, unless they have a figure.
+
+## Where the set lives
+
+About 25 places iterate over the topology's members or the view's live nodes: majorities, placement, the clock, relays, memory and disk flags,
+the wait for a new map, the protocol version.
+
+| Option | Result |
+| --- | --- |
+| A `role` in each topology entry and each report | Every one of those places needs a filter, and a forgotten one lets a replay node block production. Both encodings are also those of release 0.1. |
+| A separate set, and no reports (chosen) | All of them stay right unchanged. The four that must include replay nodes name them: the lease clock, lost positions, the console's traffic, and the wait after a change of a user. |
+
+The map's encoding has the set only from protocol version 4, which precedes it in the same value. So no length or end-of-input test is needed.
+
+Heartbeats go from the replay node to the controller, not the other way. That is the direction that serving needs, and it already has relays.
+They are production-class calls, since a node under overload must not be taken for dead.
+
+## Leader epochs
+
+Clients ignore metadata whose epoch is below one that they have seen, so every change of routes must raise it.
+
+| Option | Result |
+| --- | --- |
+| Add the set's version for everyone | Each failure of a replay node makes every production consumer validate its position, and fences those of reused names. |
+| Add it only for the replay nodes' clients | When the last node is removed, a client that is no agent returns to lower epochs, and ignores all later leaders. |
+| Storage nodes add the version at which clients last returned to them (chosen) | Epochs rise for every client across both moves. Production's change only at the removal of the last node. |
+
+A client that is no agent, and has both roles in `bootstrap.servers`, can still see a lower epoch when it bootstraps again. The docs say not to mix them.
+
+## Hot partitions
+
+| Option | Result |
+| --- | --- |
+| Hash the fork's ID | Even load, but every node caches everything. |
+| The fork's ID selects one of the partition's first two nodes | No state, but it halves the cache, doubles what storage nodes send, and two nodes cannot carry a partition that all agents read. |
+| Count each partition's forks in the catalog | It does not know what is read. Nine of ten forks are idle, and a wide fork can read one partition. |
+| Nodes report bytes, and the controller commits a node count for each hot partition (chosen) | One copy of everything else. It reacts after up to 3 s. |
+
+Bytes alone would call a single fast reader hot, and move it to a cold cache for nothing. So a node count needs twice as many forks.
+
+## Leaving a silent node
+
+The same signal as for storage nodes (`client-failover.md`): the live nodes give each connection one NOT_LEADER_OR_FOLLOWER. Here it follows each
+version of the set, so it also moves clients to a node that joined, and spreads a hot partition's running readers. Replay nodes send no leader hints, since a hint replaces the refresh.
+
+A replay node does not pass on the silent loss of a storage node, which changes nothing for its clients.
