@@ -28,11 +28,11 @@ pub struct DemoArguments {
 /// Runs `forklog demo`. Any failed check is an error.
 pub fn run_demo(arguments: DemoArguments) -> anyhow::Result<()> {
     let DemoArguments { data_dir, base_port, json } = arguments;
-    let workload = Workload { phase_s: 8.0, ..Profile::Small.get_workload() };
+    let workload = Workload { replay_nodes: 1, phase_s: 8.0, ..Profile::Small.get_workload() };
     eprintln!(
         "Producers send freight events to consumer groups, on three replicas. Then {} agents fork \
-         the live log,\nreplay its history, write what-if records and drop their forks. This takes \
-         about 30 seconds.\n",
+         the live log,\nreplay its history from a replay node, write what-if records and drop \
+         their forks.\nThis takes about 30 seconds.\n",
         workload.agents
     );
     let requirements = get_local_requirements(&workload);

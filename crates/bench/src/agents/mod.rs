@@ -11,7 +11,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
-use forklog_client::{Client, Connection, FetchOptions, TopicPartition};
+use forklog_client::{Client, Connection, FetchOptions, ResponseError, TopicPartition};
 use futures::{StreamExt, TryStreamExt, stream};
 use rand::distr::weighted::WeightedIndex;
 use rand::rngs::SmallRng;
@@ -240,13 +240,22 @@ impl Agent {
     async fn poll_fork(&mut self) -> anyhow::Result<()> {
         let Some(fork) = &self.active_fork else { return Ok(()) };
         let partition = TopicPartition::new(&fork.name, fork.log.partition as i32);
-        let connection = match self.poll_connection.take() {
-            Some(connection) => connection,
-            None => self.create_client().get_leader_connection(&partition).await?,
-        };
         let end_offset = fork.log.get_end_offset();
         let options = FetchOptions { max_wait: Duration::ZERO, ..Default::default() };
-        let records = connection.fetch(&partition, end_offset, options).await;
+        let (connection, records) = loop {
+            let is_leader_cached = self.poll_connection.is_some();
+            let connection = match self.poll_connection.take() {
+                Some(connection) => connection,
+                None => self.create_client().get_leader_connection(&partition).await?,
+            };
+            match connection.fetch(&partition, end_offset, options).await {
+                // The forks of a hot partition move between replay nodes.
+                Err(error)
+                    if is_leader_cached
+                        && error.get_code() == Some(ResponseError::NotLeaderOrFollower) => {}
+                records => break (connection, records),
+            }
+        };
         let mut checker = ReplayChecker::new(self.shared.format, fork.log.clone(), end_offset);
         check_records(records.map_err(classify_read_error)?, &mut checker, LogEnd::Exact)?;
         self.poll_connection = Some(connection);

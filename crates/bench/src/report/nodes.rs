@@ -36,10 +36,11 @@ impl NodeSummary {
             "forklog_fork_fetched_bytes_total",
             "forklog_replay_sent_bytes_total",
         ]);
-        let appended = sum_storage_rates(&[
-            "forklog_production_appended_bytes_total",
-            "forklog_fork_appended_bytes_total",
-        ]);
+        // The node that a client appends through counts the bytes.
+        let appends =
+            ["forklog_production_appended_bytes_total", "forklog_fork_appended_bytes_total"];
+        let forwarded = sum_replay_rates(&appends).unwrap_or(0.0);
+        let appended = sum_storage_rates(&appends).map(|direct| direct + forwarded);
         let lookups =
             ["forklog_replay_cache_hit_bytes_total", "forklog_replay_cache_miss_bytes_total"];
         let hit_share = divide(sum_replay_rates(&lookups[..1]), sum_replay_rates(&lookups));
@@ -79,7 +80,7 @@ mod tests {
         let phase = PhaseMeasurements { nodes: nodes.into(), ..Default::default() };
         let summary = NodeSummary::new(&phase, 2.0);
         assert_eq!(summary.storage_agent_mb_s, Some(6.0));
-        assert_eq!(summary.storage_sends_per_appended_byte, Some(1.5));
+        assert_eq!(summary.storage_sends_per_appended_byte, Some(1.0));
         assert_eq!(summary.storage_stolen_cores, Some(1.5));
         assert_eq!(summary.replay_node_hit_percent, None);
     }

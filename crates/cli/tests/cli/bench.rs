@@ -72,3 +72,18 @@ fn librdkafka_passes_the_checks() {
 fn missing_librdkafka_names_the_build_flag() {
     expect_error(&mut create_command("bench --client librdkafka"), "--features librdkafka");
 }
+
+#[test]
+fn cold_replay_node_fetches_the_history_from_storage_nodes() {
+    let directory = create_directory();
+    let arguments = format!(
+        "{WORKLOAD} --replay-nodes 1 --replay-cache cold --set initial_shard_count=6 --data-dir"
+    );
+    let output = expect_success(create_command(&arguments).arg(directory.path()));
+    let report: Value = serde_json::from_str(&output).unwrap();
+    let phases = report["phases"].as_array().unwrap();
+    assert!(phases.iter().any(|phase| phase["storage_agent_mb_s"].as_f64() > Some(0.0)));
+    let mut hit_percents =
+        phases.iter().filter_map(|phase| phase["replay_node_hit_percent"].as_f64());
+    assert!(hit_percents.any(|percent| percent < 100.0));
+}
