@@ -7,7 +7,7 @@ use forklog_kafka::protocol::ResponseError;
 use prometheus_client::metrics::counter::{ConstCounter, Counter};
 use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::registry::Registry;
-use tokio::sync::{Semaphore, SemaphorePermit};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, SemaphorePermit};
 
 use crate::memory::{ByteBudget, BytePermit, Memory, MemoryBudget};
 use crate::work_pacer::{ForkWork, WorkPacer};
@@ -24,6 +24,10 @@ const APPEND_OVERHEAD_BYTES: usize = 256;
 /// For each traffic class.
 const CONCURRENT_SCAN_STEP_COUNT: usize = 8;
 
+/// Blocks that are read ahead must stay in the replay cache until they are fetched.
+const READ_AHEAD_CACHE_DIVISOR: u64 = 4;
+const MAX_READ_AHEAD_BYTES: u64 = 48 << 20;
+
 pub struct StagedAppend {
     principal_key: u64,
     byte_count: usize,
@@ -37,6 +41,7 @@ pub struct Admission {
     /// Indexed by [`TrafficClass`].
     scan_steps: [Semaphore; 2],
     quota_refusals: Counter,
+    read_ahead_bytes: Arc<Semaphore>,
     staged_appends: ByteBudget,
     appends: ByteBudget,
 }
@@ -48,9 +53,17 @@ impl Admission {
             memory: Arc::new(Memory::new(budget)),
             scan_steps: std::array::from_fn(|_| Semaphore::new(CONCURRENT_SCAN_STEP_COUNT)),
             quota_refusals: Counter::default(),
+            read_ahead_bytes: Arc::new(Semaphore::new(
+                (budget.replay_cache / READ_AHEAD_CACHE_DIVISOR).min(MAX_READ_AHEAD_BYTES) as usize,
+            )),
             staged_appends: ByteBudget::new(MAX_STAGED_APPEND_BYTES),
             appends: ByteBudget::new(MAX_APPEND_BYTES_IN_FLIGHT),
         }
+    }
+
+    /// Returns `None` while other readers use the memory for read-ahead.
+    pub fn admit_read_ahead(&self, byte_count: usize) -> Option<OwnedSemaphorePermit> {
+        self.read_ahead_bytes.clone().try_acquire_many_owned(byte_count.try_into().ok()?).ok()
     }
 
     /// The long wait of an append. Do whatever else it waits for before [`Self::admit_append`].

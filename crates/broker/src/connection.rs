@@ -17,7 +17,7 @@ use forklog_kafka::protocol::messages::{ApiKey, RequestHeader};
 use forklog_kafka::protocol::protocol::Decodable;
 use forklog_kafka::wire::{FrameReader, OutputBuffer, decode_request, decode_request_header};
 use futures::StreamExt;
-use futures::future::BoxFuture;
+use futures::future::{BoxFuture, RemoteHandle};
 use futures::stream::FuturesOrdered;
 use tokio::time::Instant;
 
@@ -49,6 +49,8 @@ pub(crate) struct Connection {
     pub response_permit: Option<MemoryPermit>,
     /// The largest batch that the last reads from segments returned.
     pub max_read_batch_bytes: Option<usize>,
+    /// Dropping it cancels the task.
+    pub read_ahead: Option<RemoteHandle<()>>,
     pub frames: FrameReader,
     pub origin_tracker: OriginTracker,
     /// The memory that the frame being read, or `next_request`, holds.
@@ -83,6 +85,7 @@ impl Connection {
             shutdown_time: None,
             response_permit: None,
             max_read_batch_bytes: None,
+            read_ahead: None,
             frames: FrameReader::new(MAX_REQUEST_SIZE),
             pipeline: FuturesOrdered::new(),
             request_sizes: VecDeque::new(),

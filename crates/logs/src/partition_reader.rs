@@ -179,17 +179,34 @@ impl PartitionReader<'_> {
         Ok(self)
     }
 
-    /// Reads at least one batch, and about `max_bytes`, from the start of `offsets`.
+    /// Plans a read of at least one batch, and about `max_bytes`, from the start of `offsets`.
+    pub async fn plan_read(&self, offsets: Range<i64>, max_bytes: usize) -> Result<ReadPlan> {
+        let plan_read = move |access: ShardAccess, log: &PartitionAddress| {
+            Ok(ReadPlan::new(access.shard, &log.source, offsets, max_bytes)?)
+        };
+        self.logs.query_shard(&self.address, plan_read).await
+    }
+
+    /// Brings the blocks of `plan` into the block cache. It leaves any error to the read that follows.
+    pub async fn load_blocks(&self, plan: ReadPlan) {
+        let load_piece = |piece: Piece| async move {
+            if let Location::Sealed { chunk, shift, log_id } = piece.location {
+                let chunk = self.address.locate_chunk(log_id, chunk, shift);
+                let (reader, source) = self.logs.open_chunk(self.get_read_class(), chunk);
+                let offsets = piece.offset - shift..piece.end_offset - shift;
+                let _ = reader.load_blocks(&*source, offsets, piece.max_bytes).await;
+            }
+        };
+        futures::future::join_all(plan.pieces.into_iter().map(load_piece)).await;
+    }
+
+    /// Reads what [`Self::plan_read`] plans.
     pub async fn read_offsets(
         &self,
         offsets: Range<i64>,
         max_bytes: usize,
     ) -> Result<Vec<StoredBatch>> {
-        let plan_read = move |access: ShardAccess, log: &PartitionAddress| {
-            Ok(ReadPlan::new(access.shard, &log.source, offsets, max_bytes)?)
-        };
-        let batches =
-            self.read_batches(self.logs.query_shard(&self.address, plan_read).await?).await?;
+        let batches = self.read_batches(self.plan_read(offsets, max_bytes).await?).await?;
         self.logs.record_served_bytes(batches.iter().map(|batch| batch.bytes.len()).sum());
         Ok(batches)
     }

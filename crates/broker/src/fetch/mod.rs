@@ -4,6 +4,7 @@ mod announcements;
 mod confirmation;
 mod forks;
 mod pass;
+mod read_ahead;
 mod request;
 mod response;
 mod workers;

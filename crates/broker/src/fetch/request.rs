@@ -15,9 +15,6 @@ use super::pass::{Content, Pass, count_bytes};
 use crate::connection::Connection;
 
 const MAX_PRODUCTION_RESPONSE_BYTES: usize = 16 << 20;
-/// A connection's first fork response is about one block, so that its first record comes quickly. The
-/// limit then grows with the bytes that the connection has fetched.
-const FORK_RESPONSE_BYTES: (usize, usize) = (128 << 10, 1 << 20);
 const MAX_WAIT: Duration = Duration::from_secs(30);
 /// Bounds the time that one read of slots takes on the replication thread.
 const MAX_SLOTS_PER_READ: usize = 256;
@@ -55,6 +52,7 @@ impl Connection {
         let (max_bytes, min_bytes) =
             (request.max_bytes.max(0) as usize, request.min_bytes.max(0) as usize);
         drop(request);
+        let pool_class = self.client.get_class();
         let ticket = self.client.access.reader.create_ticket();
         self.resolve_session_topics().await;
         let _uses = self.track_fetched_forks();
@@ -64,8 +62,7 @@ impl Connection {
         self.open_announcer();
         let max_bytes = max_bytes.min(match self.client.get_class() {
             TrafficClass::Production => MAX_PRODUCTION_RESPONSE_BYTES,
-            TrafficClass::Fork => (self.fetch_session.sent_bytes * 4)
-                .clamp(FORK_RESPONSE_BYTES.0, FORK_RESPONSE_BYTES.1),
+            TrafficClass::Fork => self.choose_fork_response_bytes(),
         });
 
         self.fetch_session.check_leases(&self.client.access.cluster.environment);
@@ -122,6 +119,10 @@ impl Connection {
         self.requeue_slots(&pass.contents);
         self.report_stopped_forks(&mut pass);
         self.encode_fetch(correlation_id, version, is_full, pass.contents);
+        self.read_ahead = None;
+        if pass.has_failure_or_surplus && pool_class == TrafficClass::Fork {
+            self.start_read_ahead(max_bytes);
+        }
         Ok(())
     }
 

@@ -19,7 +19,7 @@ use crate::client::Client;
 use crate::connection::Connection;
 use crate::deadlines::{FORK_ADMISSION_TIMEOUT, finish_fork_work};
 
-const MAX_CONCURRENT_READS: usize = 16;
+pub(super) const MAX_CONCURRENT_READS: usize = 16;
 /// A production response takes this part of the memory that is free for such responses.
 const AVAILABLE_MEMORY_DIVISOR: usize = 4;
 

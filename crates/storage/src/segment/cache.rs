@@ -22,6 +22,8 @@ const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(250);
 /// A cache that no read has used for this long is emptied.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
 const MIN_CACHE_SHARD_BYTES: u64 = 32 << 20;
+/// The rest holds entries that were not read twice yet, such as blocks that were read ahead.
+const HOT_SHARE: f64 = 0.6;
 const ENTRY_OVERHEAD_BYTES: usize = 128;
 /// A shorter block is copied out of its read buffer, which is mostly alignment.
 pub(super) const MIN_UNCOPIED_BLOCK_LENGTH: usize = 32 << 10;
@@ -51,6 +53,7 @@ pub(crate) fn create_cache<K: Eq + Hash, V: Clone>(
     let options = OptionsBuilder::new()
         .shards((capacity / MIN_CACHE_SHARD_BYTES).clamp(1, 16) as usize)
         .weight_capacity(capacity)
+        .hot_allocation(HOT_SHARE)
         .estimated_items_capacity((capacity / typical_weight).max(1) as usize)
         .build()
         .expect("all required options are set");

@@ -83,6 +83,24 @@ impl ChunkReader {
         Ok(blocks)
     }
 
+    /// Caches the blocks that [`Self::read_batches`] needs for the same arguments.
+    pub async fn load_blocks(
+        &self,
+        source: &dyn ChunkSource,
+        offsets: Range<i64>,
+        max_bytes: usize,
+    ) -> Result<(), SegmentError> {
+        let index = self.read_index(source).await?;
+        let mut block_range = index.find_block_range(&offsets);
+        if !block_range.is_empty() {
+            block_range = index.limit_block_range(block_range, max_bytes);
+        }
+        while !block_range.is_empty() {
+            block_range.start += self.read_blocks(source, &index, block_range.clone()).await?.len();
+        }
+        Ok(())
+    }
+
     /// Returns whole batches from the one that holds the start of `offsets`, up to `max_bytes` but at
     /// least one, and none whose base offset is at or above their end. They are slices of cached
     /// blocks. After the first block, it returns only blocks that fit whole: the caller's next read
