@@ -25,7 +25,7 @@ pub struct ReadPlan {
     pub byte_count: usize,
     /// A limit ends it, so a later append would not extend it.
     pub is_full: bool,
-    /// The end offset that came with it can be older than the request.
+    /// The end offset that came with it rests on a lease of a replay node.
     pub is_end_unconfirmed: bool,
 }
 

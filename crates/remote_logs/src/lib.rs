@@ -2,6 +2,7 @@
 //! caches their chunks on disk. See `journal/replay-reads.md`.
 
 mod chunks;
+mod end_leases;
 mod metrics;
 mod mirror;
 mod mirrors;

@@ -11,10 +11,9 @@ use forklog_logs::{ContinuousWatchers, ReadTicket, ShardAccess, WatchNotifier, W
 use tokio::time::Instant;
 
 use crate::chunks::{ChunkStore, LogHistory};
+use crate::end_leases::EndLeases;
 
 const SWEEP_INTERVAL: Duration = Duration::from_secs(1);
-/// A continuation is not served from a mirror that no leader has confirmed for this long.
-const MAX_UNCONFIRMED_AGE: Duration = Duration::from_secs(1);
 const LOG_MEMORY_BYTES: usize = 256;
 
 /// How long a log can be unused.
@@ -46,6 +45,7 @@ pub(crate) enum Freshness {
 pub(crate) struct Round {
     pub ticket: ReadTicket,
     pub start_time: Instant,
+    pub time_since_boot: Duration,
 }
 
 struct MirroredLog {
@@ -78,6 +78,7 @@ pub(crate) struct Mirror {
     pub size: MirrorSize,
     /// Since when reads wait without any confirmation.
     pub demand_time: Option<Instant>,
+    pub end_leases: EndLeases,
     watchers: Watchers,
     continuous_watchers: ContinuousWatchers,
     logs: HashMap<LogId, MirroredLog>,
@@ -89,9 +90,8 @@ pub(crate) struct Mirror {
     running_sync: Option<ReadTicket>,
     running_quorum_round: Option<ReadTicket>,
     has_lease: bool,
-    /// These three are the latest in `history_id`.
+    /// Of the latest sync in `history_id` that found the lease of the leader valid.
     lease_ticket: ReadTicket,
-    confirmation_time: Option<Instant>,
     quorum: (HistoryId, ReadTicket),
     demanded_ticket: ReadTicket,
     demanded_quorum_ticket: ReadTicket,
@@ -117,10 +117,6 @@ impl Mirror {
             Freshness::Quorum(ticket) => (ticket, self.get_quorum_ticket()),
         };
         Some(ticket) <= self.previous_sync && ticket <= leadership_ticket
-    }
-
-    pub fn is_recently_confirmed(&self) -> bool {
-        self.confirmation_time.is_some_and(|time| time.elapsed() < MAX_UNCONFIRMED_AGE)
     }
 
     /// Returns whether the mirror has `freshness` already.
@@ -209,6 +205,7 @@ impl Mirror {
 
     pub fn has_demand(&self) -> bool {
         self.has_awaited_logs
+            || self.end_leases.has_demand()
             || self.demanded_ticket > self.previous_sync.unwrap_or_default()
             || self.needs_quorum_round()
     }
@@ -223,7 +220,7 @@ impl Mirror {
             (log.subscription_ticket, log.is_current, log.is_watched) = (None, false, false);
         }
         (self.previous_sync, self.running_sync, self.running_quorum_round) = (None, None, None);
-        (self.changed_log_ids, self.has_awaited_logs) = Default::default();
+        (self.changed_log_ids, self.has_awaited_logs, self.end_leases) = Default::default();
         self.watchers.remove_all();
         self.continuous_watchers.remove_all();
     }
@@ -243,7 +240,6 @@ impl Mirror {
 
     fn record_confirmation(&mut self, round: Round) {
         if self.is_fresh(Freshness::Lease(round.ticket)) {
-            self.confirmation_time = self.confirmation_time.max(Some(round.start_time));
             self.demand_time = None;
         }
     }
@@ -264,7 +260,8 @@ impl Mirror {
         self.has_awaited_logs = !self.changed_log_ids.is_empty();
         let Self { shard_id, history_id, previous_sync, .. } = *self;
         let previous_sync_id = previous_sync.map(|ticket| ticket.0);
-        SubscriptionChanges { shard_id, previous_sync_id, history_id, logs }
+        let leased_fork_ids = self.end_leases.start_sync();
+        SubscriptionChanges { shard_id, previous_sync_id, history_id, logs, leased_fork_ids }
     }
 
     fn get_history(&self, log_id: LogId) -> LogHistory {
@@ -291,6 +288,9 @@ impl Mirror {
         }
         log.is_current = delta.is_complete && log.subscription_ticket.is_some();
         let cursor = std::mem::replace(&mut log.cursor, delta.cursor);
+        if cursor.get_end_offset() != delta.cursor.get_end_offset() {
+            self.end_leases.record_append(log_id.owner_id, round.time_since_boot);
+        }
         chunks.apply_changes(self.get_history(log_id), self.shard.apply_log_delta(cursor, delta));
         self.notify_watchers(log_id);
     }
@@ -314,7 +314,7 @@ impl Mirror {
             for log_id in Vec::from_iter(self.logs.keys().copied()) {
                 self.clear_log(log_id, chunks);
             }
-            (self.shard, self.lease_ticket, self.confirmation_time) = Default::default();
+            (self.shard, self.lease_ticket) = Default::default();
             self.history_id = delta.history_id;
         }
         self.shard.set_min_catalog_index(delta.min_catalog_index);
@@ -330,9 +330,11 @@ impl Mirror {
         (self.previous_sync, self.has_lease) = (Some(round.ticket), delta.has_lease);
         if delta.has_lease {
             self.lease_ticket = round.ticket;
+            self.end_leases.record_grants(round.time_since_boot);
         }
         self.record_confirmation(round);
         if self.sweep_time.is_none_or(|time| time + SWEEP_INTERVAL <= round.start_time) {
+            self.end_leases.remove_unused(round.time_since_boot);
             self.sweep_logs(round.start_time, chunks, surplus);
         }
     }

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use forklog_cluster::{RequestError, Result};
 use forklog_core::ShardId;
+use forklog_env::Environment;
 use forklog_logs::ReadTicket;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
@@ -25,6 +26,7 @@ pub(crate) struct SharedMirror {
 }
 
 pub(crate) struct Mirrors {
+    environment: Environment,
     by_shard: Mutex<BTreeMap<ShardId, Arc<SharedMirror>>>,
     last_ticket: AtomicU64,
     pub demand_added: Notify,
@@ -35,10 +37,10 @@ pub(crate) fn create_unconfirmed_error(shard_id: ShardId) -> RequestError {
 }
 
 impl Mirrors {
-    /// `random_value` keeps the sync IDs of this process apart from those of an earlier one.
-    pub fn new(random_value: u64) -> Self {
-        let last_ticket = AtomicU64::new(random_value >> 24);
-        Self { by_shard: Mutex::default(), last_ticket, demand_added: Notify::new() }
+    pub fn new(environment: Environment) -> Self {
+        // The sync IDs of this process must differ from those of an earlier one.
+        let last_ticket = AtomicU64::new(environment.generate_random_u64() >> 24);
+        Self { environment, by_shard: Mutex::default(), last_ticket, demand_added: Notify::new() }
     }
 
     pub fn get_mirror(&self, shard_id: ShardId) -> Arc<SharedMirror> {
@@ -61,14 +63,18 @@ impl Mirrors {
         total
     }
 
+    fn create_round(&self, last_ticket: u64) -> Round {
+        let time_since_boot = self.environment.get_time_since_boot();
+        Round { ticket: ReadTicket(last_ticket + 1), start_time: Instant::now(), time_since_boot }
+    }
+
     /// Exactly the rounds that start after this call confirm its ticket.
     pub fn peek_next_round(&self) -> Round {
-        Round { ticket: ReadTicket(self.last_ticket.load(SeqCst) + 1), start_time: Instant::now() }
+        self.create_round(self.last_ticket.load(SeqCst))
     }
 
     pub fn start_round(&self) -> Round {
-        let ticket = ReadTicket(self.last_ticket.fetch_add(1, SeqCst) + 1);
-        Round { ticket, start_time: Instant::now() }
+        self.create_round(self.last_ticket.fetch_add(1, SeqCst))
     }
 
     /// Runs `access` with the next round, and starts a sync if it has demanded one.

@@ -53,9 +53,14 @@ pub struct RemoteReader {
     hits: HitCounter,
 }
 
-/// Clients take a high watermark for the end only once their position reaches it. So a continuation
-/// that stays below the known end waits for no leader, and one at the end waits only before its response.
-fn choose_freshness(mirror: &Mirror, context: &FetchContext, read: &SlotRead) -> Freshness {
+/// A read waits for a confirmation, with two exceptions for continuations. One at the end is confirmed
+/// after its long poll. One that stays below the end of a severed fork can rely on a lease on that end.
+fn choose_freshness(
+    mirror: &mut Mirror,
+    next: Round,
+    context: &FetchContext,
+    read: &SlotRead,
+) -> Freshness {
     let ticket = context.ticket.expect("a fetch takes a ticket");
     let PartitionAddress { source, catalog_index, .. } = &read.address;
     let confirmed = Freshness::Lease(ticket);
@@ -64,25 +69,29 @@ fn choose_freshness(mirror: &Mirror, context: &FetchContext, read: &SlotRead) ->
         // A position above the end is usually only ahead of the mirror.
         return if mirror.is_fresh(confirmed) { Freshness::Quorum(ticket) } else { confirmed };
     }
-    if !read.is_continuation
-        || context.is_final
-        || !mirror.is_recently_confirmed()
-        || mirror.is_fresh(confirmed)
-    {
+    if !read.is_continuation || context.is_final {
         return confirmed;
     }
     let (unread, max_bytes) =
         (read.fetch_offset..offsets.end, read.max_bytes.min(context.remaining_bytes));
-    let stays_unconfirmed = unread.is_empty()
-        || max_bytes == 0
-        || ReadPlan::new(&mirror.shard, source, unread, max_bytes).is_ok_and(|plan| plan.is_full);
-    if stays_unconfirmed { Freshness::Any } else { confirmed }
+    if unread.is_empty() {
+        return Freshness::Any;
+    }
+    let is_leased = source.is_fork()
+        && !source.prefix.is_continuous
+        && (max_bytes == 0
+            || ReadPlan::new(&mirror.shard, source, unread, max_bytes)
+                .is_ok_and(|plan| plan.is_full))
+        && mirror.end_leases.use_lease(source.log_id.owner_id, next.time_since_boot);
+    if is_leased { Freshness::Any } else { confirmed }
 }
 
 /// Demands what `read` needs, and returns whether the mirror has it.
 fn demand_slot(mirror: &mut Mirror, next: Round, context: &FetchContext, read: &SlotRead) -> bool {
-    mirror.demand_logs(&read.address.source, next)
-        && mirror.demand_freshness(choose_freshness(mirror, context, read))
+    mirror.demand_logs(&read.address.source, next) && {
+        let freshness = choose_freshness(mirror, next, context, read);
+        mirror.demand_freshness(freshness)
+    }
 }
 
 impl RemoteReader {
@@ -98,7 +107,7 @@ impl RemoteReader {
         let cache = ChunkCache::open(environment, options).await;
         let chunk_reader = ChunkReader::new(environment, Pool::Fork, block_cache_bytes);
         let reader = Arc::new(Self {
-            mirrors: Mirrors::new(environment.generate_random_u64()),
+            mirrors: Mirrors::new(environment.clone()),
             chunks: ChunkStore::new(cluster.clone(), cache, chunk_reader),
             notifier: WatchNotifier::spawn(environment),
             lease: Arc::new(MirrorLease),

@@ -132,7 +132,14 @@ fn queue_append(
     };
     let entry = encode_with_batches(&command, &append.batches);
     let (reply, proposal) = oneshot::channel();
+    let end_leases = (class == TrafficClass::Fork).then(|| service.end_leases.clone());
     service.host.run(class.get_priority(), move |replicas| {
+        if let Some(end_leases) = end_leases
+            && let Some(lease) =
+                replicas.get_mut(shard_id).ok().and_then(|replica| replica.get_lease())
+        {
+            end_leases.record_leadership_start(lease.get_start_time());
+        }
         let check = check_term(replicas, shard_id, append.term);
         let _ = reply.send(check.and_then(|()| propose_entry(replicas, class, shard_id, entry)));
     });
@@ -166,6 +173,7 @@ impl LogAppender for ShardService {
         let (append, permit) = timeout_at(deadline, admission).await.map_err(|_| {
             RequestError::new(ResponseError::NotEnoughReplicas, "fork appends are throttled; retry")
         })?;
+        let fork_ids = append.items.iter().map(|item| item.log_id.owner_id).collect();
         let pending = queue_append(&self, TrafficClass::Fork, shard_id, append);
         // A task of its own returns the permit, even while this connection waits for its next one. It
         // outlives a caller that times out or disconnects, because the entry commits regardless.
@@ -175,8 +183,9 @@ impl LogAppender for ShardService {
             if let Ok(results) = &results {
                 service.tail_meter.record_tail_appends(&tail_appends, results);
             }
-            let _ = sender.send(results);
             drop(permit);
+            service.end_leases.wait_for_expiry(&service.cluster.environment, fork_ids).await;
+            let _ = sender.send(results);
         });
         Ok(PendingAppend::Delegated(receiver))
     }

@@ -7,6 +7,7 @@ mod collector;
 mod directory_size;
 mod disk_budget;
 mod disk_forecast;
+mod end_leases;
 mod fetch;
 mod files;
 mod fork_stops;

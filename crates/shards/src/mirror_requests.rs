@@ -40,12 +40,14 @@ async fn sync_mirrors(
         remaining_record_bytes: MAX_SYNC_RECORD_BYTES,
     };
     let (process_id, sent_bytes) = (service.mirrors.process_id, service.mirrors.sent_bytes.clone());
+    let end_leases = service.end_leases.clone();
     let create_deltas = move |replicas: &mut Replicas<ShardMachine>| {
         context.signal.set_raised(false);
         let now = replicas.get_time_since_boot();
         let create_delta = |changes: SubscriptionChanges| {
             let replica = replicas.get_mut(changes.shard_id).ok()?;
             let history_id = HistoryId { process_id, term: replica.get_leader_term()? };
+            changes.leased_fork_ids.iter().for_each(|&id| end_leases.grant_lease(id, now));
             let leadership = (history_id, replica.get_lease()?.is_valid(now));
             let ShardMachine { shard, durable_index, subscriptions, .. } =
                 replica.get_machine_mut();

@@ -14,6 +14,7 @@ use forklog_replication::{Host, Priority};
 use forklog_storage::{SegmentError, SegmentId, SegmentStore};
 use prometheus_client::metrics::counter::Counter;
 
+use crate::end_leases::EndLeases;
 use crate::files::ShardFiles;
 use crate::machine::ShardMachine;
 use crate::promotion_resources::PromotionResources;
@@ -30,6 +31,7 @@ pub struct ShardService {
     pub(crate) files: ShardFiles,
     pub(crate) promotions: PromotionResources,
     pub(crate) notifier: WatchNotifier,
+    pub(crate) end_leases: Arc<EndLeases>,
     pub(crate) mirrors: MirrorClients,
     pub(crate) tail_meter: TailMeter,
     pub(crate) catalog_index: AtomicU64,

@@ -18,6 +18,7 @@ use tokio::sync::mpsc;
 use crate::activity::watch_production_activity;
 use crate::collector::collect_garbage;
 use crate::disk_budget::measure_disk;
+use crate::end_leases::EndLeases;
 use crate::files::{NewSegment, ShardFiles};
 use crate::moves::MoveTransfers;
 use crate::promotion_resources::PromotionResources;
@@ -58,6 +59,7 @@ impl ShardService {
         let service = Self {
             host: Host::open(options, Arc::new(files.clone())).await?,
             notifier: WatchNotifier::spawn(&cluster.environment),
+            end_leases: Arc::new(EndLeases::new()),
             mirrors: MirrorClients::new(&cluster.environment),
             disk_report: ArcSwap::default(),
             promotions: PromotionResources::default(),

@@ -1,15 +1,19 @@
 //! What a replay node asks of storage nodes in order to read. Since protocol version 4.
 
 use std::ops::Range;
+use std::time::Duration;
 
 use bytes::Bytes;
 use forklog_core::shard::{Chunk, LogCursor, LogDelta, StopTable};
-use forklog_core::{LogId, ShardId};
+use forklog_core::{LogId, ShardId, TopicId};
 use forklog_storage::{ChunkId, SegmentId, StoredSummaries};
 use serde::{Deserialize, Serialize};
 
 use super::records::PartitionAddress;
 use super::typing::define_requests;
+
+/// See [`SubscriptionChanges::leased_fork_ids`].
+pub const END_LEASE_DURATION: Duration = Duration::from_millis(50);
 
 define_requests! {
     pub enum MirrorRequest {
@@ -85,6 +89,9 @@ pub struct SubscriptionChanges {
     pub history_id: HistoryId,
     /// `None` removes the log.
     pub logs: Vec<(LogId, Option<LogSubscription>)>,
+    /// If the delta has `has_lease`, no leader acknowledges a later append to these forks for
+    /// [`END_LEASE_DURATION`].
+    pub leased_fork_ids: Vec<TopicId>,
 }
 
 /// Brings all subscribed logs of a shard to their state at one moment.

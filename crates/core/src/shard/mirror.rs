@@ -56,6 +56,10 @@ pub struct LogCursor {
 }
 
 impl LogCursor {
+    pub fn get_end_offset(&self) -> i64 {
+        self.end_offset
+    }
+
     /// The end of the log's last real chunk.
     pub fn get_sealed_end(&self) -> i64 {
         self.sealed_end

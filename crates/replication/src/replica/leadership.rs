@@ -44,6 +44,11 @@ pub struct Lease {
 }
 
 impl Lease {
+    /// The time since boot at which the leadership began.
+    pub fn get_start_time(&self) -> Duration {
+        self.start_time
+    }
+
     /// Whether no other replica can be leader at `time_since_boot`, so that this one's state is current.
     pub fn is_valid(&self, time_since_boot: Duration) -> bool {
         (time_since_boot.saturating_sub(self.start_time).as_nanos() as u64)
