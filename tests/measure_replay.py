@@ -22,7 +22,7 @@ from typing import NamedTuple
 
 from support.clients import ConfluentClient
 from support.cluster import Cluster, Node, get_binary, run_cluster
-from support.raw import RawClient, build_batch, build_produce
+from support.raw import Connection, RawClient, build_batch, build_produce
 
 VALUE_BYTES = 1000
 FETCH_BYTES = 1 << 20
@@ -40,7 +40,7 @@ class Topic(NamedTuple):
 
 SINGLE_TOPICS = [
     Topic("one-100k", 1, 100, 400_000),
-    Topic("one-1k", 1, 1, 300_000),
+    Topic("one-1k", 1, 1, 200_000),
     Topic("wide-1k", 2000, 1, 400_000),
 ]
 ROOFLINE_TOPICS = [
@@ -52,19 +52,33 @@ ROOFLINE_TOPICS = [
 def fill_topic(cluster: Cluster, topic: Topic) -> None:
     client = ConfluentClient(cluster.storage_bootstrap_servers)
     client.create_topic(topic.name, topic.partition_count)
-    config = {
-        "batch.num.messages": topic.batch_record_count,
-        "linger.ms": 5000,
-        "enable.idempotence": True,
-    }
-    producer = confluent_kafka.Producer({"bootstrap.servers": client.bootstrap_servers, **config})
-    value, time_ms = random.randbytes(VALUE_BYTES), int(time.time() * 1000)
-    for index in range(topic.record_count):
-        while len(producer) >= 10_000:
-            producer.poll(0.01)
-        partition = index % topic.partition_count
-        producer.produce(topic.name, value, partition=partition, timestamp=time_ms)
-    assert producer.flush() == 0
+    values = [random.randbytes(VALUE_BYTES)] * topic.batch_record_count
+    timestamps = [int(time.time() * 1000)] * len(values)
+    with contextlib.closing(RawClient(cluster)) as raw:
+        raw.find_leader(topic.name)
+        producer_id, partitions = raw.allocate_producer_id(), defaultdict(list)
+    metadata = client.admin.list_topics(topic.name).topics[topic.name]
+    for partition in metadata.partitions.values():
+        partitions[cluster.storage_nodes[partition.leader].kafka_address].append(partition.id)
+    connections = {address: Connection(address) for address in partitions}
+    window = max(1, 200 // (len(values) * topic.partition_count))
+    sequences = range(0, topic.record_count // topic.partition_count, len(values))
+    for start in range(0, len(sequences), window):
+        batches = [
+            build_batch(values, producer_id, sequence, timestamps=timestamps)
+            for sequence in sequences[start : start + window]
+        ]
+        for address, connection in connections.items():
+            requests = [build_produce(topic.name, batch) for batch in batches]
+            for data in (request.topic_data[0].partition_data for request in requests):
+                item = data.pop()
+                data += [type(item)(index=p, records=item.records) for p in partitions[address]]
+            connection.send_requests(*requests)
+        for connection in list(connections.values()) * len(batches):
+            results = connection.receive_response().responses[0].partition_responses
+            assert not any(result.error_code for result in results), results[0]
+    for connection in connections.values():
+        connection.close()
     client.create_fork(f"{topic.name}-fork", topic.name)
 
 
