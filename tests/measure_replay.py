@@ -14,7 +14,9 @@ import random
 import socket
 import struct
 import subprocess
+import sys
 import tempfile
+import threading
 import time
 from collections import defaultdict
 from pathlib import Path
@@ -108,7 +110,7 @@ def measure_kcat(servers: str, name: str, record_count: int) -> float:
 
 
 def discard_partition(address: str, topic: Topic, partition: int, seconds: float) -> int:
-    """Reads a fork's partition in a loop with Fetch v4, and returns the bytes. Batches are equal."""
+    """Reads a partition of equal batches in a loop with Fetch v4, and returns the bytes."""
     host, port = address.split(":")
     name, buffer = f"{topic.name}-fork".encode(), bytearray(2 * FETCH_BYTES)
     prefix = struct.pack(">hhihiiiibih", 1, 4, 0, -1, -1, 500, 1, FETCH_BYTES, 0, 1, len(name))
@@ -165,8 +167,21 @@ def measure_roofline(cluster: Cluster, seconds: float) -> dict[str, float]:
     return figures
 
 
+def measure_tcp_stream() -> float:
+    buffer = bytearray(200_000_000)
+    with (
+        socket.create_server(("127.0.0.1", 0)) as listener,
+        socket.create_connection(listener.getsockname()) as sender,
+        listener.accept()[0] as receiver,
+    ):
+        start_time = time.monotonic()
+        threading.Thread(target=sender.sendall, args=[buffer]).start()
+        byte_count = receiver.recv_into(buffer, 0, socket.MSG_WAITALL)
+        return byte_count / (time.monotonic() - start_time) / 1e6
+
+
 def measure_single_readers(cluster: Cluster) -> dict[str, float]:
-    figures = {}
+    figures = {"TCP stream, MB/s": measure_tcp_stream()}
     for name, _, _, count in SINGLE_TOPICS:
         figures[f"{name} topic, MB/s"] = measure_kcat(
             cluster.storage_bootstrap_servers, name, count
@@ -195,7 +210,13 @@ def main() -> None:
     parser.add_argument("--rounds", type=int, default=3)
     parser.add_argument("--seconds", type=float, default=3)
     parser.add_argument("--set", action="append", default=["memory_limit_mb=256"])
+    parser.add_argument("--netem", help='needs root; for example "delay 1ms rate 1800mbit"')
     arguments = parser.parse_args()
+    if arguments.netem:
+        if "IS_OWN_NETWORK" not in os.environ:
+            command = ["unshare", "--net", sys.executable, *sys.argv]
+            os.execvpe("unshare", command, os.environ | {"IS_OWN_NETWORK": "1"})
+        subprocess.check_call(["ip", "link", "set", "lo", "up"])
     binaries = [path.resolve() for path in arguments.binaries] or [get_binary()]
     has_single = "single" in arguments.only
     has_roofline = "roofline" in arguments.only and arguments.replay_nodes > 0
@@ -210,6 +231,8 @@ def main() -> None:
         for topic in topics:
             fill_topic(cluster, topic)
         time.sleep(PACING_S)
+        if arguments.netem:
+            subprocess.check_call(f"tc qdisc add dev lo root netem {arguments.netem}".split())
         for binary in binaries * arguments.rounds:
             if len(binaries) > 1:
                 restart_with_binary(cluster, binary, topics[0])

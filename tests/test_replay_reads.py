@@ -52,7 +52,7 @@ def produce_history(production: ConfluentClient, topic: str) -> list[Record]:
         for count in range(1, HISTORY_BYTES // 2000 + 1):
             producer.send_value(topic, 0, generator.randbytes(2000))
             if count % 10 == 0:
-                producer.wait_for_outcomes(count)
+                producer.close()  # It only flushes.
     return sorted(producer.acknowledged)
 
 
@@ -139,3 +139,23 @@ def test_no_end_is_reported_without_a_leader(cluster: Cluster, raw: RawClient, t
     finally:
         cluster.restart_nodes(cluster.storage_nodes)
     assert decode_records(raw.connect_leader(topic).fetch_partition(topic, 0).records) == records
+
+
+@pytest.mark.parametrize("mode", ["severed", "continuous"])
+def test_high_watermark_of_a_fast_replay_covers_an_append_through_another_node(
+    production: ConfluentClient, raw: RawClient, topic: str, fork: str, mode: str
+) -> None:
+    end_offset = len(produce_history(production, topic))
+    production.create_fork(fork, topic, mode=mode)
+    with contextlib.closing(production.open_producer(linger_ms=0)) as producer:
+        producer.send_value(fork, 0, b"connects the producer")
+        producer.close()
+        connection, offset = raw.connect_leader(fork), 0
+        for fetch_index in range(200):
+            if fetch_index == 150:
+                producer.send_value(fork, 0, b"during the replay")
+                producer.close()
+            result = connection.fetch_partition(fork, offset, max_bytes=1)
+            assert result.high_watermark == end_offset + len(producer.acknowledged)
+            offset = decode_records(result.records)[-1].offset + 1
+    assert len(producer.acknowledged) == 2
