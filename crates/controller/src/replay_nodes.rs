@@ -131,6 +131,11 @@ impl ReplayNodeMonitor {
         Ok(())
     }
 
+    pub fn handle_disconnection(&self, peer: NodeId) {
+        let detectors = &mut self.observations.lock().availability;
+        detectors.entry(peer).and_modify(AvailabilityDetector::record_disconnection);
+    }
+
     pub async fn maintain_set(self: Arc<Self>) {
         loop {
             let sleep_time = Instant::now();

@@ -7,6 +7,7 @@ use bytes::Bytes;
 use forklog_admission::Admission;
 use forklog_cluster::protocol::{ControllerRequest, encode_error};
 use forklog_cluster::{Cluster, RequestError};
+use forklog_core::NodeId;
 use forklog_core::membership::Assignment;
 use forklog_replication::{HostOptions, StatusTable};
 
@@ -40,6 +41,13 @@ impl ControllerService {
 
     pub fn estimate_pin_table_bytes(&self) -> u64 {
         self.controller.get().map_or(0, Controller::estimate_pin_table_bytes)
+    }
+
+    /// Call it on the background pool, when a peer's control connection has ended.
+    pub fn handle_disconnection(&self, peer: NodeId) {
+        if let Some(controller) = self.controller.get() {
+            controller.replay_nodes.handle_disconnection(peer);
+        }
     }
 
     pub async fn handle_request(&self, request: ControllerRequest) -> Bytes {

@@ -175,6 +175,9 @@ pub(crate) fn serve_peer(services: &Arc<Services>, stream: Box<dyn Stream>) {
                     let result = serve_rpc(connection, services.clone()).await;
                     if channel == Channel::ControlRpc {
                         handle_disconnection(&services.cluster, peer);
+                        if let Some(storage) = services.get_storage() {
+                            storage.controller.handle_disconnection(peer);
+                        }
                     }
                     tracing::debug!(?channel, ?result, "an inbound RPC connection ended");
                 })

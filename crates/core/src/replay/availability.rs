@@ -2,6 +2,8 @@
 
 pub const HEARTBEAT_INTERVAL_MS: u64 = 200;
 const HEARTBEAT_TIMEOUT_MS: u64 = 1200;
+/// A running node reconnects with its next heartbeat.
+const DISCONNECTED_TIMEOUT_MS: u64 = HEARTBEAT_INTERVAL_MS + 100;
 /// A node that has failed returns after heartbeats for this long. Each further failure doubles it.
 const MIN_RETURN_DELAY_MS: u64 = 500;
 const MAX_RETURN_DELAY_MS: u64 = 16_000;
@@ -14,6 +16,7 @@ pub struct AvailabilityDetector {
     /// Since when the heartbeats have had no gap.
     healthy_since_ms: Option<u64>,
     is_stopping: bool,
+    is_disconnected: bool,
     return_delay_ms: u64,
 }
 
@@ -24,12 +27,20 @@ impl AvailabilityDetector {
             last_heartbeat_ms: now_ms,
             healthy_since_ms: None,
             is_stopping: false,
+            is_disconnected: false,
             return_delay_ms: 0,
         }
     }
 
     fn is_silent(&self, now_ms: u64) -> bool {
-        now_ms - self.last_heartbeat_ms > HEARTBEAT_TIMEOUT_MS
+        let timeout_ms =
+            if self.is_disconnected { DISCONNECTED_TIMEOUT_MS } else { HEARTBEAT_TIMEOUT_MS };
+        now_ms - self.last_heartbeat_ms > timeout_ms
+    }
+
+    /// The connection that carries the heartbeats ends as soon as the node's process does.
+    pub fn record_disconnection(&mut self) {
+        self.is_disconnected = true;
     }
 
     /// A gap after a heartbeat with `is_stopping` does not count as a failure.
@@ -38,6 +49,7 @@ impl AvailabilityDetector {
             self.return_delay_ms =
                 (2 * self.return_delay_ms).clamp(MIN_RETURN_DELAY_MS, MAX_RETURN_DELAY_MS);
         }
+        self.is_disconnected = false;
         (self.last_heartbeat_ms, self.is_stopping) = (now_ms, is_stopping);
         self.healthy_since_ms = self.healthy_since_ms.or(Some(now_ms)).filter(|_| !is_stopping);
         if self.healthy_since_ms.is_some_and(|since_ms| now_ms - since_ms >= FAILURE_MEMORY_MS) {
@@ -76,6 +88,15 @@ mod tests {
         assert!(detector.is_available(160_000, false, false));
         (160..=190).for_each(|second| detector.record_heartbeat(second * 1000, false));
         assert_eq!(measure_return_delay_ms(&mut detector, 200_000), 500);
+    }
+
+    #[test]
+    fn disconnection_shortens_the_timeout_until_the_next_heartbeat() {
+        let mut detector = AvailabilityDetector::new(0);
+        detector.record_disconnection();
+        assert!(detector.is_available(200, true, true) && !detector.is_available(400, true, true));
+        detector.record_heartbeat(200, false);
+        assert!(detector.is_available(1000, true, true));
     }
 
     #[test]
