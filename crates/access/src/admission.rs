@@ -33,6 +33,14 @@ impl LogAccess {
             TrafficClass::Production => reservation.await,
             TrafficClass::Fork => {
                 let _use = self.track_own_forks(principal);
+                let (admission, principal_key) = (self.admission.clone(), principal.key);
+                let reservation = async move {
+                    match memory_use {
+                        // A burst of creations is no reason to refuse its own rest.
+                        MemoryUse::ForkCreation | MemoryUse::PartitionQuery => reservation.await,
+                        _ => admission.backlogs.track_wait(principal_key, reservation).await,
+                    }
+                };
                 // Threads of idle priority hold the locks of a fork budget.
                 self.cluster.environment.spawn_with_handle(Pool::Fork, reservation).await
             }

@@ -2,13 +2,15 @@
 
 use std::sync::Arc;
 
-use forklog_cluster::{RequestError, TrafficClass};
+use forklog_cluster::{Cluster, RequestError, TrafficClass};
+use forklog_isolation::ReplayQueue;
 use forklog_kafka::protocol::ResponseError;
 use prometheus_client::metrics::counter::{ConstCounter, Counter};
 use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::registry::Registry;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, SemaphorePermit};
 
+use crate::backlog::ReplayBacklogs;
 use crate::memory::{ByteBudget, BytePermit, Memory, MemoryBudget};
 use crate::work_pacer::{ForkWork, WorkPacer};
 
@@ -38,6 +40,8 @@ pub struct StagedAppend {
 pub struct Admission {
     pub pacer: WorkPacer,
     pub memory: Arc<Memory>,
+    pub replays: ReplayQueue,
+    pub backlogs: ReplayBacklogs,
     /// Indexed by [`TrafficClass`].
     scan_steps: [Semaphore; 2],
     quota_refusals: Counter,
@@ -51,6 +55,8 @@ impl Admission {
         Self {
             pacer,
             memory: Arc::new(Memory::new(budget)),
+            replays: ReplayQueue::default(),
+            backlogs: ReplayBacklogs::default(),
             scan_steps: std::array::from_fn(|_| Semaphore::new(CONCURRENT_SCAN_STEP_COUNT)),
             quota_refusals: Counter::default(),
             read_ahead_bytes: Arc::new(Semaphore::new(
@@ -66,6 +72,11 @@ impl Admission {
         self.read_ahead_bytes.clone().try_acquire_many_owned(byte_count.try_into().ok()?).ok()
     }
 
+    /// Runs forever. Spawn it on the fork pool.
+    pub async fn exchange_backlogs(self: Arc<Self>, cluster: Arc<Cluster>) {
+        self.backlogs.exchange_samples(&cluster, &self.replays).await;
+    }
+
     /// The long wait of an append. Do whatever else it waits for before [`Self::admit_append`].
     pub async fn stage_append(
         &self,
@@ -74,8 +85,11 @@ impl Admission {
         byte_count: usize,
     ) -> StagedAppend {
         let byte_count = byte_count + batch_count * APPEND_OVERHEAD_BYTES;
-        self.pacer.admit_work(principal_key, ForkWork::Append { byte_count }).await;
-        let _permit = self.staged_appends.reserve_bytes(principal_key, byte_count).await;
+        let admission = async {
+            self.pacer.admit_work(principal_key, ForkWork::Append { byte_count }).await;
+            self.staged_appends.reserve_bytes(principal_key, byte_count).await
+        };
+        let _permit = self.backlogs.track_wait(principal_key, admission).await;
         StagedAppend { principal_key, byte_count, _permit }
     }
 
@@ -98,6 +112,7 @@ impl Admission {
     }
 
     pub fn register_metrics(&self, registry: &mut Registry) {
+        self.backlogs.register_metrics(registry);
         registry.register(
             "quota_refusals",
             "Requests and connections that a quota refused",

@@ -1,12 +1,16 @@
 //! What bounds a node's work: the pacing of fork work, memory budgets, and the capacity of replicas.
 
 mod admission;
+mod backlog;
 mod capacity;
 mod memory;
 mod rate_limiter;
 mod work_pacer;
 
+pub use forklog_isolation::{Replay, ReplayTurn};
+
 pub use self::admission::Admission;
+pub use self::backlog::ReplayBacklogs;
 pub use self::capacity::{check_fork_memory, check_replica_capacity, create_pin_budget_error};
 pub use self::memory::{
     ByteBudget, BytePermit, CacheUsage, Component, ConnectionMemory, ElasticCaches,

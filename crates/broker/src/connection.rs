@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use forklog_access::OriginTracker;
-use forklog_admission::{ConnectionMemory, MemoryPermit};
+use forklog_admission::{ConnectionMemory, MemoryPermit, Replay, ReplayTurn};
 use forklog_cluster::TrafficClass;
 use forklog_core::catalog::CatalogTime;
 use forklog_env::HashSet;
@@ -47,6 +47,13 @@ pub(crate) struct Connection {
     pub shutdown_time: Option<Instant>,
     /// The memory that `output` holds.
     pub response_permit: Option<MemoryPermit>,
+    /// What its fetches have asked for since one last reached the end of all its partitions.
+    pub replayed_bytes: usize,
+    /// An estimate of what follows the records of its last fetch, in their partitions.
+    pub unread_bytes: usize,
+    pub replay: Option<Replay>,
+    /// Held until `output` is written.
+    pub replay_turn: Option<ReplayTurn>,
     /// The largest batch that the last reads from segments returned.
     pub max_read_batch_bytes: Option<usize>,
     /// Dropping it cancels the task.
@@ -84,6 +91,10 @@ impl Connection {
             produce_state: ProduceState::default(),
             shutdown_time: None,
             response_permit: None,
+            replayed_bytes: 0,
+            unread_bytes: 0,
+            replay: None,
+            replay_turn: None,
             max_read_batch_bytes: None,
             read_ahead: None,
             frames: FrameReader::new(MAX_REQUEST_SIZE),

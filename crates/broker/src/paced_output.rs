@@ -1,12 +1,15 @@
 //! Writes large responses in slices, so that production's packets and tasks get in between.
 
+use std::convert::Infallible;
 use std::io;
+use std::pin::pin;
 use std::time::Duration;
 
-use forklog_admission::{ForkWork, MIN_PROGRESS_BYTES, MemoryUse};
+use forklog_admission::{ForkWork, MIN_PROGRESS_BYTES, MemoryUse, ReplayTurn};
 use forklog_cluster::TrafficClass;
+use forklog_env::WindowMonitor;
 use tokio::io::AsyncWrite;
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::connection::Connection;
 
@@ -16,12 +19,26 @@ const SLICE_SIZE: usize = MIN_PROGRESS_BYTES;
 pub(crate) const FORK_WRITE_TIMEOUT: Duration = Duration::from_secs(10);
 /// A shorter response is covered by the cost of its request.
 const MIN_PACED_SIZE: usize = 4 << 10;
+const WINDOW_POLL_INTERVAL: Duration = Duration::from_millis(2);
+
+/// A write that waits for its reader, and not for the link, uses none of the node's capacity.
+async fn end_turn_of_slow_reader(
+    turn: &mut Option<ReplayTurn>,
+    window: WindowMonitor,
+) -> Infallible {
+    while turn.is_some() {
+        sleep(WINDOW_POLL_INTERVAL).await;
+        turn.take_if(|_| window.is_closed());
+    }
+    std::future::pending().await
+}
 
 impl Connection {
     /// `class` is that of the pool that runs the connection.
     pub(crate) async fn write_response(
         &mut self,
         writer: &mut (impl AsyncWrite + Unpin),
+        window: WindowMonitor,
         class: TrafficClass,
     ) -> io::Result<()> {
         let mut permit = self.response_permit.take();
@@ -31,8 +48,9 @@ impl Connection {
         let is_paced = class == TrafficClass::Fork && self.output.len() >= MIN_PACED_SIZE;
         let memory_use = permit.as_ref().map(|permit| permit.memory_use);
         if let Some(memory_use) = memory_use.or(is_paced.then_some(MemoryUse::ForkResponse)) {
-            Box::pin(self.write_reserved_response(writer, memory_use, is_paced)).await?;
+            Box::pin(self.write_reserved_response(writer, window, memory_use, is_paced)).await?;
         }
+        self.replay_turn = None;
         drop(permit);
         while self.output.len() > SLICE_SIZE {
             self.output.write_until(writer, self.output.len() - SLICE_SIZE).await?;
@@ -45,6 +63,7 @@ impl Connection {
     async fn write_reserved_response(
         &mut self,
         writer: &mut (impl AsyncWrite + Unpin),
+        window: WindowMonitor,
         memory_use: MemoryUse,
         is_paced: bool,
     ) -> io::Result<()> {
@@ -59,12 +78,14 @@ impl Connection {
                 tokio::task::yield_now().await;
             }
             let (remaining_size, start_time) = (output.len() - byte_count, Instant::now());
-            while timeout(interval, output.write_until(writer, remaining_size))
-                .await
-                .ok()
-                .transpose()?
-                .is_none()
-            {
+            let mut write = pin!(async {
+                tokio::select! {
+                    biased;
+                    result = output.write_until(writer, remaining_size) => result,
+                    never = end_turn_of_slow_reader(&mut self.replay_turn, window) => match never {},
+                }
+            });
+            while timeout(interval, &mut write).await.ok().transpose()?.is_none() {
                 if access.admission.memory.get_budget(memory_use).has_waiters()
                     || (memory_use == MemoryUse::ForkResponse
                         && start_time.elapsed() >= FORK_WRITE_TIMEOUT)

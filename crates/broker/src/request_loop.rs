@@ -98,6 +98,7 @@ impl Connection {
         if self.client.principal.is_agent() {
             self.reserve_memory(0)?;
         }
+        let window = stream.get_window_monitor();
         let (mut reader, mut writer) = tokio::io::split(stream);
         let mut is_shut_down = false;
         loop {
@@ -153,7 +154,7 @@ impl Connection {
                     self.handle_request(header, body).await?;
                     drop(permit);
                     self.origin_tracker.record_response(&self.client.access.cluster);
-                    self.write_response(&mut writer, class).await?;
+                    self.write_response(&mut writer, window, class).await?;
                 }
                 None => {}
             }

@@ -89,6 +89,7 @@ fn format_nodes(status: &ClusterStatus) -> String {
             node.replica_count.to_string(),
             format_disk_size(node.disk_used_bytes),
             format_disk_size(node.fork_held_bytes),
+            node.waiting_replay_count.to_string(),
         ]
     });
     let header = [
@@ -101,6 +102,7 @@ fn format_nodes(status: &ClusterStatus) -> String {
         "REPLICAS",
         "DISK",
         "HELD BY FORKS",
+        "BACKLOG",
     ];
     format_table(header, rows)
 }

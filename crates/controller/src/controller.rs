@@ -9,6 +9,7 @@ use forklog_core::catalog::PinTable;
 use forklog_env::Pool;
 use tokio::sync::{Semaphore, mpsc};
 
+use crate::backlogs::BacklogTable;
 use crate::lease_clock::{MAX_QUEUED_REPORT_COUNT, advance_lease_clock};
 use crate::maintenance::{maintain_catalog, maintain_pin_table};
 use crate::pin_budget::{PinBudget, stop_continuous_forks};
@@ -26,6 +27,7 @@ pub(crate) struct Controller {
     pub admission: Arc<Admission>,
     pub pin_table: Arc<ArcSwapOption<PinTable>>,
     pub fork_proposals: Semaphore,
+    pub backlogs: BacklogTable,
     pub quotas: Arc<ClusterQuotas>,
     pub usage: Arc<UsageCache>,
     pub pin_budget: Arc<PinBudget>,
@@ -42,6 +44,7 @@ impl Controller {
             admission,
             pin_table: Arc::default(),
             fork_proposals: Semaphore::new(MAX_FORK_PROPOSALS_IN_FLIGHT),
+            backlogs: BacklogTable::default(),
             quotas: Arc::default(),
             usage: Arc::default(),
             pin_budget: Arc::default(),

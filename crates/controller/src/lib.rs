@@ -1,6 +1,7 @@
 //! The controller service: the catalog on its own Raft host, so that a burst of forks shares no
 //! thread, WAL or connection with production. Its leader also plans where replicas go.
 
+mod backlogs;
 mod catalog_queries;
 mod controller;
 mod fork_summaries;

@@ -8,7 +8,7 @@ use forklog_cluster::protocol::{
     Commit, CommitGuarded, Committed, ControllerRequest, CountForks, FindStoppedForks,
     GetCatalogSnapshot, GetForkSummary, GetPinTableIndex, GetPins, GetPinsAndStops, ListForks,
     ListForksOf, LookUpDescriptors, MeasureForks, Pins, RenewLeases, ReportDisk, Resolve,
-    encode_error, respond,
+    encode_error, respond, respond_now,
 };
 use forklog_cluster::{RequestError, Result};
 use forklog_core::catalog::{Catalog, CatalogCommand, PinTable};
@@ -110,6 +110,9 @@ impl Controller {
                     accept_forecast(replica, &self.pin_budget, node_id, forecast)
                 })
                 .await
+            }
+            ControllerRequest::ExchangeBacklogs(request) => {
+                respond_now(request, |request| Ok(self.backlogs.exchange_backlogs(request)))
             }
             ControllerRequest::FindStoppedForks(request) => {
                 respond(request, |FindStoppedForks { mut fork_ids }| {

@@ -25,7 +25,7 @@ pub use disk::{
     DIRECT_IO_ALIGNMENT, Disk, DiskSpace, File, HUGE_PAGE_SIZE, OpenMode, allocate_aligned,
     allocate_huge, read_file, replace_file,
 };
-pub use network::{Listener, Network, Stream};
+pub use network::{Listener, Network, Stream, WindowMonitor};
 
 /// A hash map whose iteration order depends only on its history.
 pub type HashMap<K, V> = std::collections::HashMap<K, V, foldhash::fast::FixedState>;

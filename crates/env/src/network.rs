@@ -1,6 +1,7 @@
 //! The network interface: reliable byte streams between `HOST:PORT` addresses.
 
 use std::io;
+use std::os::fd::RawFd;
 
 use async_trait::async_trait;
 use tokio::io::{AsyncRead, AsyncWrite};
@@ -21,6 +22,30 @@ pub trait Stream: AsyncRead + AsyncWrite + Send + Unpin {
     /// Moves readiness polling to the calling task's pool, so that the stream's events no longer
     /// wake the pool that accepted it. On the fork pool, its packets get a low priority.
     fn move_to_current_pool(self: Box<Self>) -> io::Result<Box<dyn Stream>>;
+
+    /// Use the result only while the stream exists.
+    fn get_window_monitor(&self) -> WindowMonitor {
+        WindowMonitor::default()
+    }
+}
+
+/// Observes the receive window of a stream's peer. Without a socket, the window is always open.
+#[derive(Clone, Copy, Default)]
+pub struct WindowMonitor(pub(crate) Option<RawFd>);
+
+impl WindowMonitor {
+    /// Whether unsent bytes wait although none is in flight, because the peer does not read.
+    pub fn is_closed(self) -> bool {
+        let Some(descriptor) = self.0 else { return false };
+        let [queued_bytes, unsent_bytes] =
+            [libc::TIOCOUTQ, libc::SIOCOUTQNSD as _].map(|request| {
+                let mut byte_count: libc::c_int = 0;
+                // SAFETY: both requests write one `c_int`, which outlives the call.
+                unsafe { libc::ioctl(descriptor, request, &mut byte_count) };
+                byte_count
+            });
+        unsent_bytes > 0 && queued_bytes == unsent_bytes
+    }
 }
 
 /// Implements [`AsyncWrite`] for a wrapper of a stream. `$get_stream` may return early with `?`.

@@ -13,9 +13,11 @@ mod feedback;
 mod keyed_semaphore;
 mod monitor;
 mod pacer;
+mod replay_queue;
 
 pub use fair_queue::{FairQueue, Turn};
 pub use feedback::{FeedbackLimit, FeedbackOptions};
 pub use keyed_semaphore::KeyedSemaphore;
 pub use monitor::{ActivityMonitor, LatencyMonitor, ProbeSchedule};
 pub use pacer::Pacer;
+pub use replay_queue::{QueueSample, Replay, ReplayQueue, ReplayTurn};

@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::task::{Context, Poll};
 
 use forklog_cluster::Result;
-use forklog_env::{Stream, forward_writes};
+use forklog_env::{Stream, WindowMonitor, forward_writes};
 use forklog_kafka::protocol::ResponseError;
 use tokio::io::{AsyncRead, ReadBuf};
 
@@ -130,6 +130,10 @@ impl AsyncRead for GuardedStream {
 }
 
 impl Stream for GuardedStream {
+    fn get_window_monitor(&self) -> WindowMonitor {
+        self.stream.get_window_monitor()
+    }
+
     fn move_to_current_pool(mut self: Box<Self>) -> io::Result<Box<dyn Stream>> {
         self.stream = self.stream.move_to_current_pool()?;
         Ok(self)

@@ -56,6 +56,9 @@ pub struct NodeStatus {
     pub disk_used_bytes: u64,
     /// The part of `disk_used_bytes` that only pins and tails hold.
     pub fork_held_bytes: u64,
+    /// The replays that wait to be served.
+    #[serde(default)]
+    pub waiting_replay_count: u64,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

@@ -54,13 +54,14 @@ impl Connection {
         drop(request);
         let pool_class = self.client.get_class();
         let ticket = self.client.access.reader.create_ticket();
+        let pool_class = self.client.get_class();
         self.resolve_session_topics().await;
         let _uses = self.track_fetched_forks();
         if self.client.get_class() == TrafficClass::Fork {
             self.reserve_memory(self.fetch_session.count_partitions())?;
         }
         self.open_announcer();
-        let max_bytes = max_bytes.min(match self.client.get_class() {
+        let mut max_bytes = max_bytes.min(match self.client.get_class() {
             TrafficClass::Production => MAX_PRODUCTION_RESPONSE_BYTES,
             TrafficClass::Fork => self.choose_fork_response_bytes(),
         });
@@ -106,7 +107,15 @@ impl Connection {
             && Box::pin(self.confirm_watched_slots(ticket)).await
         {
             context.is_final = true;
-            pass = self.repeat_pass(pass, context).await;
+            pass = self.repeat_pass(pass, context.clone()).await;
+        }
+        if [pool_class, self.client.get_class()] == [TrafficClass::Fork; 2]
+            && !Box::pin(self.wait_for_replay_turn(&pass)).await
+        {
+            // After an error a client asks for metadata, and it can take an empty response for the
+            // end of the log. So a replay that still waits gets one batch.
+            (max_bytes, context.remaining_bytes, context.is_final) = (1, 1, true);
+            pass = Box::pin(self.repeat_pass(pass, context)).await;
         }
         self.read_planned_batches(&mut pass, max_bytes).await;
         if ticket.is_some() {

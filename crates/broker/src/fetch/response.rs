@@ -4,11 +4,20 @@ use forklog_cluster::TrafficClass;
 use forklog_core::catalog::ClusterMap;
 use forklog_kafka::protocol::ResponseError;
 use forklog_kafka::protocol::messages::fetch_response::NodeEndpoint;
+use forklog_kafka::records::StoredBatch;
 use forklog_kafka::wire::{FetchedPartition, encode_fetch_response};
 
 use super::pass::{Content, count_bytes};
 use crate::connection::Connection;
 use crate::responses::describe_brokers;
+
+/// The size of the records from the end of `batches` to `end_offset`, if they are like those.
+fn estimate_unread_bytes(batches: &[StoredBatch], end_offset: i64) -> usize {
+    let (Some(first), Some(last)) = (batches.first(), batches.last()) else { return 0 };
+    let record_count = (last.get_end_offset() - first.base_offset).max(1) as usize;
+    let unread_count = (end_offset - last.get_end_offset()).max(0) as usize;
+    (count_bytes(batches) / record_count).saturating_mul(unread_count)
+}
 
 impl Connection {
     fn describe_slot(
@@ -48,6 +57,8 @@ impl Connection {
                 self.client.access.reader.record_served_bytes(byte_count as usize);
                 if class == TrafficClass::Fork {
                     self.client.access.security.charge_replay(&self.client.principal, byte_count);
+                    let unread_bytes = estimate_unread_bytes(&batches, slot.offsets.end);
+                    self.unread_bytes = self.unread_bytes.saturating_add(unread_bytes);
                 }
                 if let Ok(target) = &topic.target {
                     self.client.broker.record_read(target, slot.partition as u32, byte_count);

@@ -123,8 +123,11 @@ impl Client {
             Some(connection) => Either::Left(attempt(connection)),
             None => Either::Right(self.call_any_node(&attempt)),
         };
-        let result =
-            Retry::new(self).without_unknown_topic_retries().run(attempt_on_any_node).await;
+        let result = Retry::new(self)
+            .without_unknown_topic_retries()
+            .without_throttling_retries()
+            .run(attempt_on_any_node)
+            .await;
         self.remove_topic_metadata(name);
         result
     }

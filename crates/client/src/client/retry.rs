@@ -5,7 +5,7 @@ use std::time::Duration;
 use tokio::time::{Instant, sleep};
 
 use super::Client;
-use crate::{ClientError, Result};
+use crate::{ClientError, ResponseError, Result};
 
 /// The retry state of one operation.
 pub(crate) struct Retry<'a> {
@@ -15,6 +15,7 @@ pub(crate) struct Retry<'a> {
     unknown_topic_timeout: Duration,
     unknown_topic_since: Option<Instant>,
     was_outcome_unknown: bool,
+    is_throttling_final: bool,
 }
 
 impl<'a> Retry<'a> {
@@ -27,12 +28,18 @@ impl<'a> Retry<'a> {
             unknown_topic_timeout: config.unknown_topic_timeout,
             unknown_topic_since: None,
             was_outcome_unknown: false,
+            is_throttling_final: false,
         }
     }
 
     /// Makes the first `UnknownTopicOrPartition` final, for requests that the controller answers.
     pub fn without_unknown_topic_retries(self) -> Self {
         Self { unknown_topic_timeout: Duration::ZERO, ..self }
+    }
+
+    /// Makes `ThrottlingQuotaExceeded` final, unless an earlier attempt may have taken effect.
+    pub fn without_throttling_retries(self) -> Self {
+        Self { is_throttling_final: true, ..self }
     }
 
     pub async fn run<T, F: Future<Output = Result<T>>>(
@@ -55,7 +62,10 @@ impl<'a> Retry<'a> {
         let is_topic_missing =
             self.unknown_topic_since.is_some_and(|time| now - time >= self.unknown_topic_timeout);
         let delay = self.client.compute_backoff(self.failure_count);
-        if !error.is_retriable() || is_topic_missing || now + delay >= self.deadline {
+        let is_refused = self.is_throttling_final
+            && !self.was_outcome_unknown
+            && error.get_code() == Some(ResponseError::ThrottlingQuotaExceeded);
+        if !error.is_retriable() || is_refused || is_topic_missing || now + delay >= self.deadline {
             return Err(error.with_earlier_outcome(self.was_outcome_unknown));
         }
         self.was_outcome_unknown |= error.is_outcome_unknown();

@@ -1,5 +1,6 @@
 //! Requests to the controller's leader.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -66,6 +67,11 @@ define_requests! {
         FindStoppedForks { fork_ids: Vec<TopicId> } -> Vec<TopicId>;
         /// Since protocol version 4.
         ReplayNodes(super::ReplayNodeRequest);
+        /// Also lists each node that has a backlog. Since protocol version 4.
+        ExchangeBacklogs {
+            node_id: NodeId,
+            backlog: ReplayBacklog,
+        } -> BTreeMap<NodeId, ReplayBacklog>;
     }
 }
 
@@ -108,4 +114,12 @@ pub struct Pins {
     /// For each live topic log: its committed start, and the pins below it.
     pub topic_logs: Vec<(LogId, i64, PinnedRanges)>,
     pub dropped_owners: Vec<(TopicId, Vec<(u32, PinnedRanges)>)>,
+}
+
+/// The replays that wait on one node, and whose new forks it has no capacity for.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct ReplayBacklog {
+    pub replay_count: u64,
+    pub refuses_all: bool,
+    pub refused_principal_keys: Vec<u64>,
 }

@@ -1,12 +1,13 @@
 //! TCP, with Nagle's algorithm disabled.
 
 use std::io;
+use std::os::fd::AsRawFd;
 
 use async_trait::async_trait;
 use tokio::net::{TcpListener, TcpSocket, TcpStream, lookup_host};
 
-use super::runtime::IS_IDLE_PRIORITY_THREAD;
-use crate::{Listener, Network, Stream};
+use super::runtime::IS_FORK_THREAD;
+use crate::{Listener, Network, Stream, WindowMonitor};
 
 /// Thousands of agents can connect at once; the kernel caps this at `net.core.somaxconn`.
 const LISTEN_BACKLOG: u32 = 8192;
@@ -45,9 +46,13 @@ impl Listener for TcpListener {
 }
 
 impl Stream for TcpStream {
+    fn get_window_monitor(&self) -> WindowMonitor {
+        WindowMonitor(Some(self.as_raw_fd()))
+    }
+
     fn move_to_current_pool(self: Box<Self>) -> io::Result<Box<dyn Stream>> {
         let socket = socket2::SockRef::from(&*self);
-        if IS_IDLE_PRIORITY_THREAD.get() {
+        if IS_FORK_THREAD.get() {
             socket.set_priority(BULK_PRIORITY)?;
             socket.set_tcp_notsent_lowat(MAX_UNSENT_BULK_BYTES)?;
         } else {

@@ -21,7 +21,7 @@ pub struct ThreadCounts {
 
 thread_local! {
     pub(super) static IS_DEDICATED_THREAD: Cell<bool> = const { Cell::new(false) };
-    pub(super) static IS_IDLE_PRIORITY_THREAD: Cell<bool> = const { Cell::new(false) };
+    pub(super) static IS_FORK_THREAD: Cell<bool> = const { Cell::new(false) };
 }
 
 pub(super) struct SystemRuntime {
@@ -37,13 +37,17 @@ impl SystemRuntime {
         thread_counts: ThreadCounts,
         allocator: AllocatorControl,
     ) -> io::Result<Self> {
-        let set_fork_priority: fn() =
-            if thread_counts.is_fork_priority_idle { set_idle_priority } else { || () };
+        let prepare_fork_thread = move || {
+            IS_FORK_THREAD.set(true);
+            if thread_counts.is_fork_priority_idle {
+                set_idle_priority();
+            }
+        };
         Ok(Self {
             production: start_pool("production", thread_counts.production, || ())?,
             replication: start_pool("replication", 1, || ())?,
             background: start_pool("background", thread_counts.background, || ())?,
-            fork: start_pool("fork", thread_counts.fork, set_fork_priority)?,
+            fork: start_pool("fork", thread_counts.fork, prepare_fork_thread)?,
             allocator,
         })
     }
@@ -60,7 +64,11 @@ impl SystemRuntime {
     }
 }
 
-fn start_pool(name: &str, thread_count: usize, on_thread_start: fn()) -> io::Result<Handle> {
+fn start_pool(
+    name: &str,
+    thread_count: usize,
+    on_thread_start: impl Fn() + Send + Sync + 'static,
+) -> io::Result<Handle> {
     let runtime = Builder::new_multi_thread()
         .worker_threads(thread_count)
         .thread_name(name)
@@ -73,7 +81,6 @@ fn start_pool(name: &str, thread_count: usize, on_thread_start: fn()) -> io::Res
 /// Under `SCHED_IDLE` the kernel preempts this thread as soon as any other thread wakes, and treats
 /// its core as idle when it places that thread.
 fn set_idle_priority() {
-    IS_IDLE_PRIORITY_THREAD.set(true);
     let parameters = libc::sched_param { sched_priority: 0 };
     // SAFETY: `parameters` outlives the call, and process ID 0 means the calling thread.
     unsafe { libc::sched_setscheduler(0, libc::SCHED_IDLE, &parameters) };

@@ -1,16 +1,20 @@
 //! The status of the cluster, as this node sees it.
 
-use forklog_access::Principal;
+use forklog_access::{LogAccess, Principal};
 use forklog_api::ClusterStatus;
 use forklog_cluster::protocol::CountForks;
-use forklog_cluster::{Cluster, RequestError, TrafficClass, describe_cluster};
+use forklog_cluster::{RequestError, TrafficClass, describe_cluster};
 
 use super::problems::{find_divergences, find_problems};
 use super::replay_nodes::{add_replay_reports, find_replay_problems};
 
-pub(crate) async fn get_cluster_status(cluster: &Cluster, principal: &Principal) -> ClusterStatus {
+pub(crate) async fn get_cluster_status(access: &LogAccess, principal: &Principal) -> ClusterStatus {
+    let cluster = &access.cluster;
     let view = cluster.gossip.get_view().clone();
     let mut status = describe_cluster(cluster, &view);
+    for node in &mut status.nodes {
+        node.waiting_replay_count = access.admission.backlogs.get_node_count(node.node_id);
+    }
     let fork_count = match view.controller_leader {
         Some(_) => cluster.call_controller(TrafficClass::Production, CountForks).await,
         None => Err(RequestError::not_leader("it has no leader")),

@@ -104,7 +104,7 @@ async fn dispatch_request(
     let access = &operations.access;
     Ok(match request {
         AdminRequest::ClusterStatus => {
-            AdminResponse::ClusterStatus(get_cluster_status(&access.cluster, principal).await)
+            AdminResponse::ClusterStatus(get_cluster_status(access, principal).await)
         }
         AdminRequest::InitCluster => {
             AdminResponse::InitCluster(operations.control.initialize_cluster().await?)

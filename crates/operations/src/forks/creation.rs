@@ -8,9 +8,9 @@ use forklog_admission::{MemoryPermit, MemoryUse};
 use forklog_api::{FORK_LEASE_MS, FORK_PARENT, ForkMode, Role};
 use forklog_cluster::protocol::PointRequest;
 use forklog_cluster::{Cluster, RequestError, Result, TrafficClass, commit_command};
-use forklog_core::TopicId;
 use forklog_core::catalog::{CatalogCommand, CatalogError, NewFork};
 use forklog_core::fork::{MAX_CONTINUOUS_DEPTH, Prefix, PrefixTable};
+use forklog_core::{LogId, TopicId};
 use forklog_kafka::protocol::ResponseError;
 use forklog_logs::Target;
 use futures::future::try_join_all;
@@ -160,6 +160,25 @@ pub(crate) fn create_new_fork(
     }
 }
 
+/// Refuses a fork whose `partitions` are served by nodes with a long backlog.
+fn check_backlogs(
+    access: &LogAccess,
+    principal: &Principal,
+    parent: &Target,
+    partitions: &[u32],
+) -> Result<()> {
+    let (cluster, placement) = (&access.cluster, parent.get_placement());
+    let routes = cluster.create_routes(principal.is_agent() || cluster.config.is_replay_node());
+    let reading_nodes = partitions.iter().filter_map(|&partition| {
+        routes.find_leader(&placement, LogId { owner_id: placement.root_id, partition })
+    });
+    let appending_nodes = partitions
+        .iter()
+        .filter_map(|&partition| routes.view.get_shard(placement.get_shard_id(partition)).leader);
+    access.admission.backlogs.admit_fork(principal.key, reading_nodes)?;
+    access.admission.backlogs.admit_fork(principal.key, appending_nodes)
+}
+
 /// Confirms the fork points that `configs` select in `parent`.
 pub(crate) async fn prepare_fork(
     access: &LogAccess,
@@ -170,6 +189,7 @@ pub(crate) async fn prepare_fork(
 ) -> Result<NewFork> {
     let parent_partition_count = parent.get_placement().partition_count;
     let options = ForkOptions::parse(&access.cluster, principal, configs, parent_partition_count)?;
+    check_backlogs(access, principal, parent, &options.partitions)?;
     let default_point = match options.mode {
         ForkMode::Severed => options.timestamp.map_or(PointRequest::End, PointRequest::Timestamp),
         ForkMode::Continuous => PointRequest::Continuous,

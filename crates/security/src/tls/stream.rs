@@ -9,7 +9,7 @@ use std::pin::Pin;
 use std::task::{Context, Poll, ready};
 
 use bytes::{Buf, Bytes};
-use forklog_env::{Stream, forward_writes};
+use forklog_env::{Stream, WindowMonitor, forward_writes};
 use tokio::io::{AsyncRead, ReadBuf};
 
 const READ_SIZE: usize = 64 << 10;
@@ -74,6 +74,11 @@ impl AsyncRead for TlsStream {
 forward_writes!(TlsStream, |stream, context| &mut stream.0);
 
 impl Stream for TlsStream {
+    fn get_window_monitor(&self) -> WindowMonitor {
+        let (socket, _) = self.0.get_ref();
+        socket.stream.as_ref().map(|stream| stream.get_window_monitor()).unwrap_or_default()
+    }
+
     fn move_to_current_pool(mut self: Box<Self>) -> io::Result<Box<dyn Stream>> {
         let (socket, _) = self.0.get_mut();
         socket.stream = socket.stream.take().map(Stream::move_to_current_pool).transpose()?;

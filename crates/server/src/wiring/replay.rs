@@ -21,14 +21,14 @@ pub(super) async fn start_replay_node(layers: LowerLayers) -> io::Result<Arc<Ser
     let role = RoleServices::Replay(replay.clone());
     let services = layers.start_upper_layers(role, replay.clone(), reader.clone(), appender);
 
-    let broker = services.broker.clone();
+    let (broker, admission) = (services.broker.clone(), services.admission.clone());
     replay.membership.spawn_tasks(move || {
         let (served, cache) = reader.get_cache_statistics();
         let statistics = ReplayStatistics {
             hit_bytes: served.hit_bytes,
             miss_bytes: served.miss_bytes,
             cache_bytes: cache.disk_bytes,
-            waiting_replay_count: 0,
+            waiting_replay_count: admission.backlogs.get_local_count(),
         };
         (statistics, broker.take_read_load())
     });

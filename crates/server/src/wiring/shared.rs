@@ -77,6 +77,9 @@ impl LowerLayers {
         let memory_task = enforce_memory_limit(cluster.clone(), memory.clone(), adapter);
         cluster.environment.spawn(Pool::Background, memory_task);
         cluster.environment.spawn(Pool::Fork, directory_task.serve(directory, memory.clone()));
+        cluster
+            .environment
+            .spawn(Pool::Fork, services.admission.clone().exchange_backlogs(cluster.clone()));
         services
     }
 }

@@ -1,0 +1,193 @@
+//! Refuses new forks while the nodes that would serve them have a long backlog. Any node can
+//! create a fork, so all nodes exchange their backlogs through the controller's leader.
+
+use std::collections::BTreeMap;
+use std::pin::pin;
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use arc_swap::ArcSwap;
+use forklog_cluster::protocol::{ExchangeBacklogs, RELEASE_0_2_VERSION, ReplayBacklog};
+use forklog_cluster::{Cluster, RequestError, Result, TrafficClass};
+use forklog_core::NodeId;
+use forklog_isolation::{QueueSample, ReplayQueue};
+use forklog_kafka::protocol::ResponseError;
+use parking_lot::Mutex;
+use prometheus_client::metrics::counter::Counter;
+use prometheus_client::metrics::gauge::ConstGauge;
+use prometheus_client::registry::Registry;
+use tokio::time::{sleep, timeout};
+
+const SAMPLE_INTERVAL: Duration = Duration::from_millis(100);
+/// While no node is known to have a backlog, one of this many samples is exchanged.
+const IDLE_SAMPLE_COUNT: u64 = 10;
+const EXCHANGE_TIMEOUT: Duration = Duration::from_secs(2);
+/// A backlog is long above this many replays, and above the node's limit of turns. It must keep the
+/// node busy until the forks that are admitted next start to read.
+const MAX_SHORT_BACKLOG: usize = 8;
+/// Longer than a probe, during which all work waits.
+const MIN_LONG_WAIT: Duration = Duration::from_millis(200);
+
+/// A few principals with many replays do not keep the others from creating forks.
+fn assess_backlog(QueueSample { turn_limit, waiter_counts }: QueueSample) -> ReplayBacklog {
+    let (max_count, replay_count) =
+        (turn_limit.max(MAX_SHORT_BACKLOG), waiter_counts.values().sum::<usize>());
+    let refuses_all = waiter_counts.len() > max_count;
+    let refuses_some = replay_count > max_count && !refuses_all;
+    let refused = waiter_counts.into_iter().filter(|&(_, count)| refuses_some && count > 1);
+    ReplayBacklog {
+        replay_count: replay_count as u64,
+        refuses_all,
+        refused_principal_keys: refused.map(|(key, _)| key).collect(),
+    }
+}
+
+/// An entry of [`ReplayBacklogs::long_waits`], until it is dropped.
+struct LongWait<'a> {
+    counts: &'a Mutex<BTreeMap<u64, usize>>,
+    principal_key: u64,
+}
+
+impl Drop for LongWait<'_> {
+    fn drop(&mut self) {
+        self.counts.lock().entry(self.principal_key).and_modify(|count| *count -= 1);
+    }
+}
+
+/// Only the methods that run on the fork pool take a lock.
+#[derive(Default)]
+pub struct ReplayBacklogs {
+    /// Their number, by principal key.
+    long_waits: Mutex<BTreeMap<u64, usize>>,
+    local_replay_count: AtomicU64,
+    /// Has only the nodes with a backlog.
+    by_node: ArcSwap<BTreeMap<NodeId, ReplayBacklog>>,
+    refusals: Counter,
+}
+
+impl ReplayBacklogs {
+    /// Counts an append or a response as a waiting replay while `admission` takes long. Poll it on the
+    /// fork pool.
+    pub async fn track_wait<T>(&self, principal_key: u64, admission: impl Future<Output = T>) -> T {
+        let mut admission = pin!(admission);
+        if let Ok(output) = timeout(MIN_LONG_WAIT, &mut admission).await {
+            return output;
+        }
+        *self.long_waits.lock().entry(principal_key).or_default() += 1;
+        let _wait = LongWait { counts: &self.long_waits, principal_key };
+        admission.await
+    }
+
+    fn take_sample(&self, queue: &ReplayQueue) -> QueueSample {
+        let (mut sample, mut long_waits) = (queue.take_sample(), self.long_waits.lock());
+        long_waits.retain(|_, count| *count > 0);
+        for (&principal_key, count) in &*long_waits {
+            *sample.waiter_counts.entry(principal_key).or_default() += count;
+        }
+        sample
+    }
+
+    /// The replays that wait on this node.
+    pub fn get_local_count(&self) -> u64 {
+        self.local_replay_count.load(Relaxed)
+    }
+
+    /// The replays that wait on any node, as of the last exchange.
+    pub fn get_node_count(&self, node_id: NodeId) -> u64 {
+        self.by_node.load().get(&node_id).map_or(0, |backlog| backlog.replay_count)
+    }
+
+    /// `node_ids` has the node that would serve each partition of a new fork. Fails if at least half
+    /// of them refuse the principal.
+    pub fn admit_fork(
+        &self,
+        principal_key: u64,
+        node_ids: impl Iterator<Item = NodeId>,
+    ) -> Result<()> {
+        let backlogs = self.by_node.load();
+        let is_refused = |backlog: &ReplayBacklog| {
+            backlog.refuses_all || backlog.refused_principal_keys.contains(&principal_key)
+        };
+        if !backlogs.values().any(is_refused) {
+            return Ok(());
+        }
+        let (refusing_ids, other_ids): (Vec<_>, Vec<_>) =
+            node_ids.partition(|node_id| backlogs.get(node_id).is_some_and(is_refused));
+        match refusing_ids.first() {
+            Some(node_id) if refusing_ids.len() >= other_ids.len() => {
+                self.refusals.inc();
+                let message = format!(
+                    "node {node_id}, which would serve the fork, has a backlog of {} replays and appends; retry in a few seconds. Existing forks are still served",
+                    backlogs[node_id].replay_count
+                );
+                Err(RequestError::new(ResponseError::ThrottlingQuotaExceeded, message))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Runs forever. Call it on the fork pool.
+    pub(crate) async fn exchange_samples(&self, cluster: &Cluster, queue: &ReplayQueue) {
+        for sample_index in 1_u64.. {
+            sleep(SAMPLE_INTERVAL).await;
+            let backlog = assess_backlog(self.take_sample(queue));
+            self.local_replay_count.store(backlog.replay_count, Relaxed);
+            let is_due = backlog.replay_count > 0
+                || !self.by_node.load().is_empty()
+                || sample_index.is_multiple_of(IDLE_SAMPLE_COUNT);
+            if is_due && cluster.map.load().protocol_version >= RELEASE_0_2_VERSION {
+                let request = ExchangeBacklogs { node_id: cluster.config.node_id, backlog };
+                let call = cluster.call_controller(TrafficClass::Fork, request);
+                let backlogs = timeout(EXCHANGE_TIMEOUT, call).await.ok().and_then(Result::ok);
+                self.by_node.store(Arc::new(backlogs.unwrap_or_default()));
+            }
+        }
+    }
+
+    pub(crate) fn register_metrics(&self, registry: &mut Registry) {
+        registry.register(
+            "replay_backlog",
+            "Replays and appends that wait for their turn",
+            ConstGauge::new(self.get_local_count() as i64),
+        );
+        registry.register(
+            "overload_refusals",
+            "New forks that were refused for a backlog of replays",
+            self.refusals.clone(),
+        );
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Node 1 has these waiting replays, by principal key.
+    fn create_backlogs(waiter_counts: impl IntoIterator<Item = (u64, usize)>) -> ReplayBacklogs {
+        let sample =
+            QueueSample { turn_limit: 4, waiter_counts: BTreeMap::from_iter(waiter_counts) };
+        let by_node = ArcSwap::from_pointee([(1, assess_backlog(sample))].into());
+        ReplayBacklogs { by_node, ..Default::default() }
+    }
+
+    #[test]
+    fn long_backlog_refuses_only_the_forks_that_its_node_would_serve() {
+        let backlogs = create_backlogs((0..9).map(|key| (key, 1)));
+        let error = backlogs.admit_fork(100, [1].into_iter()).unwrap_err();
+        assert!(error.is(ResponseError::ThrottlingQuotaExceeded));
+        assert!(error.message.contains("a backlog of 9 replays and appends; retry"), "{error:?}");
+        assert!(backlogs.admit_fork(100, [1, 2].into_iter()).is_err());
+        assert!(backlogs.admit_fork(100, [1, 2, 3].into_iter()).is_ok());
+        assert!(backlogs.admit_fork(100, [2].into_iter()).is_ok());
+        assert!(create_backlogs((0..4).map(|key| (key, 2))).admit_fork(0, [1].into_iter()).is_ok());
+    }
+
+    #[test]
+    fn backlog_of_one_principal_refuses_only_that_principal() {
+        let backlogs = create_backlogs([(7, 500), (8, 1)]);
+        let is_admitted = |key| backlogs.admit_fork(key, [1].into_iter()).is_ok();
+        assert_eq!([7, 8, 9].map(is_admitted), [false, true, true]);
+    }
+}
