@@ -187,11 +187,19 @@ impl WorkPacer {
         if !self.sync_monitor.production.is_active(Instant::now()) {
             return;
         }
+        let mut early_start_time = None;
         let try_start_early = || {
             let (rate, pacer) = &mut *self.pacing.lock();
-            pacer.try_start_early(Instant::now(), compute_interval(cost, rate.get_limit()))
+            // The pause after a large append can be much longer than the wait for an early start.
+            let (turn_time, interval) =
+                (pacer.get_next_start_time(), compute_interval(cost, rate.get_limit()));
+            early_start_time = pacer.reserve_early_start(Instant::now(), turn_time, interval);
+            early_start_time.is_some()
         };
         if self.turns.try_bypass(principal_key, cost, try_start_early) {
+            if let Some(start_time) = early_start_time.filter(|&time| time > Instant::now()) {
+                sleep_until(start_time).await;
+            }
             return;
         }
         let charged_cost = self.get_charges(principal_key).swap(0, Ordering::Relaxed);

@@ -9,7 +9,7 @@ use forklog_env::HashMap;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
-/// A principal that has had no turn for this long gets its credit back.
+/// A principal that has had no turn for this long has all its credit back.
 const IDLE_TIME: Duration = Duration::from_secs(1);
 
 /// The start tag plus 1, or 0 for a turn on credit, and the arrival number.
@@ -51,6 +51,12 @@ impl State {
         let flow = self.flows.entry(principal).or_insert_with(create_flow);
         if flow.is_idle(now) {
             *flow = create_flow();
+        } else if flow.turn_count == 0 {
+            let idle_time = now - flow.last_turn_time;
+            let refill = (credit as f64 * idle_time.div_duration_f64(IDLE_TIME)) as u64;
+            if refill > 0 {
+                (flow.credit, flow.last_turn_time) = (credit.min(flow.credit + refill), now);
+            }
         }
         flow
     }
@@ -81,8 +87,8 @@ pub struct Turn<'a> {
 }
 
 impl FairQueue {
-    /// The first `credit` of a principal's cost after an idle time goes before all backlog. So a
-    /// short request, or the first response of a replay, does not wait for a round.
+    /// A principal's `credit` goes before all backlog, and refills while it has no turn. So a short
+    /// request, or the first response of a replay, does not wait for a round.
     pub fn new(credit: u64) -> Self {
         Self { credit, state: Mutex::default() }
     }

@@ -30,14 +30,20 @@ impl Pacer {
         self.next_start_time
     }
 
-    /// Starts an operation out of turn, if few others have. The next one in turn makes up for it.
-    pub fn try_start_early(&mut self, now: Instant, interval: Duration) -> bool {
-        let has_capacity = self.early_end_time < now + MAX_EARLY_BURST;
-        if has_capacity {
+    /// Returns when an operation may start out of turn, unless that is after `latest_time`. The next
+    /// one in turn makes up for it.
+    pub fn reserve_early_start(
+        &mut self,
+        now: Instant,
+        latest_time: Instant,
+        interval: Duration,
+    ) -> Option<Instant> {
+        let start_time = now + (self.early_end_time - now).saturating_sub(MAX_EARLY_BURST);
+        (start_time <= latest_time.max(now)).then(|| {
             self.early_end_time = self.early_end_time.max(now) + interval * EARLY_SHARE_DIVISOR;
             self.next_start_time += interval;
-        }
-        has_capacity
+            start_time
+        })
     }
 
     /// Records an operation that starts at `now`, and whose share of the limit lasts `interval`. The

@@ -149,7 +149,9 @@ fn work_on_credit_passes_a_waiting_turn_within_a_share_of_the_limit() {
         let (queue, mut pacer) = (FairQueue::new(2), Pacer::default());
         let _holder = queue.wait_for_turn(0, 1).await;
         let mut try_start = |principal| {
-            queue.try_bypass(principal, 1, || pacer.try_start_early(Instant::now(), 2 * STEP))
+            queue.try_bypass(principal, 1, || {
+                pacer.reserve_early_start(Instant::now(), Instant::now(), 2 * STEP).is_some()
+            })
         };
         assert_eq!([1, 1, 1].map(&mut try_start), [true, true, false], "the credit is 2");
         assert_eq!([2, 3].map(&mut try_start), [true, false], "the burst is 20 ms");

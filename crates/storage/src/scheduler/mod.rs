@@ -87,10 +87,10 @@ impl ClassQueue {
     }
 
     fn try_start_early(&self) -> bool {
-        let pacing = &mut *self.pacing.lock();
+        let (now, pacing) = (Instant::now(), &mut *self.pacing.lock());
         let interval = pacing.mean_duration.div_f64(pacing.depth.get_limit()).min(MAX_PAUSE);
         (self.in_flight_count.load(Relaxed) as f64) < self.limits.idle_depth
-            && pacing.pacer.try_start_early(Instant::now(), interval)
+            && pacing.pacer.reserve_early_start(now, now, interval).is_some()
     }
 
     fn create_permit(&self, start_time: Instant) -> Permit<'_> {
