@@ -26,9 +26,14 @@ const MAX_READ_AHEAD_SLOT_COUNT: usize = 128;
 const READ_AHEAD_LIFETIME: Duration = Duration::from_millis(500);
 
 impl Connection {
+    fn has_backlog(&self) -> bool {
+        self.client.access.admission.backlogs.get_local_count() > 0
+    }
+
     pub(super) fn choose_fork_response_bytes(&self) -> usize {
         let budget = self.client.access.admission.memory.get_budget(MemoryUse::ForkResponse);
-        let max_bytes = (budget.get_available_bytes() / AVAILABLE_MEMORY_DIVISOR)
+        let available_bytes = if self.has_backlog() { 0 } else { budget.get_available_bytes() };
+        let max_bytes = (available_bytes / AVAILABLE_MEMORY_DIVISOR)
             .clamp(BUSY_RESPONSE_BYTES, IDLE_RESPONSE_BYTES);
         (self.fetch_session.sent_bytes * 4).clamp(FIRST_RESPONSE_BYTES, max_bytes)
     }
@@ -59,9 +64,9 @@ impl Connection {
     /// Call it on the fork pool, after a response of `max_bytes` that has left records unread.
     pub(super) fn start_read_ahead(&mut self, max_bytes: usize) {
         let access = self.client.access.clone();
-        let is_replay = self.fetch_session.sent_bytes > FIRST_RESPONSE_BYTES;
+        let is_useful = self.fetch_session.sent_bytes > FIRST_RESPONSE_BYTES && !self.has_backlog();
         let Some(permit) =
-            is_replay.then(|| access.admission.admit_read_ahead(max_bytes)).flatten()
+            is_useful.then(|| access.admission.admit_read_ahead(max_bytes)).flatten()
         else {
             return;
         };

@@ -54,7 +54,6 @@ impl Connection {
         drop(request);
         let pool_class = self.client.get_class();
         let ticket = self.client.access.reader.create_ticket();
-        let pool_class = self.client.get_class();
         self.resolve_session_topics().await;
         let _uses = self.track_fetched_forks();
         if self.client.get_class() == TrafficClass::Fork {
