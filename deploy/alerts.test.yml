@@ -48,3 +48,15 @@ tests:
         eval_time: 7m
         exp_samples:
           - {labels: '{alertname="ForklogAgentsNotServed"}', value: 1}
+  - name: uploads stop, and later an object is lost
+    interval: 1m
+    input_series:
+      - {series: 'forklog_object_upload_lag_seconds{job="forklog", instance="a"}', values: 30+60x12}
+      - {series: 'forklog_object_upload_lag_seconds{job="forklog", instance="b"}', values: 30x12}
+      - {series: 'forklog_missing_objects{job="forklog", instance="b"}', values: 0x9 1x2}
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 11m
+        exp_samples:
+          - {labels: '{alertname="ForklogUploadsLag", instance="a"}', value: 1}
+          - {labels: '{alertname="ForklogObjectsMissing", instance="b"}', value: 1}

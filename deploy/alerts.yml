@@ -131,6 +131,19 @@ groups:
         annotations:
           summary: "A replay node is down or cut off, so the others serve its agents."
           action: "Run `forklog cluster status`, and start or remove the node that it names."
+      - alert: ForklogUploadsLag
+        expr: forklog_object_upload_lag_seconds > 120 or forklog_object_store_unusable == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} cannot move records to the object store, so its disk fills."
+          action: "Run `forklog cluster status` as an administrator. It names the store's error."
+      - alert: ForklogObjectsMissing
+        expr: forklog_missing_objects > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "The object store lacks objects, so their records cannot be read."
+          action: "Restore them in the bucket. The log of {{ $labels.instance }} names them."
       - alert: ForklogConsumerLagGrowing
         # A group's series moves to another node with its coordinator.
         expr: >

@@ -69,7 +69,11 @@ impl MapDependence {
     pub fn from_request(request: &AdminRequest) -> Self {
         use AdminRequest::*;
         match request {
-            ClusterStatus | GetTraffic { .. } | InitCluster | RecoverCluster { .. } => Self::None,
+            ClusterStatus
+            | GetTraffic { .. }
+            | InitCluster
+            | ClaimObjects
+            | RecoverCluster { .. } => Self::None,
             AppendRecords(_) => Self::AppendRefusal,
             ReadRecords(_)
             | WaitForRecords { .. }

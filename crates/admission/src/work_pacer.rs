@@ -66,6 +66,7 @@ impl ForkWork {
             | ResetPassword { .. }
             | DropUser { .. }
             | InitCluster
+            | ClaimObjects
             | DrainNode { .. }
             | ResumeNode { .. }
             | RemoveNode { .. }

@@ -18,6 +18,7 @@ pub const FORK_STOPPED: &str = "fork.stopped";
 pub const FORK_PROMOTE_ENABLE: &str = "fork.promote.enable";
 pub const RETENTION_MS: &str = "retention.ms";
 pub const RETENTION_BYTES: &str = "retention.bytes";
+pub const LOCAL_RETENTION_MS: &str = "local.retention.ms";
 pub const MAX_MESSAGE_BYTES: &str = "max.message.bytes";
 pub const PRODUCER_IDEMPOTENCE_REQUIRED: &str = "producer.idempotence.required";
 

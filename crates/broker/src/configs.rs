@@ -5,7 +5,7 @@ use std::sync::Arc;
 use forklog_access::{LogAccess, Permission, Principal};
 use forklog_api::{
     FORK_EXPIRES_AT_MS, FORK_LEASE_MS, FORK_MODE, FORK_OFFSETS, FORK_PARENT, FORK_PARTITIONS,
-    FORK_PROMOTE_ENABLE, FORK_STOPPED, MAX_MESSAGE_BYTES, NodeConfig,
+    FORK_PROMOTE_ENABLE, FORK_STOPPED, LOCAL_RETENTION_MS, MAX_MESSAGE_BYTES, NodeConfig,
     PRODUCER_IDEMPOTENCE_REQUIRED, RETENTION_BYTES, RETENTION_MS, format_fork_offsets,
     format_partitions,
 };
@@ -118,6 +118,12 @@ async fn describe_topic(
                 RETENTION_MS,
                 config.get_retention_ms().unwrap_or(-1),
                 config.retention_ms.is_none(),
+                false,
+            ));
+            entries.push(create_entry(
+                LOCAL_RETENTION_MS,
+                config.local_retention_ms.unwrap_or(access.cluster.config.local_retention_ms),
+                config.local_retention_ms.is_none(),
                 false,
             ));
             let accepts_promotions = config.accepts_promotions;

@@ -1,6 +1,6 @@
 //! `forklog cluster`.
 
-use forklog_api::{ClusterStatus, Health, NodeState, execute_admin};
+use forklog_api::{ClusterStatus, Health, NodeState, ObjectStoreStatus, execute_admin};
 use forklog_client::Client;
 
 use crate::membership::{MembershipCommand, run_membership};
@@ -47,6 +47,7 @@ pub async fn run_cluster(
         let mut sections = vec![format_summary(&status), format_nodes(&status)];
         sections.extend((!status.replay_nodes.is_empty()).then(|| format_replay_nodes(&status)));
         sections.extend(includes_shards.then(|| format_shards(&status)));
+        sections.extend(status.object_store.map(format_object_store));
         sections.push(format_problems(&status));
         sections.join("\n")
     })?;
@@ -146,6 +147,15 @@ fn format_shards(status: &ClusterStatus) -> String {
         ]
     });
     format_table(["SHARD", "LEADER", "TERM", "REPLICAS", "IN SYNC"], rows)
+}
+
+fn format_object_store(store: ObjectStoreStatus) -> String {
+    format!(
+        "Object store: {} stored, {} to upload, upload lag {} s\n",
+        format_size(store.stored_bytes),
+        format_size(store.pending_bytes),
+        store.upload_lag_ms / 1000
+    )
 }
 
 fn format_problems(status: &ClusterStatus) -> String {

@@ -1,4 +1,4 @@
-//! `forklog cluster init`, `drain`, `resume`, `remove` and `recover`.
+//! `forklog cluster init`, `claim-objects`, `drain`, `resume`, `remove` and `recover`.
 
 use std::time::Duration;
 
@@ -37,6 +37,14 @@ Keep it out of start-up scripts: erased nodes that are cut off from their cluste
 Example:
   forklog cluster init --bootstrap-server 10.0.0.1:9092")]
     Init,
+    /// Let a restored cluster write to and delete from its object store again
+    #[command(after_help = "\
+Stop every other copy of the cluster first. After object_deletion_delay_ms, this cluster deletes
+all objects that it does not refer to, such as those that were written after the backup.
+
+Example:
+  forklog cluster claim-objects")]
+    ClaimObjects,
     /// Move all replicas or agents off nodes, which stay members
     #[command(after_help = "Example:\n  forklog cluster drain 4")]
     Drain(DrainArguments),
@@ -83,6 +91,12 @@ pub async fn run_membership(
             output.print_result(&formation, || match formation.is_new {
                 true => format!("Formed a new cluster of the nodes {node_list}."),
                 false => format!("The cluster already exists, with the nodes {node_list}."),
+            })
+        }
+        MembershipCommand::ClaimObjects => {
+            execute_admin!(client, ClaimObjects)?;
+            output.print_result(&json!({ "is_owner": true }), || {
+                "The cluster owns its prefix in the object store.".into()
             })
         }
         MembershipCommand::Drain(arguments) => drain_nodes(arguments, false, client, output).await,

@@ -8,7 +8,7 @@ use std::time::Duration;
 use anyhow::{Context, anyhow, ensure};
 use forklog_api::{NodeConfig, NodeRole, VARIABLE_PREFIX};
 use forklog_client::{CA_FILE_VARIABLE, TOKEN_FILE_VARIABLE, TOKEN_VARIABLE};
-use forklog_env::system::{ThreadCounts, create_node_environment};
+use forklog_env::system::{ThreadCounts, create_client_environment, create_node_environment};
 use forklog_env::{Environment, Pool};
 use forklog_http::SharedNode;
 use forklog_launcher::listen_for_termination;
@@ -40,7 +40,7 @@ pub struct ServerArguments {
     /// Override any setting; repeatable
     #[arg(long = "set", value_name = "KEY=VALUE")]
     settings: Vec<String>,
-    /// Validate and print the resolved configuration, and exit
+    /// Validate and print the resolved configuration, test the object store, and exit
     #[arg(long)]
     check: bool,
     /// The node's ID, from 1 to 65535
@@ -82,6 +82,10 @@ pub fn run_server(arguments: ServerArguments) -> anyhow::Result<()> {
     let config = resolve_config(&arguments)?;
     if arguments.check {
         forklog_server::load_tls(&config)?;
+        block_on(async {
+            let result = forklog_server::check_store(&create_client_environment(), &config).await;
+            result.map_err(|message| anyhow!(message))
+        })?;
         let text = config.to_toml().map_err(|error| anyhow!(error))?;
         return Output::new(false).print_line(text.trim_end());
     }

@@ -34,7 +34,7 @@ pub use self::map::{
     publish_map, wait_for_map, wait_for_map_everywhere, wait_for_map_on_replay_nodes,
 };
 pub use self::metrics::{Label, escape_label_value, register_cluster_metrics, register_constants};
-pub use self::node_files::{check_directory_owner, store_map};
+pub use self::node_files::{check_directory_owner, read_stored_map, store_map};
 pub use self::peers::get_pool;
 pub use self::reports::create_node_report;
 pub use self::routes::{BrokerEntry, ClientRoutes};

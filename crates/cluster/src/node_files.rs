@@ -67,6 +67,11 @@ pub(crate) async fn load_map(
     Ok(read_replaceable_file(environment, &get_map_path(config)).await?.unwrap_or_default())
 }
 
+/// Returns `None` unless the data directory is readable and belongs to a cluster.
+pub async fn read_stored_map(environment: &Environment, config: &NodeConfig) -> Option<ClusterMap> {
+    load_map(environment, config).await.ok().filter(|map| map.version > 0)
+}
+
 pub async fn store_map(
     environment: &Environment,
     config: &NodeConfig,

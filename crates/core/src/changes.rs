@@ -19,7 +19,7 @@ pub(crate) struct ChangeList {
 }
 
 impl ChangeList {
-    fn serialize(&mut self, value: &impl Serialize) -> Bytes {
+    pub fn serialize(&mut self, value: &impl Serialize) -> Bytes {
         if self.buffer.capacity() < 128 {
             self.buffer.reserve(BUFFER_SIZE);
         }

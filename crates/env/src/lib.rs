@@ -1,6 +1,6 @@
 //! Everything that a node needs from outside its own memory: threads, the wall clock, randomness,
-//! the network and the disk. [`system`] implements them on Linux, and the simulator implements
-//! them deterministically.
+//! the network, the disk and the object store. [`system`] implements them on Linux, and the simulator
+//! implements them deterministically.
 //!
 //! Code that the simulator runs follows these rules, so that a seed replays exactly:
 //!
@@ -12,6 +12,7 @@
 
 mod disk;
 mod network;
+mod object_store;
 pub mod system;
 
 use std::future::Future;
@@ -26,6 +27,8 @@ pub use disk::{
     allocate_huge, read_file, replace_file,
 };
 pub use network::{Listener, Network, Stream, WindowMonitor};
+
+pub use self::object_store::{ObjectStore, ObjectStores};
 
 /// A hash map whose iteration order depends only on its history.
 pub type HashMap<K, V> = std::collections::HashMap<K, V, foldhash::fast::FixedState>;
@@ -89,6 +92,7 @@ pub struct Environment {
     pub runtime: Arc<dyn Runtime>,
     pub network: Arc<dyn Network>,
     pub disk: Arc<dyn Disk>,
+    pub object_stores: Arc<dyn ObjectStores>,
 }
 
 impl Environment {

@@ -109,6 +109,7 @@ impl PartitionReader<'_> {
             .logs
             .query_shard(&self.address, |access, log| access.list_spans(log, offsets))
             .await?;
+        let spans = self.expand_spans(spans).await?;
         let mut selection = Selection { candidates: Vec::new(), examined_end, read_bytes: 0 };
         let get_read_bytes = || read_bytes.load(Ordering::Relaxed);
 

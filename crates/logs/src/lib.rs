@@ -9,6 +9,7 @@ mod descriptor_cache;
 mod directory;
 mod fetch;
 mod fork_uses;
+mod manifests;
 mod partition_reader;
 mod read_plan;
 mod reader;

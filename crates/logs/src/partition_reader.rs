@@ -11,6 +11,7 @@ use forklog_core::fork::Prefix;
 use forklog_core::shard::{Location, LogSource, ReadError};
 use forklog_kafka::records::{RecordPosition, StoredBatch};
 use forklog_storage::ReadClass;
+use futures::future::join_all;
 use tokio::time::Instant;
 
 use crate::read_plan::{Piece, ReadPlan};
@@ -22,6 +23,30 @@ pub struct PartitionReader<'a> {
     pub logs: &'a dyn LogReader,
     pub admission: &'a Admission,
     pub address: PartitionAddress,
+}
+
+/// Returns the first contiguous batches of `results`: at least one, and within `max_bytes` beyond that.
+fn join_batches(
+    results: Vec<Result<Vec<StoredBatch>>>,
+    max_bytes: usize,
+) -> Result<Vec<StoredBatch>> {
+    let (mut batches, mut byte_count) = (Vec::<StoredBatch>::new(), 0);
+    for result in results {
+        let piece_batches = match result {
+            Err(_) if !batches.is_empty() => break,
+            result => result?,
+        };
+        for batch in piece_batches {
+            byte_count += batch.bytes.len();
+            if batches.last().is_some_and(|last| {
+                last.get_end_offset() != batch.base_offset || byte_count > max_bytes
+            }) {
+                return Ok(batches);
+            }
+            batches.push(batch);
+        }
+    }
+    Ok(batches)
 }
 
 impl PartitionReader<'_> {
@@ -36,6 +61,15 @@ impl PartitionReader<'_> {
     }
 
     pub async fn read_piece(&self, piece: Piece) -> Result<Vec<StoredBatch>> {
+        let Some(pieces) = self.expand_piece(&piece).await? else {
+            return self.read_plain_piece(piece).await;
+        };
+        let reads = pieces.into_iter().map(|piece| self.read_plain_piece(piece));
+        join_batches(join_all(reads).await, piece.max_bytes)
+    }
+
+    /// `piece` is not in a manifest.
+    async fn read_plain_piece(&self, piece: Piece) -> Result<Vec<StoredBatch>> {
         let mut batches = match piece.location {
             Location::Cached(batches) => batches,
             Location::Sealed { chunk, shift, log_id } => {
@@ -68,23 +102,7 @@ impl PartitionReader<'_> {
     pub async fn read_batches(&self, plan: ReadPlan) -> Result<Vec<StoredBatch>> {
         let max_bytes = plan.pieces.first().map_or(0, |piece| piece.max_bytes);
         let reads = plan.pieces.into_iter().map(|piece| self.read_piece(piece));
-        let (mut batches, mut byte_count) = (Vec::<StoredBatch>::new(), 0);
-        for result in futures::future::join_all(reads).await {
-            let piece_batches = match result {
-                Err(_) if !batches.is_empty() => break,
-                result => result?,
-            };
-            for batch in piece_batches {
-                byte_count += batch.bytes.len();
-                if batches.last().is_some_and(|last| {
-                    last.get_end_offset() != batch.base_offset || byte_count > max_bytes
-                }) {
-                    return Ok(batches);
-                }
-                batches.push(batch);
-            }
-        }
-        Ok(batches)
+        join_batches(join_all(reads).await, max_bytes)
     }
 
     /// Locates the first records from `offset` that may have a time at or after `timestamp`, within
@@ -100,7 +118,12 @@ impl PartitionReader<'_> {
                 prefix.map_or_else(|| shard.get_contents(&log.source, log.catalog_index), Ok)?;
             Ok(shard.find_timestamp_candidate(&log.source, &prefix, offset, timestamp)?)
         };
-        self.logs.query_shard(&self.address, find).await
+        let Some(candidate) = self.logs.query_shard(&self.address, find).await? else {
+            return Ok(None);
+        };
+        let end_offset = candidate.0.end;
+        let candidate = self.narrow_candidate(candidate, |chunk| chunk.max_timestamp >= timestamp);
+        Ok(candidate.await?.or(Some((end_offset..end_offset, Location::Cached(Vec::new())))))
     }
 
     /// Returns the next run of a continuous fork's own records from `offset`.

@@ -1,13 +1,20 @@
 //! Where a run of batches is: in the write cache or in sealed chunks.
 
 use forklog_cluster::Result;
-use forklog_core::shard::{Location, LogSource, ReadError, Shard};
+use forklog_core::shard::{Chunk, Location, LogSource, ReadError, Shard};
 use forklog_kafka::records::StoredBatch;
 use forklog_storage::MAX_BLOCK_LENGTH;
 use smallvec::SmallVec;
 
 /// Bounds the chunks and ancestors that one fetch of one partition touches.
-const MAX_PLAN_PIECES: usize = 64;
+pub(crate) const MAX_PLAN_PIECES: usize = 64;
+
+/// The bytes of `offsets`, which are in `chunk`, if all its records have one size.
+pub(crate) fn estimate_bytes(chunk: &Chunk, offsets: &std::ops::Range<i64>) -> usize {
+    let share =
+        (offsets.end - offsets.start) as f64 / (chunk.end_offset - chunk.base_offset) as f64;
+    (f64::from(chunk.byte_count) * share) as usize
+}
 
 pub struct Piece {
     pub location: Location,
@@ -50,9 +57,8 @@ impl ReadPlan {
                     (last.get_end_offset(), batches.iter().map(|batch| batch.bytes.len()).sum())
                 }
                 Location::Sealed { chunk, .. } => {
-                    let share = (chunk.end_offset.min(end_offset) - offset) as f64
-                        / (chunk.end_offset - chunk.base_offset) as f64;
-                    let byte_count = (f64::from(chunk.byte_count) * share) as usize;
+                    let byte_count =
+                        estimate_bytes(chunk, &(offset..chunk.end_offset.min(end_offset)));
                     // A later piece is left for the next fetch if its first block might not fit.
                     let has_capacity = plan.pieces.is_empty() || max_bytes >= MAX_BLOCK_LENGTH;
                     (

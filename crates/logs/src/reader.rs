@@ -1,6 +1,7 @@
 //! The interface through which every read reaches a log.
 
 use std::ops::Range;
+use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -8,6 +9,7 @@ use forklog_cluster::protocol::{ChunkAddress, PartitionAddress};
 use forklog_cluster::{RequestError, Result, TrafficClass};
 use forklog_core::ShardId;
 use forklog_core::fork::Prefix;
+use forklog_core::shard::Chunk;
 use forklog_storage::{ChunkReader, ChunkSource, ReadClass, SegmentError};
 use tokio::sync::oneshot;
 use tokio::time::timeout;
@@ -65,6 +67,10 @@ pub trait LogReader: Send + Sync {
     /// call has confirmed. It can run on the replication thread, so its work must be bounded.
     async fn run_query(&self, address: &PartitionAddress, query: ShardQuery) -> Result<()>;
 
+    /// Returns the chunks that the manifest at `address` stands for.
+    async fn read_manifest(&self, class: ReadClass, address: ChunkAddress) -> Result<Arc<[Chunk]>>;
+
+    /// `address` is not that of a manifest.
     fn open_chunk(
         &self,
         class: ReadClass,
@@ -98,8 +104,8 @@ impl dyn LogReader + '_ {
         offset: i64,
         max_wait: Duration,
     ) -> Result<()> {
-        let ((subscriber, mut changes), owned_token) = (Subscriber::new(), std::sync::Arc::new(()));
-        let token = std::sync::Arc::downgrade(&owned_token);
+        let ((subscriber, mut changes), owned_token) = (Subscriber::new(), Arc::new(()));
+        let token = Arc::downgrade(&owned_token);
         let watcher = Watcher { subscriber, slot_index: 0, token, is_sent_batches: false };
         // A watcher that is not added is dropped, which closes the channel and so ends the wait.
         self.query_shard(address, move |mut access, address| {

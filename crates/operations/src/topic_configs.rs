@@ -1,11 +1,11 @@
 //! Parses the values of topic configs.
 
 use forklog_api::{
-    FORK_PROMOTE_ENABLE, MAX_MESSAGE_BYTES, PRODUCER_IDEMPOTENCE_REQUIRED, RETENTION_BYTES,
-    RETENTION_MS,
+    FORK_PROMOTE_ENABLE, LOCAL_RETENTION_MS, MAX_MESSAGE_BYTES, PRODUCER_IDEMPOTENCE_REQUIRED,
+    RETENTION_BYTES, RETENTION_MS,
 };
 use forklog_cluster::{RequestError, Result};
-use forklog_core::catalog::TopicConfig;
+use forklog_core::catalog::{INHERITED_LOCAL_RETENTION, TopicConfig};
 use forklog_logs::MAX_BATCH_BYTES;
 
 /// Kafka configs that have one possible value here. Any other value is refused, never ignored.
@@ -46,6 +46,10 @@ pub(crate) fn set_config(config: &mut TopicConfig, name: &str, value: Option<&st
     match name {
         RETENTION_MS => {
             config.retention_ms = value.map(|value| parse_integer(name, value, -1)).transpose()?
+        }
+        LOCAL_RETENTION_MS => {
+            let parse_value = |value| parse_integer(name, value, INHERITED_LOCAL_RETENTION);
+            config.local_retention_ms = value.map(parse_value).transpose()?
         }
         RETENTION_BYTES => {
             config.retention_bytes =

@@ -6,6 +6,8 @@ use std::time::Duration;
 use forklog_access::{
     AuditedAction, LogAccess, MapDependence, Permission, Principal, check_reference,
 };
+use forklog_api::LOCAL_RETENTION_MS;
+use forklog_cluster::protocol::RELEASE_0_2_VERSION;
 use forklog_cluster::protocol::{ADD_PARTITIONS_VERSION, TopicKey};
 use forklog_cluster::{
     Cluster, RequestError, Result, TrafficClass, commit_command, wait_for_map_everywhere,
@@ -57,6 +59,13 @@ async fn resolve_managed_target(
     access.guards.commit_refusal(principal, TrafficClass::Fork, name, result).await
 }
 
+fn check_config_version(access: &LogAccess, config: &TopicConfig) -> Result<()> {
+    match config.has_later_fields() {
+        true => access.cluster.require_protocol_version(RELEASE_0_2_VERSION, LOCAL_RETENTION_MS),
+        false => Ok(()),
+    }
+}
+
 /// Returns the topic's ID, which is 0 with `is_dry_run`.
 pub async fn create_topic(
     access: &LogAccess,
@@ -72,6 +81,7 @@ pub async fn create_topic(
     check_partition_count(partition_count)?;
     let mut config = TopicConfig::default();
     configs.iter().try_for_each(|(name, value)| set_config(&mut config, name, Some(value)))?;
+    check_config_version(access, &config)?;
     if is_dry_run {
         return Ok(0);
     }
@@ -113,6 +123,7 @@ pub async fn alter_topic(
     };
     let mut config = if is_incremental { topic.config.clone() } else { TopicConfig::default() };
     changes.iter().try_for_each(|(name, value)| set_config(&mut config, name, *value))?;
+    check_config_version(access, &config)?;
     if !is_dry_run {
         let (topic_id, expected) = (topic.placement.root_id, topic.config.clone());
         let action = AuditedAction::new("topic.alter", name).with_detail(format!("{config:?}"));

@@ -10,16 +10,19 @@ use forklog_cluster::protocol::{ChunkAddress, HistoryId};
 use forklog_core::shard::{Chunk, ChunkChanges};
 use forklog_core::{LogId, ShardId};
 use forklog_env::{HashMap, Pool};
+use forklog_objects::{FallbackChunk, ObjectService};
 use forklog_storage::{
     BlockIndex, CachedChunk, ChunkBatch, ChunkCache, ChunkKey, ChunkReader, ChunkSource, Lifetime,
-    SegmentError, SharedIndex, StoredSummaries, VerifiedBlock, encode_chunk,
+    ReadClass, SegmentError, SharedIndex, StoredSummaries, VerifiedBlock, encode_chunk,
 };
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
-use crate::peer_chunks::{PeerChunk, ProvisionalChunk, get_provisional_key};
+use crate::object_chunks::ObjectOrigin;
+use crate::peer_chunks::{PeerChunk, ProvisionalChunk, get_provisional_key, list_uploaded_chunks};
 
 const CONCURRENT_REBUILD_COUNT: usize = 4;
+pub(crate) const PREFETCH_CLASS: ReadClass = ReadClass::Fork { principal: 0, fork_id: 0 };
 
 /// A log as one leader has it.
 #[derive(Clone, Copy)]
@@ -46,27 +49,66 @@ pub(crate) struct ChunkStore {
     cluster: Arc<Cluster>,
     pub cache: ChunkCache,
     pub reader: Arc<ChunkReader>,
+    /// Present with `object_store_url`.
+    objects: Option<Arc<ObjectOrigin>>,
     /// By the key of each real chunk that waits to be rebuilt.
     superseded: Arc<Mutex<HashMap<ChunkKey, Superseded>>>,
     rebuild_permits: Arc<Semaphore>,
 }
 
 impl ChunkStore {
-    pub fn new(cluster: Arc<Cluster>, cache: ChunkCache, reader: ChunkReader) -> Self {
+    pub fn new(
+        cluster: Arc<Cluster>,
+        cache: ChunkCache,
+        reader: ChunkReader,
+        objects: Option<&ObjectService>,
+    ) -> Self {
+        let objects = objects.map(|objects| {
+            let reader = objects.get_reader(PREFETCH_CLASS).clone();
+            Arc::new(ObjectOrigin::new(cluster.clone(), reader, cache.clone()))
+        });
         let rebuild_permits = Arc::new(Semaphore::new(CONCURRENT_REBUILD_COUNT));
-        Self { cluster, cache, reader: reader.into(), superseded: Arc::default(), rebuild_permits }
+        Self {
+            cluster,
+            cache,
+            reader: reader.into(),
+            objects,
+            superseded: Arc::default(),
+            rebuild_permits,
+        }
     }
 
     fn open_peer_chunk(&self, address: ChunkAddress) -> PeerChunk {
         PeerChunk { cluster: self.cluster.clone(), address }
     }
 
-    pub fn open_real_chunk(&self, address: ChunkAddress) -> CachedChunk {
+    /// Without the store, or if that fails, a storage node reads the manifest.
+    pub async fn read_manifest(&self, address: ChunkAddress) -> Result<Arc<[Chunk]>, SegmentError> {
+        if let Some(objects) = &self.objects
+            && let Ok(chunks) = objects.reader.read_manifest(address).await
+        {
+            return Ok(chunks);
+        }
+        let ChunkAddress { shard_id, log_id, chunk } = address;
+        let chunks =
+            list_uploaded_chunks(&self.cluster, shard_id, log_id, chunk.base_offset).await?;
+        let manifest = chunk.object.and_then(|range| Chunk::create_manifest(&chunks, range));
+        if manifest == Some(chunk) { Ok(chunks.into()) } else { Err(SegmentError::Missing) }
+    }
+
+    pub fn open_real_chunk(&self, class: ReadClass, address: ChunkAddress) -> CachedChunk {
         let peer = self.open_peer_chunk(address);
         let key = peer.get_key();
         let origin: Arc<dyn ChunkSource> = match self.superseded.lock().get(&key).cloned() {
             Some(superseded) => Arc::new(RebuiltChunk { store: self.clone(), peer, superseded }),
-            None => Arc::new(peer),
+            None => match &self.objects {
+                Some(objects) => Arc::new(FallbackChunk::new(
+                    address.chunk,
+                    objects.open_chunk(class, address),
+                    peer,
+                )),
+                None => Arc::new(peer),
+            },
         };
         self.cache.open_chunk(origin, Lifetime::Persistent)
     }
@@ -120,7 +162,7 @@ impl ChunkStore {
             let cached =
                 provisional_chunks.iter().filter(|&&part| self.cache.has_chunk(log.get_key(part)));
             let cached_bytes: u64 = cached.map(|part| u64::from(part.byte_count)).sum();
-            let source = self.open_real_chunk(log.get_address(chunk));
+            let source = self.open_real_chunk(PREFETCH_CLASS, log.get_address(chunk));
             if 2 * cached_bytes >= chunk.byte_count.into()
                 && let Err(error) = source.prefetch(false).await
             {

@@ -6,6 +6,7 @@ mod end_leases;
 mod metrics;
 mod mirror;
 mod mirrors;
+mod object_chunks;
 mod peer_chunks;
 mod prefetch;
 mod reader;

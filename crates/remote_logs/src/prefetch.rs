@@ -11,7 +11,7 @@ use forklog_core::{LogId, ShardId};
 use futures::{StreamExt, stream};
 use tokio::time::{Instant, sleep_until};
 
-use crate::chunks::ChunkStore;
+use crate::chunks::{ChunkStore, PREFETCH_CLASS};
 use crate::mirrors::Mirrors;
 
 const ROUND_DURATION: Duration = Duration::from_secs(1);
@@ -45,20 +45,23 @@ impl Prefetcher<'_> {
         logs
     }
 
-    /// Returns the real chunk that holds `offset`, unless retention has passed it.
+    /// Returns the real chunk that holds `offset`, unless it is in a manifest or retention has passed it.
     fn find_chunk(&self, (shard_id, log_id): LogKey, offset: i64) -> Option<ChunkAddress> {
         self.mirrors.access_mirror(shard_id, |mirror, _| {
             let start_offset = mirror.shard.get_log(log_id)?.get_start_offset();
             let chunk = mirror.shard.find_chunk(log_id, offset)?;
-            (chunk.end_offset > start_offset && chunk.get_provisional_offsets().is_none())
-                .then_some(ChunkAddress { shard_id, log_id, chunk })
+            (chunk.end_offset > start_offset
+                && !chunk.is_manifest()
+                && chunk.get_provisional_offsets().is_none())
+            .then_some(ChunkAddress { shard_id, log_id, chunk })
         })
     }
 
     /// A chunk that fails is left to its first reader.
     async fn fetch_chunk(&self, address: ChunkAddress) {
         if self.chunks.cache.has_spare_capacity()
-            && let Err(error) = self.chunks.open_real_chunk(address).prefetch(true).await
+            && let Err(error) =
+                self.chunks.open_real_chunk(PREFETCH_CLASS, address).prefetch(true).await
         {
             tracing::debug!(?address, %error, "cannot prefetch a chunk");
         }

@@ -10,12 +10,14 @@ use forklog_cluster::protocol::{ChunkAddress, PartitionAddress};
 use forklog_cluster::{Cluster, RequestError, Result, TrafficClass};
 use forklog_core::ShardId;
 use forklog_core::fork::Prefix;
+use forklog_core::shard::Chunk;
 use forklog_core::shard::Shard;
 use forklog_env::Pool;
 use forklog_logs::{
     FetchContext, LogReader, ReadLease, ReadPlan, ReadTicket, ShardQuery, SlotRead, SlotResult,
     SlotState, WatchNotifier,
 };
+use forklog_objects::ObjectService;
 use forklog_storage::{
     ChunkCache, ChunkCacheOptions, ChunkCacheStatistics, ChunkReader, ChunkSource, ReadClass,
     SegmentError,
@@ -48,6 +50,7 @@ impl ReadLease for MirrorLease {
 pub struct RemoteReader {
     mirrors: Mirrors,
     chunks: ChunkStore,
+    objects: Option<Arc<ObjectService>>,
     notifier: WatchNotifier,
     lease: Arc<MirrorLease>,
     hits: HitCounter,
@@ -96,7 +99,11 @@ fn demand_slot(mirror: &mut Mirror, next: Round, context: &FetchContext, read: &
 
 impl RemoteReader {
     /// Opens the cache, and starts the tasks.
-    pub async fn start(cluster: Arc<Cluster>, block_cache_bytes: u64) -> Arc<Self> {
+    pub async fn start(
+        cluster: Arc<Cluster>,
+        objects: Option<Arc<ObjectService>>,
+        block_cache_bytes: u64,
+    ) -> Arc<Self> {
         let (environment, config) = (&cluster.environment, &cluster.config);
         let get_memory_share = |percent| (config.memory_limit_mb << 20) * percent / 100;
         let options = ChunkCacheOptions {
@@ -108,7 +115,8 @@ impl RemoteReader {
         let chunk_reader = ChunkReader::new(environment, Pool::Fork, block_cache_bytes);
         let reader = Arc::new(Self {
             mirrors: Mirrors::new(environment.clone()),
-            chunks: ChunkStore::new(cluster.clone(), cache, chunk_reader),
+            chunks: ChunkStore::new(cluster.clone(), cache, chunk_reader, objects.as_deref()),
+            objects,
             notifier: WatchNotifier::spawn(environment),
             lease: Arc::new(MirrorLease),
             hits: HitCounter::default(),
@@ -156,6 +164,7 @@ impl RemoteReader {
     pub fn register_metrics(&self, registry: &mut Registry) {
         let (served, cache) = self.get_cache_statistics();
         register_cache_metrics(registry, served, cache);
+        self.objects.iter().for_each(|objects| objects.register_metrics(registry));
     }
 
     /// Returns `None` while the mirror lacks what `read` needs.
@@ -277,13 +286,18 @@ impl LogReader for RemoteReader {
         self.mirrors.wait_for_mirror(address.shard_id, try_read).await
     }
 
+    async fn read_manifest(&self, _: ReadClass, address: ChunkAddress) -> Result<Arc<[Chunk]>> {
+        let chunks = self.chunks.read_manifest(address).await;
+        chunks.map_err(|error| self.report_chunk_error(address, error))
+    }
+
     fn open_chunk(
         &self,
-        _: ReadClass,
+        class: ReadClass,
         address: ChunkAddress,
     ) -> (&ChunkReader, Box<dyn ChunkSource + '_>) {
         let source = match address.chunk.get_provisional_offsets() {
-            None => self.chunks.open_real_chunk(address),
+            None => self.chunks.open_real_chunk(class, address),
             Some(_) => {
                 let history_id = self.mirrors.get_mirror(address.shard_id).state.lock().history_id;
                 self.chunks.open_provisional_chunk(history_id, address)

@@ -15,6 +15,7 @@ pub use forklog_access::{BacklogMonitor, Principal, RequestAttempt, load_tls};
 pub use forklog_admission::{ForkWork, MemoryPermit, MemoryUse};
 pub use forklog_cluster::TrafficClass;
 pub use forklog_core::catalog::{CatalogTime, RequestOrigin};
+pub use forklog_objects::check_store;
 
 pub use self::handle::NodeHandle;
 pub use self::startup::start_node;

@@ -6,11 +6,12 @@ use std::time::Duration;
 use tokio::time::{Instant, sleep};
 
 use crate::service::ShardService;
+use crate::tiering::is_under_disk_pressure;
 
 pub(crate) const MEASUREMENT_INTERVAL: Duration = Duration::from_millis(500);
 
 /// The pause after a scan of the files is this many times as long as the scan. It ends early if the
-/// disk is full, or after appends of 1% of the limit.
+/// disk is full, if eviction waits for the result, or after appends of 1% of the limit.
 const SCAN_PAUSE_FACTOR: u32 = 100;
 const MIN_SCAN_PAUSE: Duration = Duration::from_millis(100);
 const MAX_SCAN_PAUSE: Duration = Duration::from_secs(60);
@@ -42,16 +43,23 @@ impl DirectorySize {
                 ),
                 Err(error) => tracing::warn!(%error, "cannot measure the data directory"),
             }
+            if let Some(tiering) = &service.tiering {
+                *tiering.scan_time.lock() = start_time;
+            }
             let next_time = Instant::now()
                 + (start_time.elapsed() * SCAN_PAUSE_FACTOR)
                     .clamp(MEASUREMENT_INTERVAL, MAX_SCAN_PAUSE);
             let min_pause = MIN_SCAN_PAUSE + start_time.elapsed();
+            let pressure_time = Instant::now() + MEASUREMENT_INTERVAL + start_time.elapsed() * 4;
             loop {
                 sleep(min_pause).await;
                 let report = service.disk_report.load();
                 let error_bytes = self.appended_bytes.load(Ordering::Relaxed) - appended_bytes;
                 if Instant::now() >= next_time
                     || report.is_full
+                    || (service.tiering.is_some()
+                        && is_under_disk_pressure(&report)
+                        && Instant::now() >= pressure_time)
                     || error_bytes > report.limit_bytes / 100
                 {
                     break;

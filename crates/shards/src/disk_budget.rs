@@ -10,7 +10,7 @@ use forklog_cluster::protocol::{DiskForecast, RELEASE_0_2_VERSION, ReportDisk};
 use forklog_cluster::{Cluster, DiskReport, TrafficClass};
 use forklog_core::catalog::ClusterMap;
 use forklog_core::shard::Shard;
-use forklog_core::{ShardId, TopicId};
+use forklog_core::{LogId, ShardId, TopicId};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::directory_size::{DirectorySize, MEASUREMENT_INTERVAL};
@@ -36,6 +36,7 @@ struct TopicSample {
 }
 
 struct ShardSample {
+    /// This and `retained_bytes` leave out uploaded chunks, whose copies can be evicted.
     segment_bytes: u64,
     /// The part that no topic retains.
     held_bytes: u64,
@@ -48,9 +49,10 @@ fn sample_shard(shard: &Shard, map: &ClusterMap) -> ShardSample {
     let (mut held_bytes, mut topics) = (segment_bytes, Vec::new());
     for topic_id in map.iter_topics().map(|topic| topic.placement.root_id) {
         let (logs, mut retained_bytes) = (shard.get_logs(topic_id), 0);
-        for (_, log) in logs {
-            let sealed_bytes = log.count_retained_bytes();
-            held_bytes -= sealed_bytes;
+        for &(partition, ref log) in logs {
+            let sealed_bytes =
+                shard.count_pending_retained_bytes(LogId { owner_id: topic_id, partition });
+            held_bytes = held_bytes.saturating_sub(sealed_bytes);
             retained_bytes += sealed_bytes + log.count_unsealed_bytes();
         }
         if !logs.is_empty() {
@@ -132,6 +134,10 @@ impl DiskMeter {
                 forecast.growth_bytes +=
                     usage.estimate_full_bytes(config, limit_bytes, now) - usage.retained_bytes;
             }
+        }
+        if map.object_store.is_some() {
+            // Retention needs no space on the disk.
+            forecast.growth_bytes = 0;
         }
         Some((forecast, used_bytes))
     }

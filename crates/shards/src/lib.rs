@@ -31,6 +31,7 @@ mod startup;
 mod subscriptions;
 mod summaries;
 mod tail_meter;
+mod tiering;
 mod time_search;
 
 pub use self::group_offsets::list_production_groups;

@@ -10,6 +10,7 @@ use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;
 
 use crate::service::ShardService;
+use crate::tiering::register_tiering_metrics;
 
 fn register_segment_statistics(registry: &mut Registry, service: &ShardService) {
     let statistics = service.segments.get_statistics();
@@ -118,4 +119,5 @@ pub fn register_shard_metrics(
     );
     register_segment_statistics(registry, service);
     register_gauges(registry, service);
+    register_tiering_metrics(registry, service.tiering.as_deref());
 }

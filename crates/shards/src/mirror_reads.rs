@@ -5,12 +5,13 @@ use std::sync::Arc;
 use bytes::Bytes;
 use forklog_admission::ForkWork;
 use forklog_cluster::protocol::{
-    ChunkAddress, HistoryId, PartitionAddress, ReadChunkIndex, ReadChunkSummaries, ReadRecords,
+    ChunkAddress, HistoryId, ListUploadedChunks, PartitionAddress, ReadChunkIndex,
+    ReadChunkSummaries, ReadRecords,
 };
 use forklog_cluster::{Result, TrafficClass};
-use forklog_core::NodeId;
 use forklog_core::fork::Prefix;
-use forklog_core::shard::{LogSource, ReadError};
+use forklog_core::shard::{Chunk, LogSource, ReadError};
+use forklog_core::{LogId, NodeId};
 use forklog_logs::{LogReader, Piece};
 use forklog_replication::{Priority, ReplicaError, Replicas};
 use forklog_storage::{ReadClass, StoredSummaries};
@@ -69,19 +70,36 @@ pub(crate) async fn read_records(
     Ok(records.into())
 }
 
-/// Fails unless this replica's segment holds exactly that chunk. Returns the class to read it in.
-async fn admit_chunk_read(
+fn get_read_class(peer: NodeId, log_id: LogId) -> ReadClass {
+    ReadClass::Fork { principal: get_principal_key(peer), fork_id: log_id.owner_id }
+}
+
+/// Fails unless this replica has exactly that chunk. Returns it with its present object, if any.
+async fn find_own_chunk(
+    service: &ShardService,
+    class: ReadClass,
+    address: ChunkAddress,
+) -> Result<ChunkAddress> {
+    let ChunkAddress { shard_id, log_id, chunk: Chunk { base_offset, .. } } = address;
+    let find_chunk = move |machine: &mut ShardMachine| {
+        machine.shard.find_durable_chunk(log_id, base_offset, machine.durable_index)
+    };
+    let mut own = service.access_shard(Priority::Low, shard_id, find_chunk).await?;
+    if let Some(chunk) = own.filter(Chunk::is_manifest) {
+        let chunks = service.read_manifest(class, ChunkAddress { chunk, ..address }).await?;
+        own = chunks.iter().copied().find(|chunk| chunk.base_offset == base_offset);
+    }
+    let own = own.filter(|chunk| chunk.get_identity() == address.chunk.get_identity());
+    Ok(ChunkAddress { chunk: own.ok_or(ReadError::Unavailable)?, ..address })
+}
+
+pub(crate) async fn list_uploaded_chunks(
     service: &ShardService,
     peer: NodeId,
-    ChunkAddress { shard_id, log_id, chunk }: ChunkAddress,
-) -> Result<ReadClass> {
-    let has_chunk = move |machine: &mut ShardMachine| {
-        machine.shard.has_durable_chunk(log_id, &chunk, machine.durable_index)
-    };
-    if !service.access_shard(Priority::Low, shard_id, has_chunk).await? {
-        return Err(ReadError::Unavailable.into());
-    }
-    Ok(ReadClass::Fork { principal: get_principal_key(peer), fork_id: log_id.owner_id })
+    ListUploadedChunks { shard_id, log_id, offset }: ListUploadedChunks,
+) -> Result<Vec<Chunk>> {
+    let class = get_read_class(peer, log_id);
+    service.get_tiering()?.list_uploaded_chunks(class, shard_id, log_id, offset, false).await
 }
 
 pub(crate) async fn read_chunk_index(
@@ -89,8 +107,9 @@ pub(crate) async fn read_chunk_index(
     peer: NodeId,
     ReadChunkIndex { address }: ReadChunkIndex,
 ) -> Result<Bytes> {
-    let (reader, source) =
-        service.open_chunk(admit_chunk_read(service, peer, address).await?, address);
+    let class = get_read_class(peer, address.log_id);
+    let address = find_own_chunk(service, class, address).await?;
+    let (reader, source) = service.open_chunk(class, address);
     let index = reader.read_index(&*source).await;
     Ok(index.map_err(|error| service.report_chunk_error(address, error))?.encode())
 }
@@ -100,6 +119,8 @@ pub(crate) async fn read_chunk_summaries(
     peer: NodeId,
     ReadChunkSummaries { address }: ReadChunkSummaries,
 ) -> Result<StoredSummaries> {
-    let (_, source) = service.open_chunk(admit_chunk_read(service, peer, address).await?, address);
+    let class = get_read_class(peer, address.log_id);
+    let address = find_own_chunk(service, class, address).await?;
+    let (_, source) = service.open_chunk(class, address);
     Ok(source.read_summaries().await?)
 }

@@ -16,7 +16,9 @@ use futures::future::join_all;
 use tokio::time::timeout;
 
 use crate::machine::ShardMachine;
-use crate::mirror_reads::{read_chunk_index, read_chunk_summaries, read_records};
+use crate::mirror_reads::{
+    list_uploaded_chunks, read_chunk_index, read_chunk_summaries, read_records,
+};
 use crate::service::ShardService;
 use crate::subscriptions::SyncContext;
 
@@ -95,6 +97,10 @@ async fn answer_request(
         }
         MirrorRequest::ReadChunkIndex(request) => {
             (respond(request, |request| read_chunk_index(service, peer, request)).await, "index")
+        }
+        MirrorRequest::ListUploadedChunks(request) => {
+            let list = |request| list_uploaded_chunks(service, peer, request);
+            (respond(request, list).await, "locations")
         }
         MirrorRequest::ReadChunkSummaries(request) => {
             let read = |request| read_chunk_summaries(service, peer, request);

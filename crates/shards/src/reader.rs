@@ -2,13 +2,16 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::sync::Arc;
 
 use async_trait::async_trait;
 use forklog_cluster::protocol::{ChunkAddress, PartitionAddress};
 use forklog_cluster::{RequestError, Result, TrafficClass};
 use forklog_core::ShardId;
 use forklog_core::fork::Prefix;
+use forklog_core::shard::Chunk;
 use forklog_logs::{FetchContext, LogReader, ShardQuery, SlotRead, SlotResult};
+use forklog_objects::{FallbackChunk, ObjectChunk};
 use forklog_storage::{ChunkReader, ChunkSource, ReadClass, SegmentError};
 
 use crate::fetch::SlotReader;
@@ -88,16 +91,31 @@ impl LogReader for ShardService {
         self.access_shard(address.class.get_priority(), address.shard_id, access).await
     }
 
+    async fn read_manifest(&self, class: ReadClass, address: ChunkAddress) -> Result<Arc<[Chunk]>> {
+        Ok(self.get_tiering()?.objects.get_reader(class).read_manifest(address).await?)
+    }
+
     fn open_chunk(
         &self,
         class: ReadClass,
         address: ChunkAddress,
     ) -> (&ChunkReader, Box<dyn ChunkSource + '_>) {
-        let source = self.segments.open_chunk(class, address.get_chunk_id());
-        (self.segments.get_chunk_reader(class), Box::new(source))
+        let local = self.segments.open_chunk(class, address.get_chunk_id());
+        let object = self.tiering.as_ref().and_then(|tiering| {
+            let reader = tiering.objects.get_reader(class).clone();
+            ObjectChunk::open(reader, tiering.clone(), class, address)
+        });
+        let source: Box<dyn ChunkSource> = match object {
+            Some(object) => Box::new(FallbackChunk::new(address.chunk, local, object)),
+            None => Box::new(local),
+        };
+        (self.segments.get_chunk_reader(class), source)
     }
 
     fn report_chunk_error(&self, address: ChunkAddress, error: SegmentError) -> RequestError {
-        self.report_segment_error(address.get_chunk_id().segment_id, error)
+        match address.chunk.object {
+            Some(_) => error.into(),
+            None => self.report_segment_error(address.get_chunk_id().segment_id, error),
+        }
     }
 }

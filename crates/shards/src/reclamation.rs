@@ -7,7 +7,7 @@ use std::time::Duration;
 use forklog_cluster::Result;
 use forklog_core::ShardId;
 use forklog_replication::Priority;
-use forklog_storage::SegmentId;
+use forklog_storage::{SegmentError, SegmentId};
 use tokio::time::sleep;
 
 use crate::machine::ShardMachine;
@@ -53,17 +53,60 @@ pub(crate) async fn get_live_ordinals(
     service.access_shard(Priority::Low, shard_id, get_ordinals).await
 }
 
+/// Like [`get_live_ordinals`], with those of the local copies of uploaded chunks.
+async fn get_kept_ordinals(service: &ShardService, segment_id: SegmentId) -> Option<Vec<u32>> {
+    let SegmentId { shard_id, seal_index } = segment_id;
+    let get_ordinals = move |machine: &mut ShardMachine| {
+        (seal_index <= machine.durable_index).then(|| machine.shard.list_kept_ordinals(seal_index))
+    };
+    service.access_shard(Priority::Low, shard_id, get_ordinals).await.ok()?
+}
+
 pub(crate) async fn shrink_segment(service: &ShardService, segment_id: SegmentId) {
-    if let Ok(Some(ordinals)) = get_live_ordinals(service, segment_id).await
-        && let Err(error) = service.segments.retain_chunks(segment_id, &ordinals).await
+    let Some(ordinals) = get_kept_ordinals(service, segment_id).await else { return };
+    let mut result = service.segments.retain_chunks(segment_id, &ordinals).await;
+    // Copies of uploaded chunks are not worth a repair.
+    if let Err(SegmentError::Missing | SegmentError::Corrupt(_)) = result
+        && let Ok(Some([])) =
+            get_live_ordinals(service, segment_id).await.as_ref().map(Option::as_deref)
     {
+        let forget = move |machine: &mut ShardMachine| {
+            machine.shard.forget_local_copies(segment_id.seal_index)
+        };
+        let _ = service.access_shard(Priority::Low, segment_id.shard_id, forget).await;
+        result = service.segments.retain_chunks(segment_id, &[]).await;
+    }
+    if let Err(error) = result {
         service.report_segment_error(segment_id, error);
     }
 }
 
+/// Lists the shard's segment files, and forgets the local copies in all other written segments.
+async fn list_stored_segments(
+    service: &ShardService,
+    shard_id: ShardId,
+) -> Result<Arc<BTreeSet<u64>>> {
+    let durable_index =
+        service.access_shard(Priority::Low, shard_id, |machine| machine.durable_index).await?;
+    let Ok(stored) = service.segments.list_segments(shard_id).await else {
+        return Ok(Arc::default());
+    };
+    let (stored, mut next_index) = (Arc::new(BTreeSet::from_iter(stored)), Some(0));
+    while let Some(first_index) = next_index {
+        let stored = stored.clone();
+        let forget_page = move |machine: &mut ShardMachine| {
+            machine.shard.forget_absent_copies(first_index..=durable_index, &stored)
+        };
+        next_index = service.access_shard(Priority::Low, shard_id, forget_page).await?;
+    }
+    Ok(stored)
+}
+
 /// Whether the shard's files are about as large as its live chunks, so that few dead ones remain.
 async fn has_expected_size(service: &ShardService, shard_id: ShardId) -> bool {
-    let get_bytes = |machine: &mut ShardMachine| machine.shard.get_segment_bytes();
+    let get_bytes = |machine: &mut ShardMachine| {
+        machine.shard.get_segment_bytes() + machine.shard.get_local_copy_bytes()
+    };
     let live_bytes = service.access_shard(Priority::Low, shard_id, get_bytes).await.unwrap_or(0);
     let expected_bytes = live_bytes..live_bytes / 100 * (100 + MAX_OVERHEAD_PERCENT);
     let byte_count = service.segments.measure_shard(shard_id).await;
@@ -76,15 +119,14 @@ async fn has_expected_size(service: &ShardService, shard_id: ShardId) -> bool {
 async fn reconcile_shard(service: Arc<ShardService>, shard_id: ShardId) {
     let Ok(live) = list_live_segments(&service, shard_id).await else { return };
     let live = BTreeSet::from_iter(live);
-    let stored =
-        BTreeSet::from_iter(service.segments.list_segments(shard_id).await.unwrap_or_default());
+    let Ok(stored) = list_stored_segments(&service, shard_id).await else { return };
     let has_expected_size = has_expected_size(&service, shard_id).await;
-    for (age, seal_index) in (&live | &stored).into_iter().rev().enumerate() {
+    for (age, seal_index) in (&live | &*stored).into_iter().rev().enumerate() {
         let segment_id = SegmentId { shard_id, seal_index };
         if has_expected_size
             && age >= RECONCILED_SEGMENT_COUNT
             && stored.contains(&seal_index)
-            && let Ok(Some(ordinals)) = get_live_ordinals(&service, segment_id).await
+            && let Some(ordinals) = get_kept_ordinals(&service, segment_id).await
             && ordinals.last().is_some_and(|&last| last as usize + 1 == ordinals.len())
         {
             continue;

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use forklog_cluster::protocol::{
     AllocateProducerId, CloseTopic, CountSegments, DescribeSegment, GetGroupOffsets, GetHoldings,
     GetShardSnapshot, GetStops, ListGroupOffsets, Promote, ReadSegment, ShardRequest, StopForks,
-    encode_error, respond,
+    encode_error, respond, respond_now,
 };
 use forklog_cluster::{RequestError, Result};
 use forklog_core::shard::{ShardCommand, ShardOutput};
@@ -21,6 +21,7 @@ use crate::points::answer_point_query;
 use crate::promotion::answer_promotion_query;
 use crate::reclamation::get_live_ordinals;
 use crate::service::ShardService;
+use crate::tiering::{commit_upload, get_object_status, upload_chunks};
 
 impl ShardService {
     /// `Records` and `DirectAppend` are answered by higher layers, through the reader and the appender.
@@ -92,6 +93,24 @@ impl ShardService {
                     describe_segment(self, class, segment_id)
                 })
                 .await
+            }
+            ShardRequest::GetObjectStatus(request) => {
+                respond_now(request, |_| Ok(get_object_status(self.tiering.as_deref())))
+            }
+            ShardRequest::ClaimPrefix(request) => {
+                respond(request, |_| async {
+                    let tiering = self.tiering.as_ref().ok_or_else(|| {
+                        RequestError::invalid_request("the cluster has no object store")
+                    })?;
+                    tiering.objects.ownership.claim_prefix(tiering.get_incarnation()).await
+                })
+                .await
+            }
+            ShardRequest::UploadChunks(request) => {
+                respond(request, |request| upload_chunks(self, request)).await
+            }
+            ShardRequest::CommitUpload(request) => {
+                respond(request, |request| commit_upload(self, request)).await
             }
             ShardRequest::Records(_) | ShardRequest::DirectAppend(_) => encode_error(
                 RequestError::invalid_request("the request is not for the shard service"),

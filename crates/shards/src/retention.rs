@@ -5,14 +5,16 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use forklog_cluster::protocol::RELEASE_0_2_VERSION;
+use forklog_cluster::protocol::{ChunkAddress, RELEASE_0_2_VERSION};
 use forklog_cluster::{Result, TrafficClass, commit_command};
 use forklog_core::catalog::{CatalogCommand, ClusterMap, RequestGuard};
 use forklog_core::shard::{Chunk, Shard, ShardCommand};
 use forklog_core::{LogId, ShardId, TopicId};
+use forklog_env::Pool;
 use forklog_logs::NewStarts;
 use forklog_replication::Priority;
 use forklog_storage::{ChunkId, ReadClass, SegmentId};
+use futures::FutureExt;
 use tokio::time::sleep;
 
 use crate::service::ShardService;
@@ -68,13 +70,32 @@ fn inspect_shard(shard: &Shard, map: &ClusterMap, now_ms: i64) -> (Vec<Candidate
 /// kept. Until the cutoff passes that time, the chunk's index need not be read again.
 type BoundaryTimes = BTreeMap<LogId, (u64, i64)>;
 
+/// Returns a cached manifest, or starts to load it, so that a slow store delays no other log.
+fn poll_manifest(service: &ShardService, address: ChunkAddress) -> Option<Arc<[Chunk]>> {
+    let reader = service.tiering.as_ref()?.objects.get_reader(ReadClass::CatchUp).clone();
+    let mut read = Box::pin(async move { reader.read_manifest(address).await.ok() });
+    (&mut read).now_or_never().unwrap_or_else(|| {
+        service.cluster.environment.spawn(Pool::Background, read.map(drop));
+        None
+    })
+}
+
 async fn refine_start(
     service: &ShardService,
     shard_id: ShardId,
     candidate: &mut Candidate,
     known: &BoundaryTimes,
 ) -> Option<(u64, i64)> {
-    let (chunk, cutoff_ms) = candidate.boundary?;
+    let (mut chunk, cutoff_ms) = candidate.boundary?;
+    if chunk.is_manifest() {
+        let chunks =
+            poll_manifest(service, ChunkAddress { shard_id, log_id: candidate.log_id, chunk })?;
+        let is_kept =
+            |c: &&Chunk| c.end_offset > candidate.start && c.max_append_time_ms >= cutoff_ms;
+        let kept = chunks.iter().find(is_kept);
+        candidate.start = candidate.start.max(kept.map_or(chunk.end_offset, |c| c.base_offset));
+        chunk = *kept?;
+    }
     let is_current = |(seal_index, time_ms): &&(u64, i64)| {
         *seal_index == chunk.seal_index && *time_ms >= cutoff_ms
     };
@@ -86,6 +107,10 @@ async fn refine_start(
         .segments
         .read_append_marks(ReadClass::CatchUp, ChunkId { segment_id, ordinal: chunk.ordinal })
         .await;
+    if marks.is_err() && chunk.object.is_some() {
+        // An evicted chunk expires as a whole, which takes no request.
+        return Some((chunk.seal_index, chunk.max_append_time_ms));
+    }
     for mark in marks.map_err(|error| service.report_segment_error(segment_id, error)).ok()? {
         if mark.max_append_time_ms >= cutoff_ms {
             return Some((chunk.seal_index, mark.max_append_time_ms));

@@ -10,6 +10,7 @@ use forklog_cluster::{Cluster, DiskReport, RequestError, Result};
 use forklog_core::shard::{ShardCommand, ShardOutput};
 use forklog_core::{ShardId, encode};
 use forklog_logs::{LogDirectory, PartitionReader, WatchNotifier};
+use forklog_objects::MISSING_URL_MESSAGE;
 use forklog_replication::{Host, Priority};
 use forklog_storage::{SegmentError, SegmentId, SegmentStore};
 use prometheus_client::metrics::counter::Counter;
@@ -20,6 +21,7 @@ use crate::machine::ShardMachine;
 use crate::promotion_resources::PromotionResources;
 use crate::subscriptions::MirrorClients;
 use crate::tail_meter::TailMeter;
+use crate::tiering::Tiering;
 
 pub struct ShardService {
     pub host: Host<ShardMachine>,
@@ -29,6 +31,8 @@ pub struct ShardService {
     pub(crate) admission: Arc<Admission>,
     pub(crate) directory: Arc<LogDirectory>,
     pub(crate) files: ShardFiles,
+    /// Present with `object_store_url`.
+    pub(crate) tiering: Option<Arc<Tiering>>,
     pub(crate) promotions: PromotionResources,
     pub(crate) notifier: WatchNotifier,
     pub(crate) end_leases: Arc<EndLeases>,
@@ -56,6 +60,10 @@ impl ShardService {
     /// The highest catalog index that a local shard has acted on.
     pub fn get_catalog_index(&self) -> u64 {
         self.catalog_index.load(Ordering::Relaxed)
+    }
+
+    pub(crate) fn get_tiering(&self) -> Result<&Tiering> {
+        self.tiering.as_deref().ok_or_else(|| RequestError::timed_out(MISSING_URL_MESSAGE))
     }
 
     pub(crate) fn open_partition(&self, address: PartitionAddress) -> PartitionReader<'_> {

@@ -9,6 +9,7 @@ use forklog_admission::Admission;
 use forklog_cluster::Cluster;
 use forklog_env::Pool;
 use forklog_logs::{LogDirectory, WatchNotifier};
+use forklog_objects::ObjectService;
 use forklog_replication::{Host, HostOptions};
 use forklog_storage::{SegmentId, SegmentStore};
 use prometheus_client::metrics::counter::Counter;
@@ -29,6 +30,7 @@ use crate::service::ShardService;
 use crate::subscriptions::MirrorClients;
 use crate::summaries::{SUMMARY_QUEUE_LENGTH, summarize_segments};
 use crate::tail_meter::{TailMeter, TailReporter};
+use crate::tiering::{Tiering, spawn_tiering_tasks};
 
 /// The receiving ends of the queues of a [`ShardService`].
 pub struct ShardTasks {
@@ -56,8 +58,11 @@ impl ShardService {
             damaged_segments: Gauge::default(),
             moves: Arc::new(MoveTransfers::new(cluster.clone())),
         };
+        let objects = ObjectService::open(&cluster)?;
+        let host = Host::open(options, Arc::new(files.clone())).await?;
         let service = Self {
-            host: Host::open(options, Arc::new(files.clone())).await?,
+            tiering: objects.map(|objects| Tiering::new(cluster.clone(), objects, host.clone())),
+            host,
             notifier: WatchNotifier::spawn(&cluster.environment),
             end_leases: Arc::new(EndLeases::new()),
             mirrors: MirrorClients::new(&cluster.environment),
@@ -90,5 +95,6 @@ impl ShardTasks {
             .spawn(Pool::Background, repair_segments(service.clone(), self.suspect_segments));
         environment.spawn(Pool::Fork, summarize_segments(service.clone(), self.new_segments));
         environment.spawn(Pool::Fork, self.tail_reporter.report_usage(service.cluster.clone()));
+        spawn_tiering_tasks(service);
     }
 }

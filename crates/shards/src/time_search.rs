@@ -117,7 +117,19 @@ impl<'a> TimeSearch<'a> {
         let find = move |access: ShardAccess, log: &PartitionAddress| {
             Ok(access.shard.find_append_candidate(&log.source, &prefix, offset, time_ms)?)
         };
-        self.reader.logs.query_shard(&self.reader.address, find).await
+        match self.reader.logs.query_shard(&self.reader.address, find).await? {
+            (offsets, Some((location @ Location::Sealed { .. }, _))) => {
+                let (end_offset, is_match) =
+                    (offsets.end, |c: &Chunk| c.max_append_time_ms >= time_ms);
+                Ok(match self.reader.narrow_candidate((offsets, location), is_match).await? {
+                    Some((offsets, location @ Location::Sealed { chunk, .. })) => {
+                        (offsets, Some((location, chunk.max_append_time_ms)))
+                    }
+                    _ => (end_offset..end_offset, None),
+                })
+            }
+            candidate => Ok(candidate),
+        }
     }
 
     /// Returns the first offset from `offset` that was appended at or after `time_ms`, or the end.

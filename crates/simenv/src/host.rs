@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use forklog_env::{Environment, MemoryUsage, Pool, Runtime};
+use forklog_env::{Environment, MemoryUsage, ObjectStores, Pool, Runtime};
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use rand::Rng;
@@ -36,14 +36,28 @@ pub struct Host {
     context: Arc<Context>,
     network: SimulatedNetwork,
     disk: SimulatedDisk,
+    object_stores: Arc<dyn ObjectStores>,
     state: Arc<Mutex<HostState>>,
 }
 
 impl Host {
-    pub(crate) fn new(name: &str, context: Arc<Context>, network: SimulatedNetwork) -> Self {
+    pub(crate) fn new(
+        name: &str,
+        context: Arc<Context>,
+        network: SimulatedNetwork,
+        object_stores: Arc<dyn ObjectStores>,
+    ) -> Self {
         let index = network.register_host(name);
         let disk = SimulatedDisk::new(context.clone());
-        Self { name: name.into(), index, context, network, disk, state: Arc::default() }
+        Self {
+            name: name.into(),
+            index,
+            context,
+            network,
+            disk,
+            object_stores,
+            state: Arc::default(),
+        }
     }
 
     pub fn get_name(&self) -> &str {
@@ -80,6 +94,7 @@ impl Host {
         Environment {
             network: self.network.attach_process(self.index, process.clone()),
             disk: self.disk.attach_process(process.clone()),
+            object_stores: self.object_stores.clone(),
             runtime: Arc::new(ProcessRuntime { host: self.clone(), process }),
         }
     }

@@ -23,6 +23,7 @@ mod context;
 mod disk;
 mod host;
 mod network;
+mod object_store;
 mod process;
 mod simulation;
 
@@ -30,5 +31,6 @@ pub use context::Latency;
 pub use disk::{DEFAULT_CAPACITY_BYTES, DiskImage, INJECTED_SYNC_ERROR, SimulatedDisk};
 pub use host::Host;
 pub use network::{FrameFaults, NetworkProfile, SimulatedNetwork};
+pub use object_store::{ObjectStoreCounts, ObjectStoreFaults, SimulatedObjectStore};
 pub use process::SchedulingProfile;
 pub use simulation::{Simulation, SimulationPanic, run_simulation, run_test};

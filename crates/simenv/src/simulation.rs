@@ -12,7 +12,7 @@ use rand::rngs::SmallRng;
 use tokio::sync::oneshot;
 
 use crate::context::Context;
-use crate::{Host, SimulatedNetwork};
+use crate::{Host, SimulatedNetwork, SimulatedObjectStore};
 
 /// Without a pending timer, a deadlocked run would block its thread forever.
 const VIRTUAL_TIME_LIMIT: Duration = Duration::from_secs(365 * 24 * 3600);
@@ -34,19 +34,29 @@ pub struct SimulationPanic {
 pub struct Simulation {
     context: Arc<Context>,
     network: SimulatedNetwork,
+    object_store: SimulatedObjectStore,
     hosts: Arc<Mutex<Vec<Host>>>,
 }
 
 impl Simulation {
     /// Adds a host with an empty disk. Other hosts reach it at `name:PORT`.
     pub fn add_host(&self, name: &str) -> Host {
-        let host = Host::new(name, self.context.clone(), self.network.clone());
+        let host = Host::new(
+            name,
+            self.context.clone(),
+            self.network.clone(),
+            self.object_store.attach_host(name),
+        );
         self.hosts.lock().push(host.clone());
         host
     }
 
     pub fn get_network(&self) -> &SimulatedNetwork {
         &self.network
+    }
+
+    pub fn get_object_store(&self) -> &SimulatedObjectStore {
+        &self.object_store
     }
 
     /// Returns a new generator that derives from the seed.
@@ -93,7 +103,8 @@ pub fn run_simulation<T>(
         PANIC_SENDER.set(Some((seed, panic_sender)));
         let context = Arc::new(Context::new(seed));
         let network = SimulatedNetwork::new(context.clone());
-        let simulation = Simulation { context, network, hosts: Arc::default() };
+        let object_store = SimulatedObjectStore::new(context.clone());
+        let simulation = Simulation { context, network, object_store, hosts: Arc::default() };
         let main = AssertUnwindSafe(async { main(simulation.clone()).await }).catch_unwind();
         let result = tokio::select! {
             biased;
@@ -109,6 +120,7 @@ pub fn run_simulation<T>(
         PANIC_SENDER.set(None);
         // A reference cycle in the code under test must not keep a disk's content in memory.
         simulation.hosts.lock().drain(..).for_each(|host| host.erase_disk());
+        simulation.object_store.erase_objects();
         result
     });
     result.map_err(|message| SimulationPanic { seed, message })

@@ -4,6 +4,7 @@
 mod cluster;
 mod nemesis;
 mod node;
+mod object_store;
 mod run;
 mod settings;
 mod trace;
@@ -13,6 +14,7 @@ pub use nemesis::{
     DataLossFault, Fault, LongFault, MembershipFault, Nemesis, NetworkFault, NodeFault,
 };
 pub use node::Node;
+pub use object_store::OBJECT_STORE_URL;
 pub use run::{RunOptions, RunSummary, run_seed};
 pub use settings::{ClusterSettings, FaultSettings};
 pub use trace::enable_tracing;

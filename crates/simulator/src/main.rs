@@ -35,6 +35,9 @@ struct Arguments {
     /// Enables exactly these generators, or none, instead of those that the seed selects.
     #[arg(long, num_args = 0..=1, value_delimiter = ',')]
     generators: Option<Vec<Generator>>,
+    /// Keeps history in an object store, which has faults of its own.
+    #[arg(long = "object-store")]
+    has_object_store: bool,
     /// Writes every request and reply of one seed to this file, as JSON lines.
     #[arg(long, value_name = "FILE")]
     history: Option<PathBuf>,
@@ -140,12 +143,26 @@ fn run_seeds(
 }
 
 fn main() -> Result<ExitCode> {
-    let Arguments { seeds, threads, trace, faults, generators, history, check_replay } =
-        Arguments::parse();
+    let Arguments {
+        seeds,
+        threads,
+        trace,
+        faults,
+        generators,
+        has_object_store,
+        history,
+        check_replay,
+    } = Arguments::parse();
     let is_single_seed = seeds.end - seeds.start == 1;
     ensure!(is_single_seed || trace.is_none(), "--trace requires a single seed");
     ensure!(is_single_seed || history.is_none(), "--history requires a single seed");
-    let options = RunOptions { faults, generators, trace_filter: trace, history_path: history };
+    let options = RunOptions {
+        faults,
+        generators,
+        has_object_store,
+        trace_filter: trace,
+        history_path: history,
+    };
     let thread_count = threads.map_or_else(thread::available_parallelism, Ok)?.get();
 
     let start_time = Instant::now();

@@ -11,9 +11,11 @@ use forklog_verify::{Generator, History, Progress, Workload, WorkloadOptions, ch
 use rand::Rng;
 
 use crate::nemesis::Nemesis;
+use crate::object_store::enable_object_store;
 use crate::settings::choose_value;
 use crate::{
-    Cluster, ClusterSettings, Fault, FaultSettings, NodeFault, RECOVERY_TIMEOUT, enable_tracing,
+    Cluster, ClusterSettings, DataLossFault, Fault, FaultSettings, NodeFault, RECOVERY_TIMEOUT,
+    enable_tracing,
 };
 
 #[derive(Clone, Debug, Default)]
@@ -22,6 +24,8 @@ pub struct RunOptions {
     pub faults: Option<Vec<Fault>>,
     /// Replaces the generators that the seed enables.
     pub generators: Option<Vec<Generator>>,
+    /// Adds an object store, which has faults of its own.
+    pub has_object_store: bool,
     /// See [`enable_tracing`].
     pub trace_filter: Option<String>,
     /// Receives the history as JSON lines.
@@ -58,7 +62,7 @@ fn generate_workload_options(random: &mut impl Rng) -> WorkloadOptions {
 async fn run_cluster(simulation: Simulation, options: &RunOptions) -> Result<RunSummary> {
     let _guard = options.trace_filter.as_deref().map(enable_tracing).transpose()?;
     let mut random = simulation.create_random_generator();
-    let cluster_settings = ClusterSettings::generate(&mut random);
+    let mut cluster_settings = ClusterSettings::generate(&mut random);
     let mut workload_options = generate_workload_options(&mut random);
     let mut fault_settings = FaultSettings::generate(&mut random);
     match &options.generators {
@@ -67,6 +71,9 @@ async fn run_cluster(simulation: Simulation, options: &RunOptions) -> Result<Run
     }
     if let Some(faults) = &options.faults {
         fault_settings.enabled_faults.clone_from(faults);
+    }
+    if options.has_object_store {
+        enable_object_store(&mut cluster_settings.node_config, &mut random);
     }
     tracing::warn!("{cluster_settings:?}\n{workload_options:?}\n{fault_settings:?}");
 
@@ -78,7 +85,7 @@ async fn run_cluster(simulation: Simulation, options: &RunOptions) -> Result<Run
     let mut final_history = None;
     let run_phases = async {
         let nemesis = Nemesis::new(&cluster, &fault_settings);
-        let mut injected_faults = nemesis.inject_faults().await?;
+        let mut injected_faults = cluster.run_with_store_faults(nemesis.inject_faults()).await?;
         let recorder = workload.create_link_cut_recorder();
         injected_faults.extend(nemesis.inject_long_faults(&recorder).await?);
         tracing::warn!("all faults have ended");
@@ -91,8 +98,12 @@ async fn run_cluster(simulation: Simulation, options: &RunOptions) -> Result<Run
             }
         }
         tracing::warn!("dropping all topics and forks");
+        if injected_faults.contains(&Fault::DataLoss(DataLossFault::ClusterCopy)) {
+            cluster.claim_objects().await?;
+        }
         workload.clean_up().await?;
         cluster.wait_until_segments_are_deleted().await?;
+        cluster.wait_until_objects_are_deleted().await?;
         cluster.wait_until_memory_is_freed(&["catalog", "pin_table", "shard_logs"]).await?;
         Ok(injected_faults)
     };

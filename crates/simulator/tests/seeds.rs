@@ -29,6 +29,13 @@ fn fixed_seeds_have_no_violation() {
 }
 
 #[test]
+fn seeds_with_an_object_store_have_no_violation() {
+    let options = RunOptions { has_object_store: true, ..RunOptions::default() };
+    check_in_parallel(0..12, |seed| drop(check_seed(seed, &options)));
+    assert_eq!(check_seed(12, &options), check_seed(12, &options));
+}
+
+#[test]
 fn each_fault_alone_causes_no_violation() {
     check_in_parallel((1000..).zip(Fault::list_all()), |(seed, fault)| {
         let options = RunOptions { faults: Some(vec![fault]), ..RunOptions::default() };

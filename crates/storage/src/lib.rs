@@ -21,11 +21,11 @@ pub use files::{
     raise_checked_file_version, read_checked_file, retry_while_full, write_checked_file,
 };
 pub use segment::{
-    AppendMark, BlockIndex, BlockQuery, ChunkBatch, ChunkId, ChunkIndex, ChunkKey, ChunkReader,
-    ChunkSource, ClassStatistics, MAX_BLOCK_LENGTH, MAX_TRANSFER_LENGTH, ReadClass, SegmentChunk,
-    SegmentError, SegmentId, SegmentManifest, SegmentStatistics, SegmentStore, SegmentStoreOptions,
-    SharedIndex, StoredSummaries, TransferClass, VerifiedBlock, VerifiedSegment,
-    build_summary_file, encode_chunk,
+    AppendMark, BlockIndex, BlockQuery, ChunkBatch, ChunkHeader, ChunkId, ChunkIndex, ChunkKey,
+    ChunkReader, ChunkSource, ClassStatistics, MAX_BLOCK_LENGTH, MAX_TRANSFER_LENGTH, ObjectFormat,
+    ReadClass, SegmentChunk, SegmentError, SegmentId, SegmentManifest, SegmentStatistics,
+    SegmentStore, SegmentStoreOptions, SharedIndex, StoredSummaries, TransferClass, VerifiedBlock,
+    VerifiedSegment, WeightedCache, build_summary_file, create_cache, encode_chunk,
 };
 pub use sync_monitor::SyncMonitor;
 pub use version_check::check_format_versions;

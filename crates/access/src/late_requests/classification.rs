@@ -30,6 +30,8 @@ pub fn classify_request(principal: &Principal, request: &AdminRequest) -> Option
         AppendRecords(_) | RecoverCluster { .. } => return None,
         // It is bound to the processes that it found without a cluster.
         InitCluster => return None,
+        // A repetition changes nothing.
+        ClaimObjects => return None,
         CreateFork(ForkRequest { parent: name, .. })
         | DropFork { name }
         | RenewFork { name, .. }

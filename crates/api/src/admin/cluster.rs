@@ -24,8 +24,24 @@ pub struct ClusterStatus {
     pub topic_count: u64,
     /// Null while the controller is unavailable.
     pub fork_count: Option<u64>,
+    /// Null without an object store.
+    #[serde(default)]
+    pub object_store: Option<ObjectStoreStatus>,
     /// What is wrong, why, and what to do, worst first. Empty in a healthy cluster.
     pub problems: Vec<String>,
+}
+
+/// It covers the storage nodes that have answered.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct ObjectStoreStatus {
+    /// The longest time for which a node has held a segment that is not wholly uploaded.
+    pub upload_lag_ms: u64,
+    /// Sealed records that no object holds yet.
+    pub pending_bytes: u64,
+    /// Uploaded records that a topic retains or a fork holds.
+    pub stored_bytes: u64,
+    /// The objects that the last sweeps have not found.
+    pub missing_object_count: u64,
 }
 
 /// Ordered from best to worst.

@@ -43,6 +43,8 @@ pub enum AdminRequest {
     ClusterStatus,
     /// Forms a new cluster of the receiver's `initial_nodes`, unless one of them knows of a cluster.
     InitCluster,
+    /// Confirms that this cluster, and no copy of it, owns its prefix in the object store.
+    ClaimObjects,
     /// Starts to move all replicas off a node. The node stays a member.
     DrainNode {
         node_id: u32,
@@ -176,6 +178,7 @@ pub enum AdminRequest {
 pub enum AdminResponse {
     ClusterStatus(ClusterStatus),
     InitCluster(ClusterFormation),
+    ClaimObjects(()),
     ListTopics(TopicPage),
     DescribeTopic(TopicDescription),
     GetTraffic(TrafficHistory),

@@ -71,6 +71,16 @@ pub struct NodeConfig {
     pub load_window_ms: u64,
     pub memory_limit_mb: u64,
     pub disk_limit_mb: Option<u64>,
+    /// `s3://BUCKET/PREFIX` or `file:///DIRECTORY`. With it, history burdens neither disks nor
+    /// recovery. It is unset because it needs a bucket, and cannot be undone. Set it once history
+    /// outgrows the disks. See `journal/object-store.md`.
+    pub object_store_url: Option<String>,
+    /// The grace period before an unused object is deleted.
+    pub object_deletion_delay_ms: u64,
+    /// The chunks that one manifest lists.
+    pub object_manifest_chunks: usize,
+    /// The default of the topic config `local.retention.ms`.
+    pub local_retention_ms: i64,
     pub production_threads: usize,
     pub fork_threads: usize,
     /// How much fork work may add to the mean latency of production appends.
@@ -137,6 +147,10 @@ impl Default for NodeConfig {
             load_window_ms: 600_000,
             memory_limit_mb: 1024,
             disk_limit_mb: None,
+            object_store_url: None,
+            object_deletion_delay_ms: 24 * HOUR_MS,
+            object_manifest_chunks: 128,
+            local_retention_ms: HOUR_MS as i64,
             production_threads: 1,
             fork_threads: 2,
             initial_shard_count: None,

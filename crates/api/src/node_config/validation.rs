@@ -19,6 +19,7 @@ impl NodeConfig {
         self.validate_role()?;
         self.validate_initial_nodes()?;
         self.validate_seeds()?;
+        self.validate_object_store()?;
         self.validate_security()?;
         let is_empty_by_key = [
             ("cluster_id", self.cluster_id.is_empty()),
@@ -108,6 +109,39 @@ impl NodeConfig {
                 "role=replay needs protocol version {REPLAY_PROTOCOL_VERSION}, but \
                  max_protocol_version is {}",
                 self.get_max_protocol_version()
+            ));
+        }
+        Ok(())
+    }
+
+    fn validate_object_store(&self) -> Result<(), String> {
+        check_range(
+            "object_deletion_delay_ms",
+            self.object_deletion_delay_ms,
+            0..=MAX_DURATION_MS,
+        )?;
+        check_range("object_manifest_chunks", self.object_manifest_chunks, 2..=1024)?;
+        check_range("local_retention_ms", self.local_retention_ms, -1..=MAX_DURATION_MS as i64)?;
+        let Some(url) = &self.object_store_url else { return Ok(()) };
+        // The message omits such a URL, which can hold a secret.
+        if url.contains(['@', '?', '#']) {
+            return Err("object_store_url must not contain @, ? or #: the endpoint and the \
+                        credentials come from the AWS_* environment variables"
+                .into());
+        }
+        let is_name_character = |c: char| c.is_ascii_alphanumeric() || "._-".contains(c);
+        let path = match url.split_once("://") {
+            Some(("s3", path)) if path.chars().take_while(|&c| c != '/').all(is_name_character) => {
+                path
+            }
+            Some(("file", path)) => path.strip_prefix('/').unwrap_or_default(),
+            _ => "",
+        };
+        let mut components = path.strip_suffix('/').unwrap_or(path).split('/');
+        if components.any(|name| matches!(name, "" | "." | "..") || name.contains(char::is_control))
+        {
+            return Err(format!(
+                "object_store_url must be s3://BUCKET/PREFIX or file:///DIRECTORY, but is {url:?}"
             ));
         }
         Ok(())

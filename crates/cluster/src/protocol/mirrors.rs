@@ -35,6 +35,9 @@ define_requests! {
         } -> Bytes;
         ReadChunkIndex { address: ChunkAddress } -> Bytes;
         ReadChunkSummaries { address: ChunkAddress } -> StoredSummaries;
+        /// Returns some of the contiguous uploaded chunks from the one that holds `offset`. In a
+        /// manifest, these are all of its remaining chunks.
+        ListUploadedChunks { shard_id: ShardId, log_id: LogId, offset: i64 } -> Vec<Chunk>;
     }
 }
 

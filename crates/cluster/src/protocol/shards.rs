@@ -5,12 +5,15 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use forklog_core::catalog::ShardHoldings;
 use forklog_core::fork::Prefix;
-use forklog_core::shard::{AppendCondition, AppendResult, LogSource, StopTable};
-use forklog_core::{ShardId, TopicId};
+use forklog_core::shard::{
+    AppendCondition, AppendResult, Chunk, LogSource, ObjectRange, StopTable,
+};
+use forklog_core::{LogId, ShardId, TopicId};
 use forklog_groups::{GroupKey, PartitionId};
 use forklog_storage::{SegmentId, SegmentManifest, TransferClass};
 use serde::{Deserialize, Serialize};
 
+use super::objects::ObjectStatus;
 use super::promotion::{PartitionAnswer, PromotionQuery};
 use super::records::{PartitionAddress, PartitionRequest, RecordRequest};
 use super::typing::{PeerRequest, define_requests};
@@ -62,6 +65,13 @@ define_requests! {
         StopForks { shard_id: ShardId, topic_id: TopicId, stop_ids: Vec<TopicId> } -> ();
         /// Since protocol version 4.
         GetStops { shard_id: ShardId } -> StopTable;
+        /// This and the next three exist since protocol version 4.
+        GetObjectStatus -> ObjectStatus;
+        /// Takes the object store's prefix from any other copy of the cluster.
+        ClaimPrefix -> ();
+        /// Writes one object of `epoch` from the receiver's segments, and has it committed.
+        UploadChunks { shard_id: ShardId, epoch: u32, chunks: Vec<(LogId, Chunk)> } -> ();
+        CommitUpload { shard_id: ShardId, chunks: Vec<(LogId, Chunk, ObjectRange)> } -> ();
     }
 }
 

@@ -25,8 +25,8 @@ use forklog_storage::CheckpointFile;
 use crate::catalog::ForkKind;
 use crate::report::{print_memory, print_size};
 
-const USAGE: &str = "the scenario is one of: history SEGMENT_MIB, seal, tails TAILS_PER_SEAL, \
-                     forks end|timestamp|history|mixed|one-partition";
+const USAGE: &str = "the scenario is one of: history SEGMENT_MIB, uploaded DAYS SEGMENT_MIB, seal, \
+                     tails TAILS_PER_SEAL, forks end|timestamp|history|mixed|one-partition";
 
 async fn open_checkpoint(directory: &Path, index: usize) -> Result<CheckpointFile> {
     let path = directory.join(index.to_string());
@@ -74,6 +74,9 @@ async fn main() -> Result<()> {
     let directory = temporary.path();
     match Vec::from_iter(arguments.iter().map(String::as_str))[..] {
         ["history", segment_mib] => shards::measure_history(directory, segment_mib.parse()?).await,
+        ["uploaded", days, segment_mib] => {
+            shards::measure_uploaded_history(directory, days.parse()?, segment_mib.parse()?).await
+        }
         ["seal"] => shards::measure_seal(),
         ["tails", count] => shards::measure_tails(directory, count.parse()?).await,
         ["forks", "one-partition"] => {

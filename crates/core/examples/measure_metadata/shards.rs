@@ -1,6 +1,8 @@
 //! One node's shards. Each timed call is one that the replication thread makes for one shard.
 
+use std::collections::BTreeMap;
 use std::hint::black_box;
+use std::num::NonZeroU32;
 use std::ops::Range;
 use std::path::Path;
 use std::time::Instant;
@@ -9,8 +11,8 @@ use anyhow::{Context, Result};
 use bytes::Bytes;
 use forklog_core::fork::Prefix;
 use forklog_core::shard::{
-    AppendItem, BatchEvidence, Log, LogSource, SessionId, Shard, ShardCommand, ShardOutput,
-    TailOrigin, encode_with_batches,
+    AppendItem, BatchEvidence, Log, LogSource, ObjectCommand, ObjectId, ObjectRange, SessionId,
+    Shard, ShardCommand, ShardOutput, TailOrigin, encode_with_batches,
 };
 use forklog_core::{Change, LogId, TopicId, encode};
 use forklog_kafka::records::{BatchBuilder, Compression, ProducerStamp, validate_produced_batch};
@@ -124,6 +126,43 @@ impl Replica {
         }
     }
 
+    fn apply_object_command(&mut self, command: ObjectCommand, timer: &mut Timer) {
+        self.commit(&ShardCommand::Object(command), timer);
+    }
+
+    fn create_object_range(&mut self) -> ObjectRange {
+        self.index += 1;
+        let nonce = self.index.wrapping_mul(0x9e37_79b9_7f4a_7c15);
+        let object_id = ObjectId::new(self.shard.get_objects().get_fence().epoch, nonce);
+        ObjectRange {
+            object_id,
+            position: 8 << 20,
+            header_length: NonZeroU32::MIN.saturating_add(20_000),
+        }
+    }
+
+    /// Uploads each log's chunks as one object, and evicts and folds those older than an hour.
+    fn upload_chunks(&mut self, time_ms: i64, [upload_timer, fold_timer]: &mut [Timer; 2]) {
+        let first_log_id = LogId { owner_id: TOPIC_ID, partition: 0 };
+        let pending = self.shard.list_pending_chunks(first_log_id, u64::MAX, 512).chunks;
+        for log_chunks in pending.chunk_by(|first, next| first.0 == next.0) {
+            let (log_id, range) = (log_chunks[0].0, self.create_object_range());
+            let chunks = log_chunks.iter().map(|&(_, chunk)| (log_id, chunk, range)).collect();
+            self.apply_object_command(ObjectCommand::CommitUpload { chunks }, upload_timer);
+            if let Some(chunks) = self.shard.find_foldable_chunks(log_id, time_ms - HOUR_MS, 128) {
+                let range = self.create_object_range();
+                self.apply_object_command(
+                    ObjectCommand::FoldChunks { log_id, chunks, range },
+                    fold_timer,
+                );
+            }
+        }
+        for (_, chunk) in self.shard.list_expired_copies(|_| time_ms - HOUR_MS, 512) {
+            self.shard.evict_local_copy(&chunk);
+        }
+        while self.shard.pop_shrunk_segment(u64::MAX).is_some() {}
+    }
+
     fn trim_topic(&mut self, start: i64, pins: &[Range<i64>], timer: &mut Timer) {
         let get_log_id = |partition| LogId { owner_id: TOPIC_ID, partition };
         let logs = (0..PARTITION_COUNT).map(|p| (get_log_id(p), start, Some(pins.to_vec())));
@@ -216,6 +255,38 @@ pub async fn measure_history(directory: &Path, segment_mib: i64) -> Result<()> {
     replica.trim_topic(segment_count * record_count, &[], &mut timer);
     timer.print("entries that delete one shard's day");
     Ok(())
+}
+
+/// Objects have at least 24 MiB, and `local.retention.ms` is an hour.
+pub async fn measure_uploaded_history(directory: &Path, days: i64, segment_mib: i64) -> Result<()> {
+    let daily_count = NODE_BYTES / SHARD_COUNT as i64 / (segment_mib << 20);
+    let record_count = (segment_mib << 20) / i64::from(PARTITION_COUNT) / RECORD_SIZE;
+    let upload_period = (24 * i64::from(PARTITION_COUNT) + segment_mib - 1) / segment_mib;
+    let (mut replicas, mut timers) = (Vec::new(), Default::default());
+    for shard_index in 0..SHARD_COUNT {
+        let (mut replica, mut changes) = (Replica::default(), BTreeMap::new());
+        timers = Default::default();
+        let fence = ObjectCommand::FenceUploads { time_ms: FIRST_TIME_MS };
+        replica.apply_object_command(fence, &mut Timer::default());
+        for index in 0..days * daily_count {
+            let time_ms = FIRST_TIME_MS + DAY_MS * index / daily_count;
+            replica.append_to_topic(time_ms, record_count);
+            changes.extend(replica.flush(&mut Default::default()));
+            if index % upload_period == 0 {
+                replica.upload_chunks(time_ms, &mut timers);
+            }
+        }
+        changes.extend(replica.flush(&mut Default::default()));
+        changes.retain(|_, value| value.is_some());
+        write_checkpoint(directory, shard_index, &Vec::from_iter(changes)).await?;
+        replicas.push(replica);
+    }
+    let [upload_timer, fold_timer]: [Timer; 2] = timers;
+    upload_timer.print("applying an upload");
+    fold_timer.print("applying a manifest");
+    println!("{SHARD_COUNT} shards of {} segments", days * daily_count);
+    print_size("heap", ALLOCATOR.allocated());
+    measure_restart("restore-shards", directory)
 }
 
 /// Seals segments of 32 MiB that have one record in each batch, from 10,000 producers in each log.

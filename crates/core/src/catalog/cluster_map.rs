@@ -8,32 +8,11 @@ use forklog_api::{NodeRole, REPLAY_PROTOCOL_VERSION};
 use serde::de::{self, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
+use super::{StoreBinding, TopicConfig};
 use crate::membership::{NodeState, Topology, TopologyError};
 use crate::replay::ReplaySet;
 use crate::shard::{IDEMPOTENCY_KEY_LIFETIME_MS, MIN_IDEMPOTENCY_KEY_LIFETIME_MS};
 use crate::{NodeId, Placement, TopicId};
-
-const DEFAULT_RETENTION_MS: i64 = 7 * 24 * 3_600_000;
-
-/// `None` is the default. -1 is no limit.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct TopicConfig {
-    pub retention_ms: Option<i64>,
-    pub retention_bytes: Option<i64>,
-    pub requires_idempotence: Option<bool>,
-    pub accepts_promotions: bool,
-    pub max_batch_bytes: Option<u32>,
-}
-
-impl TopicConfig {
-    pub fn get_retention_ms(&self) -> Option<i64> {
-        Some(self.retention_ms.unwrap_or(DEFAULT_RETENTION_MS)).filter(|&limit| limit >= 0)
-    }
-
-    pub fn get_retention_bytes(&self) -> Option<u64> {
-        self.retention_bytes?.try_into().ok()
-    }
-}
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Topic {
@@ -81,6 +60,9 @@ pub struct ClusterMap {
     /// Encoded since protocol version 4.
     #[serde(skip)]
     pub replay: ReplaySet,
+    /// Encoded since protocol version 4.
+    #[serde(skip)]
+    pub object_store: Option<StoreBinding>,
 }
 
 impl Serialize for ClusterMap {
@@ -89,7 +71,7 @@ impl Serialize for ClusterMap {
         struct BaseFields<'map>(#[serde(with = "ClusterMap")] &'map ClusterMap);
 
         match self.protocol_version >= REPLAY_PROTOCOL_VERSION {
-            true => (BaseFields(self), &self.replay).serialize(serializer),
+            true => (BaseFields(self), &self.replay, &self.object_store).serialize(serializer),
             false => (BaseFields(self),).serialize(serializer),
         }
     }
@@ -97,7 +79,7 @@ impl Serialize for ClusterMap {
 
 impl<'de> Deserialize<'de> for ClusterMap {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        deserializer.deserialize_tuple(2, MapVisitor)
+        deserializer.deserialize_tuple(3, MapVisitor)
     }
 }
 
@@ -118,6 +100,7 @@ impl<'de> Visitor<'de> for MapVisitor {
         let BaseFields(mut map) = parts.next_element()?.ok_or_else(|| create_error(0))?;
         if map.protocol_version >= REPLAY_PROTOCOL_VERSION {
             map.replay = parts.next_element()?.ok_or_else(|| create_error(1))?;
+            map.object_store = parts.next_element()?.ok_or_else(|| create_error(2))?;
         }
         Ok(map)
     }

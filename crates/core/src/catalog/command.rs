@@ -3,7 +3,7 @@
 use forklog_api::{AdminErrorKind, AuditEvent, Secret, UserSettings};
 use serde::{Deserialize, Serialize};
 
-use super::{ClusterMap, NewBranch, RequestGuard, Subject, TailUsage, TopicConfig};
+use super::{ClusterMap, NewBranch, RequestGuard, StoreCommand, Subject, TailUsage, TopicConfig};
 use crate::fork::PrefixTable;
 use crate::membership::{Topology, TopologyCommand, TopologyError};
 use crate::replay::ReplayCommand;
@@ -178,6 +178,8 @@ pub enum CatalogCommand {
     },
     /// Since protocol version 4.
     Replay(ReplayCommand),
+    /// Since protocol version 4.
+    ObjectStore(StoreCommand),
 }
 
 impl CatalogCommand {

@@ -36,6 +36,7 @@ impl CatalogCommand {
             | Self::Bootstrap { .. }
             | Self::Topology(_)
             | Self::Replay(_)
+            | Self::ObjectStore(_)
             | Self::RaiseProtocolVersion { .. }
             | Self::CreateTopic { .. }
             | Self::AlterTopic { .. }

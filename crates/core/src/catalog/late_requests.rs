@@ -144,6 +144,7 @@ impl Catalog {
             | NoChange
             | Guarded { .. }
             | Replay(_)
+            | ObjectStore(_)
             | CloseRequest { .. } => Vec::new(),
         };
         effects.into_iter().flatten().collect()

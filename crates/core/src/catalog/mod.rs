@@ -11,11 +11,13 @@ mod descriptor_changes;
 mod forks;
 mod late_requests;
 mod membership;
+mod object_store;
 mod pins;
 mod quotas;
 mod request_history;
 mod requests;
 mod stops;
+mod topic_config;
 mod usage;
 mod users;
 
@@ -27,14 +29,16 @@ use serde::{Deserialize, Serialize};
 use self::baselines::Baselines;
 pub use self::branches::{Branch, BranchEntry, CopiedOffsets, MAX_FORKS_PER_BRANCH, NewBranch};
 use self::checkpoint::Key;
-pub use self::cluster_map::{ClusterMap, Topic, TopicConfig};
+pub use self::cluster_map::{ClusterMap, Topic};
 pub use self::command::{CatalogCommand, CatalogError, CatalogResult, NewFork};
 pub use self::descriptor_changes::ForkSelector;
 pub use self::forks::{ForkEntry, MAX_TICK_MS};
 pub use self::late_requests::RequestGuard;
+pub use self::object_store::{PrefixClaim, StoreBinding, StoreCommand};
 pub use self::pins::{CatalogSnapshot, PinTable, StoppedPin};
 pub use self::quotas::TailUsage;
 pub use self::request_history::{CatalogTime, RequestOrigin, Subject};
+pub use self::topic_config::{INHERITED_LOCAL_RETENTION, TopicConfig};
 pub use self::usage::{ForkBytes, ShardHoldings, ShardPass, UsageTable};
 pub use self::users::{ForkScope, MAX_SHARES_PER_FORK, User, UserReference};
 use crate::{LogId, Placement, TopicId};
@@ -114,6 +118,7 @@ impl Catalog {
             }
             CatalogCommand::Topology(command) => self.change_topology(command)?,
             CatalogCommand::Replay(command) => self.apply_replay_command(command)?,
+            CatalogCommand::ObjectStore(command) => self.apply_store_command(command)?,
             CatalogCommand::RewindShard { shard_id, end_offsets } => {
                 return Ok(self.rewind_shard(shard_id, &end_offsets.into_iter().collect()));
             }

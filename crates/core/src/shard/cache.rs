@@ -52,6 +52,7 @@ impl OpenChunk {
             seal_index,
             ordinal,
             byte_count: self.byte_count,
+            object: None,
         };
         let next = Self { expected_batch_count: self.batches.len() * 5 / 4, ..Self::default() };
         Some((chunk, std::mem::replace(self, next).batches))
@@ -69,6 +70,7 @@ pub(super) fn summarize_batches(batches: &[CachedBatch], seal_index: u64) -> Chu
         seal_index,
         ordinal: 0,
         byte_count: batches.iter().map(|cached| cached.batch.bytes.len() as u32).sum(),
+        object: None,
     }
 }
 

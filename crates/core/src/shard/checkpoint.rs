@@ -5,12 +5,14 @@ use std::io;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
 use super::idempotency::{IdempotencyKeys, KeyDigest};
 use super::log::LogHeader;
 use super::merge_list::MergeLists;
 use super::producer::{Producer, SequenceOnlyProducer};
-use super::{Chunk, Log, SealedChunks, Shard, find_log_mut};
+use super::{Chunk, Log, ObjectId, SealedChunks, Shard, find_log_mut};
+use crate::changes::ChangeList;
 use crate::{LazyChanges, LogId, ShardId, TopicId, decode, encode};
 
 /// Sealing this many logs takes under half a millisecond.
@@ -35,9 +37,24 @@ pub(super) enum Key<'a> {
     Producer(LogId, i64),
     Stops(TopicId),
     PromotionFence(LogId),
+    UploadFence,
+    Object(ObjectId),
 }
 
 type LogEntries = BTreeMap<LogId, (LogHeader, Vec<Chunk>, Vec<Producer>)>;
+
+/// Without an object, the value has the encoding of release 0.1, which lacks that last field.
+pub(super) fn write_chunk(changes: &mut ChangeList, log_id: LogId, chunk: &Chunk) {
+    let mut value = changes.serialize(chunk);
+    value.truncate(value.len() - usize::from(chunk.object.is_none()));
+    changes.set_encoded(&Key::Chunk(log_id, chunk.base_offset), Some(value));
+}
+
+fn decode_chunk(value: &[u8]) -> io::Result<Chunk> {
+    let mut bytes = SmallVec::<[u8; 128]>::from_slice(value);
+    bytes.push(0);
+    decode(&bytes)
+}
 
 impl Shard {
     /// Whether so much has changed that a later checkpoint would stall its thread, or whether a
@@ -65,7 +82,10 @@ impl Shard {
             if let Some((chunk, batches)) =
                 state.open_chunk.seal(end_offset, seal_index, chunks.len() as u32)
             {
-                self.changes.set(&Key::Chunk(log_id, chunk.base_offset), &chunk);
+                write_chunk(&mut self.changes, log_id, &chunk);
+                if self.objects.fence.epoch > 0 {
+                    self.upload_cursors.entry(log_id).or_insert(chunk.base_offset);
+                }
                 self.segment_bytes += u64::from(chunk.byte_count);
                 state.chunks.push(chunk);
                 chunks.push(batches);
@@ -105,11 +125,21 @@ impl Shard {
                 Key::Counters => shard.counters = decode(&value)?,
                 Key::Log(log_id) => logs.extend([(log_id, (decode(&value)?, vec![], vec![]))]),
                 Key::Chunk(log_id, _) => {
-                    let chunk: Chunk = decode(&value)?;
+                    let chunk = decode_chunk(&value)?;
                     logs.get_mut(&log_id).ok_or_else(|| missing_log(log_id))?.1.push(chunk);
-                    chunk_ids.push((chunk.seal_index, chunk.ordinal));
-                    shard.segment_bytes += u64::from(chunk.byte_count);
+                    shard.chunk_count += 1;
+                    if chunk.object.is_none() {
+                        chunk_ids.push((chunk.seal_index, chunk.ordinal));
+                        shard.segment_bytes += u64::from(chunk.byte_count);
+                    } else {
+                        shard.uploaded_bytes += u64::from(chunk.byte_count);
+                        if !chunk.is_manifest() {
+                            shard.local_copies.insert_copy(log_id, chunk);
+                        }
+                    }
                 }
+                Key::UploadFence => shard.objects.fence = decode(&value)?,
+                Key::Object(id) => shard.objects.restore_state(id, Some(decode(&value)?)),
                 key @ (Key::Producer(log_id, _) | Key::SequenceOnlyProducer(log_id, _)) => {
                     let producer = match key {
                         Key::Producer(..) => decode(&value)?,
@@ -135,8 +165,12 @@ impl Shard {
                 }
             }
         }
-        (shard.log_count, shard.chunk_count) = (logs.len() as u64, chunk_ids.len() as u64);
-        for (LogId { owner_id, partition }, (header, chunks, producers)) in logs {
+        shard.log_count = logs.len() as u64;
+        for (log_id @ LogId { owner_id, partition }, (header, chunks, producers)) in logs {
+            if shard.objects.fence.epoch > 0 {
+                let pending = chunks.iter().filter(|chunk| chunk.object.is_none());
+                shard.upload_cursors.extend(pending.map(|chunk| (log_id, chunk.base_offset)).min());
+            }
             let log = Log::restore(header, chunks, producers);
             shard.owners.entry(owner_id).or_default().insert_log(partition, log);
         }

@@ -5,10 +5,16 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
+use super::objects::ObjectRange;
+
 /// Near the square root of a day's chunk count. See `journal/metadata-scale.md`.
 const MAX_PAGE_LENGTH: usize = 128;
+/// No segment has this many chunks.
+const MANIFEST_ORDINAL: u32 = u32::MAX;
 
 /// A log's contiguous batches in one segment. It is the unit of deletion.
+///
+/// A *manifest* stands for contiguous uploaded chunks, which its object lists.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Chunk {
     pub base_offset: i64,
@@ -18,6 +24,37 @@ pub struct Chunk {
     pub seal_index: u64,
     pub ordinal: u32,
     pub byte_count: u32,
+    /// Present once it is uploaded. It is not part of the chunk's identity.
+    pub object: Option<ObjectRange>,
+}
+
+impl Chunk {
+    pub fn is_manifest(&self) -> bool {
+        self.ordinal == MANIFEST_ORDINAL
+    }
+
+    /// The chunk as it was sealed.
+    pub fn get_identity(&self) -> Self {
+        Self { object: None, ..*self }
+    }
+
+    /// Returns `None` unless `chunks` are uploaded, contiguous and below 4 GiB together.
+    pub fn create_manifest(chunks: &[Chunk], range: ObjectRange) -> Option<Self> {
+        let Summary { base_offset, end_offset, max_timestamp, max_append_time_ms, byte_count } =
+            Summary::from_chunks(chunks)?;
+        let is_valid = chunks.iter().all(|chunk| chunk.object.is_some() && !chunk.is_manifest())
+            && chunks.array_windows().all(|[first, next]| first.end_offset == next.base_offset);
+        is_valid.then_some(Self {
+            base_offset,
+            end_offset,
+            max_timestamp,
+            max_append_time_ms,
+            seal_index: 0,
+            ordinal: MANIFEST_ORDINAL,
+            byte_count: byte_count.try_into().ok()?,
+            object: Some(range),
+        })
+    }
 }
 
 /// Describes one or more contiguous chunks.
@@ -35,6 +72,12 @@ impl Summary {
         let Chunk { base_offset, end_offset, max_timestamp, max_append_time_ms, .. } = *chunk;
         let byte_count = chunk.byte_count.into();
         Self { base_offset, end_offset, max_timestamp, max_append_time_ms, byte_count }
+    }
+
+    fn from_chunks(chunks: &[Chunk]) -> Option<Self> {
+        let mut summary = Self::new(chunks.first()?);
+        chunks[1..].iter().for_each(|chunk| summary.add_chunk(chunk));
+        Some(summary)
     }
 
     fn add_chunk(&mut self, chunk: &Chunk) {
@@ -57,9 +100,7 @@ struct Page {
 
 impl Page {
     fn new(position: u64, chunks: Vec<Chunk>) -> Option<Self> {
-        let mut summary = Summary::new(chunks.first()?);
-        chunks[1..].iter().for_each(|chunk| summary.add_chunk(chunk));
-        Some(Self { summary, position, chunks: Arc::new(chunks) })
+        Some(Self { summary: Summary::from_chunks(&chunks)?, position, chunks: Arc::new(chunks) })
     }
 
     fn get_end_position(&self) -> u64 {
@@ -193,6 +234,31 @@ impl ChunkList {
         first.filter(|chunk| chunk.end_offset <= offsets.end)
     }
 
+    /// Replaces the contiguous chunks that `replacement` summarizes.
+    pub fn replace_chunks(&mut self, replacement: Chunk) {
+        let offsets = replacement.base_offset..replacement.end_offset;
+        let [mut first_index, last_index] =
+            [offsets.start, offsets.end - 1].map(|offset| self.find_page_index(offset));
+        // Otherwise each manifest would have a page of its own.
+        if let [.., previous, first] = &self.pages[..=first_index]
+            && previous.summary.end_offset == first.summary.base_offset
+            && previous.chunks.len() < MAX_PAGE_LENGTH
+        {
+            first_index -= 1;
+        }
+        let pages = &self.pages[first_index..=last_index];
+        let mut position = pages[0].position;
+        let chunks = pages.iter().flat_map(|page| page.chunks.iter());
+        let chunks = Vec::from_iter(chunks.filter_map(|chunk| match chunk.base_offset {
+            offset if offset == offsets.start => Some(replacement),
+            offset => (!offsets.contains(&offset)).then_some(*chunk),
+        }));
+        let pages = chunks.chunks(MAX_PAGE_LENGTH).filter_map(|chunks| {
+            Page::new(position, chunks.to_vec()).inspect(|page| position = page.get_end_position())
+        });
+        self.pages.splice(first_index..=last_index, pages);
+    }
+
     /// Removes the first `max_count` chunks that lie wholly within `offsets`.
     pub fn remove_chunks_within(&mut self, offsets: &Range<i64>, max_count: usize) -> Vec<Chunk> {
         let mut removed = Vec::new();
@@ -241,6 +307,7 @@ mod tests {
                     seal_index: 0,
                     ordinal: 0,
                     byte_count: random.random(),
+                    object: None,
                 };
                 list.push(chunk);
                 expected.push(chunk);

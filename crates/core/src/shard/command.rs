@@ -9,7 +9,7 @@ use smallvec::SmallVec;
 
 use super::{
     BatchEvidence, FollowedLogs, IdempotencyKey, LogSource, MAX_PROMOTION_COUNT, MAX_RUN_COUNT,
-    PromotionCommand,
+    ObjectCommand, PromotionCommand,
 };
 use crate::{LogId, TopicId};
 
@@ -143,6 +143,8 @@ pub enum ShardCommand {
         catalog_index: u64,
         fork_log_ids: Vec<LogId>,
     },
+    /// Since protocol version 4.
+    Object(ObjectCommand),
 }
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]

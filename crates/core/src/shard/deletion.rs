@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use super::checkpoint::Key;
 use super::producer::ProducerTable;
-use super::{PinnedRanges, Shard, ShardOutput, find_log_mut};
+use super::{Chunk, PinnedRanges, Shard, ShardOutput, find_log_mut};
 use crate::changes::ChangeList;
 use crate::{LogId, TopicId};
 
@@ -57,24 +57,34 @@ impl Shard {
         pins: &[Range<i64>],
         budget: &mut Budget,
     ) {
-        let Some(log) = find_log_mut(&mut self.owners, log_id) else { return };
         for offsets in iter_unpinned_ranges(start, pins) {
+            let Some(log) = find_log_mut(&mut self.owners, log_id) else { return };
             for chunk in log.get_state_mut().chunks.remove_chunks_within(&offsets, budget.0) {
                 budget.0 -= 1;
                 self.changes.remove(&Key::Chunk(log_id, chunk.base_offset));
-                self.segment_bytes -= u64::from(chunk.byte_count);
                 self.chunk_count -= 1;
-                self.shrunk_segments.insert(chunk.seal_index);
-                let ordinals =
-                    self.segments.get_mut(&chunk.seal_index).expect("a live chunk has a segment");
-                let index = ordinals.binary_search(&chunk.ordinal).expect("a live chunk is listed");
-                ordinals.remove(index);
-                if ordinals.is_empty() {
-                    self.segments.remove(&chunk.seal_index);
-                } else if ordinals.len() < ordinals.capacity() / 4 {
-                    ordinals.shrink_to_fit();
+                if let Some(range) = chunk.object {
+                    self.uploaded_bytes -= u64::from(chunk.byte_count);
+                    self.objects.release_object(range.object_id, false, &mut self.changes);
+                    self.evict_local_copy(&chunk);
+                } else {
+                    self.remove_from_segment(&chunk);
+                    self.shrunk_segments.insert(chunk.seal_index);
                 }
             }
+        }
+    }
+
+    pub(super) fn remove_from_segment(&mut self, chunk: &Chunk) {
+        self.segment_bytes -= u64::from(chunk.byte_count);
+        let ordinals =
+            self.segments.get_mut(&chunk.seal_index).expect("a live chunk has a segment");
+        let index = ordinals.binary_search(&chunk.ordinal).expect("a live chunk is listed");
+        ordinals.remove(index);
+        if ordinals.is_empty() {
+            self.segments.remove(&chunk.seal_index);
+        } else if ordinals.len() < ordinals.capacity() / 4 {
+            ordinals.shrink_to_fit();
         }
     }
 

@@ -193,11 +193,14 @@ impl LogState {
 
 /// The leader's side.
 impl Shard {
-    /// Whether `chunk` is live in the log `log_id`, and its segment has been written.
-    pub fn has_durable_chunk(&self, log_id: LogId, chunk: &Chunk, durable_index: u64) -> bool {
-        let is_live =
-            |log: &Log| log.get_state().chunks.find_chunk(chunk.base_offset) == Some(chunk);
-        self.get_log(log_id).is_some_and(is_live) && self.is_durable(chunk, durable_index)
+    /// Like [`Self::find_chunk`], if the chunk's segment has been written.
+    pub fn find_durable_chunk(
+        &self,
+        log_id: LogId,
+        offset: i64,
+        durable_index: u64,
+    ) -> Option<Chunk> {
+        self.find_chunk(log_id, offset).filter(|chunk| self.is_durable(chunk, durable_index))
     }
 
     /// The first offset from `offset` that is not in a deleted chunk of the log `log_id`.

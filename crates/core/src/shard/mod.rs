@@ -8,14 +8,17 @@ mod chunks;
 mod command;
 mod deletion;
 mod idempotency;
+mod local_copies;
 mod log;
 mod merge_list;
 mod mirror;
+mod objects;
 mod producer;
 mod promotion;
 mod read;
 mod retention;
 mod stops;
+mod uploads;
 mod view;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -38,10 +41,12 @@ pub use self::idempotency::{
     IDEMPOTENCY_KEY_LIFETIME_MS, IdempotencyKey, KeyRouting, MAX_IDEMPOTENCY_KEY_COUNT,
     MIN_IDEMPOTENCY_KEY_LIFETIME_MS,
 };
+use self::local_copies::LocalCopies;
 pub use self::log::Log;
 use self::merge_list::MergeLists;
 pub use self::merge_list::{MAX_RUN_COUNT, OwnRun};
 pub use self::mirror::{ChunkChanges, LogCursor, LogDelta};
+pub use self::objects::{ObjectId, ObjectRange, ObjectState, ObjectTable, UploadFence};
 use self::producer::ProducerTable;
 pub use self::producer::{BatchEvidence, SessionId, is_sequence_after};
 pub use self::promotion::{
@@ -50,6 +55,8 @@ pub use self::promotion::{
 pub use self::read::{Location, LogSource, ReadError};
 pub use self::retention::{HeldChunk, RetentionPoint};
 pub use self::stops::StopTable;
+use self::uploads::UploadCursors;
+pub use self::uploads::{ObjectCommand, PendingChunks};
 pub use self::view::FollowedLogs;
 use crate::changes::ChangeList;
 use crate::{LogId, ShardId, TopicId};
@@ -106,9 +113,14 @@ pub struct Shard {
     promotions: BTreeMap<LogId, Vec<Promotion>>,
     /// By the fork's log: the catalog index after which a promotion must have started.
     promotion_fences: BTreeMap<LogId, u64>,
-    /// The live chunk ordinals of each segment, sorted, by seal index.
+    /// The live chunk ordinals of each segment, sorted, by seal index. An uploaded chunk is no longer
+    /// live in its segment.
     segments: BTreeMap<u64, SmallVec<[u32; 4]>>,
     segment_bytes: u64,
+    objects: ObjectTable,
+    uploaded_bytes: u64,
+    upload_cursors: UploadCursors,
+    local_copies: LocalCopies,
     chunk_count: u64,
     log_count: u64,
     /// Logs with changes that no checkpoint has.
@@ -192,6 +204,7 @@ impl Shard {
                 );
             }
             ShardCommand::Group { time_ms, command } => self.groups.apply(command, time_ms),
+            ShardCommand::Object(command) => self.apply_object_command(command),
             ShardCommand::CloseTopic { topic_id } => {
                 self.close_topic(topic_id);
                 return ShardOutput::TopicClosed;
@@ -270,7 +283,7 @@ impl Shard {
         self.counters.min_catalog_index
     }
 
-    /// The batch bytes of all live chunks.
+    /// The batch bytes of the live chunks that only segments hold.
     pub fn get_segment_bytes(&self) -> u64 {
         self.segment_bytes
     }

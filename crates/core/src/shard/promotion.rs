@@ -81,6 +81,7 @@ pub fn list_appended_batches(
         ShardCommand::Promote(_)
         | ShardCommand::PromoteUnlessFenced { .. }
         | ShardCommand::FencePromotions { .. }
+        | ShardCommand::Object(_)
         | ShardCommand::StageBatch { .. }
         | ShardCommand::AllocateProducerId { .. }
         | ShardCommand::Group { .. }

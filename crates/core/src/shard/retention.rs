@@ -10,8 +10,10 @@ use super::{Chunk, Log, PinnedRanges, Shard};
 use crate::TopicId;
 
 /// A packed tail with one producer and one chunk takes their sum.
-const LOG_BYTES: u64 = 65;
-const CHUNK_BYTES: u64 = 65;
+const LOG_BYTES: u64 = 41;
+const CHUNK_BYTES: u64 = 89;
+const OBJECT_BYTES: usize = 48;
+const LOCAL_COPY_BYTES: usize = 260;
 
 /// Where retention by time puts a log's start.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -118,7 +120,10 @@ impl Shard {
 
     /// The memory of the logs and their chunk summaries, without batches.
     pub fn estimate_log_bytes(&self) -> u64 {
-        self.log_count * LOG_BYTES + self.chunk_count * CHUNK_BYTES
+        let object_count = self.objects.iter_objects().len() + self.objects.iter_garbage().len();
+        let upload_bytes =
+            object_count * OBJECT_BYTES + self.local_copies.count_copies() * LOCAL_COPY_BYTES;
+        self.log_count * LOG_BYTES + self.chunk_count * CHUNK_BYTES + upload_bytes as u64
     }
 
     /// A counter of the bytes appended to a topic. It starts again when the replica is restored.

@@ -9,6 +9,7 @@ mod idempotency_keys;
 mod late_requests;
 mod leases;
 mod model;
+mod objects;
 mod placement;
 mod planner;
 mod prefixes;

@@ -3,6 +3,7 @@
 mod disk;
 mod durable_write;
 mod network;
+mod object_store;
 mod runtime;
 
 use std::io;
@@ -41,5 +42,6 @@ fn create_environment(runtime: runtime::SystemRuntime) -> Environment {
         runtime: Arc::new(runtime),
         network: Arc::new(network::TcpNetwork),
         disk: Arc::new(disk::SystemDisk),
+        object_stores: Arc::new(object_store::SystemObjectStores),
     }
 }

@@ -64,7 +64,7 @@ impl SystemRuntime {
     }
 }
 
-fn start_pool(
+pub(super) fn start_pool(
     name: &str,
     thread_count: usize,
     on_thread_start: impl Fn() + Send + Sync + 'static,

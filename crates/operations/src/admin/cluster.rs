@@ -5,6 +5,7 @@ use forklog_api::ClusterStatus;
 use forklog_cluster::protocol::CountForks;
 use forklog_cluster::{RequestError, TrafficClass, describe_cluster};
 
+use super::object_store::describe_object_store;
 use super::problems::{find_divergences, find_problems};
 use super::replay_nodes::{add_replay_reports, find_replay_problems};
 
@@ -31,6 +32,11 @@ pub(crate) async fn get_cluster_status(access: &LogAccess, principal: &Principal
         add_replay_reports(cluster, &mut status.replay_nodes).await;
     }
     problems.extend(find_replay_problems(&status.replay_nodes));
+    let is_admin = principal.require_admin().is_ok();
+    if let Some((store, store_problems)) = describe_object_store(cluster, &view, is_admin).await {
+        status.object_store = Some(store);
+        problems.extend(store_problems);
+    }
     problems.sort_by_key(|(health, _)| std::cmp::Reverse(*health));
     status.fork_count = fork_count.ok();
     status.health = problems.first().map(|(health, _)| *health).unwrap_or_default();

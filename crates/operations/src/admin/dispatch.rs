@@ -9,6 +9,7 @@ use forklog_core::membership::NodeState;
 use super::cluster::get_cluster_status;
 use super::fork_lifecycle::{create_or_find_fork, drop_fork};
 use super::membership::{recover_cluster, set_node_state};
+use super::object_store::claim_objects;
 use super::topics::{describe_topic, list_topics};
 use super::users::{
     accept_fork, alter_user, create_user, describe_user, drop_user, list_users, reset_password,
@@ -108,6 +109,9 @@ async fn dispatch_request(
         }
         AdminRequest::InitCluster => {
             AdminResponse::InitCluster(operations.control.initialize_cluster().await?)
+        }
+        AdminRequest::ClaimObjects => {
+            AdminResponse::ClaimObjects(claim_objects(access, principal).await?)
         }
         AdminRequest::DrainNode { node_id } => AdminResponse::DrainNode(
             set_node_state(access, principal, node_id, NodeState::Draining).await?,

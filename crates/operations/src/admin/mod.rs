@@ -4,6 +4,7 @@ mod cluster;
 mod dispatch;
 mod fork_lifecycle;
 mod membership;
+mod object_store;
 mod problems;
 mod replay_nodes;
 mod topics;

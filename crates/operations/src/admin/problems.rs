@@ -13,16 +13,19 @@ use forklog_core::catalog::ClusterMap;
 use forklog_core::membership::Group;
 use tokio::time::timeout;
 
-const QUERY_TIMEOUT: Duration = Duration::from_millis(500);
+pub(super) const QUERY_TIMEOUT: Duration = Duration::from_millis(500);
 
 const MAX_LISTED_ITEMS: usize = 8;
 /// Far above the delay of a report, which counts as an error of the clock.
 const MAX_CLOCK_ERROR_MS: i64 = 2000;
 
-type Problem = (Health, String);
+pub(super) type Problem = (Health, String);
 
 /// Returns `singular 1`, or `singulars 1, 2 and 3 more`.
-fn format_items(singular: &str, items: impl IntoIterator<Item = impl Display>) -> String {
+pub(super) fn format_items(
+    singular: &str,
+    items: impl IntoIterator<Item = impl Display>,
+) -> String {
     let items: Vec<_> = items.into_iter().map(|item| item.to_string()).collect();
     let (listed, omitted) = items.split_at(items.len().min(MAX_LISTED_ITEMS));
     let suffix =

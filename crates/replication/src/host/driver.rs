@@ -87,6 +87,7 @@ impl<M: StateMachine> Replicas<M> {
             last_appended_sequence: last_sequence,
             ..Context::new(dialer.environment.clone(), wal, outbox, identity.get_incarnation())
         };
+        host.0.statistics.incarnation.store(context.incarnation, Ordering::Relaxed);
         context.outbox.set_addresses(options.peer_addresses.clone());
         Self {
             replica_options: ReplicaOptions {
@@ -356,6 +357,7 @@ impl<M: StateMachine> Replicas<M> {
         }
         self.context.now = Instant::now();
         self.context.incarnation = self.identity.get_incarnation();
+        self.host.0.statistics.incarnation.store(self.context.incarnation, Ordering::Relaxed);
         for replica in self.replicas.values_mut() {
             replica.start_recovery(&mut self.context);
         }

@@ -80,6 +80,8 @@ pub struct HostStatistics {
     pub wal_bytes: AtomicU64,
     /// The bytes a second of files that this node may send while its network is congested, or 0.
     pub copy_rate_limit: AtomicU64,
+    /// Changes whenever the disk is found to be erased, copied or restored.
+    pub incarnation: AtomicU64,
     /// An input: the part of `memory_bytes` in [`HostOptions`] that flushed entries must leave free.
     pub withheld_bytes: AtomicU64,
 }

@@ -4,6 +4,7 @@ use std::io;
 use std::sync::Arc;
 
 use forklog_api::ReplayStatistics;
+use forklog_objects::ObjectService;
 use forklog_remote_logs::RemoteReader;
 use forklog_replay::{RemoteAppender, ReplayMembership};
 
@@ -12,8 +13,10 @@ use crate::services::{ReplayServices, RoleServices, Services};
 
 pub(super) async fn start_replay_node(layers: LowerLayers) -> io::Result<Arc<Services>> {
     let cluster = &layers.cluster;
+    let objects = ObjectService::open(cluster)?;
     let reader =
-        RemoteReader::start(cluster.clone(), layers.admission.memory.budget.replay_cache).await;
+        RemoteReader::start(cluster.clone(), objects, layers.admission.memory.budget.replay_cache)
+            .await;
     let appender = Arc::new(RemoteAppender::new(cluster.clone()));
     let membership = Arc::new(ReplayMembership::new(cluster.clone()));
     let replay =

@@ -18,6 +18,7 @@ mod lag;
 mod leadership;
 mod membership;
 mod memory;
+mod object_store;
 mod partitions;
 mod producers;
 mod promotion;

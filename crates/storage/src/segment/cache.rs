@@ -28,7 +28,7 @@ const ENTRY_OVERHEAD_BYTES: usize = 128;
 /// A shorter block is copied out of its read buffer, which is mostly alignment.
 pub(super) const MIN_UNCOPIED_BLOCK_LENGTH: usize = 32 << 10;
 
-pub(crate) struct EntryWeighter<V>(fn(&V) -> usize);
+pub struct EntryWeighter<V>(fn(&V) -> usize);
 
 impl<V> Clone for EntryWeighter<V> {
     fn clone(&self) -> Self {
@@ -43,9 +43,9 @@ impl<K, V> Weighter<K, V> for EntryWeighter<V> {
 }
 
 /// Concurrent misses share one load. If its caller is cancelled or fails, another waiter loads.
-pub(crate) type WeightedCache<K, V> = Cache<K, V, EntryWeighter<V>, FixedState>;
+pub type WeightedCache<K, V> = Cache<K, V, EntryWeighter<V>, FixedState>;
 
-pub(crate) fn create_cache<K: Eq + Hash, V: Clone>(
+pub fn create_cache<K: Eq + Hash, V: Clone>(
     capacity: u64,
     typical_weight: u64,
     get_weight: fn(&V) -> usize,

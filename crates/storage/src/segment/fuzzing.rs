@@ -2,12 +2,13 @@
 
 use bytes::Bytes;
 
-use super::SegmentId;
 use super::blob_map::BlobMap;
 use super::index::{Root, decode_group, split_into_runs};
+use super::{ChunkHeader, SegmentId};
 use crate::format::Format;
 
-/// Decodes a root, an index group and a blob map whose checksums are valid, and follows their extents.
+/// Decodes a root, an index group, a blob map and a chunk header whose checksums are valid, and
+/// follows their extents.
 pub fn decode_segment_index(root: &[u8], group: &[u8], ordinal: u32, offset: i64) {
     let id = SegmentId { shard_id: 0, seal_index: 0 };
     let _ = Root::decode_page(id, &Bytes::copy_from_slice(root));
@@ -21,6 +22,10 @@ pub fn decode_segment_index(root: &[u8], group: &[u8], ordinal: u32, offset: i64
     }
     for chunk in decode_group(id, group).unwrap_or_default() {
         assert!(chunk.find_block_range(&(offset..i64::MAX)).end <= chunk.blocks.len());
+    }
+    let _ = ChunkHeader::<u64>::decode(&Bytes::copy_from_slice(group));
+    if let Ok(header) = ChunkHeader::<u64>::decode(&Format::CHUNK_HEADER.encode_envelope(group)) {
+        header.index.count_bytes(header.index.find_block_range(&(offset..i64::MAX)));
     }
     let Ok(root) = Root::decode_page(id, &Format::SEGMENT.encode_envelope(root)) else { return };
     let Ok(entry) = root.find_group(ordinal) else { return };

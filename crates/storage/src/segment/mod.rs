@@ -6,6 +6,7 @@ mod cache;
 mod chunk_reader;
 mod chunk_source;
 mod directory;
+mod export;
 mod file;
 #[cfg(fuzzing)]
 pub mod fuzzing;
@@ -30,13 +31,14 @@ use forklog_kafka::records::{RecordPosition, StoredBatch};
 use parking_lot::Mutex;
 
 pub use self::builder::{MAX_BLOCK_LENGTH, encode_chunk};
-pub(crate) use self::cache::{WeightedCache, create_cache};
+pub use self::cache::{WeightedCache, create_cache};
 pub use self::chunk_reader::ChunkReader;
 pub use self::chunk_source::{ChunkKey, ChunkSource, SharedIndex, StoredSummaries, VerifiedBlock};
 use self::directory::SegmentDirectory;
+pub use self::export::{ChunkHeader, ObjectFormat};
 use self::file::{MAX_STEP_LENGTH, SegmentFile};
 pub use self::index::{BlockIndex, ChunkIndex};
-use self::index::{Root, split_into_runs};
+use self::index::{Root, decode_group, split_into_runs};
 use self::output::{OutputRegistry, SegmentOutput};
 use self::reader::CachedReader;
 pub use self::reader::SegmentChunk;
@@ -260,6 +262,46 @@ impl SegmentStore {
             byte_count,
             has_dead_chunks: live_ordinals.len() < root.chunk_count as usize,
         })
+    }
+
+    /// Reads whole chunks for an upload, past the caches. `ordinals` are sorted.
+    pub async fn export_chunks(
+        &self,
+        id: SegmentId,
+        ordinals: &[u32],
+    ) -> Result<Vec<(ChunkIndex, Vec<VerifiedBlock>)>, SegmentError> {
+        let mut file = self.directory.open_for_repair(id).await?;
+        let root = file.load_layout().await?;
+        root.check_ordinals(ordinals)?;
+        let mut indexes = Vec::with_capacity(ordinals.len());
+        while let Some(&ordinal) = ordinals.get(indexes.len()) {
+            let (group, previous_count) = (root.find_group(ordinal)?, indexes.len());
+            let chunks = decode_group(id, &file.read_extent(group.extent).await?)?;
+            let is_requested =
+                |other: &u32| ordinals[previous_count..].binary_search(other).is_ok();
+            let chunks = (group.first_ordinal..).zip(chunks).filter(|pair| is_requested(&pair.0));
+            indexes.extend(chunks.map(|(_, index)| index));
+            if indexes.len() == previous_count {
+                return Err(SegmentError::Corrupt(format!(
+                    "{id}: the index lacks chunk {ordinal}"
+                )));
+            }
+        }
+        let extents = indexes.iter().flat_map(|index| &index.blocks).map(|block| block.extent);
+        let (extents, mut blocks) = (Vec::from_iter(extents), Vec::new());
+        for run in split_into_runs(&extents, MAX_STEP_LENGTH) {
+            let run_bytes = file.read_range(run.position, run.length).await?;
+            for (extent, bytes) in run.split_content(&run_bytes) {
+                extent.check_content(id, &bytes)?;
+                blocks.push(VerifiedBlock(bytes));
+            }
+        }
+        let mut blocks = blocks.into_iter();
+        let attach_blocks = |index: ChunkIndex| {
+            let blocks = blocks.by_ref().take(index.blocks.len()).collect();
+            (index, blocks)
+        };
+        Ok(indexes.into_iter().map(attach_blocks).collect())
     }
 
     async fn open_for_transfer(

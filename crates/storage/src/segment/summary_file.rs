@@ -31,9 +31,13 @@ type Table = Vec<(u32, Extent)>;
 fn summarize_block(batches: &[ChunkBatch]) -> Option<(Extent, BlockSummary)> {
     let mut block = Vec::with_capacity(count_batch_bytes(batches));
     batches.iter().for_each(|entry| entry.batch.encode(&mut block));
+    summarize_block_content(block.into())
+}
+
+pub(super) fn summarize_block_content(block: Bytes) -> Option<(Extent, BlockSummary)> {
     let (extent, mut remaining_bytes) =
         (Extent::new(0, &block), MAX_EXPANSION_FACTOR * block.len());
-    Some((extent, BlockSummary::from_block(block.into(), &mut remaining_bytes).ok()?))
+    Some((extent, BlockSummary::from_block(block, &mut remaining_bytes).ok()?))
 }
 
 /// Returns the content of the summary file for the segment of `chunks`, if it needs one. Awaits

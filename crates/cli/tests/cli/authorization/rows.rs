@@ -87,6 +87,7 @@ pub const ROWS: &[(Operation, Rule)] = &[
     (Operation::Admin("resume_node"), Admin),
     (Operation::Admin("remove_node"), Admin),
     (Operation::Admin("init_cluster"), Admin),
+    (Operation::Admin("claim_objects"), Admin),
     (Operation::Admin("recover_cluster"), Admin),
     (Operation::Admin("list_topics"), Authenticated),
     (Operation::Admin("list_forks"), Authenticated),

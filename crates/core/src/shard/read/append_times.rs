@@ -80,7 +80,10 @@ impl Shard {
                 let Some((whole_offsets, max_timestamp)) = location.get_summary() else { break };
                 let (_, append) =
                     self.find_append_candidate(source, prefix, offsets.start, i64::MIN)?;
-                if append.is_some_and(|(_, time_ms)| is_postdated(max_timestamp, time_ms)) {
+                // A manifest's last append can be days after that of its latest timestamp.
+                if matches!(location, Location::Sealed { chunk, .. } if chunk.is_manifest())
+                    || append.is_some_and(|(_, time_ms)| is_postdated(max_timestamp, time_ms))
+                {
                     break;
                 }
                 if offsets == whole_offsets {

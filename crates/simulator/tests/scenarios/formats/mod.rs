@@ -14,12 +14,13 @@ use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use forklog_api::{AdminRequest, NodeConfig};
 use forklog_client::{Client, ClientConfig, ProducerIdentity};
-use forklog_simulator::{Cluster, ClusterSettings, Node, wait_until};
+use forklog_simulator::{Cluster, ClusterSettings, Node, OBJECT_STORE_URL, wait_until};
 use serde_json::{Value, json};
 use tokio::time::sleep;
 
 use self::archive::{Files, install_node_files, read_archive, read_node_files, write_archive};
 use self::content::{DataSet, describe_cluster};
+use crate::object_store::restart_with_url;
 use crate::scenario::*;
 
 const ARCHIVE_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../tests/formats");
@@ -172,6 +173,40 @@ fn data_of_each_release_is_read_completely() {
             scenario.cluster.supervise(check_archive(scenario, &files)).await
         });
     }
+}
+
+#[test]
+fn data_of_release_0_1_moves_to_an_object_store() {
+    let files = read_archive(&Path::new(ARCHIVE_DIRECTORY).join("0.1.0.tar.zst")).unwrap();
+    run_cluster(async |scenario| {
+        let cluster = &scenario.cluster;
+        start_from_files(cluster, &files).await?;
+        let restart_node = |node| restart_with_url(node, Some(OBJECT_STORE_URL));
+        for node in cluster.list_members() {
+            restart_node(node)?;
+            cluster.wait_until_healthy().await?;
+        }
+        // The blobs of the entries in the WAL stay.
+        wait_until(TIMEOUT, async || {
+            for node in cluster.list_members() {
+                let mut paths = read_node_files(node)?.into_keys();
+                ensure!(paths.all(|path| path.extension() != Some("segment".as_ref())));
+            }
+            Ok(())
+        })
+        .await?;
+        cluster.list_members().into_iter().try_for_each(restart_node)?;
+        cluster.wait_until_healthy().await?;
+        // No segment is expected to remain.
+        let expected = files.clone().into_iter().filter(|(path, _)| path == EXPECTED_ENTRY);
+        let mut nodes = cluster.nodes.clone();
+        nodes
+            .iter_mut()
+            .for_each(|node| node.config.object_store_url = Some(OBJECT_STORE_URL.into()));
+        let cluster = Rc::new(Cluster { simulation: cluster.simulation.clone(), nodes });
+        let scenario = Scenario { cluster, client: scenario.client.clone() };
+        scenario.cluster.supervise(check_archive(&scenario, &expected.collect())).await
+    });
 }
 
 /// Returns `content` with the next format version, and the error that must refuse it.

@@ -16,6 +16,8 @@ const READ_ONLY_REQUESTS: &str = "cluster_status list_topics describe_topic get_
     get_fork_usage list_branches describe_branch list_users describe_user list_audit_events";
 /// These check their own precondition when they run, and success ends it permanently.
 const SELF_CHECKING_REQUESTS: &str = "init_cluster recover_cluster";
+/// No request undoes these, so a late one replaces no later decision.
+const IRREVOCABLE_REQUESTS: &str = "claim_objects";
 
 fn create_fork(name: &str, parent: &str) -> Value {
     json!({"create_fork": {"name": name, "parent": parent}})
@@ -78,7 +80,8 @@ fn every_administration_request_is_read_only_or_has_a_case() {
     let kinds = BTreeSet::from_iter(error.split('`').skip(3).step_by(2));
     let cases = list_cases();
     let tested = cases.iter().flat_map(|(request, _)| request.as_object().unwrap().keys());
-    let exempt = [READ_ONLY_REQUESTS, SELF_CHECKING_REQUESTS].map(str::split_whitespace);
+    let exempt = [READ_ONLY_REQUESTS, SELF_CHECKING_REQUESTS, IRREVOCABLE_REQUESTS]
+        .map(str::split_whitespace);
     let classified = tested.map(String::as_str).chain(exempt.into_iter().flatten());
     // It needs a user, and has its own test.
     assert_eq!(kinds, classified.chain(["accept_fork"]).collect());

@@ -1,0 +1,69 @@
+//! The object store that the cluster uses, and whether this cluster or a copy of it owns the prefix.
+//! See `journal/prefix-ownership.md`.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use super::{Catalog, CatalogError};
+use crate::NodeId;
+
+/// The owner commits each claim, and then writes it to the store.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PrefixClaim {
+    pub generation: u64,
+    /// Random.
+    pub token: u64,
+}
+
+impl PrefixClaim {
+    /// Whether the claim in the store can be this one or an earlier one of the same cluster.
+    pub fn covers(self, stored: Self) -> bool {
+        stored == self || stored.generation < self.generation
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct StoreBinding {
+    /// Chosen at random when the prefix was first used. It survives a move to another URL.
+    pub store_id: u64,
+    pub claim: PrefixClaim,
+    /// The incarnations of the disks that belong to the owner. A restored disk has another one.
+    pub owner_disks: BTreeMap<NodeId, u64>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum StoreCommand {
+    /// Every storage node reaches the store. It is refused if the cluster has one already.
+    Bind(StoreBinding),
+    /// It is refused unless the generation rises.
+    Claim(PrefixClaim),
+    AddOwnerDisk {
+        node_id: NodeId,
+        incarnation: u64,
+    },
+}
+
+impl Catalog {
+    pub(super) fn apply_store_command(
+        &mut self,
+        command: StoreCommand,
+    ) -> Result<(), CatalogError> {
+        let binding = match (self.map.object_store.clone(), command) {
+            (None, StoreCommand::Bind(binding)) => binding,
+            (Some(binding), StoreCommand::Claim(claim))
+                if claim.generation > binding.claim.generation =>
+            {
+                StoreBinding { claim, ..binding }
+            }
+            (Some(mut binding), StoreCommand::AddOwnerDisk { node_id, incarnation }) => {
+                binding.owner_disks.insert(node_id, incarnation);
+                binding.owner_disks.retain(|&node_id, _| !self.map.topology.is_removed(node_id));
+                binding
+            }
+            _ => return Err(CatalogError::Conflict),
+        };
+        self.get_map_mut().object_store = Some(binding);
+        Ok(())
+    }
+}

@@ -1,0 +1,104 @@
+//! A topic's configs. Without a config of a later release, they have the encoding of release 0.1.
+
+use std::fmt;
+
+use forklog_api::NodeConfig;
+use serde::de::{self, SeqAccess, Visitor};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+const DEFAULT_RETENTION_MS: i64 = 7 * 24 * 3_600_000;
+/// As in Kafka, this `local.retention.ms` denotes the value of `retention.ms`.
+pub const INHERITED_LOCAL_RETENTION: i64 = -2;
+
+/// Release 0.1 has a boolean where these flags are.
+const PROMOTION_FLAG: u8 = 1;
+/// [`LaterFields`] follow. Since protocol version 4.
+const EXTENSION_FLAG: u8 = 2;
+
+/// `None` is the default. -1 is no limit.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct TopicConfig {
+    pub retention_ms: Option<i64>,
+    pub retention_bytes: Option<i64>,
+    pub requires_idempotence: Option<bool>,
+    pub accepts_promotions: bool,
+    pub max_batch_bytes: Option<u32>,
+    pub local_retention_ms: Option<i64>,
+}
+
+type BaseFields = (Option<i64>, Option<i64>, Option<bool>, u8, Option<u32>);
+type LaterFields = (Option<i64>,);
+
+impl TopicConfig {
+    pub fn get_retention_ms(&self) -> Option<i64> {
+        Some(self.retention_ms.unwrap_or(DEFAULT_RETENTION_MS)).filter(|&limit| limit >= 0)
+    }
+
+    pub fn get_retention_bytes(&self) -> Option<u64> {
+        self.retention_bytes?.try_into().ok()
+    }
+
+    /// Returns `None` if local copies stay for as long as the topic retains their records.
+    pub fn get_local_retention_ms(&self, node: &NodeConfig) -> Option<i64> {
+        Some(self.local_retention_ms.unwrap_or(node.local_retention_ms)).filter(|&limit| limit >= 0)
+    }
+
+    fn get_later_fields(&self) -> LaterFields {
+        (self.local_retention_ms,)
+    }
+
+    /// Whether it needs protocol version 4.
+    pub fn has_later_fields(&self) -> bool {
+        self.get_later_fields() != LaterFields::default()
+    }
+}
+
+impl Serialize for TopicConfig {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let flags = u8::from(self.accepts_promotions) * PROMOTION_FLAG
+            + u8::from(self.has_later_fields()) * EXTENSION_FLAG;
+        let Self { retention_ms, retention_bytes, requires_idempotence, max_batch_bytes, .. } =
+            *self;
+        let base: BaseFields =
+            (retention_ms, retention_bytes, requires_idempotence, flags, max_batch_bytes);
+        match self.has_later_fields() {
+            true => (base, self.get_later_fields()).serialize(serializer),
+            false => (base,).serialize(serializer),
+        }
+    }
+}
+
+impl<'de> Deserialize<'de> for TopicConfig {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        deserializer.deserialize_tuple(2, ConfigVisitor)
+    }
+}
+
+struct ConfigVisitor;
+
+impl<'de> Visitor<'de> for ConfigVisitor {
+    type Value = TopicConfig;
+
+    fn expecting(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("a topic's configs")
+    }
+
+    fn visit_seq<A: SeqAccess<'de>>(self, mut parts: A) -> Result<TopicConfig, A::Error> {
+        let create_error = |length| de::Error::invalid_length(length, &self);
+        let (retention_ms, retention_bytes, requires_idempotence, flags, max_batch_bytes) =
+            parts.next_element::<BaseFields>()?.ok_or_else(|| create_error(0))?;
+        let (local_retention_ms,) = match flags & !PROMOTION_FLAG {
+            0 => LaterFields::default(),
+            EXTENSION_FLAG => parts.next_element()?.ok_or_else(|| create_error(1))?,
+            _ => return Err(de::Error::custom(format!("unknown topic config flags {flags}"))),
+        };
+        Ok(TopicConfig {
+            retention_ms,
+            retention_bytes,
+            requires_idempotence,
+            accepts_promotions: flags & PROMOTION_FLAG != 0,
+            max_batch_bytes,
+            local_retention_ms,
+        })
+    }
+}

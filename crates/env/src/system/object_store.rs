@@ -1,0 +1,138 @@
+//! S3 and directories, through the `object_store` crate. `journal/object-store.md` lists what this
+//! relies on.
+
+use std::io;
+use std::ops::Range;
+use std::sync::{Arc, LazyLock};
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use futures::stream::{self, BoxStream};
+use futures::{FutureExt, StreamExt, TryStreamExt};
+use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey};
+use object_store::local::LocalFileSystem;
+use object_store::path::Path;
+use object_store::prefix::PrefixStore;
+use object_store::{Error, GetOptions, ObjectStoreExt, PutMode, PutPayload, RetryConfig};
+use tokio::runtime::Handle;
+
+use super::runtime::start_pool;
+use crate::{ObjectStore, ObjectStores};
+
+/// The crate's default of 10 retries in 3 minutes would hold a fetch. Callers retry too.
+const MAX_RETRY_COUNT: usize = 3;
+const RETRY_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// A request's signature hashes the whole object without yielding, for tens of milliseconds.
+static UPLOAD_POOL: LazyLock<Handle> =
+    LazyLock::new(|| start_pool("upload", 2, || ()).expect("cannot start the upload threads"));
+
+pub(super) struct SystemObjectStores;
+
+fn open_bucket(bucket: &str) -> io::Result<AmazonS3> {
+    // It fails if a provider is installed already.
+    #[allow(deprecated, reason = "it lacks only post-quantum key exchange")]
+    let _ = rustls::crypto::ring::default_provider().install_default();
+    let retry = RetryConfig {
+        max_retries: MAX_RETRY_COUNT,
+        retry_timeout: RETRY_TIMEOUT,
+        ..RetryConfig::default()
+    };
+    let builder = AmazonS3Builder::from_env().with_bucket_name(bucket).with_retry(retry);
+    let keys = [AmazonS3ConfigKey::S3Endpoint, AmazonS3ConfigKey::Endpoint];
+    let is_plaintext = match keys.iter().find_map(|key| builder.get_config_value(key)) {
+        Some(endpoint) if endpoint.starts_with("http://") => true,
+        Some(endpoint) if !endpoint.starts_with("https://") => {
+            let message = format!(
+                "AWS_ENDPOINT_URL must start with https:// or http://, but is {endpoint:?}"
+            );
+            return Err(io::Error::other(message));
+        }
+        _ => false,
+    };
+    builder.with_allow_http(is_plaintext).build().map_err(convert_error)
+}
+
+impl ObjectStores for SystemObjectStores {
+    fn open_store(&self, url: &str) -> io::Result<Arc<dyn ObjectStore>> {
+        let parse_prefix = |prefix| Path::parse(prefix).map_err(io::Error::other);
+        Ok(Arc::new(SystemObjectStore(match url.split_once("://") {
+            Some(("s3", location)) => {
+                let (bucket, prefix) = location.split_once('/').unwrap_or((location, ""));
+                let store = open_bucket(bucket)?;
+                Arc::new(PrefixStore::new(store, parse_prefix(prefix)?))
+            }
+            Some(("file", directory)) => {
+                let store = LocalFileSystem::new().with_fsync(true);
+                Arc::new(PrefixStore::new(store, parse_prefix(directory)?))
+            }
+            _ => return Err(io::Error::other("expected an s3:// or a file:// URL")),
+        })))
+    }
+}
+
+fn convert_error(error: Error) -> io::Error {
+    let kind = match error {
+        Error::NotFound { .. } => io::ErrorKind::NotFound,
+        Error::AlreadyExists { .. } => io::ErrorKind::AlreadyExists,
+        Error::PermissionDenied { .. } | Error::Unauthenticated { .. } => {
+            io::ErrorKind::PermissionDenied
+        }
+        _ => io::ErrorKind::Other,
+    };
+    // The message of a transport error leaves out its cause, such as a refused connection.
+    let sources = std::iter::successors(std::error::Error::source(&error), |error| error.source());
+    let (message, cause) = (error.to_string(), sources.last().map(ToString::to_string));
+    let cause = cause.filter(|cause| !message.contains(cause)).map(|cause| format!(": {cause}"));
+    io::Error::new(kind, (message + &cause.unwrap_or_default()).replace('\n', " "))
+}
+
+struct SystemObjectStore(Arc<dyn object_store::ObjectStore>);
+
+impl SystemObjectStore {
+    async fn put_payload(&self, key: &str, payload: PutPayload, mode: PutMode) -> io::Result<()> {
+        let (store, path) = (self.0.clone(), Path::from(key));
+        let put = async move { store.put_opts(&path, payload, mode.into()).await };
+        let (task, result) = put.remote_handle();
+        UPLOAD_POOL.spawn(task);
+        result.await.map(drop).map_err(convert_error)
+    }
+}
+
+#[async_trait]
+impl ObjectStore for SystemObjectStore {
+    async fn write_object(&self, key: &str, parts: Vec<Bytes>) -> io::Result<()> {
+        self.put_payload(key, parts.into_iter().collect(), PutMode::Overwrite).await
+    }
+
+    async fn create_object(&self, key: &str, content: Bytes) -> io::Result<()> {
+        self.put_payload(key, content.into(), PutMode::Create).await
+    }
+
+    async fn read_object(&self, key: &str, range: Option<Range<u64>>) -> io::Result<Bytes> {
+        let response = self.0.get_opts(&key.into(), GetOptions::new().with_range(range)).await;
+        response.map_err(convert_error)?.bytes().await.map_err(convert_error)
+    }
+
+    async fn read_length(&self, key: &str) -> io::Result<u64> {
+        Ok(self.0.head(&key.into()).await.map_err(convert_error)?.size)
+    }
+
+    async fn delete_objects(&self, keys: Vec<String>) -> io::Result<()> {
+        let mut results =
+            self.0.delete_stream(stream::iter(keys).map(|key| Ok(key.into())).boxed());
+        while let Some(result) = results.next().await {
+            match result {
+                Ok(_) | Err(Error::NotFound { .. }) => {}
+                Err(error) => return Err(convert_error(error)),
+            }
+        }
+        Ok(())
+    }
+
+    fn list_names(&self, directory: &str) -> BoxStream<'static, io::Result<String>> {
+        let objects = self.0.list(Some(&directory.into())).map_err(convert_error);
+        objects.map_ok(|object| object.location.filename().unwrap_or_default().to_owned()).boxed()
+    }
+}

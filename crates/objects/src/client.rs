@@ -1,0 +1,168 @@
+//! Requests for a shard's objects, each with a timeout.
+
+use std::io;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use crc_fast::{CrcAlgorithm, Digest};
+use forklog_cluster::Cluster;
+use forklog_core::ShardId;
+use forklog_core::shard::ObjectId;
+use forklog_env::ObjectStore;
+use futures::{StreamExt, TryStreamExt};
+use parking_lot::Mutex;
+use tokio::sync::Semaphore;
+use tokio::time::{Instant, timeout};
+
+use crate::metrics::{RequestKind, StoreMetrics};
+
+const MAX_CONCURRENT_REQUESTS: usize = 128;
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
+/// While the store answers nothing, requests fail at once for this long after each timeout. A fetch
+/// then still serves its other partitions.
+const OUTAGE_PAUSE: Duration = Duration::from_secs(5);
+/// That of S3.
+const LIST_PAGE_LENGTH: usize = 1000;
+const CHECKSUM_STEP_LENGTH: usize = 1 << 20;
+
+#[derive(Default)]
+struct Availability {
+    success_count: u64,
+    paused_until: Option<Instant>,
+}
+
+/// Each traffic class has its own.
+pub struct StoreClient {
+    pub(crate) cluster: Arc<Cluster>,
+    pub(crate) store: Arc<dyn ObjectStore>,
+    pub(crate) metrics: StoreMetrics,
+    permits: Semaphore,
+    availability: Mutex<Availability>,
+}
+
+/// Returns the length and the checksum of the concatenated `parts`.
+async fn compute_checksum(parts: &[Bytes]) -> (u64, u64) {
+    let mut digest = Digest::new(CrcAlgorithm::Crc64Nvme);
+    for part in parts {
+        for step in part.chunks(CHECKSUM_STEP_LENGTH) {
+            digest.update(step);
+            tokio::task::yield_now().await;
+        }
+    }
+    (digest.get_amount(), digest.finalize())
+}
+
+impl StoreClient {
+    pub(crate) fn open(
+        cluster: Arc<Cluster>,
+        url: &str,
+        metrics: StoreMetrics,
+    ) -> io::Result<Self> {
+        let store = cluster.environment.object_stores.open_store(url)?;
+        let permits = Semaphore::new(MAX_CONCURRENT_REQUESTS);
+        Ok(Self { cluster, store, metrics, permits, availability: Mutex::default() })
+    }
+
+    pub(crate) async fn send_request<T>(
+        &self,
+        kind: RequestKind,
+        request: impl Future<Output = io::Result<T>>,
+    ) -> io::Result<T> {
+        let create_timeout_error = || {
+            let message = format!("the object store sent no response within {REQUEST_TIMEOUT:?}");
+            io::Error::new(io::ErrorKind::TimedOut, message)
+        };
+        let Availability { success_count, paused_until } = *self.availability.lock();
+        if paused_until.is_some_and(|time| Instant::now() < time) {
+            return Err(create_timeout_error());
+        }
+        self.metrics.requests[kind as usize].inc();
+        let response = timeout(REQUEST_TIMEOUT, async {
+            let _permit = self.permits.acquire().await;
+            request.await
+        });
+        let (response, mut availability) = (response.await, self.availability.lock());
+        match response {
+            Ok(Ok(_)) => availability.success_count += 1,
+            Err(_) if availability.success_count == success_count => {
+                availability.paused_until = Some(Instant::now() + OUTAGE_PAUSE)
+            }
+            _ => {}
+        }
+        let result = response.unwrap_or_else(|_| Err(create_timeout_error()));
+        result.inspect_err(|_| _ = self.metrics.errors[kind as usize].inc())
+    }
+
+    /// Two clusters on one prefix share no key, even in a store that ignores write conditions.
+    fn get_directory(&self, shard_id: ShardId) -> String {
+        format!("{:016x}/{shard_id}", self.cluster.map.load().cluster_uid)
+    }
+
+    pub fn get_key(&self, shard_id: ShardId, object_id: ObjectId) -> String {
+        format!("{}/{object_id}", self.get_directory(shard_id))
+    }
+
+    /// Writes a new object of `epoch`, and reads it back. After an error, a sweep removes whatever
+    /// was or will be written.
+    pub async fn upload_object(
+        &self,
+        shard_id: ShardId,
+        epoch: u32,
+        parts: Vec<Bytes>,
+    ) -> io::Result<ObjectId> {
+        let object_id = ObjectId::new(epoch, self.cluster.environment.generate_random_u64());
+        let (key, expected) = (self.get_key(shard_id, object_id), compute_checksum(&parts).await);
+        self.send_request(RequestKind::Put, self.store.write_object(&key, parts)).await?;
+        self.metrics.written_bytes.inc_by(expected.0);
+        let content = self.read_object(shard_id, object_id, None).await?;
+        if compute_checksum(&[content]).await != expected {
+            let message = format!("the object {key} differs from what was written");
+            return Err(io::Error::new(io::ErrorKind::InvalidData, message));
+        }
+        Ok(object_id)
+    }
+
+    pub(crate) async fn read_object(
+        &self,
+        shard_id: ShardId,
+        object_id: ObjectId,
+        range: Option<Range<u64>>,
+    ) -> io::Result<Bytes> {
+        let key = self.get_key(shard_id, object_id);
+        let bytes =
+            self.send_request(RequestKind::Get, self.store.read_object(&key, range)).await?;
+        self.metrics.read_bytes.inc_by(bytes.len() as u64);
+        Ok(bytes)
+    }
+
+    /// Returns 0 for a missing object.
+    pub async fn read_length(&self, shard_id: ShardId, object_id: ObjectId) -> io::Result<u64> {
+        let key = self.get_key(shard_id, object_id);
+        match self.send_request(RequestKind::Head, self.store.read_length(&key)).await {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(0),
+            result => result,
+        }
+    }
+
+    pub async fn delete_objects(&self, shard_id: ShardId, ids: &[ObjectId]) -> io::Result<()> {
+        let keys = ids.iter().map(|&object_id| self.get_key(shard_id, object_id)).collect();
+        self.send_request(RequestKind::Delete, self.store.delete_objects(keys)).await
+    }
+
+    /// Returns the sorted IDs of a shard's objects. It ignores a key that no upload can have.
+    pub async fn list_objects(&self, shard_id: ShardId) -> io::Result<Vec<ObjectId>> {
+        let (mut names, mut ids) =
+            (self.store.list_names(&self.get_directory(shard_id)), Vec::new());
+        loop {
+            let page = names.by_ref().take(LIST_PAGE_LENGTH).try_collect::<Vec<_>>();
+            let page = self.send_request(RequestKind::List, page).await?;
+            ids.extend(page.iter().filter_map(|name| ObjectId::parse_name(name)));
+            if page.len() < LIST_PAGE_LENGTH {
+                ids.sort_unstable();
+                return Ok(ids);
+            }
+        }
+    }
+}

@@ -1,0 +1,24 @@
+//! A node's use of the object store: keys, the ownership of the prefix, verified writes, and reads
+//! with read-ahead. `docs/object-store.md` describes it.
+
+mod check;
+mod chunk;
+mod client;
+mod fallback;
+mod manifest;
+mod marker;
+mod metrics;
+mod ownership;
+mod range_buffer;
+mod read_ahead;
+mod reader;
+mod service;
+
+pub use self::check::check_store;
+pub use self::chunk::{ObjectBuilder, ObjectChunk, get_chunk_key};
+pub use self::client::StoreClient;
+pub use self::fallback::FallbackChunk;
+pub use self::ownership::Ownership;
+pub use self::read_ahead::{ChunkLocator, get_extent};
+pub use self::reader::ObjectReader;
+pub use self::service::{MISSING_URL_MESSAGE, ObjectService};

@@ -1,0 +1,83 @@
+//! One traffic class's reads from the object store.
+
+use std::io;
+use std::sync::Arc;
+
+use forklog_cluster::protocol::ChunkAddress;
+use forklog_core::shard::Chunk;
+use forklog_env::Pool;
+use forklog_storage::{SegmentError, WeightedCache, create_cache};
+use parking_lot::Mutex;
+
+use crate::client::StoreClient;
+use crate::range_buffer::{MAX_RANGE_LENGTH, ObjectKey, RangeBuffer};
+use crate::read_ahead::Streams;
+
+const MAX_BUFFER_BYTES: u64 = 1 << 30;
+/// The cache of manifests has this fraction of the buffer's capacity, in addition to it.
+const MANIFEST_CACHE_DIVISOR: u64 = 4;
+
+/// Use it only on the pool of its class.
+pub struct ObjectReader {
+    pub(crate) client: Arc<StoreClient>,
+    pub(crate) pool: Pool,
+    pub(crate) buffer: RangeBuffer,
+    pub(crate) streams: Mutex<Streams>,
+    manifests: WeightedCache<ObjectKey, Arc<[Chunk]>>,
+}
+
+impl ObjectReader {
+    pub(crate) fn new(client: Arc<StoreClient>, pool: Pool, buffer_bytes: u64) -> Arc<Self> {
+        let buffer = RangeBuffer::new(
+            client.clone(),
+            pool,
+            buffer_bytes.clamp(2 * MAX_RANGE_LENGTH, MAX_BUFFER_BYTES),
+        );
+        let get_weight = |chunks: &Arc<[Chunk]>| size_of_val(&**chunks);
+        let manifests = create_cache(buffer.capacity / MANIFEST_CACHE_DIVISOR, 8 << 10, get_weight);
+        Arc::new(Self { client, pool, buffer, streams: Mutex::new(Streams::new()), manifests })
+    }
+
+    /// Runs `read`, and once more if its result is corrupt, which may be the fault of the network.
+    /// Its argument is true for the first attempt.
+    pub(crate) async fn read_verified<T, F: Future<Output = Result<T, SegmentError>>>(
+        &self,
+        (shard_id, object_id): ObjectKey,
+        read: impl Fn(bool) -> F,
+    ) -> Result<T, SegmentError> {
+        let mut result = read(true).await;
+        if let Err(SegmentError::Corrupt(_)) = result {
+            result = read(false).await;
+        }
+        let damage = match result {
+            Err(SegmentError::Corrupt(message)) => format!("is corrupt: {message}"),
+            Err(SegmentError::Io(error)) if error.kind() == io::ErrorKind::NotFound => {
+                "is missing".into()
+            }
+            result => return result,
+        };
+        let message = format!("the object {} {damage}", self.client.get_key(shard_id, object_id));
+        // Clients repeat the read several times a second.
+        if (self.client.metrics.damaged_reads.inc() + 1).is_power_of_two() {
+            tracing::error!("{message}");
+        }
+        Err(io::Error::new(io::ErrorKind::InvalidData, message).into())
+    }
+
+    /// Returns the chunks of the manifest at `address`.
+    pub async fn read_manifest(
+        &self,
+        ChunkAddress { shard_id, log_id, chunk }: ChunkAddress,
+    ) -> Result<Arc<[Chunk]>, SegmentError> {
+        let range = chunk.object.ok_or(SegmentError::Missing)?;
+        let read = |_| async move {
+            let (stored_id, chunks) = self.client.read_manifest(shard_id, range.object_id).await?;
+            if (stored_id, Chunk::create_manifest(&chunks, range)) != (log_id, Some(chunk)) {
+                return Err(SegmentError::Corrupt("it lists other chunks".into()));
+            }
+            Ok(Arc::from(chunks))
+        };
+        let key = (shard_id, range.object_id);
+        self.manifests.get_or_insert_async(&key, self.read_verified(key, read)).await
+    }
+}

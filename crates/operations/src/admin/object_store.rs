@@ -1,0 +1,101 @@
+//! The status of the object store, from all storage nodes, and the claim of its prefix.
+
+use std::collections::BTreeMap;
+
+use forklog_access::{AuditedAction, LogAccess, Principal};
+use forklog_api::{Health, ObjectStoreStatus};
+use forklog_cluster::protocol::{ClaimPrefix, GetObjectStatus, ObjectStatus, RELEASE_0_2_VERSION};
+use forklog_cluster::{Cluster, ClusterView, RequestError, Result, TrafficClass, commit_change};
+use forklog_core::NodeId;
+use forklog_core::catalog::CatalogCommand;
+use futures::future::join_all;
+use tokio::time::timeout;
+
+use super::problems::{Problem, QUERY_TIMEOUT, format_items};
+
+/// Three times the longest wait of a chunk for others to fill its object.
+const MAX_UPLOAD_LAG_MS: u64 = 90_000;
+/// Deletions are late after this fraction of the grace period and [`MAX_UPLOAD_LAG_MS`] more.
+const DELETION_LAG_DIVISOR: u64 = 8;
+
+/// Returns each effect with its cause.
+fn explain_node(cluster: &Cluster, status: &ObjectStatus) -> Vec<(&'static str, String)> {
+    let ObjectStatus { obstacle, last_error, progress, .. } = status;
+    let max_deletion_lag_ms =
+        cluster.config.object_deletion_delay_ms / DELETION_LAG_DIVISOR + MAX_UPLOAD_LAG_MS;
+    let get_cause = || obstacle.as_ref().or(last_error.as_ref()).cloned().unwrap_or_default();
+    let effects = [
+        ("nothing is uploaded to the object store, evicted or deleted", obstacle.clone()),
+        (
+            "uploads to the object store lag",
+            (progress.upload_lag_ms > MAX_UPLOAD_LAG_MS).then(get_cause),
+        ),
+        (
+            "deletions from the object store lag",
+            (progress.deletion_lag_ms > max_deletion_lag_ms).then(get_cause),
+        ),
+    ];
+    effects.into_iter().filter_map(|(effect, cause)| Some((effect, cause?))).collect()
+}
+
+/// Returns `None` without an object store. A store's errors name its bucket and its access key, so
+/// they are left out unless `includes_causes`.
+pub(crate) async fn describe_object_store(
+    cluster: &Cluster,
+    view: &ClusterView,
+    includes_causes: bool,
+) -> Option<(ObjectStoreStatus, Vec<Problem>)> {
+    if cluster.config.object_store_url.is_none() && cluster.map.load().object_store.is_none() {
+        return None;
+    }
+    let query_node = async |node_id: NodeId| {
+        let call = cluster.call(node_id, TrafficClass::Production, GetObjectStatus);
+        Some((node_id, timeout(QUERY_TIMEOUT, call).await.ok()?.ok()?))
+    };
+    let nodes = view.live_nodes.iter();
+    let nodes = nodes.filter(|(_, report)| report.max_protocol_version >= RELEASE_0_2_VERSION);
+    let node_ids = Vec::from_iter(nodes.map(|(node_id, _)| *node_id));
+    let (mut total, mut affected) = (ObjectStoreStatus::default(), BTreeMap::new());
+    for (node_id, status) in
+        join_all(node_ids.into_iter().map(query_node)).await.into_iter().flatten()
+    {
+        total.upload_lag_ms = total.upload_lag_ms.max(status.progress.upload_lag_ms);
+        total.pending_bytes += status.progress.led_pending_bytes;
+        total.stored_bytes += status.progress.uploaded_bytes;
+        total.missing_object_count += status.progress.missing_object_count;
+        for (effect, cause) in explain_node(cluster, &status) {
+            // The errors of one outage differ only in their details.
+            let key = (effect, String::from_iter(cause.chars().take(32)));
+            affected.entry(key).or_insert((cause, Vec::new())).1.push(node_id);
+        }
+    }
+    let mut messages =
+        Vec::from_iter(affected.into_iter().map(|((effect, _), (cause, node_ids))| {
+            let cause = if includes_causes && !cause.is_empty() {
+                format!(": {cause}")
+            } else {
+                String::new()
+            };
+            let (nodes, lag_s) = (format_items("node", node_ids), total.upload_lag_ms / 1000);
+            format!("{effect} on {nodes}, and the upload lag is {lag_s} s{cause}")
+        }));
+    messages.extend((total.missing_object_count > 0).then(|| {
+        format!(
+            "the object store lacks {} objects, whose records cannot be read; the logs of the shards' \
+             leaders name them; restore them in the bucket",
+            total.missing_object_count
+        )
+    }));
+    Some((total, messages.into_iter().map(|message| (Health::Degraded, message)).collect()))
+}
+
+pub(crate) async fn claim_objects(access: &LogAccess, principal: &Principal) -> Result<()> {
+    let cluster = &access.cluster;
+    let node_id = cluster.gossip.get_view().controller_leader;
+    let node_id =
+        node_id.ok_or_else(|| RequestError::not_leader("the controller has no leader"))?;
+    cluster.call(node_id, TrafficClass::Production, ClaimPrefix).await?;
+    let action = AuditedAction::new("objects.claim", &cluster.config.cluster_id);
+    let command = access.guards.audit_command(principal, action, CatalogCommand::NoChange);
+    commit_change(cluster, command).await.map(drop)
+}

@@ -1,0 +1,119 @@
+//! The object store as the origin of the chunks that the cache lacks. A mirror does not learn of the
+//! upload of a chunk that it already lists, so a miss asks a storage node where the chunks are.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use forklog_cluster::protocol::ChunkAddress;
+use forklog_cluster::{Cluster, Result};
+use forklog_core::shard::Chunk;
+use forklog_core::{LogId, ShardId};
+use forklog_objects::{ChunkLocator, ObjectChunk, ObjectReader, get_chunk_key};
+use forklog_storage::{
+    ChunkCache, ChunkKey, ChunkSource, ReadClass, SegmentError, SharedIndex, StoredSummaries,
+    VerifiedBlock, WeightedCache, create_cache,
+};
+use tokio::sync::OnceCell;
+
+use crate::peer_chunks::list_uploaded_chunks;
+
+const CACHED_LOCATION_COUNT: u64 = 65_536;
+
+pub(crate) struct ObjectOrigin {
+    cluster: Arc<Cluster>,
+    pub reader: Arc<ObjectReader>,
+    cache: ChunkCache,
+    /// Uploaded chunks, by their keys.
+    locations: WeightedCache<ChunkKey, Chunk>,
+}
+
+impl ObjectOrigin {
+    pub fn new(cluster: Arc<Cluster>, reader: Arc<ObjectReader>, cache: ChunkCache) -> Self {
+        Self { cluster, reader, cache, locations: create_cache(CACHED_LOCATION_COUNT, 1, |_| 1) }
+    }
+
+    /// Returns uploaded chunks from the one that holds `offset`, and remembers them.
+    async fn fetch_locations(
+        &self,
+        shard_id: ShardId,
+        log_id: LogId,
+        offset: i64,
+    ) -> Result<Vec<(ChunkKey, Chunk)>, SegmentError> {
+        let chunks = list_uploaded_chunks(&self.cluster, shard_id, log_id, offset).await?;
+        let remember_chunk = |chunk| {
+            let key = get_chunk_key(&self.cluster, ChunkAddress { shard_id, log_id, chunk });
+            self.locations.insert(key, chunk);
+            (key, chunk)
+        };
+        Ok(chunks.into_iter().map(remember_chunk).collect())
+    }
+
+    pub fn open_chunk(self: &Arc<Self>, class: ReadClass, address: ChunkAddress) -> LocatedChunk {
+        LocatedChunk { origin: self.clone(), class, address, source: OnceCell::new() }
+    }
+}
+
+#[async_trait]
+impl ChunkLocator for ObjectOrigin {
+    async fn list_remote_chunks(
+        &self,
+        _: ReadClass,
+        shard_id: ShardId,
+        log_id: LogId,
+        offset: i64,
+    ) -> Result<Vec<Chunk>> {
+        let chunks = self.fetch_locations(shard_id, log_id, offset).await?.into_iter();
+        Ok(chunks.take_while(|(key, _)| !self.cache.has_chunk(*key)).map(|entry| entry.1).collect())
+    }
+}
+
+/// It fails with `Missing` unless the chunk is uploaded.
+pub(crate) struct LocatedChunk {
+    origin: Arc<ObjectOrigin>,
+    class: ReadClass,
+    address: ChunkAddress,
+    source: OnceCell<ObjectChunk>,
+}
+
+impl LocatedChunk {
+    async fn locate_object(&self) -> Result<ObjectChunk, SegmentError> {
+        let Self { origin, class, address, .. } = self;
+        let (ChunkAddress { shard_id, log_id, chunk }, key) = (*address, self.get_key());
+        let mut chunk = origin.locations.get(&key).unwrap_or(chunk);
+        if chunk.object.is_none() {
+            let chunks = origin.fetch_locations(shard_id, log_id, chunk.base_offset).await?;
+            chunk = chunks.first().filter(|first| first.0 == key).map_or(chunk, |first| first.1);
+        }
+        let address = ChunkAddress { chunk, ..*address };
+        ObjectChunk::open(origin.reader.clone(), origin.clone(), *class, address)
+            .ok_or(SegmentError::Missing)
+    }
+
+    async fn get_source(&self) -> Result<&ObjectChunk, SegmentError> {
+        self.source.get_or_try_init(|| self.locate_object()).await
+    }
+}
+
+#[async_trait]
+impl ChunkSource for LocatedChunk {
+    fn get_key(&self) -> ChunkKey {
+        get_chunk_key(&self.origin.cluster, self.address)
+    }
+
+    async fn read_index(&self) -> Result<SharedIndex, SegmentError> {
+        self.get_source().await?.read_index().await
+    }
+
+    async fn read_blocks(
+        &self,
+        index: &SharedIndex,
+        block_range: Range<usize>,
+    ) -> Result<Vec<VerifiedBlock>, SegmentError> {
+        self.get_source().await?.read_blocks(index, block_range).await
+    }
+
+    async fn read_summaries(&self) -> Result<StoredSummaries, SegmentError> {
+        self.get_source().await?.read_summaries().await
+    }
+}

@@ -1,0 +1,74 @@
+//! Starts the grace period of unused objects, and deletes them after it.
+
+use forklog_cluster::Result;
+use forklog_core::ShardId;
+use forklog_core::shard::{ObjectCommand, ObjectId, ObjectState, ObjectTable, Shard};
+use forklog_storage::SegmentError;
+
+use super::state::Tiering;
+
+/// One request of S3 deletes up to 1,000.
+const OBJECTS_PER_ENTRY: usize = 512;
+/// Deletions wait for this fraction of the grace period more, so that each request has many.
+const BATCHING_DIVISOR: i64 = 64;
+const MAX_CLOCK_ERROR_MS: i64 = 60_000;
+
+pub(super) async fn queue_objects(
+    tiering: &Tiering,
+    shard_id: ShardId,
+    ids: &[ObjectId],
+) -> Result<()> {
+    for object_ids in ids.chunks(OBJECTS_PER_ENTRY) {
+        let time_ms = tiering.cluster.gossip.get_view().clock.get_append_time_ms();
+        let command = ObjectCommand::QueueObjects { time_ms, object_ids: object_ids.to_vec() };
+        tiering.commit_command(shard_id, command).await?;
+    }
+    Ok(())
+}
+
+/// Lists the unused objects, and those that a wrong clock has queued at a time after `max_time_ms`.
+fn list_undated_objects(table: &ObjectTable, max_time_ms: i64) -> Vec<ObjectId> {
+    let max_state = ObjectState::Queued { time_ms: max_time_ms };
+    let unused = table.iter_garbage().take_while(|(state, _)| *state == ObjectState::Unused);
+    let postdated = table.iter_garbage().rev().take_while(|(state, _)| *state > max_state);
+    unused.chain(postdated).take(OBJECTS_PER_ENTRY).map(|(_, object_id)| object_id).collect()
+}
+
+/// Lists the objects that were queued by `cutoff_ms`, once one of them is `slack_ms` older.
+fn list_expired_objects(table: &ObjectTable, cutoff_ms: i64, slack_ms: i64) -> Vec<ObjectId> {
+    let list_until = |time_ms| {
+        let queued = table.iter_garbage().skip_while(|(state, _)| *state == ObjectState::Unused);
+        queued.take_while(move |(state, _)| *state <= ObjectState::Queued { time_ms })
+    };
+    let max_count = list_until(cutoff_ms - slack_ms).next().map_or(0, |_| OBJECTS_PER_ENTRY);
+    list_until(cutoff_ms).take(max_count).map(|(_, object_id)| object_id).collect()
+}
+
+pub(super) async fn delete_unused_objects(tiering: &Tiering, shard_id: ShardId) -> Result<()> {
+    let delay_ms = tiering.cluster.config.object_deletion_delay_ms as i64;
+    loop {
+        let clock = tiering.cluster.gossip.get_view().clock;
+        let Some(now_ms) = clock.get_expiry_time_ms() else { return Ok(()) };
+        let max_time_ms = clock.get_append_time_ms() + MAX_CLOCK_ERROR_MS;
+        let list_objects = move |shard: &Shard| {
+            let (table, slack_ms) = (shard.get_objects(), delay_ms / BATCHING_DIVISOR);
+            (
+                list_undated_objects(table, max_time_ms),
+                list_expired_objects(table, now_ms - delay_ms, slack_ms),
+            )
+        };
+        let (unused_ids, object_ids) = tiering.query_shard(shard_id, list_objects).await?;
+        let is_complete = unused_ids.len().max(object_ids.len()) < OBJECTS_PER_ENTRY;
+        queue_objects(tiering, shard_id, &unused_ids).await?;
+        if !object_ids.is_empty() {
+            tiering.objects.ownership.refresh_marker().await;
+            tiering.check_ownership()?;
+            let deletion = tiering.objects.client.delete_objects(shard_id, &object_ids);
+            deletion.await.map_err(SegmentError::Io)?;
+            tiering.commit_command(shard_id, ObjectCommand::ForgetObjects { object_ids }).await?;
+        }
+        if is_complete {
+            return Ok(());
+        }
+    }
+}

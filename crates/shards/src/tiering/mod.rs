@@ -1,0 +1,19 @@
+//! Moves sealed chunks to the object store, and deletes their objects. `docs/object-store.md`
+//! describes the steps.
+
+mod deletion;
+mod eviction;
+mod folding;
+mod leader;
+mod locator;
+mod planning;
+mod state;
+mod status;
+mod sweep;
+mod tasks;
+mod upload;
+
+pub(crate) use self::state::{Tiering, is_under_disk_pressure};
+pub(crate) use self::status::{get_object_status, register_tiering_metrics};
+pub(crate) use self::tasks::spawn_tiering_tasks;
+pub(crate) use self::upload::{commit_upload, upload_chunks};

@@ -1,0 +1,101 @@
+//! What the tasks that use the object store share.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+
+use forklog_cluster::protocol::UploadProgress;
+use forklog_cluster::{Cluster, DiskReport, RequestError, Result};
+use forklog_core::shard::{ObjectCommand, Shard, ShardCommand};
+use forklog_core::{ShardId, encode};
+use forklog_objects::ObjectService;
+use forklog_replication::{Host, Priority};
+use parking_lot::Mutex;
+use tokio::sync::Semaphore;
+use tokio::time::Instant;
+
+use crate::machine::ShardMachine;
+
+/// Above this share of the disk, copies are evicted before `local.retention.ms`.
+const DISK_PRESSURE_PERCENT: u64 = 75;
+/// The uploads in progress take this fraction of `memory_limit_mb`, within [`UPLOAD_MEMORY_BYTES`].
+const UPLOAD_MEMORY_DIVISOR: u64 = 16;
+const UPLOAD_MEMORY_BYTES: [u64; 2] = [4 << 20, 256 << 20];
+
+pub(crate) fn is_under_disk_pressure(disk: &DiskReport) -> bool {
+    disk.is_full || disk.used_bytes > disk.limit_bytes / 100 * DISK_PRESSURE_PERCENT
+}
+
+pub(crate) struct Tiering {
+    pub objects: Arc<ObjectService>,
+    pub(super) cluster: Arc<Cluster>,
+    pub(super) host: Host<ShardMachine>,
+    pub(super) upload_memory_bytes: u64,
+    pub(super) upload_memory: Semaphore,
+    /// When the last complete scan of the data directory began.
+    pub scan_time: Mutex<Instant>,
+    pub(super) progress: Mutex<UploadProgress>,
+    /// By shard, as its last sweep has found.
+    pub(super) missing_counts: Mutex<BTreeMap<ShardId, u64>>,
+    pub(super) last_error: Mutex<Option<(Instant, String)>>,
+}
+
+impl Tiering {
+    pub fn new(
+        cluster: Arc<Cluster>,
+        objects: Arc<ObjectService>,
+        host: Host<ShardMachine>,
+    ) -> Arc<Self> {
+        let upload_memory_bytes = ((cluster.config.memory_limit_mb << 20) / UPLOAD_MEMORY_DIVISOR)
+            .clamp(UPLOAD_MEMORY_BYTES[0], UPLOAD_MEMORY_BYTES[1]);
+        Arc::new(Self {
+            objects,
+            cluster,
+            host,
+            upload_memory_bytes,
+            upload_memory: Semaphore::new(upload_memory_bytes as usize),
+            scan_time: Mutex::new(Instant::now()),
+            progress: Mutex::default(),
+            missing_counts: Mutex::default(),
+            last_error: Mutex::default(),
+        })
+    }
+
+    pub fn get_incarnation(&self) -> u64 {
+        self.host.get_statistics().incarnation.load(Relaxed)
+    }
+
+    pub(super) fn check_ownership(&self) -> Result<()> {
+        self.objects
+            .ownership
+            .check_ownership(self.get_incarnation())
+            .map_err(RequestError::timed_out)
+    }
+
+    pub(super) fn record_error(&self, shard_id: ShardId, action: &str, error: RequestError) {
+        tracing::debug!(shard_id, error.message, "cannot {action}");
+        let message = format!("cannot {action}: {}", error.message);
+        *self.last_error.lock() = Some((Instant::now(), message));
+    }
+
+    /// Runs `query` on the local replica, which has only committed state.
+    pub(super) async fn query_shard<T: Send + 'static>(
+        &self,
+        shard_id: ShardId,
+        query: impl FnOnce(&Shard) -> T + Send + 'static,
+    ) -> Result<T> {
+        let call = self.host.call(Priority::Low, move |replicas| {
+            Ok(query(&replicas.get_mut(shard_id)?.get_machine().shard))
+        });
+        call.await
+    }
+
+    pub(super) async fn commit_command(
+        &self,
+        shard_id: ShardId,
+        command: ObjectCommand,
+    ) -> Result<()> {
+        let entry = encode(&ShardCommand::Object(command));
+        Ok(self.host.propose(Priority::Low, shard_id, None, entry).await.map(drop)?)
+    }
+}

@@ -1,0 +1,130 @@
+//! Measures how far uploads lag, and reports the node's use of the object store.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use forklog_cluster::protocol::{ObjectStatus, UploadProgress};
+use forklog_cluster::register_constants;
+use forklog_core::ShardId;
+use forklog_core::shard::ObjectState;
+use prometheus_client::registry::Registry;
+use tokio::time::{Instant, sleep};
+
+use super::state::Tiering;
+use crate::machine::ShardMachine;
+use crate::service::ShardService;
+
+const PASS_INTERVAL: Duration = Duration::from_secs(1);
+const ERROR_LIFETIME: Duration = Duration::from_secs(120);
+
+struct ShardSample {
+    durable_index: u64,
+    /// The seal index of the oldest segment with a chunk to upload.
+    pending_index: Option<u64>,
+    /// When the oldest queued object became unused.
+    queue_time_ms: Option<i64>,
+    pending_bytes: u64,
+    uploaded_bytes: u64,
+    local_copy_bytes: u64,
+    unused_object_count: u64,
+}
+
+fn sample_shard(ShardMachine { shard, durable_index, .. }: &mut ShardMachine) -> ShardSample {
+    ShardSample {
+        durable_index: *durable_index,
+        pending_index: shard.iter_segments(0).next(),
+        queue_time_ms: shard.get_objects().iter_garbage().next().and_then(|entry| match entry.0 {
+            ObjectState::Queued { time_ms } => Some(time_ms),
+            _ => None,
+        }),
+        pending_bytes: shard.get_segment_bytes(),
+        uploaded_bytes: shard.get_uploaded_bytes(),
+        local_copy_bytes: shard.get_local_copy_bytes(),
+        unused_object_count: shard.get_objects().iter_garbage().len() as u64,
+    }
+}
+
+pub(crate) async fn measure_uploads(service: Arc<ShardService>, tiering: Arc<Tiering>) {
+    // For each shard, when it was first seen at each durable index from its oldest pending segment.
+    let mut seal_times = BTreeMap::<ShardId, VecDeque<(u64, Instant)>>::new();
+    loop {
+        sleep(PASS_INTERVAL).await;
+        let samples = service.access_local_shards(sample_shard).await;
+        let (mut progress, led_ids) = (UploadProgress::default(), service.list_led_shards());
+        let due_time_ms = service.cluster.gossip.get_view().clock.get_time_ms()
+            - service.cluster.config.object_deletion_delay_ms as i64;
+        let mut previous_times = std::mem::take(&mut seal_times);
+        for (shard_id, sample) in samples {
+            let mut times = previous_times.remove(&shard_id).unwrap_or_default();
+            if times.back().is_none_or(|last| last.0 < sample.durable_index) {
+                times.push_back((sample.durable_index, Instant::now()));
+            }
+            let pending_index = sample.pending_index.unwrap_or(u64::MAX);
+            times.drain(..times.partition_point(|entry| entry.0 < pending_index));
+            let lag = times.front().map_or(Duration::ZERO, |oldest| oldest.1.elapsed());
+            seal_times.insert(shard_id, times);
+            progress.upload_lag_ms = progress.upload_lag_ms.max(lag.as_millis() as u64);
+            progress.pending_bytes += sample.pending_bytes;
+            progress.local_copy_bytes += sample.local_copy_bytes;
+            if led_ids.contains(&shard_id) {
+                let lag_ms = sample.queue_time_ms.map_or(0, |time_ms| due_time_ms - time_ms);
+                progress.deletion_lag_ms = progress.deletion_lag_ms.max(lag_ms.max(0) as u64);
+                progress.led_pending_bytes += sample.pending_bytes;
+                progress.uploaded_bytes += sample.uploaded_bytes;
+                progress.unused_object_count += sample.unused_object_count;
+            }
+        }
+        progress.missing_object_count = tiering.missing_counts.lock().values().sum();
+        *tiering.progress.lock() = progress;
+    }
+}
+
+pub(crate) fn get_object_status(tiering: Option<&Tiering>) -> ObjectStatus {
+    let Some(tiering) = tiering else {
+        let obstacle = Some("object_store_url is not set".into());
+        return ObjectStatus { obstacle, ..ObjectStatus::default() };
+    };
+    let last_error = tiering.last_error.lock().clone();
+    ObjectStatus {
+        progress: *tiering.progress.lock(),
+        last_error: last_error
+            .filter(|error| error.0.elapsed() < ERROR_LIFETIME)
+            .map(|error| error.1),
+        ..tiering.objects.ownership.get_status(tiering.get_incarnation())
+    }
+}
+
+pub(crate) fn register_tiering_metrics(registry: &mut Registry, tiering: Option<&Tiering>) {
+    let ObjectStatus { progress, obstacle, .. } = get_object_status(tiering);
+    let is_unusable = tiering.is_some() && obstacle.is_some();
+    let gauges = [
+        ("object_store_unusable", "1 while the node must not upload or evict", is_unusable.into()),
+        (
+            "object_upload_lag_seconds",
+            "Age of the oldest segment to upload",
+            progress.upload_lag_ms / 1000,
+        ),
+        ("object_pending_bytes", "Sealed records that no object holds", progress.pending_bytes),
+        (
+            "object_local_copy_bytes",
+            "Uploaded records that are on the disk",
+            progress.local_copy_bytes,
+        ),
+        ("object_stored_bytes", "Live uploaded records of led shards", progress.uploaded_bytes),
+        (
+            "unused_objects",
+            "Objects of led shards that await deletion",
+            progress.unused_object_count,
+        ),
+        (
+            "missing_objects",
+            "Objects of led shards that the store lacks",
+            progress.missing_object_count,
+        ),
+    ];
+    register_constants(registry, gauges);
+    if let Some(tiering) = tiering {
+        tiering.objects.register_metrics(registry);
+    }
+}

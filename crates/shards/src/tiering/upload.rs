@@ -1,0 +1,97 @@
+//! Writes one object from this replica's segments, and has the shard commit it.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use forklog_cluster::protocol::{CommitUpload, UploadChunks};
+use forklog_cluster::{RequestError, Result, TrafficClass};
+use forklog_core::shard::{Chunk, ObjectCommand};
+use forklog_core::{LogId, ShardId};
+use forklog_env::Pool;
+use forklog_objects::ObjectBuilder;
+use forklog_storage::{ChunkIndex, SegmentId, StoredSummaries, VerifiedBlock};
+use tokio::time::{Instant, timeout, timeout_at};
+
+use super::planning::count_bytes;
+use crate::service::ShardService;
+
+const MAX_CONCURRENT_UPLOADS: u64 = 16;
+const MEMORY_TIMEOUT: Duration = Duration::from_secs(3);
+/// The fork threads can be starved. A search builds the summaries that an object lacks.
+const SUMMARY_TIMEOUT: Duration = Duration::from_secs(3);
+/// Below the timeout of the leader's call, after which it asks another replica.
+const UPLOAD_TIMEOUT: Duration = Duration::from_secs(25);
+
+type ChunkContent = Arc<(ChunkIndex, Vec<VerifiedBlock>)>;
+
+/// Returns each chunk's content by its seal index and ordinal.
+async fn read_chunks(
+    service: &ShardService,
+    shard_id: ShardId,
+    chunks: &[(LogId, Chunk)],
+) -> Result<BTreeMap<(u64, u32), ChunkContent>> {
+    let (mut segments, mut contents) = (BTreeMap::<u64, Vec<u32>>::new(), BTreeMap::new());
+    for (_, chunk) in chunks {
+        segments.entry(chunk.seal_index).or_default().push(chunk.ordinal);
+    }
+    for (seal_index, mut ordinals) in segments {
+        ordinals.sort_unstable();
+        let segment_id = SegmentId { shard_id, seal_index };
+        let exported = service.segments.export_chunks(segment_id, &ordinals).await;
+        let exported = exported.map_err(|error| service.report_segment_error(segment_id, error))?;
+        for (ordinal, content) in ordinals.into_iter().zip(exported) {
+            contents.insert((seal_index, ordinal), Arc::new(content));
+        }
+    }
+    Ok(contents)
+}
+
+async fn build_object(
+    service: &ShardService,
+    shard_id: ShardId,
+    chunks: Vec<(LogId, Chunk)>,
+) -> Result<ObjectBuilder> {
+    let contents = read_chunks(service, shard_id, &chunks).await?;
+    let (mut builder, deadline) = (ObjectBuilder::default(), Instant::now() + SUMMARY_TIMEOUT);
+    for (log_id, chunk) in chunks {
+        let (content, mut summaries) =
+            (&contents[&(chunk.seal_index, chunk.ordinal)], StoredSummaries::default());
+        if StoredSummaries::are_required(&content.0) && Instant::now() < deadline {
+            let content = content.clone();
+            let build = async move { StoredSummaries::build(&content.0, &content.1).await };
+            let build = service.cluster.environment.spawn_with_handle(Pool::Fork, build);
+            summaries = timeout_at(deadline, build).await.unwrap_or_default();
+        }
+        builder.add_chunk((log_id, chunk), content, &summaries)?;
+    }
+    Ok(builder)
+}
+
+pub(crate) async fn upload_chunks(
+    service: &ShardService,
+    UploadChunks { shard_id, epoch, chunks }: UploadChunks,
+) -> Result<()> {
+    let tiering = service.get_tiering()?;
+    tiering.check_ownership()?;
+    let limit_bytes = tiering.upload_memory_bytes;
+    let weight = count_bytes(&chunks).clamp(limit_bytes / MAX_CONCURRENT_UPLOADS, limit_bytes);
+    let _memory =
+        timeout(MEMORY_TIMEOUT, tiering.upload_memory.acquire_many(weight as u32)).await.map_err(
+            |_| RequestError::timed_out("the store is slower than the uploads that are due"),
+        )?;
+    let upload = async {
+        let builder = build_object(service, shard_id, chunks).await?;
+        let chunks = builder.upload_object(&tiering.objects.client, shard_id, epoch).await?;
+        let request = CommitUpload { shard_id, chunks };
+        service.cluster.call_shard_leader(TrafficClass::Production, shard_id, request).await
+    };
+    timeout(UPLOAD_TIMEOUT, upload).await?
+}
+
+pub(crate) async fn commit_upload(
+    service: &ShardService,
+    CommitUpload { shard_id, chunks }: CommitUpload,
+) -> Result<()> {
+    service.get_tiering()?.commit_command(shard_id, ObjectCommand::CommitUpload { chunks }).await
+}

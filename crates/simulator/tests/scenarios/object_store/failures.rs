@@ -1,0 +1,102 @@
+//! A store that fails, loses objects or corrupts them.
+
+use std::time::Duration;
+
+use forklog_api::LOCAL_RETENTION_MS;
+use forklog_client::{FetchOptions, ResponseError};
+use forklog_simenv::ObjectStoreFaults;
+use tokio::time::sleep;
+
+use super::*;
+
+#[test]
+fn production_continues_and_nothing_is_evicted_while_uploads_fail() {
+    let defaults = ObjectStoreFaults::default;
+    for faults in [
+        ObjectStoreFaults { hang_probability: 1.0, ..defaults() },
+        ObjectStoreFaults { refusal_probability: 1.0, ..defaults() },
+        ObjectStoreFaults { corrupt_write_probability: 1.0, ..defaults() },
+    ] {
+        run_store_scenario(async |scenario| {
+            scenario.wait_until_uploaded().await?;
+            scenario.get_store().set_faults(faults.clone());
+            scenario.append_records(TOPIC, 0..200).await?;
+            scenario.wait_for_problem("uploads to the object store lag").await?;
+            assert!(scenario.cluster.nodes[0].get_metric("object_upload_lag_seconds")? >= 88);
+            scenario.restart_cluster().await?;
+            scenario.check_records(TOPIC, 0..200).await?;
+            scenario.get_store().set_faults(defaults());
+            scenario.append_evicted_records(200..400).await?;
+            scenario.restart_cluster().await?;
+            scenario.check_records(TOPIC, 0..400).await
+        });
+    }
+}
+
+#[test]
+fn a_replica_with_expired_credentials_keeps_its_copies() {
+    run_store_scenario(async |scenario| {
+        let (leader, followers) = scenario.get_roles().await?;
+        let denied_hosts = followers.iter().map(|node| node.host.get_name().into()).collect();
+        scenario.get_store().set_faults(ObjectStoreFaults { denied_hosts, ..Default::default() });
+        scenario.append_records(TOPIC, 0..500).await?;
+        scenario.wait_for_problem("ExpiredToken").await?;
+        sleep(COLLECTION_TIMEOUT).await;
+        assert_eq!(leader.get_segment_bytes(), 0);
+        assert!(followers.iter().all(|node| node.get_segment_bytes() > 100_000));
+        scenario.get_store().set_faults(Default::default());
+        scenario.cluster.wait_until_segments_are_deleted().await
+    });
+}
+
+#[test]
+fn an_object_that_is_lost_before_the_eviction_is_uploaded_again() {
+    run_store_scenario(async |scenario| {
+        scenario.set_topic_config(LOCAL_RETENTION_MS, -1).await?;
+        for first_id in [0, 300] {
+            scenario.append_records(TOPIC, first_id..first_id + 300).await?;
+            scenario.wait_until_uploaded().await?;
+        }
+        let store = scenario.get_store();
+        for (index, url) in scenario.cluster.list_objects().into_keys().enumerate() {
+            store.replace_object(
+                &url,
+                (index > 0).then(|| store.list_objects()[&url].slice(..9000)),
+            );
+        }
+        scenario.set_topic_config(LOCAL_RETENTION_MS, 0).await?;
+        scenario.cluster.wait_until_segments_are_deleted().await?;
+        scenario.restart_cluster().await?;
+        scenario.check_records(TOPIC, 0..600).await
+    });
+}
+
+#[test]
+fn a_missing_corrupt_or_misplaced_object_is_an_error_until_it_is_restored() {
+    run_store_scenario(async |scenario| {
+        scenario.append_evicted_records(0..50).await?;
+        sleep(Duration::from_secs(10)).await;
+        let (store, url) = (scenario.get_store(), scenario.cluster.list_objects().pop_first());
+        let url = url.expect("the first chunk is uploaded").0;
+        scenario.append_evicted_records(50..300).await?;
+        let mut objects = store.list_objects();
+        let intact = objects.remove(&url).expect("it is retained");
+        let flip_bit = |position: usize| {
+            let mut bytes = intact.to_vec();
+            bytes[position] ^= 1;
+            Some(bytes.into())
+        };
+        let other = objects.into_values().find(|content| content.starts_with(b"FLOGCHNK"));
+        for content in [flip_bit(30), flip_bit(3000), Some(intact.slice(..500)), other, None] {
+            store.replace_object(&url, content);
+            scenario.restart_cluster().await?;
+            let leader = scenario.connect(scenario.get_roles().await?.0).await?;
+            let result = leader.fetch(&get_partition(TOPIC), 0, FetchOptions::default()).await;
+            let code = result.err().and_then(|error| error.get_code());
+            assert_eq!(code, Some(ResponseError::KafkaStorageError));
+        }
+        scenario.wait_for_problem("the object store lacks 1 objects").await?;
+        store.replace_object(&url, Some(intact));
+        scenario.check_records(TOPIC, 0..300).await
+    });
+}
