@@ -1,7 +1,9 @@
 """Floods beside production traffic: no production error, and peak memory within the limit."""
 
 import contextlib
+import os
 import re
+import select
 import socket
 import struct
 import threading
@@ -16,12 +18,13 @@ import pytest
 from kafka.protocol.metadata import MetadataRequest
 
 from support.clients import ConfluentClient, ConfluentProducer
-from support.cluster import Cluster, run_cluster
-from support.raw import Connection, RawClient, build_fetch
+from support.cluster import NODE_COUNT, Cluster, run_cluster
+from support.raw import Connection, RawClient, build_fetch, is_retriable
 from support.waiting import TIMEOUT_S
 
 MEMORY_LIMIT_MB = 256
 FLOOD_TIMEOUT_S = 2 * TIMEOUT_S
+NOT_COORDINATOR = 16
 LARGE_VALUE = bytes(15_000_000)
 
 
@@ -43,15 +46,43 @@ def produce_values(cluster: Cluster, topic: str, values: list[bytes], partitions
     assert (producer.producer.flush(FLOOD_TIMEOUT_S), producer.errors) == (0, [])
 
 
+def encode_string(text: bytes) -> bytes:
+    return struct.pack(">h", len(text)) + text
+
+
+def encode_frame(api_key: int, version: int, client_id: bytes, body: bytes) -> bytes:
+    request = struct.pack(">hhi", api_key, version, 1) + encode_string(client_id) + body
+    return struct.pack(">i", len(request)) + request
+
+
 def run_concurrently(client_count: int, run_client: Callable[[int], None]) -> None:
     with ThreadPoolExecutor(client_count) as pool:
         list(pool.map(run_client, range(client_count)))
 
 
+@contextlib.contextmanager
+def create_memory_cgroups(count: int) -> Iterator[list[Path]]:
+    """Creates none unless TEST_MEMORY_CGROUP names a writable cgroup with the memory controller."""
+    parent = os.environ.get("TEST_MEMORY_CGROUP")
+    paths = [Path(parent, f"forklog-{os.getpid()}-{index}") for index in range(count) if parent]
+    with contextlib.ExitStack() as cleanup:
+        for path in paths:
+            path.mkdir()
+            cleanup.callback(path.rmdir)
+            name = "memory.max" if (path / "memory.max").exists() else "memory.limit_in_bytes"
+            (path / name).write_text(str(MEMORY_LIMIT_MB << 20))
+        yield paths
+
+
 @pytest.fixture
 def cluster(tmp_path: Path) -> Iterator[Cluster]:
     """A cluster with a production producer, whose outcomes and peak memory are checked."""
-    with run_cluster(tmp_path, [f"memory_limit_mb={MEMORY_LIMIT_MB}"]) as cluster:
+    with (
+        create_memory_cgroups(NODE_COUNT) as cgroups,
+        run_cluster(tmp_path, [f"memory_limit_mb={MEMORY_LIMIT_MB}"]) as cluster,
+    ):
+        for cgroup, node in zip(cgroups, cluster.nodes.values(), strict=False):
+            (cgroup / "cgroup.procs").write_text(str(node.pid))
         ConfluentClient(cluster.bootstrap_servers).create_topic("orders", 6)
         producer, is_finished = open_producer(cluster), threading.Event()
 
@@ -105,8 +136,7 @@ def test_agents_create_many_wide_forks(cluster: Cluster, confluent: ConfluentCli
 @pytest.mark.parametrize("client_id", [b"agent-large", b"service"])
 def test_large_first_frames(cluster: Cluster, client_id: bytes) -> None:
     # ApiVersions 0, whose body is ignored.
-    request = struct.pack(">hhih", 18, 0, 1, len(client_id)) + client_id + bytes(15_000_000)
-    frame = struct.pack(">i", len(request)) + request
+    frame = encode_frame(18, 0, client_id, bytes(15_000_000))
 
     def send_frame(_: int) -> None:
         connection = Connection(cluster.nodes[1].kafka_address)
@@ -119,6 +149,53 @@ def test_large_first_frames(cluster: Cluster, client_id: bytes) -> None:
             assert connection.receive_frame() or allowed_errors
 
     run_concurrently(60, send_frame)
+
+
+def test_requests_that_grow_when_decoded(cluster: Cluster) -> None:
+    # DeleteTopics 5 with empty names: 16 KB, whose response has an error message for each byte.
+    name_count = 16_000
+    array_length = bytes([(name_count + 1) & 0x7F | 0x80, (name_count + 1) >> 7])
+    body = b"\0" + array_length + b"\1" * name_count + struct.pack(">ib", 30_000, 0)
+    with contextlib.ExitStack() as cleanup:
+        connections = [Connection(cluster.nodes[1].kafka_address) for _ in range(200)]
+        for index, connection in enumerate(connections):
+            cleanup.callback(connection.close)
+            connection.socket.sendall(encode_frame(20, 5, b"agent-%d" % index, body))
+        by_socket = {connection.socket: connection for connection in connections}
+        [first_socket, *_], _, _ = select.select(by_socket, [], [], FLOOD_TIMEOUT_S)
+        assert len(by_socket[first_socket].receive_frame() or b"") > 10 * len(body)
+
+
+@pytest.mark.parametrize("group_count", [1000, 1])
+def test_agents_commit_many_offsets(
+    confluent: ConfluentClient, raw: RawClient, group_count: int
+) -> None:
+    """Each of four agents commits 2,000 partitions 1,000 times, in `group_count` groups."""
+    partitions, error_codes = range(2000), set()
+    confluent.create_topic("wide", len(partitions))
+    topics = struct.pack(">i", 1) + encode_string(b"wide") + struct.pack(">i", len(partitions))
+    offsets = [
+        b"".join(struct.pack(">iqh", index, offset, 0) for index in partitions) for offset in (0, 1)
+    ]
+    membership = struct.pack(">ihq", -1, 0, -1)
+
+    def commit_offsets(agent_index: int) -> None:
+        connections = [raw.connect_node(node_id) for node_id in range(1, NODE_COUNT + 1)]
+        for index in range(1000):
+            group_id = encode_string(b"group-%d" % (index % group_count))
+            body = group_id + membership + topics + offsets[index % 2]
+            for connection in connections:
+                # OffsetCommit 2, whose response ends with a partition's error code.
+                connection.socket.sendall(encode_frame(8, 2, b"agent-%d" % agent_index, body))
+                [error_code] = struct.unpack(">h", (connection.receive_frame() or b"")[-2:])
+                if error_code != NOT_COORDINATOR:
+                    error_codes.add(error_code)
+                    break
+
+    run_concurrently(4, commit_offsets)
+    assert 0 in error_codes
+    # The quota of group state refuses most of 4,000 groups.
+    assert any(code and not is_retriable(code) for code in error_codes) == (group_count > 1)
 
 
 def test_flood_of_large_batches(cluster: Cluster, confluent: ConfluentClient) -> None:

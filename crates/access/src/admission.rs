@@ -37,7 +37,9 @@ impl LogAccess {
                 let reservation = async move {
                     match memory_use {
                         // A burst of creations is no reason to refuse its own rest.
-                        MemoryUse::ForkCreation | MemoryUse::PartitionQuery => reservation.await,
+                        MemoryUse::AgentCall
+                        | MemoryUse::ForkCreation
+                        | MemoryUse::PartitionQuery => reservation.await,
                         _ => admission.backlogs.track_wait(principal_key, reservation).await,
                     }
                 };

@@ -2,6 +2,7 @@
 
 mod admission;
 mod backlog;
+mod call_meter;
 mod capacity;
 mod memory;
 mod rate_limiter;
@@ -11,6 +12,7 @@ pub use forklog_isolation::{Replay, ReplayTurn};
 
 pub use self::admission::Admission;
 pub use self::backlog::ReplayBacklogs;
+pub use self::call_meter::CallMeter;
 pub use self::capacity::{check_fork_memory, check_replica_capacity, create_pin_budget_error};
 pub use self::memory::{
     ByteBudget, BytePermit, CacheUsage, Component, ConnectionMemory, ElasticCaches,

@@ -27,6 +27,8 @@ const CATALOG_CHANGE_COST: usize = 128 << 10;
 const APPENDED_BYTE_COST: usize = 20;
 /// A replay sends about this many bytes in a microsecond of CPU time.
 const MICROSECOND_COST: usize = 256;
+/// At the initial limit, fork work gets about a quarter of the replication thread.
+const REPLICATION_MICROSECOND_COST: usize = 4 * MICROSECOND_COST;
 /// Describing a partition or finding its fork point.
 const PARTITION_COST: usize = MICROSECOND_COST;
 /// At a low limit, one large append must not make all other fork requests time out.
@@ -44,6 +46,7 @@ pub enum ForkWork {
     Response { byte_count: usize },
     Partitions { count: usize },
     Computation { duration: Duration },
+    ReplicationCall { duration: Duration },
 }
 
 impl ForkWork {
@@ -101,6 +104,9 @@ impl ForkWork {
             Self::Response { byte_count } => byte_count,
             Self::Partitions { count } => count * PARTITION_COST,
             Self::Computation { duration } => duration.as_micros() as usize * MICROSECOND_COST,
+            Self::ReplicationCall { duration } => {
+                duration.as_micros() as usize * REPLICATION_MICROSECOND_COST
+            }
         };
         cost as u64
     }

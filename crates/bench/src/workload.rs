@@ -51,6 +51,10 @@ pub enum Behavior {
     CreateStorm,
     /// Opens connections and requests all Metadata without pause.
     ConnectionStorm,
+    /// Commits offsets of all partitions without pause, each time in a new group.
+    GroupFlood,
+    /// The same, always in one group.
+    CommitLoop,
     /// Searches, streams and appends over HTTP and MCP, and reloads the console, without pause.
     Interfaces,
     /// Replays history from the production topic, as a production client.

@@ -62,11 +62,13 @@ pub(crate) struct Connection {
     pub origin_tracker: OriginTracker,
     /// The memory that the frame being read, or `next_request`, holds.
     pub request_permit: Option<MemoryPermit>,
+    /// The memory of the request that was decoded last.
+    pub call_permit: Option<MemoryPermit>,
     memory: ConnectionMemory,
     /// Requests of one API key, whose commits overlap.
     pub(crate) pipeline: FuturesOrdered<BoxFuture<'static, Outcome>>,
     /// The size of each request in `pipeline`, and its memory.
-    request_sizes: VecDeque<(usize, Option<MemoryPermit>)>,
+    request_sizes: VecDeque<(usize, [Option<MemoryPermit>; 2])>,
     pub(crate) pipelined_key: Option<i16>,
     /// The topics and forks that `pipeline` is creating or deleting.
     pub pipelined_names: HashSet<String>,
@@ -83,6 +85,7 @@ impl Connection {
                 min_connect_time,
             ),
             request_permit: None,
+            call_permit: None,
             memory: ConnectionMemory::new(client.access.admission.memory.clone()),
             client,
             output: OutputBuffer::default(),
@@ -133,7 +136,7 @@ impl Connection {
     pub fn push_request(&mut self, key: ApiKey, size: usize, outcome: BoxFuture<'static, Outcome>) {
         (self.pipelined_key, self.pipelined_bytes) =
             (Some(key as i16), self.pipelined_bytes + size);
-        self.request_sizes.push_back((size, self.request_permit.take()));
+        self.request_sizes.push_back((size, [self.request_permit.take(), self.call_permit.take()]));
         self.pipeline.push_back(outcome);
     }
 
@@ -155,15 +158,20 @@ impl Connection {
     }
 }
 
+pub(crate) fn check_version(key: ApiKey, version: i16) -> io::Result<()> {
+    if !is_supported(key, version) {
+        return Err(create_protocol_error(format!("unsupported {key:?} version {version}")));
+    }
+    Ok(())
+}
+
 pub(crate) fn decode_supported<T: Decodable>(
     key: ApiKey,
     header: &RequestHeader,
     mut body: Bytes,
 ) -> io::Result<T> {
     let version = header.request_api_version;
-    if !is_supported(key, version) {
-        return Err(create_protocol_error(format!("unsupported {key:?} version {version}")));
-    }
+    check_version(key, version)?;
     decode_request(&mut body, version).map_err(create_protocol_error)
 }
 

@@ -3,16 +3,17 @@
 use std::io;
 
 use bytes::{BufMut, Bytes};
-use forklog_admission::ForkWork;
+use forklog_admission::{ForkWork, MemoryUse};
 use forklog_api::{ADMIN_API_KEY, AdminError, AdminErrorKind};
 use forklog_cluster::TrafficClass;
 use forklog_kafka::protocol::ResponseError;
 use forklog_kafka::protocol::messages::{
     ApiKey, RequestHeader, SaslAuthenticateResponse, SaslHandshakeResponse,
 };
-use forklog_kafka::wire::{decode_request, encode_response};
+use forklog_kafka::wire::encode_response;
 use forklog_operations::execute_admin;
 
+use crate::call_memory::estimate_admin_bytes;
 use crate::connection::{Connection, create_protocol_error};
 use crate::group_caller::GroupCaller;
 use crate::group_proxy::proxy_request;
@@ -76,7 +77,7 @@ impl Connection {
         self.client.check_discovery(key, version)?;
         macro_rules! decode {
             () => {
-                decode_request(&mut body, version).map_err(create_protocol_error)?
+                self.decode_call(key, version, body).await?
             };
         }
         macro_rules! respond {
@@ -86,9 +87,17 @@ impl Connection {
                     .map_err(io::Error::other)
             }};
         }
-        let client = &mut self.client;
+        macro_rules! call_handler {
+            ($method:ident $(, $version:expr)?) => {{
+                let request = decode!();
+                respond!(Box::pin(self.client.$method($($version,)? request)).await)
+            }};
+        }
         match key {
-            ApiKey::Fetch => self.handle_fetch(correlation_id, version, decode!()).await,
+            ApiKey::Fetch => {
+                let request = decode!();
+                self.handle_fetch(correlation_id, version, request).await
+            }
             ApiKey::ApiVersions => respond!(list_versions()),
             // The handshake has ended, and a connection keeps its principal.
             ApiKey::SaslHandshake => respond!(
@@ -100,36 +109,40 @@ impl Connection {
                     .with_error_code(ResponseError::IllegalSaslState.code())
             ),
             ApiKey::Metadata => {
-                let permit = &mut self.response_permit;
-                let response = client.describe_metadata(correlation_id, version, decode!(), permit);
+                let (request, permit) = (decode!(), &mut self.response_permit);
+                let response =
+                    self.client.describe_metadata(correlation_id, version, request, permit);
                 self.output.append(Box::pin(response).await?);
                 Ok(())
             }
-            ApiKey::DescribeCluster => respond!(client.describe_cluster(decode!())),
+            ApiKey::DescribeCluster => {
+                let request = decode!();
+                respond!(self.client.describe_cluster(request))
+            }
             ApiKey::DescribeLogDirs => {
-                respond!(Box::pin(client.describe_log_dirs(decode!())).await)
+                call_handler!(describe_log_dirs)
             }
             ApiKey::ListOffsets => {
-                respond!(Box::pin(client.list_offsets(version, decode!())).await)
+                call_handler!(list_offsets, version)
             }
             ApiKey::OffsetForLeaderEpoch => {
-                respond!(Box::pin(client.find_epoch_ends(decode!())).await)
+                call_handler!(find_epoch_ends)
             }
-            ApiKey::DeleteRecords => respond!(Box::pin(client.delete_records(decode!())).await),
+            ApiKey::DeleteRecords => call_handler!(delete_records),
             ApiKey::InitProducerId => {
-                respond!(Box::pin(client.allocate_producer_id(decode!())).await)
+                call_handler!(allocate_producer_id)
             }
 
             ApiKey::CreatePartitions => {
-                respond!(Box::pin(client.create_partitions(decode!())).await)
+                call_handler!(create_partitions)
             }
-            ApiKey::DescribeConfigs => respond!(Box::pin(client.describe_configs(decode!())).await),
-            ApiKey::AlterConfigs => respond!(Box::pin(client.replace_configs(decode!())).await),
+            ApiKey::DescribeConfigs => call_handler!(describe_configs),
+            ApiKey::AlterConfigs => call_handler!(replace_configs),
             ApiKey::IncrementalAlterConfigs => {
-                respond!(Box::pin(client.update_configs(decode!())).await)
+                call_handler!(update_configs)
             }
             ApiKey::FindCoordinator => {
-                respond!(Box::pin(client.find_coordinator(version, decode!())).await)
+                call_handler!(find_coordinator, version)
             }
             _ => Box::pin(self.handle_group_request(key, (correlation_id, version), body)).await,
         }
@@ -139,23 +152,12 @@ impl Connection {
         &mut self,
         key: ApiKey,
         (correlation_id, version): (i32, i16),
-        mut body: Bytes,
+        body: Bytes,
     ) -> io::Result<()> {
-        let client = &self.client;
-        let caller = GroupCaller {
-            broker: &client.broker,
-            principal: &client.principal,
-            client_id: &client.client_id,
-            remote_address: &client.remote_address,
-            origin: self.origin_tracker.get_origin(),
-            min_send_instant: self.origin_tracker.get_min_send_instant(),
-            connection_logs: &self.group_logs,
-            version,
-        };
         macro_rules! respond {
             ($request:ty) => {{
-                let request: $request =
-                    decode_request(&mut body, version).map_err(create_protocol_error)?;
+                let request: $request = self.decode_call(key, version, body).await?;
+                let (client, caller) = (&self.client, self.create_group_caller(version));
                 let (response, is_settled) = match client.access.cluster.config.is_replay_node() {
                     true => Box::pin(proxy_request(client, &caller, request)).await,
                     false => (request.coordinate(&caller).await, true),
@@ -168,6 +170,20 @@ impl Connection {
         }
         match_group_request!(key, respond, unreachable!("{key:?} is advertised without a handler"))
             .map_err(io::Error::other)
+    }
+
+    fn create_group_caller(&self, version: i16) -> GroupCaller<'_> {
+        let client = &self.client;
+        GroupCaller {
+            broker: &client.broker,
+            principal: &client.principal,
+            client_id: &client.client_id,
+            remote_address: &client.remote_address,
+            origin: self.origin_tracker.get_origin(),
+            min_send_instant: self.origin_tracker.get_min_send_instant(),
+            connection_logs: &self.group_logs,
+            version,
+        }
     }
 
     async fn handle_admin(
@@ -189,6 +205,12 @@ impl Connection {
                     if class == TrafficClass::Fork && !matches!(work, ForkWork::Request) {
                         operations.access.admit_fork_work(&principal, work).await;
                     }
+                    let byte_count =
+                        if principal.is_agent() { estimate_admin_bytes(&request) } else { 0 };
+                    let _permit = operations
+                        .access
+                        .reserve_memory_if_large(&principal, MemoryUse::ForkResponse, byte_count)
+                        .await;
                     let principal = principal.for_request(&request, request_id.as_deref());
                     execute_admin(&operations, &principal, request).await
                 }

@@ -2,6 +2,7 @@
 
 mod authorized_operations;
 mod broker;
+mod call_memory;
 mod client;
 mod configs;
 mod connection;

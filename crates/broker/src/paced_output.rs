@@ -5,7 +5,9 @@ use std::io;
 use std::pin::pin;
 use std::time::Duration;
 
-use forklog_admission::{ForkWork, MIN_PROGRESS_BYTES, MemoryUse, ReplayTurn};
+use forklog_admission::{
+    ForkWork, MAX_UNRESERVED_BYTES, MIN_PROGRESS_BYTES, MemoryPermit, MemoryUse, ReplayTurn,
+};
 use forklog_cluster::TrafficClass;
 use forklog_env::WindowMonitor;
 use tokio::io::AsyncWrite;
@@ -41,7 +43,20 @@ impl Connection {
         window: WindowMonitor,
         class: TrafficClass,
     ) -> io::Result<()> {
+        // A service's first request for a topic can arrive on the fork pool. Its response is production's.
+        let class = class.min(self.client.get_class());
         let mut permit = self.response_permit.take();
+        let reserved_bytes = permit.as_ref().map_or(0, MemoryPermit::get_byte_count);
+        if class == TrafficClass::Fork
+            && self.output.len() > MAX_UNRESERVED_BYTES + 2 * reserved_bytes
+        {
+            drop(permit.take());
+            let (access, principal) = (&self.client.access, &self.client.principal);
+            let reservation =
+                access.reserve_memory(principal, MemoryUse::ForkResponse, self.output.len());
+            permit = Some(Box::pin(reservation).await);
+        }
+        self.call_permit = None;
         if let Some(permit) = permit.as_mut().filter(|_| class == TrafficClass::Production) {
             permit.shrink_to(self.output.len());
         }

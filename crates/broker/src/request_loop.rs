@@ -120,7 +120,7 @@ impl Connection {
                 self.drain_pipeline().await?;
                 match self.request_permit {
                     Some(_) => self.write_with_timeout(&mut writer).await?,
-                    None => self.output.write_to(&mut writer).await?,
+                    None => self.write_response(&mut writer, window, class).await?,
                 }
                 if is_misplaced {
                     return Ok(reader.unsplit(writer));
@@ -154,6 +154,13 @@ impl Connection {
                     self.handle_request(header, body).await?;
                     drop(permit);
                     self.origin_tracker.record_response(&self.client.access.cluster);
+                    self.write_response(&mut writer, window, class).await?;
+                }
+                None if self.client.principal.is_agent()
+                    && self.output.len() >= MAX_BUFFERED_OUTPUT
+                    && self.request_permit.is_none() =>
+                {
+                    self.drain_pipeline().await?;
                     self.write_response(&mut writer, window, class).await?;
                 }
                 None => {}

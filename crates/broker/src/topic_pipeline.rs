@@ -11,7 +11,7 @@ use forklog_kafka::protocol::messages::{
 use forklog_kafka::protocol::protocol::{Encodable, HeaderVersion};
 use forklog_kafka::wire::{OutputBuffer, encode_response};
 
-use crate::connection::{Connection, Outcome, TopicOutcome, decode_supported};
+use crate::connection::{Connection, Outcome, TopicOutcome};
 use crate::topics::find_parent;
 
 impl Connection {
@@ -21,7 +21,8 @@ impl Connection {
         body: Bytes,
     ) -> io::Result<()> {
         let size = body.len();
-        let request: CreateTopicsRequest = decode_supported(ApiKey::CreateTopics, &header, body)?;
+        let request: CreateTopicsRequest =
+            self.decode_call(ApiKey::CreateTopics, header.request_api_version, body).await?;
         let names: Vec<_> = request.topics.iter().map(|topic| topic.name.to_string()).collect();
         let parents = || request.topics.iter().filter_map(find_parent);
         if self.is_any_pipelined(names.iter().map(String::as_str).chain(parents())) {
@@ -40,7 +41,8 @@ impl Connection {
         body: Bytes,
     ) -> io::Result<()> {
         let size = body.len();
-        let request: DeleteTopicsRequest = decode_supported(ApiKey::DeleteTopics, &header, body)?;
+        let request: DeleteTopicsRequest =
+            self.decode_call(ApiKey::DeleteTopics, header.request_api_version, body).await?;
         let names = request.topics.iter().filter_map(|topic| topic.name.as_ref());
         let names: Vec<_> =
             names.chain(&request.topic_names).map(|name| name.to_string()).collect();

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use bytes::Bytes;
 use forklog_access::handle_direct_append;
+use forklog_admission::MemoryUse;
 use forklog_cluster::protocol::{
     AwaitMap, ChangeLostPositions, ForwardDeleteRecords, GetMap, GetReport, GetTraffic,
     PromoteWithFencing, Relay, Report, Request, RevokeLeases, ShardRequest, encode_error, respond,
@@ -21,6 +22,7 @@ use forklog_operations::handle_record_request;
 use forklog_replication::{Channel, RpcHandler, accept_peer, serve_rpc};
 use forklog_shards::answer_promotion_query;
 use futures::FutureExt;
+use futures::future::OptionFuture;
 
 use crate::services::{Services, StorageServices};
 
@@ -172,7 +174,17 @@ pub(crate) fn serve_peer(services: &Arc<Services>, stream: Box<dyn Stream>) {
             (channel, ..) => {
                 services.cluster.environment.clone().spawn(get_pool(channel), async move {
                     let peer = connection.peer;
-                    let result = serve_rpc(connection, services.clone()).await;
+                    let reserve_memory = |byte_count| {
+                        let reserve = || {
+                            services.admission.memory.reserve_bytes(
+                                channel as u64,
+                                MemoryUse::PeerRequest,
+                                byte_count,
+                            )
+                        };
+                        OptionFuture::from((get_pool(channel) == Pool::Fork).then(reserve))
+                    };
+                    let result = serve_rpc(connection, services.clone(), reserve_memory).await;
                     if channel == Channel::ControlRpc {
                         handle_disconnection(&services.cluster, peer);
                         if let Some(storage) = services.get_storage() {

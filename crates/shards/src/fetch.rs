@@ -3,6 +3,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
+use forklog_admission::CallMeter;
 use forklog_cluster::{RequestError, Result, TrafficClass};
 use forklog_kafka::protocol::ResponseError;
 use forklog_logs::{FetchContext, SlotRead, SlotResult, SlotState, WatchNotifier};
@@ -53,10 +54,12 @@ impl SlotReader {
         &mut self,
         host: &Host<ShardMachine>,
         class: TrafficClass,
+        meter: CallMeter,
         reads: Vec<SlotRead>,
     ) -> Vec<SlotResult> {
         let mut slot_reader = self.clone();
         let read_all = move |replicas: &mut Replicas<ShardMachine>| {
+            let _timer = meter.start_timer();
             let now = replicas.get_time_since_boot();
             let (mut results, mut unconfirmed) = (Vec::with_capacity(reads.len()), Vec::new());
             for read in reads {

@@ -67,22 +67,28 @@ pub(crate) async fn get_holdings(
     Ok(ShardHoldings { held_chunks, tail_bytes, ..ShardHoldings::default() })
 }
 
+/// Bounds the time that one call takes on the replication thread.
+const OWNERS_PER_CALL: usize = 256;
+
 /// The bytes of each log of `owner_ids` in this node's shards, by owner and partition.
 pub async fn measure_logs(
     service: &ShardService,
     owner_ids: Arc<[TopicId]>,
 ) -> BTreeMap<(TopicId, u32), u64> {
     let mut sizes = BTreeMap::new();
-    for shard_id in Vec::from_iter(service.host.get_status().keys().copied()) {
-        let owner_ids = owner_ids.clone();
-        let shard_sizes = service.access_shard(Priority::Low, shard_id, move |machine| {
-            Vec::from_iter(owner_ids.iter().flat_map(|&owner_id| {
-                let logs = machine.shard.get_logs(owner_id).iter();
-                logs.map(move |(partition, log)| ((owner_id, *partition), log.count_bytes()))
-            }))
-        });
-        // A replica that has just left this node has no bytes here.
-        sizes.extend(shard_sizes.await.unwrap_or_default());
+    let shard_ids = Vec::from_iter(service.host.get_status().keys().copied());
+    for page in owner_ids.chunks(OWNERS_PER_CALL) {
+        for &shard_id in &shard_ids {
+            let owner_ids = page.to_vec();
+            let shard_sizes = service.access_shard(Priority::Low, shard_id, move |machine| {
+                Vec::from_iter(owner_ids.iter().flat_map(|&owner_id| {
+                    let logs = machine.shard.get_logs(owner_id).iter();
+                    logs.map(move |(partition, log)| ((owner_id, *partition), log.count_bytes()))
+                }))
+            });
+            // A replica that has just left this node has no bytes here.
+            sizes.extend(shard_sizes.await.unwrap_or_default());
+        }
     }
     sizes
 }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use forklog_admission::ForkWork;
+use forklog_admission::{ForkWork, MemoryUse};
 use forklog_cluster::protocol::{
     ChunkAddress, HistoryId, ListUploadedChunks, PartitionAddress, ReadChunkIndex,
     ReadChunkSummaries, ReadRecords,
@@ -42,6 +42,11 @@ pub(crate) async fn read_records(
         let byte_count = (byte_count - admitted_bytes).min(MAX_ADMITTED_BYTES);
         service.admission.pacer.admit_work(principal_key, ForkWork::Response { byte_count }).await;
     }
+    let _permit = service
+        .admission
+        .memory
+        .reserve_bytes(principal_key, MemoryUse::ForkResponse, byte_count)
+        .await;
     let mut records = Vec::with_capacity(byte_count);
     while !offsets.is_empty() && records.len() < byte_count {
         let (source, start, max_bytes) =

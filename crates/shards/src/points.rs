@@ -3,6 +3,7 @@
 
 use std::sync::Arc;
 
+use forklog_admission::CallMeter;
 use forklog_cluster::protocol::{PartitionAddress, PartitionQuery, PointRequest, QueryPoints};
 use forklog_cluster::{RequestError, Result, TrafficClass};
 use forklog_core::ShardId;
@@ -113,7 +114,9 @@ pub(crate) async fn answer_point_query(
                 *source = Arc::unwrap_or_clone(reader.address.source);
             }
         }
+        let meter = CallMeter::new(&service.admission, TrafficClass::Fork, principal_key);
         let read_shard = move |machine: &mut ShardMachine, _term, is_confirmed: bool| {
+            let _timer = meter.start_timer();
             let read_partition = |(source, point): &PartitionQuery| {
                 let contents = match point {
                     PointRequest::Continuous => {

@@ -5,6 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use async_trait::async_trait;
+use forklog_admission::CallMeter;
 use forklog_cluster::protocol::{ChunkAddress, PartitionAddress};
 use forklog_cluster::{RequestError, Result, TrafficClass};
 use forklog_core::ShardId;
@@ -34,7 +35,9 @@ impl LogReader for ShardService {
     ) -> Vec<SlotResult> {
         let mut slot_reader =
             SlotReader { context: context.clone(), notifier: self.notifier.clone() };
-        let results = slot_reader.read_slots(&self.host, class, reads).await;
+        let principal_key = reads.first().map_or(0, |read| read.address.principal_key);
+        let meter = CallMeter::new(&self.admission, class, principal_key);
+        let results = slot_reader.read_slots(&self.host, class, meter, reads).await;
         *context = slot_reader.context;
         results
     }
@@ -52,7 +55,9 @@ impl LogReader for ShardService {
         for (&shard_id, indexes) in &indexes_by_shard {
             for indexes in indexes.chunks(MAX_LOGS_PER_READ) {
                 let page = Vec::from_iter(indexes.iter().map(|&index| addresses[index].clone()));
+                let meter = CallMeter::new(&self.admission, class, page[0].principal_key);
                 let read_page = move |ShardMachine { shard, .. }: &mut ShardMachine, _| {
+                    let _timer = meter.start_timer();
                     Vec::from_iter(
                         page.iter().map(|log| shard.get_contents(&log.source, log.catalog_index)),
                     )
@@ -87,7 +92,11 @@ impl LogReader for ShardService {
 
     async fn run_query(&self, address: &PartitionAddress, query: ShardQuery) -> Result<()> {
         let notifier = self.notifier.clone();
-        let access = move |machine: &mut ShardMachine| query(machine.open_access(&notifier));
+        let meter = CallMeter::new(&self.admission, address.class, address.principal_key);
+        let access = move |machine: &mut ShardMachine| {
+            let _timer = meter.start_timer();
+            query(machine.open_access(&notifier))
+        };
         self.access_shard(address.class.get_priority(), address.shard_id, access).await
     }
 

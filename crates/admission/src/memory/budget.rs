@@ -74,10 +74,11 @@ impl MemoryBudget {
         let percent = match memory_use {
             MemoryUse::ForkResponse => return self.fork_responses,
             MemoryUse::ProductionHttpBody => return (self.limit / 32).max(16 * MIB),
-            MemoryUse::ProductionResponse => 8,
+            MemoryUse::ProductionResponse | MemoryUse::PeerRequest => 8,
             MemoryUse::ProductionRequest
             | MemoryUse::LargeProductionRequest
             | MemoryUse::ServiceForkRequest
+            | MemoryUse::AgentCall
             | MemoryUse::PartitionQuery => 5,
             MemoryUse::AgentRequest | MemoryUse::ForkCreation => 3,
         };

@@ -56,6 +56,8 @@ impl ByteBudget {
             let principal_share = (budget.capacity / PRINCIPAL_SHARE_DIVISOR) as u32;
             budget.principal_shares = Some(KeyedSemaphore::new(principal_share));
         }
+        // A peer's connection does not poll its reservation while its output is blocked.
+        budget.turns.take_if(|_| memory_use == MemoryUse::PeerRequest);
         budget
     }
 
@@ -96,6 +98,10 @@ pub struct MemoryPermit {
 }
 
 impl MemoryPermit {
+    pub fn get_byte_count(&self) -> usize {
+        self.bytes.total.num_permits()
+    }
+
     /// Returns the bytes above `byte_count` to their budget.
     pub fn shrink_to(&mut self, byte_count: usize) {
         for permit in self.bytes.principal_share.iter_mut().chain([&mut self.bytes.total]) {

@@ -17,6 +17,10 @@ pub enum MemoryUse {
     /// From a service whose connection has carried only fork traffic. It may be for a topic, so it
     /// does not wait for agents.
     ServiceForkRequest,
+    /// An agent's decoded request, and its response until that is encoded.
+    AgentCall,
+    /// A frame on one of the peers' fork channels. Each channel counts as a principal.
+    PeerRequest,
     /// Also the bodies of HTTP requests.
     ForkResponse,
     ForkCreation,
@@ -26,13 +30,15 @@ pub enum MemoryUse {
 
 impl MemoryUse {
     /// In the order of the variants.
-    pub(crate) const ALL: [Self; 9] = [
+    pub(crate) const ALL: [Self; 11] = [
         Self::ProductionRequest,
         Self::LargeProductionRequest,
         Self::ProductionResponse,
         Self::ProductionHttpBody,
         Self::AgentRequest,
         Self::ServiceForkRequest,
+        Self::AgentCall,
+        Self::PeerRequest,
         Self::ForkResponse,
         Self::ForkCreation,
         Self::PartitionQuery,

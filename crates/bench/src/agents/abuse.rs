@@ -90,12 +90,29 @@ impl Agent {
                 create_fork(client, &request.fork.name, &request.options).await?;
                 self.drop_fork(client, &request.fork.name).await
             }
+            Behavior::GroupFlood => {
+                let group_number = self.random.random();
+                self.commit_all_partitions(client, group_number).await
+            }
+            Behavior::CommitLoop => self.commit_all_partitions(client, self.index.into()).await,
             Behavior::Interfaces => self.use_interfaces(clock).await,
             Behavior::ConnectionStorm => Ok(self.create_client().list_topics().await.map(drop)?),
             behavior => {
                 unreachable!("{behavior:?} is not abusive")
             }
         }
+    }
+
+    async fn commit_all_partitions(
+        &mut self,
+        client: &Client,
+        group_number: u64,
+    ) -> anyhow::Result<()> {
+        let (plan, offset) = (&self.shared.plan, self.random.random_range(0..1000));
+        let create_entry = |partition| (TopicPartition::new(&plan.topic, partition as i32), offset);
+        let offsets = (0..plan.workload.partitions).map(create_entry).collect();
+        let group_id = format!("{}-agent-group-{group_number}", plan.run_name);
+        Ok(client.commit_group_offsets(&group_id, &offsets).await?)
     }
 
     /// Returns a new fork of all partitions, or without forks, the topic.

@@ -21,7 +21,7 @@ use uuid::Uuid;
 
 use super::sources::ResolvedSources;
 use crate::client::Client;
-use crate::connection::{Connection, Outcome, decode_supported};
+use crate::connection::{Connection, Outcome};
 use crate::session::{PartitionAppend, ProduceOutcome, RetryHistory, TrackedBatch};
 
 /// The batches of one request that one shard appends in one entry.
@@ -82,7 +82,8 @@ impl Connection {
         body: Bytes,
     ) -> io::Result<BoxFuture<'static, Outcome>> {
         let start_time = Instant::now();
-        let request: ProduceRequest = decode_supported(ApiKey::Produce, &header, body)?;
+        let request: ProduceRequest =
+            self.decode_call(ApiKey::Produce, header.request_api_version, body).await?;
         let map_version = self.client.access.cluster.map.load().version;
         let topics = self.resolve_produce_targets(&request).await;
         if !self.client.has_production_traffic {

@@ -43,15 +43,24 @@ pub fn decode_request_header(frame: &mut Bytes) -> Result<RequestHeader, WireErr
 /// Memory is allocated only for array elements: at most one for each byte of `body`, and at most
 /// [`MAX_REQUEST_ELEMENTS`] in all, which is under 20 MB for every request type.
 pub fn decode_request<T: Decodable>(body: &mut Bytes, version: i16) -> Result<T, WireError> {
+    Ok(decode_and_count_elements(body, version)?.0)
+}
+
+/// Like [`decode_request`], and also returns the number of array elements that it allocated.
+pub fn decode_and_count_elements<T: Decodable>(
+    body: &mut Bytes,
+    version: i16,
+) -> Result<(T, usize), WireError> {
     let mut input =
         MeteredInput { bytes: body, last_integer: LastInteger::Other, element_count: Cell::new(0) };
-    T::decode(&mut input, version).map_err(|error| {
+    let request = T::decode(&mut input, version).map_err(|error| {
         if input.element_count.get() > MAX_REQUEST_ELEMENTS {
             WireError::TooManyElements
         } else {
             WireError::Malformed(format!("{error:#}"))
         }
-    })
+    })?;
+    Ok((request, input.element_count.get()))
 }
 
 /// The integer that the decoder read last, if it can be a length.

@@ -6,7 +6,9 @@ mod fetch;
 mod frame;
 mod output;
 
-pub use decode::{MAX_REQUEST_ELEMENTS, decode_request, decode_request_header};
+pub use decode::{
+    MAX_REQUEST_ELEMENTS, decode_and_count_elements, decode_request, decode_request_header,
+};
 pub use encode::encode_response;
 pub use fetch::{FetchedPartition, encode_fetch_response};
 pub use frame::FrameReader;

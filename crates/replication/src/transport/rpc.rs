@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::io;
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
@@ -11,7 +12,8 @@ use bytes::Bytes;
 use forklog_env::{Pool, Stream};
 use forklog_kafka::wire::{FrameReader, OutputBuffer};
 use futures::StreamExt;
-use futures::stream::FuturesUnordered;
+use futures::stream::{FuturesUnordered, unfold};
+use tokio::io::AsyncRead;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep_until, timeout};
 
@@ -20,6 +22,9 @@ use crate::NodeId;
 
 /// Requests of one connection that are handled at once. TCP holds back the rest.
 const MAX_CONCURRENT_REQUESTS: usize = 4096;
+const MAX_UNRESERVED_REQUEST_BYTES: usize = 1 << 10;
+/// For a request of which no further byte arrives.
+const INCOMPLETE_REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 const MAX_BUFFERED_RESPONSE_BYTES: usize = 8 << 20;
 /// A peer that has requests pending sends a keepalive more often than this.
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(2);
@@ -159,14 +164,44 @@ pub trait RpcHandler: Send + Sync + 'static {
     async fn handle_request(self: Arc<Self>, peer: NodeId, request: Bytes) -> io::Result<Bytes>;
 }
 
+async fn read_request<F: Future>(
+    frames: &mut FrameReader,
+    reader: &mut (impl AsyncRead + Unpin),
+    reserve_memory: impl Fn(usize) -> F,
+) -> io::Result<(Option<Bytes>, Option<F::Output>)> {
+    match frames.peek_frame_size(reader).await? {
+        Some(size) if size > MAX_UNRESERVED_REQUEST_BYTES => {
+            let permit = reserve_memory(size).await;
+            loop {
+                // A peer that is cut off must not keep the memory.
+                let received_size = frames.get_received_size();
+                match timeout(INCOMPLETE_REQUEST_TIMEOUT, frames.read_frame(reader)).await {
+                    Err(_) if frames.get_received_size() > received_size => {}
+                    result => return Ok((result??, Some(permit))),
+                }
+            }
+        }
+        _ => Ok((frames.read_frame(reader).await?, None)),
+    }
+}
+
 /// Answers a peer's requests on the calling task's pool.
-pub async fn serve_rpc(
+/// It awaits `reserve_memory` with the size of a large request before it reads that, and holds the
+/// result until the request is answered.
+pub async fn serve_rpc<F: Future>(
     connection: PeerConnection,
     handler: Arc<impl RpcHandler>,
+    reserve_memory: impl Fn(usize) -> F,
 ) -> io::Result<()> {
     let peer = connection.peer;
-    let (mut reader, mut writer) = tokio::io::split(connection.greet(()).await?);
-    let (mut frames, mut output) = (FrameReader::new(MAX_FRAME_SIZE), OutputBuffer::default());
+    let (reader, mut writer) = tokio::io::split(connection.greet(()).await?);
+    let (mut output, reserve_memory) = (OutputBuffer::default(), &reserve_memory);
+    // As a stream, a reservation keeps its position while responses are written.
+    let read_next = |(mut frames, mut reader)| async move {
+        let request = read_request(&mut frames, &mut reader, reserve_memory).await;
+        Some((request, (frames, reader)))
+    };
+    let mut requests = pin!(unfold((FrameReader::new(MAX_FRAME_SIZE), reader), read_next));
     let mut responses = FuturesUnordered::new();
     let mut last_send = Instant::now();
     loop {
@@ -185,13 +220,14 @@ pub async fn serve_rpc(
                 result?;
                 last_send = Instant::now();
             }
-            frame = frames.read_frame(&mut reader), if has_capacity => {
-                let (id, request) = decode_frame(frame?)?;
+            Some(result) = requests.next(), if has_capacity => {
+                let (frame, permit) = result?;
+                let (id, request) = decode_frame(frame)?;
                 let handler = handler.clone();
                 if responses.is_empty() {
                     last_send = Instant::now();
                 }
-                responses.push(async move { (id, handler.handle_request(peer, request).await) });
+                responses.push(async move { let _permit = permit; (id, handler.handle_request(peer, request).await) });
             }
             () = sleep_until(last_send + KEEPALIVE_INTERVAL), if !responses.is_empty() && output.is_empty() => {
                 encode_frame(&mut output, &KEEPALIVE_ID, std::iter::empty());

@@ -9,12 +9,15 @@ use forklog_client::protocol::messages::fetch_request::{FetchPartition, FetchTop
 use forklog_client::protocol::messages::produce_request::{PartitionProduceData, TopicProduceData};
 use forklog_client::protocol::messages::{FetchRequest, ProduceRequest, RequestHeader};
 use forklog_client::protocol::protocol::{Encodable, Request};
-use forklog_client::{ClientConfig, Connection, FetchOptions, ForkOptions, OffsetQuery};
-use forklog_env::MemoryUsage;
+use forklog_client::{
+    ClientConfig, Connection, FetchOptions, ForkOptions, OffsetQuery, ResponseError,
+};
+use forklog_env::{MemoryUsage, Stream};
+use forklog_simenv::{Latency, NetworkProfile};
 use forklog_simulator::Node;
-use futures::future::{join_all, try_join_all};
+use futures::future::{join_all, try_join, try_join_all};
 use serde_json::json;
-use tokio::io::AsyncWriteExt;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::time::{sleep, timeout};
 
 use crate::scenario::*;
@@ -73,22 +76,116 @@ async fn read_as_agent(scenario: &Scenario, leader: &Node) -> Result<Vec<i64>> {
     Ok(record_ids)
 }
 
+async fn fill_topic(scenario: &Scenario, record_count: i64) -> Result<()> {
+    let producer = scenario.client.init_producer_id().await?;
+    for first_id in (0..record_count).step_by(100) {
+        let batch = create_batch(producer, first_id as i32, first_id..first_id + 100);
+        scenario.append_batch(&get_partition(TOPIC), &batch).await?;
+    }
+    Ok(())
+}
+
+/// Returns the size of the response.
+async fn skip_response(stream: &mut Box<dyn Stream>) -> Result<usize> {
+    let mut frame = vec![0; stream.read_u32().await? as usize];
+    Ok(stream.read_exact(&mut frame).await?)
+}
+
+/// Opens 100 connections that fetch and never read.
+async fn open_stalled_readers(
+    scenario: &Scenario,
+    leader: &Node,
+    agent_count: usize,
+) -> Result<Vec<Box<dyn Stream>>> {
+    let open_stalled_reader = async |index| {
+        let network = &scenario.client.get_environment().network;
+        let mut stream = network.connect(&leader.config.kafka_address).await?;
+        let client_id = format!("agent-stalled-{}", index % agent_count);
+        stream.write_all(&encode_fetch(&client_id)?.repeat(8)).await?;
+        Ok(stream)
+    };
+    try_join_all((0..100).map(open_stalled_reader)).await
+}
+
+#[test]
+fn agents_that_wait_for_memory_do_not_disconnect_a_stalled_production_reader() {
+    run_scenario(async |scenario| {
+        fill_topic(scenario, RECORD_COUNT).await?;
+        scenario.create_fork(FORK, TOPIC).await?;
+        let (leader, _) = scenario.get_roles().await?;
+        let network = &scenario.client.get_environment().network;
+        let mut stream = network.connect(&leader.config.kafka_address).await?;
+        // The append moves the connection to the fork pool, where its fetch of the topic then starts.
+        stream
+            .write_all(&encode_produce("service", scenario.prepare_batch(0..1).await?, 0)?)
+            .await?;
+        skip_response(&mut stream).await?;
+        stream.write_all(&encode_fetch("service")?).await?;
+        let _streams = open_stalled_readers(scenario, leader, 100).await?;
+        sleep(Duration::from_secs(15)).await;
+        assert!(skip_response(&mut stream).await? > 500_000);
+        Ok(())
+    });
+}
+
+#[test]
+fn overloaded_node_refuses_forks_and_finishes_every_replay_without_an_error() {
+    const HISTORY_RECORD_COUNT: i64 = 8 * RECORD_COUNT;
+    run_scenario(async |scenario| {
+        fill_topic(scenario, HISTORY_RECORD_COUNT).await?;
+        let (leader, [follower, _]) = scenario.get_roles().await?;
+        let partition = &get_partition(TOPIC);
+        let connections = try_join_all((0..60).map(|index| {
+            let config = Arc::new(ClientConfig::new("", &format!("agent-{index}")));
+            Connection::open(
+                scenario.client.get_environment(),
+                &leader.config.kafka_address,
+                config,
+            )
+        }))
+        .await?;
+        let latency = Latency { delay_probability: 1.0, max_delay_ms: 20, ..Latency::default() };
+        scenario
+            .cluster
+            .get_network()
+            .set_profile(NetworkProfile { latency, ..Default::default() });
+        let replay_topic = async |connection: Connection| {
+            let mut offset = 0;
+            while offset < HISTORY_RECORD_COUNT {
+                let records = connection.fetch(partition, offset, FetchOptions::default()).await?;
+                let record_ids = parse_record_ids(&records)?;
+                assert!(!record_ids.is_empty(), "the response at offset {offset} is empty");
+                assert_eq!(record_ids, Vec::from_iter((offset..).take(record_ids.len())));
+                offset += record_ids.len() as i64;
+            }
+            anyhow::Ok(())
+        };
+        let (creator, configs) =
+            (connect_agent(scenario, follower).await?, ForkOptions::new(TOPIC).to_configs());
+        let check_refusal = async {
+            sleep(Duration::from_secs(3)).await;
+            let error = creator.clone().create_topic(FORK, -1, &configs).await.unwrap_err();
+            assert_eq!(error.get_code(), Some(ResponseError::ThrottlingQuotaExceeded));
+            for node in follower.get_cluster_status().await?.nodes {
+                assert_eq!(node.waiting_replay_count > 8, node.node_id == leader.get_id());
+            }
+            assert!(leader.get_metric("replay_backlog")? > 8);
+            Ok(())
+        };
+        try_join(try_join_all(connections.into_iter().map(replay_topic)), check_refusal).await?;
+        sleep(Duration::from_secs(1)).await;
+        creator.create_topic(FORK, -1, &configs).await?;
+        assert_eq!(follower.get_metric("overload_refusals_total")?, 1);
+        Ok(())
+    });
+}
+
 #[test]
 fn agent_with_many_stalled_readers_does_not_starve_another() {
     run_scenario(async |scenario| {
-        let producer = scenario.client.init_producer_id().await?;
-        for first_id in (0..RECORD_COUNT).step_by(100) {
-            let batch = create_batch(producer, first_id as i32, first_id..first_id + 100);
-            scenario.append_batch(&get_partition(TOPIC), &batch).await?;
-        }
+        fill_topic(scenario, RECORD_COUNT).await?;
         let (leader, _) = scenario.get_roles().await?;
-        let (network, fetches) =
-            (&scenario.client.get_environment().network, encode_fetch("agent-greedy")?.repeat(8));
-        let open_stalled_reader = async |_| {
-            let mut stream = network.connect(&leader.config.kafka_address).await?;
-            stream.write_all(&fetches).await.map(|()| stream)
-        };
-        let _streams = try_join_all((0..100).map(open_stalled_reader)).await?;
+        let _streams = open_stalled_readers(scenario, leader, 1).await?;
         sleep(Duration::from_millis(500)).await;
         assert_eq!(read_as_agent(scenario, leader).await?, Vec::from_iter(0..RECORD_COUNT));
         Ok(())
