@@ -18,6 +18,7 @@ pub struct ErrorCounters(Family<Label, Counter>);
 
 impl ErrorCounters {
     pub fn record_error(&self, error: &RequestError) {
+        tracing::debug!(error.code, error.message, "a partition of a request failed");
         if let Some(error) = ResponseError::try_from_code(error.code) {
             self.0.get_or_create(&[("error", format!("{error:?}"))]).inc();
         }
