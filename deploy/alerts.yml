@@ -144,6 +144,13 @@ groups:
         annotations:
           summary: "The object store lacks objects, so their records cannot be read."
           action: "Restore them in the bucket. The log of {{ $labels.instance }} names them."
+      - alert: ForklogReplayBacklog
+        expr: avg_over_time(forklog_replay_backlog[5m]) > 10
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "Replays keep waiting on {{ $labels.instance }}."
+          action: "Check the hit rate in `forklog cluster status`; add replay nodes or cache."
       - alert: ForklogConsumerLagGrowing
         # A group's series moves to another node with its coordinator.
         expr: >

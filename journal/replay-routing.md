@@ -40,9 +40,22 @@ A client that is no agent, and has both roles in `bootstrap.servers`, can still 
 
 Bytes alone would call a single fast reader hot, and move it to a cold cache for nothing. So a node count needs twice as many forks.
 
+The leaders of 2,000 partitions take 25 µs with 3 nodes, and 175 to 227 µs with 50 (three medians of 201, optimized build). So there is no precomputed table.
+
 ## Leaving a silent node
 
 The same signal as for storage nodes (`client-failover.md`): the live nodes give each connection one NOT_LEADER_OR_FOLLOWER. Here it follows each
 version of the set, so it also moves clients to a node that joined, and spreads a hot partition's running readers. Replay nodes send no leader hints, since a hint replaces the refresh.
 
 A replay node does not pass on the silent loss of a storage node, which changes nothing for its clients.
+
+`tests/measure_failover.py` with three librdkafka producers and consumers on their defaults; a development build on a busy 32-core machine. Each figure is the slowest delivery of one fault, in seconds.
+
+| Failed node | Load average | Pause | Kill |
+| --- | --- | --- | --- |
+| Replay, found by the heartbeat timeout alone | 80 | 3.9; 3.6; 3.9 | 5.3 |
+| Replay, with 0.3 s after a closed connection (chosen) | 45 | 1.3; 2.2; 1.2 | 1.2; 1.1; 1.1 |
+| Storage, in a cluster without replay nodes | 50 | 2.1; 1.1; 1.1 | 1.1; 1.2; 1.2 |
+
+A kill was first worse than a pause, probably because clients back off exponentially from a refused connection. The change does not touch pauses, so the
+first two rows also show how much the load matters. A closed connection only shortens the timeout, since a running node reconnects or finds a relay.

@@ -281,3 +281,14 @@ def test_signs_in_with_a_token(page: Page, tmp_path: Path) -> None:
         expect(page.locator(".health")).to_be_visible()
         cluster.run_command("user", "drop", "planner")
         expect(page.get_by_role("heading", name="Sign in")).to_be_visible()
+
+
+def test_lists_replay_nodes(page: Page, tmp_path: Path) -> None:
+    with run_cluster(tmp_path, replay_node_count=2) as cluster:
+        page.goto(f"http://{cluster.get_node().http_address}/")
+        rows = page.locator("section", has_text="Replay nodes").locator("tbody tr")
+        expect(rows).to_contain_text(["Node 4", "Node 5"])
+        expect(rows.last).not_to_contain_text("Unknown")
+        cluster.kill_nodes([5])
+        expect(rows.last).to_contain_text("down")
+        expect(page.locator(".notice")).to_contain_text("replay node 5 is down")

@@ -3,6 +3,7 @@
 use std::path::PathBuf;
 
 use clap::Args;
+use forklog_api::NodeRole;
 
 use crate::coordinator::{RunOptions, get_local_requirements, run_workload};
 use crate::measurements::Latency;
@@ -20,6 +21,9 @@ pub struct DemoArguments {
     /// First of the cluster's ports [default: any free ports]
     #[arg(long)]
     base_port: Option<u16>,
+    /// Replay nodes, in addition to the three storage nodes
+    #[arg(long, value_name = "COUNT", default_value_t = 1)]
+    replay_nodes: u16,
     /// Print the benchmark's report as JSON
     #[arg(long)]
     json: bool,
@@ -27,11 +31,12 @@ pub struct DemoArguments {
 
 /// Runs `forklog demo`. Any failed check is an error.
 pub fn run_demo(arguments: DemoArguments) -> anyhow::Result<()> {
-    let DemoArguments { data_dir, base_port, json } = arguments;
-    let workload = Workload { replay_nodes: 1, phase_s: 8.0, ..Profile::Small.get_workload() };
+    let DemoArguments { data_dir, base_port, replay_nodes, json } = arguments;
+    let workload = Workload { replay_nodes, phase_s: 8.0, ..Profile::Small.get_workload() };
+    let role = if replay_nodes == 0 { NodeRole::Storage } else { NodeRole::Replay };
     eprintln!(
         "Producers send freight events to consumer groups, on three replicas. Then {} agents fork \
-         the live log,\nreplay its history from a replay node, write what-if records and drop \
+         the live log,\nreplay its history from the {role} nodes, write what-if records and drop \
          their forks.\nThis takes about 30 seconds.\n",
         workload.agents
     );

@@ -155,3 +155,52 @@ impl AppendStream {
         PendingAppend::Delegated(results)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use forklog_core::shard::Appended;
+
+    use super::*;
+
+    #[test]
+    fn merges_only_into_the_last_entry_of_a_shard_and_divides_its_results() {
+        let (mut message, mut receivers) = (Message::default(), Vec::new());
+        let appends = [
+            (0, 1, 10),
+            (1, 1, 10),
+            (0, 1, 10),
+            (0, 1, MAX_FORK_ENTRY_SIZE),
+            (0, 1, 10),
+            (0, 2, 10),
+        ];
+        for (shard_id, term, byte_count) in appends {
+            let (items, batches, evidence, condition) = Default::default();
+            let admission_timeout = Duration::ZERO;
+            let append = ForwardedAppend {
+                shard_id,
+                term,
+                admission_timeout,
+                items,
+                batches,
+                evidence,
+                byte_count,
+                condition,
+            };
+            let (reply, receiver) = oneshot::channel();
+            message.add_append(append, Waiter { batch_count: 1, reply, _permit: None });
+            receivers.push(receiver);
+        }
+        // An offset's tens are its entry's index, and its ones its index in the entry.
+        for (entry_index, waiters) in (0..).zip(message.waiters) {
+            let offsets = (10 * entry_index..).take(waiters.len());
+            let results = offsets
+                .map(|base_offset| Ok(Appended { base_offset, ..Appended::default() }).into());
+            send_results(waiters, Ok(results.collect()));
+        }
+        let results = receivers.iter_mut().map(|receiver| receiver.try_recv().unwrap().unwrap());
+        let offsets = Vec::from_iter(results.map(|results| results[0].unwrap().base_offset));
+        assert_eq!(offsets, [0, 10, 1, 20, 30, 40]);
+    }
+}

@@ -91,7 +91,11 @@ impl Connection {
         }
         let (access, latency) = (&self.client.access, outcome.start_time.elapsed());
         access.metrics.get_class(last_class).append_seconds.observe(latency.as_secs_f64());
-        if last_class == TrafficClass::Production && first_error.is_none() {
+        // On a replay node, one production client must not throttle all agents.
+        if last_class == TrafficClass::Production
+            && first_error.is_none()
+            && !access.cluster.config.is_replay_node()
+        {
             access.admission.pacer.record_production_append(outcome.start_time, latency);
         }
         if !outcome.is_response_expected {
