@@ -19,7 +19,9 @@ const MAX_SCAN_PAUSE: Duration = Duration::from_secs(60);
 #[derive(Default)]
 pub(crate) struct DirectorySize {
     pub appended_bytes: AtomicU64,
-    /// The last scan's result, plus the unflushed bytes and minus `appended_bytes` at its start.
+    /// The part of the unflushed bytes that no segment file has, not even an unfinished one.
+    pub unsealed_bytes: AtomicU64,
+    /// The last scan's result, plus the unwritten bytes and minus `appended_bytes` at its start.
     base_bytes: AtomicI64,
 }
 
@@ -30,6 +32,7 @@ impl DirectorySize {
                 (Instant::now(), self.appended_bytes.load(Ordering::Relaxed));
             let unflushed_bytes =
                 service.host.get_statistics().unflushed_bytes.load(Ordering::Relaxed);
+            let unsealed_bytes = self.unsealed_bytes.load(Ordering::Relaxed).min(unflushed_bytes);
             match service
                 .cluster
                 .environment
@@ -37,10 +40,15 @@ impl DirectorySize {
                 .measure_directory(&service.cluster.config.data_dir)
                 .await
             {
-                Ok(bytes) => self.base_bytes.store(
-                    (bytes + unflushed_bytes) as i64 - appended_bytes as i64,
-                    Ordering::Relaxed,
-                ),
+                Ok(bytes) => {
+                    // The scan has seen an unknown part of the segments that are being written.
+                    // Counting them twice would make each flush look like a burst of appends.
+                    let [min_bytes, max_bytes] = [unsealed_bytes, unflushed_bytes]
+                        .map(|unwritten| (bytes + unwritten) as i64 - appended_bytes as i64);
+                    let base_bytes = self.base_bytes.load(Ordering::Relaxed);
+                    self.base_bytes
+                        .store(base_bytes.clamp(min_bytes, max_bytes), Ordering::Relaxed);
+                }
                 Err(error) => tracing::warn!(%error, "cannot measure the data directory"),
             }
             if let Some(tiering) = &service.tiering {

@@ -36,8 +36,11 @@ struct TopicSample {
 }
 
 struct ShardSample {
+    /// It includes the segments that are being written.
     /// This and `retained_bytes` leave out uploaded chunks, whose copies can be evicted.
     segment_bytes: u64,
+    /// The topics' batches that no segment has yet.
+    unsealed_bytes: u64,
     /// The part that no topic retains.
     held_bytes: u64,
     catalog_index: u64,
@@ -46,14 +49,16 @@ struct ShardSample {
 
 fn sample_shard(shard: &Shard, map: &ClusterMap) -> ShardSample {
     let segment_bytes = shard.get_segment_bytes();
-    let (mut held_bytes, mut topics) = (segment_bytes, Vec::new());
+    let (mut held_bytes, mut unsealed_bytes, mut topics) = (segment_bytes, 0, Vec::new());
     for topic_id in map.iter_topics().map(|topic| topic.placement.root_id) {
         let (logs, mut retained_bytes) = (shard.get_logs(topic_id), 0);
         for &(partition, ref log) in logs {
             let sealed_bytes =
                 shard.count_pending_retained_bytes(LogId { owner_id: topic_id, partition });
             held_bytes = held_bytes.saturating_sub(sealed_bytes);
-            retained_bytes += sealed_bytes + log.count_unsealed_bytes();
+            let cached_bytes = log.count_unsealed_bytes();
+            unsealed_bytes += cached_bytes;
+            retained_bytes += sealed_bytes + cached_bytes;
         }
         if !logs.is_empty() {
             let (log_count, appended_bytes) =
@@ -61,7 +66,8 @@ fn sample_shard(shard: &Shard, map: &ClusterMap) -> ShardSample {
             topics.push(TopicSample { topic_id, log_count, retained_bytes, appended_bytes });
         }
     }
-    ShardSample { segment_bytes, held_bytes, catalog_index: shard.get_min_catalog_index(), topics }
+    let catalog_index = shard.get_min_catalog_index();
+    ShardSample { segment_bytes, unsealed_bytes, held_bytes, catalog_index, topics }
 }
 
 #[derive(Default)]
@@ -106,14 +112,16 @@ impl DiskMeter {
         self.add_samples(&samples, directory);
         let (statistics, now) = (service.host.get_statistics(), Instant::now());
         let (mut used_bytes, mut held_bytes) = (statistics.wal_bytes.load(Ordering::Relaxed), 0);
+        let unsealed_bytes = samples.iter().map(|(_, sample)| sample.unsealed_bytes).sum();
+        directory.unsealed_bytes.store(unsealed_bytes, Ordering::Relaxed);
         for (_, sample) in samples {
             service.catalog_index.fetch_max(sample.catalog_index, Ordering::Relaxed);
             used_bytes += sample.segment_bytes;
             held_bytes += sample.held_bytes;
         }
         let unflushed_bytes = statistics.unflushed_bytes.load(Ordering::Relaxed);
-        let used_bytes =
-            used_bytes.max(directory.estimate_flushed_size().saturating_sub(unflushed_bytes));
+        let flushed_size = directory.estimate_flushed_size().max(used_bytes + unsealed_bytes);
+        let used_bytes = flushed_size.saturating_sub(unflushed_bytes);
         let space = service
             .cluster
             .environment
