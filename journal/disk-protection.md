@@ -63,7 +63,19 @@ sent 500 kB records as fast as they could for 25 s, with 1 s of retention and a 
 The node now scans its directory, adds the appends since, and measures more often as the free space falls. Counting in
 each writer and deleter would avoid the scan, but must be right in every path and after a crash; it was not built. An
 interval from the last rate alone overshot in the simulator, because a full disk has no appends, so the peak rate is used.
-The run with 572 MiB was not traced. A follower that is the only full replica still receives appends.
+
+The run with 572 MiB had one full follower, which stopped no shard. Sampling the files every 50 ms showed it: a node reported
+itself full at 483 MiB, and grew to 545 MiB about half a second later. The replicas hold the same live bytes, but free dead blobs at different times.
+When the other two had freed theirs, appends resumed at about 400 MB/s.
+
+| Rule | Peak of any node, with 1, 12, 12 and 48 partitions | Throughput |
+| --- | --- | --- |
+| The leader or two replicas must be full | 545, 538, 513 and 523 MiB | 59 to 73 MB/s |
+| One suffices if the leader would be full within 4 s | 491, 492, 497 and 499 MiB | 61 to 76 MB/s |
+
+The four runs of each rule were consecutive. Not measured: letting any full replica stop its shards, which triples the production that one
+full disk stops; and a full follower that drops appends, which would also miss the deletions that free it. So a follower that is full for
+another reason, such as a smaller limit, still passes it.
 
 ## Calls on the replication thread
 

@@ -20,6 +20,8 @@ use crate::service::ShardService;
 
 const MIN_MEASUREMENT_INTERVAL: Duration = Duration::from_millis(20);
 const PEAK_RATE_DECAY_TIME: Duration = Duration::from_secs(20);
+/// Replicas free the same files up to about this far apart, so a flood fills them at different times.
+const FILL_HORIZON: Duration = Duration::from_secs(4);
 const FORECAST_TIMEOUT: Duration = Duration::from_secs(2);
 /// The WAL and checkpoints need space to commit the deletions that end a shortage.
 const SYSTEM_RESERVE_PERCENT: u64 = 2;
@@ -155,7 +157,7 @@ fn publish_report(
     service: &ShardService,
     forecast: &DiskForecast,
     used_bytes: u64,
-    is_full: bool,
+    trend: &FreeSpaceTrend,
     forked_ids: &[TopicId],
 ) {
     let DiskForecast { limit_bytes, held_bytes: fork_held_bytes, .. } = *forecast;
@@ -164,8 +166,15 @@ fn publish_report(
             true => !forecast.can_pin(forked_ids.iter()),
             false => !forecast.can_pin(forecast.retained_bytes.keys()),
         };
-    let report =
-        DiskReport { used_bytes, limit_bytes, fork_held_bytes, is_over_fork_budget, is_full };
+    let (is_full, is_about_to_fill) = (trend.is_full(limit_bytes), trend.is_about_to_fill());
+    let report = DiskReport {
+        used_bytes,
+        limit_bytes,
+        fork_held_bytes,
+        is_over_fork_budget,
+        is_full,
+        is_about_to_fill,
+    };
     let previous = service.disk_report.swap(Arc::new(report));
     if (is_over_fork_budget, is_full) != (previous.is_over_fork_budget, previous.is_full) {
         tracing::warn!(
@@ -176,8 +185,10 @@ fn publish_report(
             fork_held_bytes,
             "the disk budget changed state"
         );
-        service.cluster.gossip.report_changed.notify_one();
+    } else if is_about_to_fill == previous.is_about_to_fill {
+        return;
     }
+    service.cluster.gossip.report_changed.notify_one();
 }
 
 /// Sends the latest forecast to the controller, which answers with the topics that have forks.
@@ -225,6 +236,10 @@ impl FreeSpaceTrend {
         self.free_bytes <= reserve_bytes + (arriving_bytes as u64).min(2 * reserve_bytes)
     }
 
+    fn is_about_to_fill(&self) -> bool {
+        (self.free_bytes as f64) < self.bytes_per_second * FILL_HORIZON.as_secs_f64()
+    }
+
     /// The time until the next measurement, in which a quarter of the free space goes at most.
     fn get_interval(&self) -> Duration {
         let interval_ms = 250.0 * self.free_bytes.max(2) as f64 / self.bytes_per_second.max(1.0);
@@ -243,12 +258,11 @@ pub(crate) async fn measure_disk(service: Arc<ShardService>) {
                 meter.create_forecast(&service, &directory).await
             {
                 trend.record_free_bytes(forecast.free_bytes);
-                let is_full = trend.is_full(forecast.limit_bytes);
                 if service.disk_report.load().is_over_fork_budget {
                     let margin_bytes = forecast.limit_bytes / 100 * HYSTERESIS_PERCENT;
                     forecast.free_bytes = forecast.free_bytes.saturating_sub(margin_bytes);
                 }
-                publish_report(&service, &forecast, used_bytes, is_full, &forked_ids.load());
+                publish_report(&service, &forecast, used_bytes, &trend, &forked_ids.load());
                 unsent_forecast.store(Some(Arc::new(forecast)));
             }
             sleep(trend.get_interval()).await;

@@ -8,6 +8,7 @@ use forklog_api::{AdminErrorKind, AdminRequest, FORK_PROMOTE_ENABLE, PageLimits,
 use forklog_client::{
     BatchBuilder, Compression, FetchOptions, ForkOptions, OffsetQuery, ResponseError,
 };
+use forklog_env::OpenMode;
 use forklog_simulator::{ClusterSettings, wait_until};
 use serde_json::{Value, json};
 use tokio::time::sleep;
@@ -219,8 +220,33 @@ fn fork_in_use_outlives_an_exhausted_pin_budget() {
     });
 }
 
+/// Adds a file of `byte_count` bytes to the data directory of a follower.
+async fn fill_follower_disk(scenario: &Scenario, byte_count: usize) -> Result<()> {
+    let follower = scenario.cluster.list_other_nodes(scenario.get_roles().await?.0)[0];
+    let (disk, path) = (follower.get_server()?.0.disk, follower.get_data_path("padding"));
+    let file = disk.open(&path, OpenMode { create: true, direct: false }).await?;
+    Ok(file.write_at(0, vec![1; byte_count].into()).await?)
+}
+
+#[test]
+fn one_full_follower_fails_no_production_append() {
+    run_with_disk_limit(async |scenario| {
+        fill_follower_disk(scenario, (LIMIT_MB as usize) << 20).await?;
+        run_under_load(scenario, 10, async |_| Ok(())).await
+    });
+}
+
 #[test]
 fn files_stay_within_the_limit_under_a_flood_with_a_short_retention() {
+    check_disk_limit_under_flood(0);
+}
+
+#[test]
+fn follower_that_a_flood_fills_first_stays_within_the_limit() {
+    check_disk_limit_under_flood(3 << 20);
+}
+
+fn check_disk_limit_under_flood(follower_padding_bytes: usize) {
     const FLOOD_LIMIT_BYTES: u64 = 16 << 20;
     let mut settings = ClusterSettings::default();
     settings.node_config.disk_limit_mb = Some(FLOOD_LIMIT_BYTES >> 20);
@@ -231,6 +257,7 @@ fn files_stay_within_the_limit_under_a_flood_with_a_short_retention() {
         let leader = scenario.get_roles().await?.0;
         let (writer, producer) =
             (scenario.connect(leader).await?, scenario.client.init_producer_id().await?);
+        fill_follower_disk(scenario, follower_padding_bytes).await?;
         let mut offset = 0;
         // Up to 10 MB/s for 20 s.
         for _ in 0..2000 {
@@ -240,8 +267,10 @@ fn files_stay_within_the_limit_under_a_flood_with_a_short_retention() {
                 Ok(_) => offset += 500,
                 Err(error) => ensure!(error.is_retriable(), error),
             }
-            let used_bytes = leader.host.get_disk().get_used_bytes(&leader.config.data_dir);
-            ensure!(used_bytes <= FLOOD_LIMIT_BYTES, "the files take {used_bytes} bytes");
+            for node in &scenario.cluster.nodes {
+                let used_bytes = node.host.get_disk().get_used_bytes(&node.config.data_dir);
+                ensure!(used_bytes <= FLOOD_LIMIT_BYTES, "the files take {used_bytes} bytes");
+            }
         }
         ensure!(offset as u64 * 200 > FLOOD_LIMIT_BYTES, "appends did not resume after {offset}");
         Ok(())
