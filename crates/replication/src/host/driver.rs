@@ -304,6 +304,7 @@ impl<M: StateMachine> Replicas<M> {
                 let _ = reply.send((generation, self.peer_positions.positions.get(&peer).copied()));
             }
             LinkEvent::Closed { peer } => {
+                self.context.peer_silences.record_disconnection(peer, self.context.now);
                 self.replicas.values_mut().for_each(|replica| replica.advance_election(peer));
             }
             LinkEvent::Frame { peer, generation, frame } => {
@@ -323,6 +324,7 @@ impl<M: StateMachine> Replicas<M> {
     }
 
     fn handle_frame(&mut self, peer: NodeId, frame: RaftFrame) {
+        self.context.peer_silences.record_frame(peer, self.context.now);
         let remembered = self.peer_positions.positions.entry(peer).or_default();
         if frame.sender_position.supersedes(remembered) {
             *remembered = frame.sender_position;

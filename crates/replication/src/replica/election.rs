@@ -159,7 +159,9 @@ impl<M: StateMachine> Replica<M> {
             let node_id = self.options.node_id;
             let preferred =
                 self.membership.iter_preferred_leaders().take_while(|&id| id != node_id);
-            self.find_successor(context, preferred, delay)
+            let is_reachable =
+                |&id: &NodeId| context.peer_silences.allows_handover(id, context.now);
+            self.find_successor(context, preferred.filter(is_reachable), delay)
         } else {
             // A follower that has acknowledged every entry takes over without another round trip.
             let raft = &self.raft.raft;

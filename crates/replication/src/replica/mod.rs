@@ -11,6 +11,7 @@ mod leadership;
 pub(crate) mod log;
 mod membership;
 mod messages;
+mod peer_silences;
 mod persistence;
 pub(crate) mod recovery;
 mod recovery_exchange;
@@ -54,6 +55,7 @@ pub(crate) struct Context {
     pub blob_store: Option<std::sync::Arc<BlobStore>>,
     pub outbox: Outbox,
     pub catch_up_limits: catch_up::CatchUpLimits,
+    pub peer_silences: peer_silences::PeerSilences,
     pub now: Instant,
     /// Ticks since the last round of heartbeats. All groups send theirs together, so that those for
     /// one peer share a frame.
@@ -79,6 +81,7 @@ impl Context {
             blob_store: None,
             outbox,
             catch_up_limits: Default::default(),
+            peer_silences: Default::default(),
             now: Instant::now(),
             heartbeat_phase: 0,
             incarnation,

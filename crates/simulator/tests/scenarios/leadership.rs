@@ -270,3 +270,19 @@ fn production_commits_and_elects_without_the_controller_quorum() {
         Ok(())
     });
 }
+
+#[test]
+fn silent_node_leads_again_only_after_its_clients_have_retransmitted() {
+    const SILENCE: Duration = Duration::from_secs(12);
+    run_scenario(async |scenario| {
+        let (leader, _) = scenario.get_roles().await?;
+        scenario.cluster.isolate_node(leader);
+        tokio::time::sleep(SILENCE).await;
+        scenario.cluster.get_network().heal_links(1.0);
+        for is_expected_to_lead in [false, true] {
+            tokio::time::sleep(SILENCE * 9 / 10).await;
+            assert_eq!(leader.get_metric("leaders")? > 0, is_expected_to_lead);
+        }
+        Ok(())
+    });
+}
