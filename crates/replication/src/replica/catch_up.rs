@@ -27,23 +27,6 @@ const RATE_INTERVAL: Duration = Duration::from_secs(2);
 /// Added to the shortest round trip at each tick, so that it follows a change of the route.
 const ROUND_TRIP_DRIFT: Duration = Duration::from_micros(50);
 
-/// An experiment: `CATCH_UP=VOTER_WINDOW,LEARNER_WINDOW,VOTER_MB_S,LEARNER_MB_S` replaces the
-/// controller with fixed windows, and with rates above the group's appends. A rate of 0 is unlimited.
-pub(super) static FIXED_LIMITS: std::sync::LazyLock<Option<Vec<usize>>> =
-    std::sync::LazyLock::new(|| {
-        std::env::var("CATCH_UP").ok()?.split(',').map(|value| value.parse().ok()).collect()
-    });
-
-/// Another one: `CATCH_UP=serial-WINDOW` gives that window to the preferred leaders on a peer, and
-/// then to one follower at a time. `floor-WINDOW` keeps the controller, with that minimum for one
-/// follower on each peer once no preferred leader is returning.
-static ORDERED_LIMITS: std::sync::LazyLock<Option<(bool, usize)>> =
-    std::sync::LazyLock::new(|| {
-        let value = std::env::var("CATCH_UP").ok()?;
-        let (mode, window) = value.split_once('-')?;
-        Some((mode == "serial", window.parse().ok()?))
-    });
-
 /// The lowest rank is served first.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Rank {
@@ -126,21 +109,11 @@ impl CatchUpLimits {
     pub fn get_copy_rate_limit(&self) -> Option<u64> {
         let is_handover_due = self.tick_count < self.handover_end_tick;
         let rate = if is_handover_due { 0 } else { self.applied_bytes_per_second * 3 / 4 };
-        (FIXED_LIMITS.is_none()
-            && !matches!(*ORDERED_LIMITS, Some((true, _)))
-            && self.tick_count < self.congestion_end_tick)
-            .then(|| rate.max(MIN_COPY_BYTES_PER_SECOND))
+        (self.tick_count < self.congestion_end_tick).then(|| rate.max(MIN_COPY_BYTES_PER_SECOND))
     }
 
     /// Returns a follower's window until the next tick. Only the first follower has a minimum.
     pub(super) fn request_window(&mut self, peer: NodeId, rank: Rank, group_id: GroupId) -> usize {
-        if let Some((true, window)) = *ORDERED_LIMITS {
-            let (limit, key) = (self.peers.entry(peer).or_default(), (rank, group_id));
-            limit.demand.first = Some(limit.demand.first.map_or(key, |first| first.min(key)));
-            let is_served = rank == Rank::PreferredLeader
-                || limit.previous_demand.first.is_none_or(|first| first == key);
-            return if is_served { window } else { 0 };
-        }
         if rank == Rank::PreferredLeader {
             self.handover_end_tick = self.tick_count + HANDOVER_TICKS;
             return MAX_CATCH_UP_WINDOW;
@@ -151,8 +124,7 @@ impl CatchUpLimits {
         limit.demand.follower_count += 1;
         limit.demand.first = Some(limit.demand.first.map_or(key, |first| first.min(key)));
         let window = if limit.previous_demand.first.is_none_or(|first| first == key) {
-            let floor = ORDERED_LIMITS.filter(|_| !is_handover_due).map_or(0, |(_, window)| window);
-            limit.message_count.max(self.tick_count.is_multiple_of(period).into()).max(floor)
+            limit.message_count.max(self.tick_count.is_multiple_of(period).into())
         } else {
             limit.message_count / limit.previous_demand.follower_count
         };

@@ -3,7 +3,7 @@
 use raft::ProgressState;
 use raft::eraftpb::Message;
 
-use super::catch_up::{FIXED_LIMITS, MAX_CATCH_UP_WINDOW, Rank};
+use super::catch_up::{MAX_CATCH_UP_WINDOW, Rank};
 use super::{Context, MAX_INFLIGHT_MESSAGES, Replica};
 use crate::{NodeId, StateMachine};
 
@@ -31,20 +31,7 @@ impl<M: StateMachine> Replica<M> {
     }
 
     pub(super) fn update_windows(&mut self, context: &mut Context) {
-        let applied_bytes = std::mem::take(&mut self.applied_bytes_since_tick);
-        let Some(leadership) = &mut self.leadership else { return };
-        let configuration = self.membership.get_latest();
-        let has_quorum = configuration.has_quorum(|node_id| {
-            leadership.followers.get(&node_id).is_none_or(|f| f.in_sync_since.is_some())
-        });
-        for (&node_id, follower) in &mut leadership.followers {
-            let Some(limits) = &*FIXED_LIMITS else { break };
-            let rate = (limits[3 - usize::from(configuration.is_voter(node_id))] as u64) << 20;
-            let refill_bytes = (applied_bytes + rate / 20) as i64;
-            let is_paced = rate > 0 && has_quorum && follower.in_sync_since.is_none();
-            follower.credit_bytes =
-                is_paced.then(|| follower.credit_bytes.unwrap_or(0).min(0) + refill_bytes);
-        }
+        let Some(leadership) = &self.leadership else { return };
         let (configuration, followers) = (self.membership.get_latest(), &leadership.followers);
         let is_in_sync =
             |node_id| followers.get(&node_id).is_none_or(|f| f.in_sync_since.is_some());
@@ -69,13 +56,6 @@ impl<M: StateMachine> Replica<M> {
             progress.ins.set_cap(if !configuration.has_quorum(is_in_sync) {
                 // Commits may be waiting for it.
                 MAX_CATCH_UP_WINDOW
-            } else if let Some(limits) = &*FIXED_LIMITS
-                && progress.state == ProgressState::Replicate
-            {
-                match followers[&node_id].credit_bytes {
-                    Some(..=0) => 0,
-                    _ => limits[usize::from(!configuration.is_voter(node_id))],
-                }
             } else if progress.state == ProgressState::Replicate {
                 context.catch_up_limits.request_window(node_id, rank, self.group_id)
             } else {

@@ -31,8 +31,6 @@ pub(super) struct Follower {
     pub is_healthy: bool,
     /// Since when it has been healthy, responsive and caught up.
     pub in_sync_since: Option<Instant>,
-    /// The bytes that a lagging follower may still be sent.
-    pub credit_bytes: Option<i64>,
     pub recovery_nonce: Option<u64>,
     /// An entry that was appended after the first query of that recovery arrived.
     pub recovery_barrier: Option<LogPosition>,

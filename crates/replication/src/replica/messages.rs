@@ -121,17 +121,6 @@ impl<M: StateMachine> Replica<M> {
                 MessageType::MsgAppend if !message.entries.is_empty() => {
                     if let Some(leadership) = &mut self.leadership {
                         leadership.record_sent_entries(message.to as NodeId);
-                        let follower = leadership.followers.get_mut(&(message.to as NodeId));
-                        if let Some(credit) = follower.and_then(|f| f.credit_bytes.as_mut()) {
-                            *credit -=
-                                message.entries.iter().map(|e| e.data.len() as i64).sum::<i64>();
-                            if *credit <= 0
-                                && let Some(progress) = self.raft.raft.mut_prs().get_mut(message.to)
-                                && progress.state == raft::ProgressState::Replicate
-                            {
-                                progress.ins.set_cap(0);
-                            }
-                        }
                     }
                 }
                 // Raft does not use `reject` in this message.

@@ -153,7 +153,6 @@ impl<M: StateMachine> Replica<M> {
             self.divergence.record_applied_entry(position);
             self.checkpoints.applied_bytes_since += get_memory_size(entry);
             context.catch_up_limits.applied_bytes += entry.data.len() as u64;
-            self.applied_bytes_since_tick += entry.data.len() as u64;
             let kind = EntryKind::from_entry(entry);
             if kind == EntryKind::Configuration {
                 self.membership.commit_through(entry.index);
