@@ -55,7 +55,7 @@ Three earlier runs at 150 MB/s failed for other reasons:
 1. Every failure after the third minute seemed to cause lasting overload. The disks of 8 GB were full: with `memory_limit_mb=8192` the WAL
    had grown to 4.4 GB. Only `disk_limit_mb` bounded it. The file system's size now does too.
 2. A machine went silent 27 s after another's restart, while three replicas of that one still lagged. Their shards stopped for 7 s. The limits on
-   catch-up are the suspected cause, since this network's round trips often exceed their threshold; not traced.
+   catch-up are the suspected cause, since this network's round trips often exceed their threshold. They were [compared with none](catch-up-limits.md) later.
 3. After the loss of a zone, the append gap was 1.2 to 2.0 s, and deliveries then fell behind by 8 s. One survivor lost 18% of its CPU to other tenants, and its
    peer connections had round trips of 75 ms and retransmissions. The leaderships were even, 12 on each node. So that load is beyond the slowest machine.
 
@@ -63,4 +63,39 @@ Three earlier runs at 150 MB/s failed for other reasons:
 
 The goal is 1.5 times the usual p99 in any 5 s. In three runs with nothing but a drain, two generators each, the worst 5 s were 187 and 88 ms, 79 and 53 ms,
 and 95 and 97 ms, against about 65 and 50, 37 and 35, and 56 and 40 ms before. Afterwards p99 returned to within about a third of its former level.
-So the copies cause most of it, not the lost node's share. A lower `move_rate_mb` was not tried.
+That suggested the copies as the main cause. [Later runs](catch-up-limits.md#a-drain) point at the destination's disk.
+
+## The return of a silent machine
+
+Default Java consumers took 3.5, 3.3 and 2.0 s around a silence of 20 s. The first guess was that they sent Metadata to the silent node.
+But with silences of 6 to 12 s, eight consumers' logs showed new metadata within 1.3 s in all 32 cases, even on a saturated machine.
+
+The delay comes at the node's return. A consumer's last fetch to it is still pending, and Java sends a node one fetch at a time. TCP
+retransmits it after about 13 and 27 s, and the node took its shards back after about 23 s. Java's producers show the same
+backoff: they resume after 27 to 30 s, whether the silence lasts 16 or 20 s. A paused process hides this, since its kernel acknowledges the request.
+Those times are from the clients; no packets were captured.
+
+The next retransmission is due by twice the silence, so since `86cfb6d` the leaderships wait that long, and at most 20 s after the return.
+
+| Slowest of five Java consumers, s | Silences of 20, 20 and 16 s in one run | A new cluster for each silence of 20 s |
+| --- | --- | --- |
+| Before | 4.4, 4.1, 6.7 | 2.8 |
+| After | 1.5, 1.4, 1.3 | 1.3, 1.4 |
+
+The order was before, after, after, before, after; another run before the change failed to start its clients. The rest is the election and the 400 ms in which
+the node counts as lost. The cost is that the survivors lead its shards for up to 17 s longer.
+
+## New clients across a cut link
+
+`tests/measure_new_clients.py` ran beside 110 MB/s while one link was cut for 40 s, three times. The second link was one of the controller's leader.
+[Operations](../docs/operations.md#failover) has the times. In the first run, only the nodes at the link's ends had a creation of 2 s, which is the transport's
+timeout for a call that was sent before the relay began. One read failed, about 2 s after the controller's link was cut: librdkafka does not retry
+a watermark query after `NOT_LEADER_OR_FOLLOWER`. The read of 6.2 s in that run was not traced.
+
+## Consumers that no error moves
+
+With a node paused for 70 s, the consumers above 3 s were 0 of 9 for kafka-python, 1 for aiokafka, 2 for franz-go, and 9 for sarama and kafkajs.
+sarama's typical 32 s are its read timeout and its backoff of 2 s.
+
+After a kill, 10 of 36 kafkajs measurements exceeded 3 s, and the worst took 44 s. Its logs show consumers that keep connecting to the dead node until they crash
+and restart. The rest is probably the session timeout of their former member; that was not confirmed.

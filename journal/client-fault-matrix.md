@@ -70,4 +70,9 @@ twice from the node that then accepted the batch. The cause is not confirmed, an
 A release build of `39072e7` ran each of the 12 scenarios once, on its own idle machine of 8 vCPUs, without the change of priorities and without sarama 1.22.
 Of 4.5 million acknowledged records none was missing or at another offset, and only kafkajs duplicated any. There was one violation, in `timeouts`: after all nodes were killed,
 one partition of sarama with 1,000 retries delivered nothing for over 10 s. Its sends failed with "circuit breaker is open", which by its source lasts 10 s after three
-failed metadata requests. Nodes that [close connections until they have a majority](client-failover.md) may have contributed; that was not traced.
+failed lookups of a partition's leader.
+
+The suspect was that nodes [close connections until they have a majority](client-failover.md). The errors do not support that. With all nodes killed for 3 s,
+lookups failed after 1.7 and 2.6 s, when no node ran, and after 3.5 to 3.7 s with `LEADER_NOT_AVAILABLE` during the first election. The breaker then
+stayed open until 13.6 s, although the cluster was ready after 4.2 s. Outages of 0.3 to 2 s did not open it. With `Metadata.Retry.Max = 100`, three outages of 3 s
+and one of 10 s failed no record, and delivery resumed within 0.3 s of readiness. The matrix keeps the default, so `kill_all_nodes` can still report this stall.

@@ -68,12 +68,15 @@ The run with 572 MiB had one full follower, which stopped no shard. Sampling the
 itself full at 483 MiB, and grew to 545 MiB about half a second later. The replicas hold the same live bytes, but free dead blobs at different times.
 When the other two had freed theirs, appends resumed at about 400 MB/s.
 
-| Rule | Peak of any node, with 1, 12, 12 and 48 partitions | Throughput |
+| Rule, alternately | Peak of any node, with 1, 12 and 48 partitions | Throughput |
 | --- | --- | --- |
-| The leader or two replicas must be full | 545, 538, 513 and 523 MiB | 59 to 73 MB/s |
-| One suffices if the leader would be full within 4 s | 491, 492, 497 and 499 MiB | 61 to 76 MB/s |
+| The leader or two replicas must be full | 499, 528 and 561 MiB | 80, 67 and 59 MB/s |
+| One suffices if the leader would be full within 4 s | 491, 494 and 498 MiB | 73, 60 and 56 MB/s |
 
-The four runs of each rule were consecutive. Not measured: letting any full replica stop its shards, which triples the production that one
+The new rule first failed two scenarios with severed forks. A segment that was being written counted both as a file and as unflushed entries, so a nearly
+full follower was full for 40 to 80 ms. It now counts once, which the second row includes. With the rule alone, four runs peaked at 491 to 499 MiB, against 513 to 545.
+
+Not measured: letting any full replica stop its shards, which triples the production that one
 full disk stops; and a full follower that drops appends, which would also miss the deletions that free it. So a follower that is full for
 another reason, such as a smaller limit, still passes it.
 
