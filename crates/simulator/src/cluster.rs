@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use forklog_api::{AdminRequest, InitialNode, NodeConfig, NodeState};
+use forklog_api::{AdminRequest, InitialNode, NodeConfig, NodeRole, NodeState};
 use forklog_simenv::{Host, SimulatedNetwork, Simulation};
 use tokio::time::{Instant, sleep};
 
@@ -28,8 +28,17 @@ pub async fn wait_until<T>(timeout: Duration, check: impl AsyncFn() -> Result<T>
 
 pub struct Cluster {
     pub simulation: Simulation,
-    /// In the order of their IDs, which start at 1.
+    /// The storage nodes, in the order of their IDs, which start at 1.
     pub nodes: Vec<Node>,
+    /// They have the next IDs.
+    pub replay_nodes: Vec<Node>,
+}
+
+/// Starts the first of `nodes` that has never run, and returns before it has joined.
+fn start_first_spare(nodes: &[Node]) -> Result<Option<&Node>> {
+    let Some(node) = nodes.iter().find(|node| node.is_spare()) else { return Ok(None) };
+    node.set_membership(true);
+    node.start_server().map(|()| Some(node))
 }
 
 impl Cluster {
@@ -48,16 +57,16 @@ impl Cluster {
     pub fn start_uninitialized(simulation: Simulation, settings: &ClusterSettings) -> Result<Self> {
         simulation.get_network().set_profile(settings.network_profile);
         simulation.get_network().mark_framed_port(PEER_PORT);
-        let all_nodes: Vec<_> = (1..=settings.node_count + settings.spare_node_count)
-            .map(|node_id| InitialNode {
-                node_id,
-                peer_address: format!("node-{node_id}:{PEER_PORT}"),
-            })
-            .collect();
-        let (initial_nodes, spare_nodes) = all_nodes.split_at(settings.node_count as usize);
-        let seeds = all_nodes.iter().filter(|_| !spare_nodes.is_empty());
-        let seed_addresses: Vec<_> = seeds.map(|node| node.peer_address.clone()).collect();
-        let create_node = |InitialNode { node_id, peer_address }| {
+        let create_entry =
+            |node_id| InitialNode { node_id, peer_address: format!("node-{node_id}:{PEER_PORT}") };
+        let last_storage_id = settings.node_count + settings.spare_node_count;
+        let last_replay_id = last_storage_id + settings.replay_node_count;
+        let storage_entries = Vec::from_iter((1..=last_storage_id).map(create_entry));
+        let initial_nodes = &storage_entries[..settings.node_count as usize];
+        let create_node = |node_id| {
+            let is_replay_node = node_id > last_storage_id;
+            let seeds =
+                storage_entries.iter().filter(|_| is_replay_node || settings.spare_node_count > 0);
             let host = simulation.add_host(&format!("node-{node_id}"));
             host.set_scheduling_profile(settings.scheduling_profile);
             host.get_disk().set_latency(settings.disk_latency);
@@ -66,19 +75,22 @@ impl Cluster {
                 node_id,
                 data_dir: "/data".into(),
                 kafka_address: format!("{}:{KAFKA_PORT}", host.get_name()),
-                peer_address,
+                peer_address: create_entry(node_id).peer_address,
+                role: if is_replay_node { NodeRole::Replay } else { NodeRole::Storage },
                 insecure: true,
                 initial_nodes: if is_initial { initial_nodes.to_vec() } else { Vec::new() },
-                seed_addresses: seed_addresses.clone(),
+                seed_addresses: seeds.map(|node| node.peer_address.clone()).collect(),
                 rack: node_id.checked_rem(settings.rack_count).map(|rack| format!("rack-{rack}")),
                 ..settings.node_config.clone()
             };
             let node = Node::new(host, config);
-            node.set_membership(is_initial);
+            node.set_membership(is_initial || (is_replay_node && node_id <= last_replay_id));
             node
         };
-        let nodes = all_nodes.iter().cloned().map(create_node).collect();
-        let cluster = Self { simulation, nodes };
+        let nodes = (1..=last_storage_id).map(create_node).collect();
+        let replay_ids = last_storage_id + 1..=last_replay_id + settings.spare_replay_node_count;
+        let replay_nodes = replay_ids.map(create_node).collect();
+        let cluster = Self { simulation, nodes, replay_nodes };
         cluster.start_servers()?;
         Ok(cluster)
     }
@@ -87,19 +99,27 @@ impl Cluster {
         self.simulation.get_network()
     }
 
-    pub fn get_node(&self, node_id: u32) -> &Node {
-        &self.nodes[node_id as usize - 1]
+    pub fn iter_all_nodes(&self) -> impl Iterator<Item = &Node> {
+        self.nodes.iter().chain(&self.replay_nodes)
     }
 
+    pub fn get_node(&self, node_id: u32) -> &Node {
+        self.iter_all_nodes().nth(node_id as usize - 1).expect("the cluster has `node_id`")
+    }
+
+    /// The storage nodes that are expected to run.
     pub fn list_members(&self) -> Vec<&Node> {
         self.nodes.iter().filter(|node| node.is_member()).collect()
     }
 
-    /// Starts the next node that has never run, and returns before it has joined.
+    /// Starts the next storage node that has never run, and returns before it has joined.
     pub fn start_spare_node(&self) -> Result<Option<&Node>> {
-        let Some(node) = self.nodes.iter().find(|node| node.is_spare()) else { return Ok(None) };
-        node.set_membership(true);
-        node.start_server().map(|()| Some(node))
+        start_first_spare(&self.nodes)
+    }
+
+    /// Like [`Self::start_spare_node`].
+    pub fn start_spare_replay_node(&self) -> Result<Option<&Node>> {
+        start_first_spare(&self.replay_nodes)
     }
 
     pub fn list_other_nodes(&self, node: &Node) -> Vec<&Node> {
@@ -112,7 +132,7 @@ impl Cluster {
 
     /// Starts each server that is not running.
     pub fn start_servers(&self) -> Result<()> {
-        self.nodes.iter().try_for_each(Node::start_server)
+        self.iter_all_nodes().try_for_each(Node::start_server)
     }
 
     /// Blocks both directions between `node` and the other nodes. Clients still reach it.
@@ -124,7 +144,7 @@ impl Cluster {
     pub fn isolate_nodes(&self, nodes: &[Node]) {
         let list_hosts = |is_isolated: bool| -> Vec<Host> {
             let is_listed = |other: &Node| nodes.iter().any(|node| node.get_id() == other.get_id());
-            let side = self.nodes.iter().filter(|other| is_listed(other) == is_isolated);
+            let side = self.iter_all_nodes().filter(|other| is_listed(other) == is_isolated);
             side.map(|node| node.host.clone()).collect()
         };
         self.get_network().partition_hosts(&list_hosts(true), &list_hosts(false));
@@ -135,7 +155,7 @@ impl Cluster {
         let mut task = std::pin::pin!(task);
         loop {
             let result = tokio::time::timeout(POLL_INTERVAL, &mut task).await;
-            self.nodes.iter().try_for_each(Node::check_stop_reason)?;
+            self.iter_all_nodes().try_for_each(Node::check_stop_reason)?;
             if let Ok(result) = result {
                 return result;
             }
@@ -159,10 +179,21 @@ impl Cluster {
         Ok(())
     }
 
-    /// Waits until every node is ready and reports that all replicas are in sync and none moves.
+    /// Waits until every storage node is ready and reports that all replicas are in sync and none moves.
     pub async fn wait_until_healthy(&self) -> Result<()> {
         (wait_until(RECOVERY_TIMEOUT, async || self.check_health().await).await)
             .context("the cluster is not healthy")
+    }
+
+    /// Waits until clients are routed to every replay node that is a member.
+    pub async fn wait_for_replay_nodes(&self) -> Result<()> {
+        let check_nodes = async || {
+            self.replay_nodes
+                .iter()
+                .filter(|node| node.is_member())
+                .try_for_each(Node::check_readiness)
+        };
+        wait_until(RECOVERY_TIMEOUT, check_nodes).await
     }
 
     /// Waits until no node accounts any memory to `components`.

@@ -11,7 +11,7 @@ mod trace;
 
 pub use cluster::{Cluster, RECOVERY_TIMEOUT, wait_until};
 pub use nemesis::{
-    DataLossFault, Fault, LongFault, MembershipFault, Nemesis, NetworkFault, NodeFault,
+    DataLossFault, Fault, LongFault, MembershipFault, Nemesis, NetworkFault, NodeFault, ReplayFault,
 };
 pub use node::Node;
 pub use object_store::OBJECT_STORE_URL;

@@ -38,6 +38,9 @@ struct Arguments {
     /// Keeps history in an object store, which has faults of its own.
     #[arg(long = "object-store")]
     has_object_store: bool,
+    /// Starts this many replay nodes, instead of the number that the seed selects.
+    #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u32).range(..=16))]
+    replay_nodes: Option<u32>,
     /// Writes every request and reply of one seed to this file, as JSON lines.
     #[arg(long, value_name = "FILE")]
     history: Option<PathBuf>,
@@ -144,6 +147,7 @@ fn run_seeds(
 
 fn main() -> Result<ExitCode> {
     let Arguments {
+        replay_nodes,
         seeds,
         threads,
         trace,
@@ -160,6 +164,7 @@ fn main() -> Result<ExitCode> {
         faults,
         generators,
         has_object_store,
+        replay_node_count: replay_nodes,
         trace_filter: trace,
         history_path: history,
     };

@@ -26,6 +26,8 @@ pub struct RunOptions {
     pub generators: Option<Vec<Generator>>,
     /// Adds an object store, which has faults of its own.
     pub has_object_store: bool,
+    /// Replaces the number of replay nodes that the seed selects.
+    pub replay_node_count: Option<u32>,
     /// See [`enable_tracing`].
     pub trace_filter: Option<String>,
     /// Receives the history as JSON lines.
@@ -75,6 +77,15 @@ async fn run_cluster(simulation: Simulation, options: &RunOptions) -> Result<Run
     if options.has_object_store {
         enable_object_store(&mut cluster_settings.node_config, &mut random);
     }
+    if let Some(replay_node_count) = options.replay_node_count {
+        cluster_settings.replay_node_count = replay_node_count;
+        cluster_settings.spare_replay_node_count = replay_node_count.min(2);
+    }
+    workload_options.replay_node_count =
+        (cluster_settings.replay_node_count + cluster_settings.spare_replay_node_count) as usize;
+    if workload_options.replay_node_count == 0 {
+        fault_settings.enabled_faults.retain(|fault| !matches!(fault, Fault::Replay(_)));
+    }
     tracing::warn!("{cluster_settings:?}\n{workload_options:?}\n{fault_settings:?}");
 
     let cluster = Cluster::start(simulation.clone(), &cluster_settings)?;
@@ -90,6 +101,7 @@ async fn run_cluster(simulation: Simulation, options: &RunOptions) -> Result<Run
         injected_faults.extend(nemesis.inject_long_faults(&recorder).await?);
         tracing::warn!("all faults have ended");
         cluster.wait_until_healthy().await?;
+        cluster.wait_for_replay_nodes().await?;
         match workload.finish().await {
             Ok(history) => final_history = Some(history),
             Err(error) => {

@@ -19,6 +19,10 @@ pub struct ClusterSettings {
     pub node_count: u32,
     /// Nodes with the next IDs, which [`crate::Cluster::start_spare_node`] joins to the cluster.
     pub spare_node_count: u32,
+    /// They have the IDs after the spare nodes'.
+    pub replay_node_count: u32,
+    /// For [`crate::Cluster::start_spare_replay_node`].
+    pub spare_replay_node_count: u32,
     /// Nodes take the racks in turn. With 0, they have none.
     pub rack_count: u32,
     /// The settings that all nodes share. The cluster sets IDs, addresses and the data directory.
@@ -34,6 +38,8 @@ impl Default for ClusterSettings {
         Self {
             node_count: 3,
             spare_node_count: 0,
+            replay_node_count: 0,
+            spare_replay_node_count: 0,
             rack_count: 0,
             node_config: NodeConfig {
                 initial_shard_count: Some(1),
@@ -52,9 +58,16 @@ impl Default for ClusterSettings {
 
 impl ClusterSettings {
     pub fn generate(random: &mut impl Rng) -> Self {
+        let has_replay_nodes = random.random_bool(0.5);
         Self {
             node_count: choose_value(random, &[3, 3, 3, 4, 5]),
             spare_node_count: 3,
+            replay_node_count: if has_replay_nodes {
+                choose_value(random, &[0, 1, 1, 2, 2, 2, 3, 3])
+            } else {
+                0
+            },
+            spare_replay_node_count: if has_replay_nodes { 2 } else { 0 },
             rack_count: choose_value(random, &[0, 0, 2, 3]),
             node_config: NodeConfig {
                 initial_shard_count: Some(random.random_range(1..=4)),

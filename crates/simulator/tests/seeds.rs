@@ -38,7 +38,9 @@ fn seeds_with_an_object_store_have_no_violation() {
 #[test]
 fn each_fault_alone_causes_no_violation() {
     check_in_parallel((1000..).zip(Fault::list_all()), |(seed, fault)| {
-        let options = RunOptions { faults: Some(vec![fault]), ..RunOptions::default() };
+        let replay_node_count = matches!(fault, Fault::Replay(_)).then_some(2);
+        let options =
+            RunOptions { faults: Some(vec![fault]), replay_node_count, ..RunOptions::default() };
         assert!(check_seed(seed, &options).injected_faults.contains(&fault));
     });
 }

@@ -5,6 +5,7 @@ mod long;
 mod membership;
 mod network;
 mod node;
+mod replay;
 
 use std::cell::RefCell;
 use std::fmt;
@@ -23,6 +24,7 @@ pub use self::long::LongFault;
 pub use self::membership::MembershipFault;
 pub use self::network::NetworkFault;
 pub use self::node::NodeFault;
+pub use self::replay::ReplayFault;
 use crate::settings::choose_value;
 use crate::{Cluster, FaultSettings, Node};
 
@@ -37,6 +39,7 @@ pub enum Fault {
     DataLoss(DataLossFault),
     Membership(MembershipFault),
     ClockJump,
+    Replay(ReplayFault),
     Long(LongFault),
 }
 
@@ -48,6 +51,7 @@ impl Fault {
             .chain(MembershipFault::ALL.map(Self::Membership))
             .chain([Self::ClockJump])
             .chain(LongFault::ALL.map(Self::Long))
+            .chain(ReplayFault::ALL.map(Self::Replay))
     }
 }
 
@@ -59,6 +63,7 @@ impl fmt::Display for Fault {
             Self::DataLoss(fault) => write!(formatter, "{fault:?}"),
             Self::Membership(fault) => write!(formatter, "{fault:?}"),
             Self::Long(fault) => write!(formatter, "{fault:?}"),
+            Self::Replay(fault) => write!(formatter, "Replay{fault:?}"),
             Self::ClockJump => write!(formatter, "{self:?}"),
         }
     }
@@ -92,12 +97,15 @@ impl<'a> Nemesis<'a> {
         let lanes = faults
             .chunk_by(|left, right| std::mem::discriminant(left) == std::mem::discriminant(right))
             .flat_map(|faults| match faults[0] {
-                Fault::Node(_) => vec![faults; self.settings.node_lane_count],
+                Fault::Node(_) | Fault::Replay(_) => vec![faults; self.settings.node_lane_count],
                 _ => vec![faults],
             });
         let end_time = Instant::now() + self.settings.injection_duration;
         try_join_all(lanes.map(|faults| self.run_lane(faults, end_time))).await?;
         sleep_until(end_time).await;
+        if faults.contains(&Fault::Replay(ReplayFault::Drain)) {
+            self.resume_replay_nodes().await?;
+        }
         Ok(self.injected_faults.take())
     }
 
@@ -124,6 +132,7 @@ impl<'a> Nemesis<'a> {
                 | NetworkFault::IsolatedSuspend
                 | NetworkFault::UnconfirmedHandover,
             ) => self.choose_leader().await,
+            Fault::Replay(_) => self.choose_replay_node().unwrap_or_else(|| self.choose_node()),
             _ => self.choose_node(),
         };
         tracing::warn!(%fault, node_id = node.get_id(), "fault starts");
@@ -133,6 +142,7 @@ impl<'a> Nemesis<'a> {
             Fault::DataLoss(fault) => self.inject_data_loss(fault, node).await?,
             Fault::Membership(fault) => self.change_membership(fault, node).await?,
             Fault::ClockJump => self.inject_clock_jump(node).await,
+            Fault::Replay(fault) => self.inject_replay_fault(fault, node).await?,
             Fault::Long(_) => unreachable!("a long fault has no lane"),
         }
         tracing::warn!(%fault, node_id = node.get_id(), "fault ends");

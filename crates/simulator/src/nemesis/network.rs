@@ -67,7 +67,8 @@ impl Nemesis<'_> {
                 });
             }
             NetworkFault::SplitCluster => {
-                let sides: Vec<bool> = self.cluster.nodes.iter().map(|_| choose_bool()).collect();
+                let sides: Vec<bool> =
+                    self.cluster.iter_all_nodes().map(|_| choose_bool()).collect();
                 let get_side = |node_id: u32| sides[node_id as usize - 1];
                 self.block_links(|sender_id, receiver_id| {
                     get_side(sender_id) != get_side(receiver_id)
@@ -100,9 +101,11 @@ impl Nemesis<'_> {
 
     /// `is_blocked` takes the node IDs of a link's sender and receiver.
     fn block_links(&self, is_blocked: impl Fn(u32, u32) -> bool) {
-        for sender in &self.cluster.nodes {
-            for receiver in self.cluster.list_other_nodes(sender) {
-                if is_blocked(sender.get_id(), receiver.get_id()) {
+        for sender in self.cluster.iter_all_nodes() {
+            for receiver in self.cluster.iter_all_nodes() {
+                if sender.get_id() != receiver.get_id()
+                    && is_blocked(sender.get_id(), receiver.get_id())
+                {
                     tracing::warn!("link {} -> {} is blocked", sender.get_id(), receiver.get_id());
                     self.cluster.get_network().block_link(&sender.host, &receiver.host);
                 }

@@ -46,6 +46,7 @@ pub fn run_scenario_with(settings: &ClusterSettings, test: impl AsyncFn(&Scenari
             let scenario = Scenario::new(Cluster::start(simulation, settings)?);
             let run_test = async {
                 scenario.cluster.wait_until_healthy().await?;
+                scenario.cluster.wait_for_replay_nodes().await?;
                 scenario.client.create_topic(TOPIC, 1, &[]).await?;
                 test(&scenario).await
             };

@@ -12,6 +12,7 @@ use crate::Generator;
 #[command(after_help = "\
 Examples:
   forklog verify --duration 2m
+  forklog verify --replay-nodes 2
   forklog verify --nodes 5 --faults kill,pause --seed 7")]
 pub struct VerifyArguments {
     #[command(subcommand)]
@@ -32,15 +33,19 @@ pub struct VerifyArguments {
     #[arg(
         long,
         value_name = "HOST:PORT",
-        conflicts_with_all = ["nodes", "faults", "data_dir", "base_port", "settings", "server_binary"]
+        conflicts_with_all = ["nodes", "replay_nodes", "faults", "data_dir", "base_port", "settings", "server_binary"]
     )]
     pub bootstrap_server: Option<String>,
     /// Keeps the history in this file [default: kept after a failure or with --bootstrap-server].
     #[arg(long, value_name = "FILE")]
     pub history: Option<PathBuf>,
-    /// The number of local nodes.
+    /// The number of local storage nodes.
     #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u16).range(3..=15))]
     pub nodes: u16,
+    /// The number of local replay nodes. They serve the agents and half of the other clients, and
+    /// get half of the faults.
+    #[arg(long, default_value_t = 0, value_parser = clap::value_parser!(u16).range(..=15))]
+    pub replay_nodes: u16,
     /// The kinds of fault to inject, separated by commas [default: all].
     #[arg(long, value_delimiter = ',')]
     pub faults: Vec<FaultKind>,

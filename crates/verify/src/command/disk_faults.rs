@@ -10,6 +10,9 @@ use rand::Rng;
 use rand::seq::IndexedRandom;
 use walkdir::WalkDir;
 
+const BYTES_PER_FLIP: u64 = 16 << 10;
+const MAX_FLIPS_PER_FILE: u64 = 1000;
+
 /// A running node deletes and renames files at any time.
 fn ignore_missing_file<T>(result: io::Result<T>) -> io::Result<Option<T>> {
     match result {
@@ -30,6 +33,31 @@ pub fn copy_directory(source: &Path, destination: &Path) -> anyhow::Result<()> {
         }
     }
     Ok(())
+}
+
+fn flip_bit_at(file: &fs::File, position: u64, random: &mut impl Rng) -> io::Result<()> {
+    let mut byte = [0];
+    file.read_exact_at(&mut byte, position)?;
+    file.write_all_at(&[byte[0] ^ (1 << random.random_range(0..8))], position)
+}
+
+/// Flips up to `MAX_FLIPS_PER_FILE` bits in each file of a running node, and returns their number.
+pub fn corrupt_files(directory: &Path, random: &mut impl Rng) -> anyhow::Result<usize> {
+    let mut flip_count = 0;
+    for entry in WalkDir::new(directory).into_iter().flatten() {
+        let path = Some(entry.path()).filter(|_| entry.file_type().is_file());
+        let open_file = |path| fs::OpenOptions::new().read(true).write(true).open(path);
+        let Some(Some(file)) = ignore_missing_file(path.map(open_file).transpose())? else {
+            continue;
+        };
+        let size = file.metadata()?.len();
+        for _ in 0..size.div_ceil(BYTES_PER_FLIP).min(MAX_FLIPS_PER_FILE) {
+            // The node can truncate the file at any time.
+            flip_count +=
+                usize::from(flip_bit_at(&file, random.random_range(0..size), random).is_ok());
+        }
+    }
+    Ok(flip_count)
 }
 
 /// Flips one bit of one file, and returns the file's relative path and the byte's position.
@@ -56,9 +84,8 @@ pub fn flip_bit(directory: &Path, random: &mut impl Rng) -> anyhow::Result<(Path
         .with_context(|| format!("{} holds no data", directory.display()))?;
 
     let file = fs::OpenOptions::new().read(true).write(true).open(path)?;
-    let (position, mut byte) = (random.random_range(0..*size), [0]);
-    file.read_exact_at(&mut byte, position)?;
-    file.write_all_at(&[byte[0] ^ (1 << random.random_range(0..8))], position)?;
+    let position = random.random_range(0..*size);
+    flip_bit_at(&file, position, random)?;
     file.sync_data()?;
     Ok((path.strip_prefix(directory)?.into(), position))
 }

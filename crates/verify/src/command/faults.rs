@@ -9,15 +9,16 @@ use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
-use forklog_api::execute_admin;
+use forklog_api::{AdminRequest, NodeRole, execute_admin};
 use forklog_client::Client;
 use forklog_launcher::{LocalCluster, Signal};
 use rand::Rng;
 use rand::rngs::SmallRng;
+use rand::seq::IteratorRandom;
 use serde::Serialize;
 use tokio::runtime::Handle;
 
-use super::disk_faults::{copy_directory, flip_bit};
+use super::disk_faults::{copy_directory, corrupt_files, flip_bit};
 use super::proxy::{Link, PeerProxy, list_links};
 use crate::{Generator, LinkCutRecorder};
 
@@ -52,6 +53,10 @@ pub enum FaultKind {
     PartialPartition,
     /// The controller's leader and one other node cannot reach each other for two fork leases.
     LongLinkCut,
+    /// One replay node is drained and resumed.
+    DrainReplayNode,
+    /// Bits flip in the cache of a running replay node.
+    CorruptCache,
     /// No fault.
     None,
 }
@@ -81,10 +86,7 @@ pub struct FaultInjector<'a> {
 impl FaultInjector<'_> {
     pub fn inject_fault(&mut self, kind: FaultKind) -> anyhow::Result<()> {
         self.sleep_randomly(500, 2500);
-        if kind == FaultKind::None {
-            return self.check_exits();
-        }
-        let node_id = self.random.random_range(1..=self.get_node_count());
+        let Some(node_id) = self.choose_node(kind) else { return self.check_exits() };
         let start = self.start.elapsed();
         eprintln!("{:7.1} s  {kind:?}, node {node_id}", start.as_secs_f64());
         let start_ms = start.as_millis() as u64;
@@ -102,6 +104,20 @@ impl FaultInjector<'_> {
         let context = format!("after the fault {kind:?} on node {node_id}{}", fault.detail);
         self.faults.push(fault);
         result.context(context)
+    }
+
+    /// Selects each role equally often. Returns `None` if `kind` applies to no node.
+    fn choose_node(&mut self, kind: FaultKind) -> Option<u32> {
+        let nodes = &self.cluster.get_description().nodes;
+        let has_replay_nodes = nodes.iter().any(|node| node.role == NodeRole::Replay);
+        let role = match kind {
+            FaultKind::None => return None,
+            FaultKind::DrainReplayNode | FaultKind::CorruptCache => NodeRole::Replay,
+            _ if has_replay_nodes && self.random.random() => NodeRole::Replay,
+            _ => NodeRole::Storage,
+        };
+        let candidates = nodes.iter().filter(|node| node.role == role);
+        candidates.map(|node| node.node_id).choose(&mut self.random)
     }
 
     fn get_node_count(&self) -> u32 {
@@ -143,6 +159,19 @@ impl FaultInjector<'_> {
                     .partition(|link| link == (node_id, other_id) || link == (other_id, node_id));
             }
             FaultKind::LongLinkCut => return self.cut_controller_link(fault),
+            FaultKind::DrainReplayNode => {
+                self.runtime
+                    .block_on(self.client.execute_admin(AdminRequest::DrainNode { node_id }))?;
+                self.sleep_during_fault();
+                self.runtime
+                    .block_on(self.client.execute_admin(AdminRequest::ResumeNode { node_id }))?;
+                return Ok(());
+            }
+            FaultKind::CorruptCache => {
+                let flip_count = corrupt_files(&directory.join("chunk-cache"), &mut self.random)?;
+                fault.detail = format!(", {flip_count} bits");
+                return Ok(());
+            }
             FaultKind::KillAll => {
                 // All signals precede all waits, so that no node outlives another by much.
                 (1..=node_count).try_for_each(|id| self.cluster.signal_node(id, Signal::KILL))?;

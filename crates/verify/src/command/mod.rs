@@ -15,6 +15,7 @@ use std::time::{Duration, Instant};
 use anyhow::Context;
 pub use arguments::VerifyArguments;
 use clap::ValueEnum;
+use forklog_api::execute_admin;
 use forklog_client::{Client, ClientConfig};
 use forklog_env::system::create_client_environment;
 use forklog_launcher::{ClusterOptions, LocalCluster, PortSelection};
@@ -59,6 +60,7 @@ fn create_workload_options(arguments: &VerifyArguments, seed: u64) -> WorkloadOp
     WorkloadOptions {
         // Not from the seed: recorders on one cluster can have the same seed.
         topic_prefix: format!("verify-{:08x}", rand::random::<u32>()),
+        replay_node_count: arguments.replay_nodes.into(),
         step_interval: arguments.step_interval,
         generators: arguments
             .generators
@@ -102,9 +104,10 @@ fn verify_existing_cluster(
     let runtime = Runtime::new()?;
     let _guard = runtime.enter();
     let client = Client::new(create_client_environment(), ClientConfig::new(servers, "verify"));
-    runtime.block_on(client.list_nodes())?;
+    let status = runtime.block_on(async { execute_admin!(client, ClusterStatus) })?;
+    let replay_node_count = status.replay_nodes.len();
 
-    let options = create_workload_options(arguments, seed);
+    let options = WorkloadOptions { replay_node_count, ..create_workload_options(arguments, seed) };
     let path = arguments
         .history
         .clone()
@@ -134,10 +137,11 @@ fn start_cluster(
         let fixed = arguments.base_port.map(|port| PortSelection::Fixed(port + skipped_count));
         fixed.unwrap_or_default()
     };
-    let node_count = arguments.nodes;
+    let node_count = arguments.nodes + arguments.replay_nodes;
     let proxy = runtime.block_on(PeerProxy::start(&select_ports(0), node_count))?;
-    let mut options = ClusterOptions::new(directory, node_count);
-    options.ports = select_ports(node_count * node_count);
+    let mut options = ClusterOptions::new(directory, arguments.nodes);
+    options.replay_node_count = arguments.replay_nodes;
+    options.ports = select_ports(node_count);
     options.binary.clone_from(&arguments.server_binary);
     options.settings = NODE_SETTINGS.map(String::from).into();
     options.settings.push(format!("scrub_interval_ms={}", SCRUB_INTERVAL.as_millis()));
@@ -170,7 +174,11 @@ fn verify_local_cluster(arguments: &VerifyArguments, seed: u64) -> anyhow::Resul
     let directory = tempfile::TempDir::with_prefix_in("forklog-verify-", parent)?.keep();
     let path = arguments.history.clone().unwrap_or_else(|| directory.join("history.jsonl"));
     let file = create_history_file(&path)?;
-    eprintln!("Starting {} nodes in {}, with seed {seed}", arguments.nodes, directory.display());
+    eprintln!(
+        "Starting {} nodes in {}, with seed {seed}",
+        arguments.nodes + arguments.replay_nodes,
+        directory.display()
+    );
 
     let runtime = Runtime::new()?;
     let _guard = runtime.enter();

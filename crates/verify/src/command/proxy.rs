@@ -1,8 +1,7 @@
-//! Partitions a local cluster: each node dials each peer through a TCP proxy of its own.
+//! Partitions a local cluster: all connections between nodes pass a TCP proxy.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
-use std::net::Ipv4Addr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -18,38 +17,39 @@ const POLL_INTERVAL: Duration = Duration::from_millis(10);
 pub type Link = (u32, u32);
 
 pub struct PeerProxy {
-    node_count: u16,
     ports: PortRange,
     peer_addresses: Mutex<BTreeMap<u32, String>>,
     blocked_links: Mutex<BTreeSet<Link>>,
 }
 
 impl PeerProxy {
-    /// Listens on `node_count` squared ports until the Tokio runtime ends.
+    /// Listens on `node_count` ports until the Tokio runtime ends.
     pub async fn start(ports: &PortSelection, node_count: u16) -> anyhow::Result<Arc<Self>> {
         let proxy = Arc::new(Self {
-            node_count,
-            ports: PortRange::select(ports, node_count * node_count)?,
+            ports: PortRange::select(ports, node_count)?,
             peer_addresses: Mutex::default(),
             blocked_links: Mutex::default(),
         });
-        for link in list_links(node_count.into()) {
-            let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, proxy.get_port(link))).await?;
-            tokio::spawn(proxy.clone().accept_connections(listener, link));
+        for node_id in 1..=node_count.into() {
+            let listener = TcpListener::bind(proxy.get_address(node_id)).await?;
+            tokio::spawn(proxy.clone().accept_connections(listener, node_id));
         }
         Ok(proxy)
     }
 
-    fn get_port(&self, (sender, receiver): Link) -> u16 {
-        self.ports.base_port + (sender as u16 - 1) * self.node_count + (receiver as u16 - 1)
+    fn get_address(&self, node_id: u32) -> String {
+        format!("127.0.0.1:{}", u32::from(self.ports.base_port) + node_id - 1)
     }
 
-    /// Makes a node dial its peers through this proxy.
+    /// Makes a node and its peers dial each other through this proxy.
     pub fn redirect_peers(&self, config: &mut NodeConfig) {
         self.peer_addresses.lock().insert(config.node_id, config.peer_address.clone());
-        for peer in config.initial_nodes.iter_mut().filter(|peer| peer.node_id != config.node_id) {
-            peer.peer_address =
-                format!("127.0.0.1:{}", self.get_port((config.node_id, peer.node_id)));
+        config.advertised_peer_address = Some(self.get_address(config.node_id));
+        for peer in &mut config.initial_nodes {
+            peer.peer_address = self.get_address(peer.node_id);
+        }
+        for (node_id, address) in (1..).zip(&mut config.seed_addresses) {
+            *address = self.get_address(node_id);
         }
     }
 
@@ -59,11 +59,11 @@ impl PeerProxy {
         *self.blocked_links.lock() = links.into_iter().collect();
     }
 
-    async fn accept_connections(self: Arc<Self>, listener: TcpListener, link: Link) {
+    async fn accept_connections(self: Arc<Self>, listener: TcpListener, receiver: u32) {
         loop {
             match listener.accept().await {
                 Ok((stream, _)) => {
-                    drop(tokio::spawn(self.clone().forward_connection(stream, link)))
+                    drop(tokio::spawn(self.clone().forward_connection(stream, receiver)))
                 }
                 Err(_) => tokio::time::sleep(POLL_INTERVAL).await,
             }
@@ -73,8 +73,10 @@ impl PeerProxy {
     async fn forward_connection(
         self: Arc<Self>,
         mut dialer: TcpStream,
-        link: Link,
+        receiver: u32,
     ) -> io::Result<()> {
+        let (sender, first_frame) = read_first_frame(&mut dialer).await?;
+        let link = (sender, receiver);
         let address = self.peer_addresses.lock().get(&link.1).cloned().unwrap_or_default();
         let mut target = TcpStream::connect(address).await?;
         dialer.set_nodelay(true)?;
@@ -82,7 +84,7 @@ impl PeerProxy {
         let (dialer_reader, dialer_writer) = dialer.split();
         let (target_reader, target_writer) = target.split();
         tokio::select! {
-            result = self.forward_bytes(dialer_reader, target_writer, link) => result,
+            result = self.forward_bytes(first_frame.chain(dialer_reader), target_writer, link) => result,
             result = self.forward_bytes(target_reader, dialer_writer, (link.1, link.0)) => result,
         }
     }
@@ -106,6 +108,16 @@ impl PeerProxy {
             }
         }
     }
+}
+
+/// Returns the ID of the node that has opened a peer connection, and the frame that names it.
+async fn read_first_frame(stream: &mut TcpStream) -> io::Result<(u32, Vec<u8>)> {
+    let length = stream.read_u32().await?;
+    let mut frame = length.to_be_bytes().to_vec();
+    stream.take(length.into()).read_to_end(&mut frame).await?;
+    // After the length and the frame's type: the protocol versions, the cluster's ID and the sender.
+    let header = postcard::from_bytes::<(u32, u32, &str, u32)>(frame.get(5..).unwrap_or_default());
+    Ok((header.map_err(io::Error::other)?.3, frame))
 }
 
 /// Both directions between all nodes from 1 to `node_count`.
@@ -134,12 +146,15 @@ mod tests {
         proxy.block_links([(1, 2)]);
         let mut dialer =
             TcpStream::connect(&dialer_config.initial_nodes[0].peer_address).await.unwrap();
+        let first_frame = [0, 0, 0, 6, 0, 2, 4, 1, b'c', 1];
+        dialer.write_all(&first_frame).await.unwrap();
         let (mut target, _) = listener.accept().await.unwrap();
-        dialer.write_u8(1).await.unwrap();
         target.write_u8(2).await.unwrap();
         assert_eq!(dialer.read_u8().await.unwrap(), 2);
         assert!(tokio::time::timeout(5 * POLL_INTERVAL, target.read_u8()).await.is_err());
         proxy.block_links([]);
-        assert_eq!(target.read_u8().await.unwrap(), 1);
+        let mut received = [0; 10];
+        target.read_exact(&mut received).await.unwrap();
+        assert_eq!(received, first_frame);
     }
 }

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use forklog_api::NodeRole;
 use forklog_env::Environment;
 use kafka_protocol::ResponseError;
 use rand::rngs::SmallRng;
@@ -19,6 +20,8 @@ const RETRY_DELAY: Duration = Duration::from_millis(40);
 const MISDIRECTION_PERIOD: u32 = 20;
 /// All known nodes can have left the cluster, so a client bootstraps again, as stock clients do.
 const FAILURES_PER_BOOTSTRAP: u32 = 20;
+/// Without authentication, a client whose ID starts with this is an agent.
+const AGENT_ID_PREFIX: &str = "agent-";
 
 pub struct Client {
     pub shared: Arc<Shared>,
@@ -27,6 +30,8 @@ pub struct Client {
     pub timeout: Duration,
     /// See [`MISDIRECTION_PERIOD`].
     pub misdirects_requests: bool,
+    /// The role of the nodes to which this client sends its requests.
+    pub node_role: NodeRole,
     connections: BTreeMap<i32, NodeConnection>,
 }
 
@@ -36,10 +41,14 @@ pub fn is_absent(outcome: &Outcome) -> bool {
 
 impl Client {
     pub fn new(shared: &Arc<Shared>, id: String, seeds: &mut SmallRng) -> Self {
+        let mut random = SmallRng::from_rng(seeds);
+        let uses_replay_nodes = shared.options.replay_node_count > 0
+            && (id.starts_with(AGENT_ID_PREFIX) || random.random());
         Self {
             shared: shared.clone(),
             id: id.into(),
-            random: SmallRng::from_rng(seeds),
+            random,
+            node_role: if uses_replay_nodes { NodeRole::Replay } else { NodeRole::Storage },
             timeout: shared.options.request_timeout,
             misdirects_requests: true,
             connections: BTreeMap::new(),
@@ -89,7 +98,7 @@ impl Client {
 
     /// Retries until some node has reported the addresses of the nodes.
     pub async fn discover_nodes(&mut self) {
-        while self.shared.registry.lock().nodes.is_empty() {
+        while self.shared.registry.lock().get_nodes(self.node_role).is_empty() {
             if !self.query_bootstrap_server().await {
                 self.wait_before_retry().await;
             }
@@ -102,8 +111,16 @@ impl Client {
         node_id: i32,
         address: &str,
     ) -> Option<NodeConnection> {
-        NodeConnection::connect(environment, &self.shared, &self.id, node_id, address, self.timeout)
-            .await
+        NodeConnection::connect(
+            environment,
+            &self.shared,
+            &self.id,
+            node_id,
+            self.node_role,
+            address,
+            self.timeout,
+        )
+        .await
     }
 
     /// Later requests use new connections. Handles of the old ones stay usable.
@@ -115,7 +132,23 @@ impl Client {
     async fn query_bootstrap_server(&mut self) -> bool {
         let address =
             self.shared.bootstrap_servers.choose(&mut self.random).cloned().unwrap_or_default();
-        match self.open_connection(&self.shared.environment, -1, &address).await {
+        // A storage node lists the replay nodes only to an agent.
+        let (shared, role) = (&self.shared, self.node_role);
+        let id = match role {
+            NodeRole::Storage => self.id.clone(),
+            NodeRole::Replay => format!("{AGENT_ID_PREFIX}bootstrap").into(),
+        };
+        match NodeConnection::connect(
+            &shared.environment,
+            shared,
+            &id,
+            -1,
+            role,
+            &address,
+            self.timeout,
+        )
+        .await
+        {
             Some(connection) => connection
                 .send_metadata(None)
                 .await
@@ -127,12 +160,13 @@ impl Client {
     pub async fn connect_to_node(&mut self, node_id: i32) -> Option<NodeConnection> {
         if !self.connections.get(&node_id).is_some_and(NodeConnection::is_usable) {
             self.connections.remove(&node_id);
-            let address = self.shared.registry.lock().nodes.get(&node_id)?.clone();
+            let address =
+                self.shared.registry.lock().get_nodes(self.node_role).get(&node_id)?.clone();
             let connection =
                 self.open_connection(&self.shared.environment, node_id, &address).await;
             if connection.is_none() && self.shared.is_stopping() {
                 // The faults have ended, so it has left the cluster, or Metadata will list it again.
-                self.shared.registry.lock().nodes.remove(&node_id);
+                self.shared.registry.lock().get_nodes(self.node_role).remove(&node_id);
                 self.discover_nodes().await;
             }
             self.connections.insert(node_id, connection?);
@@ -140,12 +174,28 @@ impl Client {
         self.connections.get(&node_id).cloned()
     }
 
+    /// The replay nodes have the indexes below `replay_node_count`, and the storage nodes the next.
+    pub async fn connect_to_node_at(&mut self, node_index: usize) -> Option<NodeConnection> {
+        let storage_index = node_index.checked_sub(self.shared.options.replay_node_count);
+        self.node_role = storage_index.map_or(NodeRole::Replay, |_| NodeRole::Storage);
+        let index = storage_index.unwrap_or(node_index);
+        let node_id = *self.shared.registry.lock().get_nodes(self.node_role).keys().nth(index)?;
+        self.connect_to_node(node_id).await
+    }
+
     /// Retries until a node accepts the connection.
     pub async fn connect_to_any_node(&mut self) -> NodeConnection {
         let mut failure_count = 0_u32;
         loop {
-            let node_id =
-                self.shared.registry.lock().nodes.keys().choose(&mut self.random).copied();
+            self.discover_nodes().await;
+            let node_id = self
+                .shared
+                .registry
+                .lock()
+                .get_nodes(self.node_role)
+                .keys()
+                .choose(&mut self.random)
+                .copied();
             if let Some(connection) = self.connect_to_node(node_id.unwrap_or(-1)).await {
                 return connection;
             }
@@ -159,7 +209,8 @@ impl Client {
 
     /// Usually connects to the leader. If that fails, any node gets the request.
     pub async fn connect_to_leader(&mut self, topic: &Topic, partition: i32) -> NodeConnection {
-        let get_route = || topic.routes.lock()[partition as usize];
+        let role = self.node_role;
+        let get_route = || topic.lock_routes(role)[partition as usize];
         if get_route().is_stale || get_route().leader.is_none() {
             self.connect_to_any_node().await.get_metadata(topic).await;
         }
@@ -171,7 +222,7 @@ impl Client {
         {
             return connection;
         }
-        topic.routes.lock()[partition as usize].is_stale |= !is_misdirected;
+        topic.lock_routes(role)[partition as usize].is_stale |= !is_misdirected;
         self.connect_to_any_node().await
     }
 
@@ -185,7 +236,7 @@ impl Client {
         let connection = self.connect_to_leader(topic, partition).await;
         let node_id = connection.node_id;
         let outcome = operation(connection).await;
-        topic.update_route(partition, node_id, &outcome);
+        topic.update_route(self.node_role, partition, node_id, &outcome);
         outcome
     }
 

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use forklog_api::AdminErrorKind;
+use forklog_api::{AdminErrorKind, NodeRole};
 use forklog_client::{ClientConfig, ClientError, Connection};
 use forklog_env::Environment;
 use kafka_protocol::ResponseError;
@@ -19,6 +19,8 @@ pub struct NodeConnection {
     pub shared: Arc<Shared>,
     pub client_id: Arc<str>,
     pub node_id: i32,
+    /// That of the client that opened the connection.
+    pub node_role: NodeRole,
     pub timeout: Duration,
     pub connection: Connection,
     pub context: RequestContext,
@@ -51,6 +53,7 @@ impl NodeConnection {
         shared: &Arc<Shared>,
         client_id: &Arc<str>,
         node_id: i32,
+        node_role: NodeRole,
         address: &str,
         timeout: Duration,
     ) -> Option<Self> {
@@ -64,6 +67,7 @@ impl NodeConnection {
             shared: shared.clone(),
             client_id: client_id.clone(),
             node_id,
+            node_role,
             timeout,
             connection,
             context: RequestContext::default(),

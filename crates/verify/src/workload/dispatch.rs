@@ -114,7 +114,7 @@ impl Client {
         let node = self.connect_for_request(topic, request, context).await?;
         let outcome = Box::pin(node.execute(topic, request)).await;
         if let Some(partition) = request.get_partition() {
-            topic.update_route(partition, node.node_id, &outcome);
+            topic.update_route(node.node_role, partition, node.node_id, &outcome);
         }
         Some(outcome)
     }

@@ -20,6 +20,9 @@ pub struct WorkloadOptions {
     pub forker_count: usize,
     /// Clients that promote the continuous and severed forks of one more topic.
     pub promoter_count: usize,
+    /// The most that the cluster can have. Unless it is 0, the agents and half of the other clients
+    /// use them.
+    pub replay_node_count: usize,
     /// Further clients, each with its own topics.
     pub generators: Vec<Generator>,
     /// The mean time between two steps of a client. A step has about two operations.
@@ -44,6 +47,7 @@ impl WorkloadOptions {
             reader_count: 1,
             forker_count: 3,
             promoter_count: 2,
+            replay_node_count: 0,
             generators: Generator::value_variants().into(),
             step_interval: Duration::from_millis(100),
             request_timeout: Duration::from_secs(2),

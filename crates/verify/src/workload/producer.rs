@@ -106,7 +106,7 @@ impl Producer {
     ) -> Outcome {
         let EncodedBatch { batch, bytes } = encoded.clone();
         let outcome = node.append(&self.topic, partition, batch, bytes).await;
-        self.topic.update_route(partition, node.node_id, &outcome);
+        self.topic.update_route(node.node_role, partition, node.node_id, &outcome);
         if let Some(offset) = outcome.get_offset() {
             let end_offset = offset.saturating_add(encoded.batch.timestamps.len() as i64);
             self.topic.observe_range(partition, None, Some(end_offset));

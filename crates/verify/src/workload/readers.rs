@@ -111,7 +111,7 @@ pub async fn run_tail_reader(mut client: Client) {
 pub async fn follow_tail(client: &mut Client, topic: &Topic) {
     let partition = client.choose_partition();
     let node = client.connect_to_leader(topic, partition).await;
-    let routes = topic.routes.lock().clone();
+    let routes = topic.lock_routes(client.node_role).clone();
     let partitions = (0..)
         .zip(routes)
         .filter(|(index, route)| *index == partition || route.leader == Some(node.node_id));
@@ -151,8 +151,7 @@ pub async fn run_prober(mut client: Client, node_index: usize) {
         if client.shared.is_stopping() {
             return;
         }
-        let node_id = client.shared.registry.lock().nodes.keys().nth(node_index).copied();
-        if let Some(node) = client.connect_to_node(node_id.unwrap_or(-1)).await
+        if let Some(node) = client.connect_to_node_at(node_index).await
             && let Some(acknowledgement) = choose_acknowledgement(&mut client, node.node_id)
         {
             probes.push(send_probe(node, acknowledgement, client.random.random_range(0..8)));
@@ -166,7 +165,8 @@ fn choose_acknowledgement(client: &mut Client, node_id: i32) -> Option<Acknowled
     let prefers_previous_leader = client.random.random_bool(0.7);
     let find_latest = |is_previous: bool| {
         acknowledgements.iter().rev().find(|acknowledgement| {
-            let route = acknowledgement.topic.routes.lock()[acknowledgement.partition as usize];
+            let route = acknowledgement.topic.lock_routes(client.node_role)
+                [acknowledgement.partition as usize];
             Some(node_id) == if is_previous { route.previous_leader } else { route.leader }
         })
     };

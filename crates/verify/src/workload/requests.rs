@@ -221,7 +221,7 @@ impl NodeConnection {
             let response = self.send_metadata(Some(topic)).await?;
             let result = get_first(&response.topics)?;
             check_error(result.error_code, None, None)?;
-            let mut routes = topic.routes.lock();
+            let mut routes = topic.lock_routes(self.node_role);
             for partition in result.partitions.iter().filter(|partition| partition.leader_id.0 >= 0)
             {
                 if let Some(route) = routes.get_mut(partition.partition_index as usize) {
@@ -244,7 +244,7 @@ impl NodeConnection {
         let brokers = response.brokers.iter();
         let nodes =
             brokers.map(|broker| (broker.node_id.0, format!("{}:{}", broker.host, broker.port)));
-        self.shared.registry.lock().nodes.extend(nodes);
+        self.shared.registry.lock().add_nodes(self.node_role, nodes.collect());
         Ok(response)
     }
 

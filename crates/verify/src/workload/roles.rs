@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use forklog_api::NodeRole;
 use forklog_env::Pool;
 use futures::FutureExt;
 use futures::future::{BoxFuture, RemoteHandle, join_all};
@@ -85,8 +86,12 @@ impl Clients {
         let setup = |client| Administrator::create_topics(client).boxed();
         let administrator = self.spawn_client("administrator".into(), setup).await;
         let options = &self.shared.options;
+        let mut observer = self.create_client("observer".into());
+        observer.node_role = NodeRole::Storage;
+        observer.discover_nodes().await;
+        let known_count = self.shared.registry.lock().get_nodes(NodeRole::Storage).len();
         let node_count =
-            self.shared.registry.lock().nodes.len().max(self.shared.bootstrap_servers.len());
+            options.replay_node_count + known_count.max(self.shared.bootstrap_servers.len());
 
         let mut tasks =
             vec![self.spawn_client("administrator".into(), |_| administrator.run().boxed())];

@@ -6,9 +6,10 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
+use forklog_api::NodeRole;
 use forklog_env::Environment;
 use kafka_protocol::ResponseError;
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 
 use super::WorkloadOptions;
 use super::recorder::Recorder;
@@ -36,8 +37,8 @@ impl Route {
 pub struct Topic {
     pub name: Arc<str>,
     pub is_fork: bool,
-    /// By partition, shared with the root topic.
-    pub routes: Arc<Mutex<Vec<Route>>>,
+    /// By [`NodeRole`] and partition, shared with the root topic.
+    routes: Arc<[Mutex<Vec<Route>>; 2]>,
     /// By partition: the highest start and end offsets seen.
     ranges: Mutex<Vec<Range<i64>>>,
     /// Set before a drop is sent.
@@ -46,8 +47,9 @@ pub struct Topic {
 
 impl Topic {
     pub fn new(name: Arc<str>, partition_count: i32, parent: Option<&Topic>) -> Arc<Self> {
-        let create_routes =
-            || Arc::new(Mutex::new(vec![Route::default(); partition_count as usize]));
+        let create_routes = || {
+            Arc::new([(); 2].map(|()| Mutex::new(vec![Route::default(); partition_count as usize])))
+        };
         Arc::new(Self {
             name,
             is_fork: parent.is_some(),
@@ -55,6 +57,11 @@ impl Topic {
             ranges: Mutex::new(vec![0..0; partition_count as usize]),
             is_dropped: AtomicBool::new(false),
         })
+    }
+
+    /// The routes through the nodes of `role`, by partition.
+    pub fn lock_routes(&self, role: NodeRole) -> MutexGuard<'_, Vec<Route>> {
+        self.routes[role as usize].lock()
     }
 
     pub fn get_range(&self, partition: i32) -> Range<i64> {
@@ -73,8 +80,8 @@ impl Topic {
     }
 
     /// Makes the next client request metadata if the presumed leader has failed a request.
-    pub fn update_route(&self, partition: i32, node_id: i32, outcome: &Outcome) {
-        let route = &mut self.routes.lock()[partition as usize];
+    pub fn update_route(&self, role: NodeRole, partition: i32, node_id: i32, outcome: &Outcome) {
+        let route = &mut self.lock_routes(role)[partition as usize];
         route.is_stale |= route.leader == Some(node_id)
             && (matches!(outcome, Outcome::Unknown(_))
                 || outcome.has_error(ResponseError::NotLeaderOrFollower));
@@ -95,8 +102,9 @@ pub struct Acknowledgement {
 
 #[derive(Default)]
 pub struct Registry {
-    /// Kafka addresses by node ID.
-    pub nodes: BTreeMap<i32, String>,
+    /// Kafka addresses by [`NodeRole`] and node ID. While the cluster has no replay node, the storage
+    /// nodes have both roles.
+    nodes: [BTreeMap<i32, String>; 2],
     /// The topics whose creation was acknowledged and that are not being deleted.
     pub topics: Vec<Arc<Topic>>,
     /// The forks that can exist.
@@ -109,6 +117,22 @@ pub struct Registry {
     pub acknowledgements: VecDeque<Acknowledgement>,
     /// The first record of the newest topic or partition, and its ID.
     pub newest_partition: Option<(Acknowledgement, u64)>,
+}
+
+impl Registry {
+    pub fn get_nodes(&mut self, role: NodeRole) -> &mut BTreeMap<i32, String> {
+        &mut self.nodes[role as usize]
+    }
+
+    /// Adds the brokers of a Metadata response to a client of the nodes of `role`.
+    pub fn add_nodes(&mut self, role: NodeRole, brokers: BTreeMap<i32, String>) {
+        let [storage_nodes, replay_nodes] = &mut self.nodes;
+        let is_replay_node = |node_id: &i32| !storage_nodes.contains_key(node_id);
+        if role == NodeRole::Replay && !brokers.is_empty() && brokers.keys().all(is_replay_node) {
+            replay_nodes.retain(|node_id, _| is_replay_node(node_id));
+        }
+        self.get_nodes(role).extend(brokers);
+    }
 }
 
 pub struct Shared {

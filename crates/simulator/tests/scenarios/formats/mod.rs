@@ -203,7 +203,11 @@ fn data_of_release_0_1_moves_to_an_object_store() {
         nodes
             .iter_mut()
             .for_each(|node| node.config.object_store_url = Some(OBJECT_STORE_URL.into()));
-        let cluster = Rc::new(Cluster { simulation: cluster.simulation.clone(), nodes });
+        let cluster = Rc::new(Cluster {
+            simulation: cluster.simulation.clone(),
+            nodes,
+            replay_nodes: Vec::new(),
+        });
         let scenario = Scenario { cluster, client: scenario.client.clone() };
         scenario.cluster.supervise(check_archive(&scenario, &expected.collect())).await
     });

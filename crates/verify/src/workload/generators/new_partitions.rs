@@ -45,8 +45,7 @@ impl Episode<'_> {
 
 pub async fn run_prober(mut client: Client, node_index: usize) {
     while client.wait_for_next_step().await {
-        let node_id = client.shared.registry.lock().nodes.keys().nth(node_index).copied();
-        let node = client.connect_to_node(node_id.unwrap_or(-1)).await;
+        let node = client.connect_to_node_at(node_index).await;
         let newest = client.shared.registry.lock().newest_partition.clone();
         let Some((node, (acknowledgement, record_id))) = node.zip(newest) else { continue };
         let Acknowledgement { topic, partition, end_offset } = acknowledgement;
