@@ -212,6 +212,9 @@ pub struct Batch {
     /// One for each record. If there are none, each key is the record's ID.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub keys: Vec<u32>,
+    /// It is sent without `producer_id` and `sequence`, which then give its connection and its order there.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub is_unsequenced: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

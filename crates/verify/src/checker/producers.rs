@@ -83,7 +83,13 @@ impl<'a> LogChecker<'a, '_> {
                 i64::from(previous.batch.sequence) + previous.get_end_offset() - previous.offset
             });
             let sequence = i64::from(placement.batch.sequence);
-            if !(expected..=expected + unobserved_count as i64).contains(&sequence)
+            // After a failed batch, only a sequence check refuses the next.
+            let max_gap = if placement.batch.is_unsequenced {
+                i32::MAX.into()
+            } else {
+                unobserved_count as i64
+            };
+            if !(expected..=expected + max_gap).contains(&sequence)
                 && (previous.is_some() || !self.has_used_earlier_log(placement.batch.producer_id))
             {
                 self.add_violation(

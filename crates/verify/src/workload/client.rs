@@ -41,18 +41,24 @@ pub fn is_absent(outcome: &Outcome) -> bool {
 
 impl Client {
     pub fn new(shared: &Arc<Shared>, id: String, seeds: &mut SmallRng) -> Self {
-        let mut random = SmallRng::from_rng(seeds);
-        let uses_replay_nodes = shared.options.replay_node_count > 0
-            && (id.starts_with(AGENT_ID_PREFIX) || random.random());
-        Self {
+        let mut client = Self {
             shared: shared.clone(),
             id: id.into(),
-            random,
-            node_role: if uses_replay_nodes { NodeRole::Replay } else { NodeRole::Storage },
+            random: SmallRng::from_rng(seeds),
+            node_role: NodeRole::Storage,
             timeout: shared.options.request_timeout,
             misdirects_requests: true,
             connections: BTreeMap::new(),
-        }
+        };
+        client.choose_node_role();
+        client
+    }
+
+    /// Only a client that is no agent has a choice.
+    pub fn choose_node_role(&mut self) {
+        let uses_replay_nodes = self.shared.options.replay_node_count > 0
+            && (self.id.starts_with(AGENT_ID_PREFIX) || self.random.random());
+        self.node_role = if uses_replay_nodes { NodeRole::Replay } else { NodeRole::Storage };
     }
 
     /// Sleeps between two steps. Returns false once the workload is stopping.

@@ -43,7 +43,8 @@ pub fn encode_batch(batch: &Batch, compression: Compression) -> Bytes {
         }
     }
     let Batch { producer_id, producer_epoch, sequence: base_sequence, .. } = *batch;
-    builder.finish(compression, ProducerStamp { producer_id, producer_epoch, base_sequence })
+    let stamp = ProducerStamp { producer_id, producer_epoch, base_sequence };
+    builder.finish(compression, if batch.is_unsequenced { ProducerStamp::NONE } else { stamp })
 }
 
 /// Fails if the record differs from the one that its `id` generates.

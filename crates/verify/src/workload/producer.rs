@@ -149,6 +149,8 @@ impl Producer {
                 }
                 return true;
             }
+            // A direct retry then races with a forwarded attempt, or the reverse.
+            client.choose_node_role();
             client.wait_before_retry().await;
         }
         false

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use forklog_api::{
     AdminRequest, AdminResponse, ConflictCheck, FORK_OFFSETS, FORK_PROMOTE_ENABLE, ForkMode,
-    PromotionRequest, RETENTION_MS, parse_fork_offsets,
+    PRODUCER_IDEMPOTENCE_REQUIRED, PromotionRequest, RETENTION_MS, parse_fork_offsets,
 };
 use forklog_client::{ClientError, ForkOptions};
 use kafka_protocol::ResponseError;
@@ -130,7 +130,10 @@ impl NodeConnection {
         retention_ms: u64,
         accepts_promotions: bool,
     ) -> Outcome {
-        let mut configs = vec![(RETENTION_MS.into(), retention_ms.to_string())];
+        let mut configs = vec![
+            (RETENTION_MS.into(), retention_ms.to_string()),
+            (PRODUCER_IDEMPOTENCE_REQUIRED.into(), false.to_string()),
+        ];
         configs.extend(accepts_promotions.then(|| (FORK_PROMOTE_ENABLE.into(), true.to_string())));
         let exchange = self.send_creation(topic, partition_count, configs);
         self.record(

@@ -64,6 +64,7 @@ fn create_topic_request(accepts_promotions: bool) -> Request {
 impl<'a> Episode<'a> {
     /// Creates the parent, if `kinds` selects a fork. The names include `label` and that kind.
     pub async fn start(client: &'a mut Client, label: &str, kinds: &[LogKind]) -> Self {
+        client.choose_node_role();
         let kind = client.choose_value(kinds);
         let name = client.shared.create_name(&format!("{label}-{kind:?}"));
         let topic_name =

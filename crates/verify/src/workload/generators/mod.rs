@@ -8,6 +8,7 @@ mod forks_in_use;
 mod new_partitions;
 mod reused_names;
 mod reused_sequences;
+mod unsequenced_appends;
 
 use std::time::Duration;
 
@@ -27,6 +28,8 @@ pub enum Generator {
     ForksInUse,
     /// All nodes are asked for the records of a new topic or partition.
     NewPartitions,
+    /// A producer without idempotence pipelines its batches.
+    UnsequencedAppends,
 }
 
 impl Generator {
@@ -48,6 +51,9 @@ impl Generator {
             Self::ForksInUse => {
                 vec![("fork-user", 5, |client, _| forks_in_use::run_episodes(client).boxed())]
             }
+            Self::UnsequencedAppends => vec![("unsequenced-producer", 2, |client, _| {
+                unsequenced_appends::run_episodes(client).boxed()
+            })],
             Self::NewPartitions => vec![
                 ("partition-creator", 1, |client, _| new_partitions::run_episodes(client).boxed()),
                 ("partition-prober", node_count, |client, index| {
