@@ -19,6 +19,8 @@ pub(crate) struct GroupCaller<'request> {
     pub min_send_instant: Instant,
     pub connection_logs: &'request Arc<ConnectionLogs>,
     pub version: i16,
+    /// A replay node has passed the request on.
+    pub is_forwarded: bool,
 }
 
 impl GroupCaller<'_> {

@@ -72,9 +72,11 @@ impl GroupCaller<'_> {
                 namespace: principal.get_group_namespace(),
                 group_id: group_id.to_string(),
             };
-            // Another node can have been the coordinator in between, and has taken the retry.
+            // Another node can have been the coordinator in between, and has taken the retry. That takes
+            // two elections, or one if a replay node has chosen this node after the request's delay.
+            let term_index = usize::from(!self.is_forwarded);
             let find_term_start =
-                |id| access.cluster.gossip.get_view().get_shard(id).term_starts[1];
+                |id| access.cluster.gossip.get_view().get_shard(id).term_starts[term_index];
             if find_group_shard(&access.cluster.map.load().topology, &key).and_then(find_term_start)
                 > Some(min_send_instant)
             {

@@ -6,6 +6,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use forklog_client::protocol::messages::*;
 use forklog_client::{Connection, ForkOptions, ProducerIdentity, check_error_code};
+use forklog_simulator::ClusterSettings;
 use futures::future::join;
 use tokio::time::sleep;
 
@@ -213,6 +214,25 @@ fn late_group_deletion_is_refused_if_another_coordinator_took_its_retry() {
             sender.node.host.set_paused(false);
             sleep(TIMEOUT).await;
             send_on_new_connections(scenario, &[ApiKey::OffsetCommit]).await
+        };
+        let send = async |connection: &_| send_change(connection, ApiKey::DeleteGroups).await;
+        sender.expect_one_refusal(send, later_steps).await
+    });
+}
+
+#[test]
+fn late_group_deletion_through_a_replay_node_is_refused_by_the_next_coordinator() {
+    let settings = ClusterSettings { replay_node_count: 1, ..ClusterSettings::default() };
+    run_scenario_with(&settings, async |scenario| {
+        let (coordinator, _) = scenario.get_roles().await?;
+        send_on_new_connections(scenario, &[ApiKey::OffsetCommit]).await?;
+        let sender = Sender::connect(scenario, &scenario.cluster.replay_nodes[0]).await?;
+        let later_steps = async {
+            scenario.client.delete_group(GROUP).await?;
+            send_on_new_connections(scenario, &[ApiKey::OffsetCommit]).await?;
+            coordinator.shut_down().await;
+            sleep(Duration::from_secs(5)).await;
+            Ok(())
         };
         let send = async |connection: &_| send_change(connection, ApiKey::DeleteGroups).await;
         sender.expect_one_refusal(send, later_steps).await
