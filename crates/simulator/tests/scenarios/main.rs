@@ -22,6 +22,7 @@ mod object_store;
 mod partitions;
 mod producers;
 mod promotion;
+mod replay_nodes;
 mod requests;
 mod retention;
 mod scenario;

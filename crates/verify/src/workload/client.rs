@@ -57,7 +57,8 @@ impl Client {
     /// Only a client that is no agent has a choice.
     pub fn choose_node_role(&mut self) {
         let uses_replay_nodes = self.shared.options.replay_node_count > 0
-            && (self.id.starts_with(AGENT_ID_PREFIX) || self.random.random());
+            && (self.id.starts_with(AGENT_ID_PREFIX)
+                || (self.random.random() && self.shared.registry.lock().has_replay_nodes()));
         self.node_role = if uses_replay_nodes { NodeRole::Replay } else { NodeRole::Storage };
     }
 

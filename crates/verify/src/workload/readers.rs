@@ -88,6 +88,7 @@ impl Client {
 
 pub async fn run_random_reader(mut client: Client) {
     while client.wait_for_next_step().await {
+        client.choose_node_role();
         let topic = client.choose_topic_or_fork();
         client.read_randomly(&topic).await;
     }
@@ -95,6 +96,7 @@ pub async fn run_random_reader(mut client: Client) {
 
 pub async fn run_committer(mut client: Client) {
     while client.wait_for_next_step().await {
+        client.choose_node_role();
         let topic = client.choose_topic_or_fork();
         client.use_group_offset(&topic).await;
     }
@@ -103,6 +105,7 @@ pub async fn run_committer(mut client: Client) {
 /// Follows the partitions of a topic or fork that one node leads, until an error, then another.
 pub async fn run_tail_reader(mut client: Client) {
     while client.wait_for_next_step().await {
+        client.choose_node_role();
         let topic = client.choose_topic_or_fork();
         follow_tail(&mut client, &topic).await;
     }

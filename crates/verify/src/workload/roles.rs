@@ -87,8 +87,10 @@ impl Clients {
         let administrator = self.spawn_client("administrator".into(), setup).await;
         let options = &self.shared.options;
         let mut observer = self.create_client("observer".into());
-        observer.node_role = NodeRole::Storage;
-        observer.discover_nodes().await;
+        for role in [NodeRole::Storage, NodeRole::Replay] {
+            observer.node_role = role;
+            observer.discover_nodes().await;
+        }
         let known_count = self.shared.registry.lock().get_nodes(NodeRole::Storage).len();
         let node_count =
             options.replay_node_count + known_count.max(self.shared.bootstrap_servers.len());

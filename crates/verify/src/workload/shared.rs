@@ -124,6 +124,12 @@ impl Registry {
         &mut self.nodes[role as usize]
     }
 
+    /// Whether the agents were last sent to replay nodes.
+    pub fn has_replay_nodes(&self) -> bool {
+        let [storage_nodes, replay_nodes] = &self.nodes;
+        !replay_nodes.is_empty() && !replay_nodes.keys().any(|id| storage_nodes.contains_key(id))
+    }
+
     /// Adds the brokers of a Metadata response to a client of the nodes of `role`.
     pub fn add_nodes(&mut self, role: NodeRole, brokers: BTreeMap<i32, String>) {
         let [storage_nodes, replay_nodes] = &mut self.nodes;
