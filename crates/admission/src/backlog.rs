@@ -18,7 +18,9 @@ use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::registry::Registry;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::rate_limiter::RateLimiter;
 
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(100);
 /// While no node is known to have a backlog, one of this many samples is exchanged.
@@ -29,6 +31,8 @@ const EXCHANGE_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_SHORT_BACKLOG: usize = 8;
 /// Longer than a probe, during which all work waits.
 const MIN_LONG_WAIT: Duration = Duration::from_millis(200);
+/// Also the time constant of the rate of admissions.
+const RECOVERY_DURATION: Duration = Duration::from_secs(10);
 
 /// A few principals with many replays do not keep the others from creating forks.
 fn assess_backlog(QueueSample { turn_limit, waiter_counts }: QueueSample) -> ReplayBacklog {
@@ -41,6 +45,36 @@ fn assess_backlog(QueueSample { turn_limit, waiter_counts }: QueueSample) -> Rep
         replay_count: replay_count as u64,
         refuses_all,
         refused_principal_keys: refused.map(|(key, _)| key).collect(),
+    }
+}
+
+/// A fork adds to a backlog only seconds after its creation, for example when it appends after a replay.
+/// So after a long backlog, forks are admitted at twice the recent rate at most.
+#[derive(Default)]
+struct Recovery {
+    /// Each node's last long backlog, and its time.
+    long_backlogs: BTreeMap<NodeId, (ReplayBacklog, Instant)>,
+    forks_per_second: f64,
+    update_time: Option<Instant>,
+}
+
+impl Recovery {
+    /// Returns the limit in forks a second.
+    fn update_limit(
+        &mut self,
+        backlogs: &BTreeMap<NodeId, ReplayBacklog>,
+        admitted_count: u64,
+    ) -> u64 {
+        let now = Instant::now();
+        let long = backlogs.iter().filter(|(_, backlog)| {
+            backlog.refuses_all || !backlog.refused_principal_keys.is_empty()
+        });
+        self.long_backlogs.extend(long.map(|(&id, backlog)| (id, (backlog.clone(), now))));
+        self.long_backlogs.retain(|_, (_, time)| now - *time < RECOVERY_DURATION);
+        let elapsed = now - self.update_time.replace(now).unwrap_or(now);
+        self.forks_per_second *= (-elapsed.div_duration_f64(RECOVERY_DURATION)).exp();
+        self.forks_per_second += admitted_count as f64 / RECOVERY_DURATION.as_secs_f64();
+        (2.0 * self.forks_per_second) as u64 + 1
     }
 }
 
@@ -64,6 +98,12 @@ pub struct ReplayBacklogs {
     local_replay_count: AtomicU64,
     /// Has only the nodes with a backlog.
     by_node: ArcSwap<BTreeMap<NodeId, ReplayBacklog>>,
+    recent_long_backlogs: ArcSwap<BTreeMap<NodeId, ReplayBacklog>>,
+    /// The forks a second that this node creates for the nodes in `recent_long_backlogs`.
+    admission_limit: AtomicU64,
+    admissions: RateLimiter,
+    /// Since the last exchange.
+    admitted_count: AtomicU64,
     refusals: Counter,
 }
 
@@ -99,37 +139,58 @@ impl ReplayBacklogs {
         self.by_node.load().get(&node_id).map_or(0, |backlog| backlog.replay_count)
     }
 
-    /// `node_ids` has the node that would serve each partition of a new fork. Fails if at least half
-    /// of them refuse the principal.
+    /// `node_ids` has the nodes that would serve the reads and the appends of each partition of a new
+    /// fork. Fails if, for at least half of the partitions, one of them refuses the principal.
     pub fn admit_fork(
         &self,
         principal_key: u64,
-        node_ids: impl Iterator<Item = NodeId>,
+        node_ids: impl Iterator<Item = [Option<NodeId>; 2]>,
     ) -> Result<()> {
-        let backlogs = self.by_node.load();
-        let is_refused = |backlog: &ReplayBacklog| {
-            backlog.refuses_all || backlog.refused_principal_keys.contains(&principal_key)
+        let (current, recent) = (self.by_node.load(), self.recent_long_backlogs.load());
+        let node_ids = if recent.is_empty() { Vec::new() } else { node_ids.collect() };
+        let find_refusing_node = |backlogs: &BTreeMap<NodeId, ReplayBacklog>| {
+            let is_refusing = |node_id: &NodeId| {
+                backlogs.get(node_id).is_some_and(|backlog| {
+                    backlog.refuses_all || backlog.refused_principal_keys.contains(&principal_key)
+                })
+            };
+            let refusing_ids = Vec::from_iter(
+                node_ids.iter().filter_map(|ids| ids.iter().flatten().copied().find(is_refusing)),
+            );
+            refusing_ids.first().copied().filter(|_| 2 * refusing_ids.len() >= node_ids.len())
         };
-        if !backlogs.values().any(is_refused) {
+        let limit = self.admission_limit.load(Relaxed);
+        let (node_id, cause) = if let Some(node_id) = find_refusing_node(&current) {
+            (
+                node_id,
+                format!("has a backlog of {} replays and appends", current[&node_id].replay_count),
+            )
+        } else if let Some(node_id) = find_refusing_node(&recent)
+            && self.admissions.try_acquire(1, limit, Duration::from_secs(1)).is_err()
+        {
+            (node_id, "is recovering from a backlog".into())
+        } else {
+            self.admitted_count.fetch_add(1, Relaxed);
             return Ok(());
-        }
-        let (refusing_ids, other_ids): (Vec<_>, Vec<_>) =
-            node_ids.partition(|node_id| backlogs.get(node_id).is_some_and(is_refused));
-        match refusing_ids.first() {
-            Some(node_id) if refusing_ids.len() >= other_ids.len() => {
-                self.refusals.inc();
-                let message = format!(
-                    "node {node_id}, which would serve the fork, has a backlog of {} replays and appends; retry in a few seconds. Existing forks are still served",
-                    backlogs[node_id].replay_count
-                );
-                Err(RequestError::new(ResponseError::ThrottlingQuotaExceeded, message))
-            }
-            _ => Ok(()),
-        }
+        };
+        self.refusals.inc();
+        let message = format!(
+            "node {node_id}, which would serve the fork, {cause}; retry in a few seconds. Existing forks are still served"
+        );
+        Err(RequestError::new(ResponseError::ThrottlingQuotaExceeded, message))
+    }
+
+    fn accept_backlogs(&self, recovery: &mut Recovery, backlogs: BTreeMap<NodeId, ReplayBacklog>) {
+        let limit = recovery.update_limit(&backlogs, self.admitted_count.swap(0, Relaxed));
+        self.admission_limit.store(limit, Relaxed);
+        let recent = recovery.long_backlogs.iter().map(|(&id, (backlog, _))| (id, backlog.clone()));
+        self.recent_long_backlogs.store(Arc::new(recent.collect()));
+        self.by_node.store(Arc::new(backlogs));
     }
 
     /// Runs forever. Call it on the fork pool.
     pub(crate) async fn exchange_samples(&self, cluster: &Cluster, queue: &ReplayQueue) {
+        let mut recovery = Recovery::default();
         for sample_index in 1_u64.. {
             sleep(SAMPLE_INTERVAL).await;
             let backlog = assess_backlog(self.take_sample(queue));
@@ -141,7 +202,7 @@ impl ReplayBacklogs {
                 let request = ExchangeBacklogs { node_id: cluster.config.node_id, backlog };
                 let call = cluster.call_controller(TrafficClass::Fork, request);
                 let backlogs = timeout(EXCHANGE_TIMEOUT, call).await.ok().and_then(Result::ok);
-                self.by_node.store(Arc::new(backlogs.unwrap_or_default()));
+                self.accept_backlogs(&mut recovery, backlogs.unwrap_or_default());
             }
         }
     }
@@ -168,26 +229,56 @@ mod tests {
     fn create_backlogs(waiter_counts: impl IntoIterator<Item = (u64, usize)>) -> ReplayBacklogs {
         let sample =
             QueueSample { turn_limit: 4, waiter_counts: BTreeMap::from_iter(waiter_counts) };
-        let by_node = ArcSwap::from_pointee([(1, assess_backlog(sample))].into());
-        ReplayBacklogs { by_node, ..Default::default() }
+        let backlogs = ReplayBacklogs::default();
+        backlogs.accept_backlogs(&mut Recovery::default(), [(1, assess_backlog(sample))].into());
+        backlogs
+    }
+
+    fn list_partitions(node_ids: &[NodeId]) -> impl Iterator<Item = [Option<NodeId>; 2]> {
+        node_ids.iter().map(|&node_id| [Some(100), Some(node_id)])
+    }
+
+    #[test]
+    fn admissions_are_limited_for_a_time_after_a_long_backlog() {
+        forklog_simenv::run_test(1, async |_| {
+            let (backlogs, mut recovery) = (ReplayBacklogs::default(), Recovery::default());
+            let count_admissions = |node_id| {
+                (0..50)
+                    .filter(|_| backlogs.admit_fork(7, list_partitions(&[node_id])).is_ok())
+                    .count()
+            };
+            assert_eq!(count_admissions(1), 50);
+            let sample = QueueSample { turn_limit: 4, waiter_counts: [(7, 9)].into() };
+            backlogs.accept_backlogs(&mut recovery, [(1, assess_backlog(sample))].into());
+            assert_eq!(count_admissions(1), 0);
+            backlogs.accept_backlogs(&mut recovery, BTreeMap::new());
+            assert_eq!([1, 2].map(count_admissions), [11, 50]);
+            sleep(RECOVERY_DURATION).await;
+            backlogs.accept_backlogs(&mut recovery, BTreeMap::new());
+            assert_eq!(count_admissions(1), 50);
+        });
     }
 
     #[test]
     fn long_backlog_refuses_only_the_forks_that_its_node_would_serve() {
         let backlogs = create_backlogs((0..9).map(|key| (key, 1)));
-        let error = backlogs.admit_fork(100, [1].into_iter()).unwrap_err();
+        let error = backlogs.admit_fork(100, list_partitions(&[1])).unwrap_err();
         assert!(error.is(ResponseError::ThrottlingQuotaExceeded));
         assert!(error.message.contains("a backlog of 9 replays and appends; retry"), "{error:?}");
-        assert!(backlogs.admit_fork(100, [1, 2].into_iter()).is_err());
-        assert!(backlogs.admit_fork(100, [1, 2, 3].into_iter()).is_ok());
-        assert!(backlogs.admit_fork(100, [2].into_iter()).is_ok());
-        assert!(create_backlogs((0..4).map(|key| (key, 2))).admit_fork(0, [1].into_iter()).is_ok());
+        assert!(backlogs.admit_fork(100, list_partitions(&[1, 2])).is_err());
+        assert!(backlogs.admit_fork(100, list_partitions(&[1, 2, 3])).is_ok());
+        assert!(backlogs.admit_fork(100, list_partitions(&[2])).is_ok());
+        assert!(
+            create_backlogs((0..4).map(|key| (key, 2)))
+                .admit_fork(0, list_partitions(&[1]))
+                .is_ok()
+        );
     }
 
     #[test]
     fn backlog_of_one_principal_refuses_only_that_principal() {
         let backlogs = create_backlogs([(7, 500), (8, 1)]);
-        let is_admitted = |key| backlogs.admit_fork(key, [1].into_iter()).is_ok();
+        let is_admitted = |key| backlogs.admit_fork(key, list_partitions(&[1])).is_ok();
         assert_eq!([7, 8, 9].map(is_admitted), [false, true, true]);
     }
 }

@@ -169,14 +169,13 @@ fn check_backlogs(
 ) -> Result<()> {
     let (cluster, placement) = (&access.cluster, parent.get_placement());
     let routes = cluster.create_routes(principal.is_agent() || cluster.config.is_replay_node());
-    let reading_nodes = partitions.iter().filter_map(|&partition| {
-        routes.find_leader(&placement, LogId { owner_id: placement.root_id, partition })
-    });
-    let appending_nodes = partitions
-        .iter()
-        .filter_map(|&partition| routes.view.get_shard(placement.get_shard_id(partition)).leader);
-    access.admission.backlogs.admit_fork(principal.key, reading_nodes)?;
-    access.admission.backlogs.admit_fork(principal.key, appending_nodes)
+    let find_nodes = |&partition: &u32| {
+        [
+            routes.find_leader(&placement, LogId { owner_id: placement.root_id, partition }),
+            routes.view.get_shard(placement.get_shard_id(partition)).leader,
+        ]
+    };
+    access.admission.backlogs.admit_fork(principal.key, partitions.iter().map(find_nodes))
 }
 
 /// Confirms the fork points that `configs` select in `parent`.
