@@ -5,10 +5,12 @@ import re
 import struct
 from collections.abc import Callable, Iterator
 from functools import partial
+from pathlib import Path
 
 import pytest
 from kafka.protocol.metadata import ApiVersionsRequest
 
+from support.clients import ConfluentClient
 from support.cluster import Cluster, run_cluster
 from support.http import HttpClient
 from support.raw import RawClient, build_batch, build_produce
@@ -32,7 +34,7 @@ def agent(cluster: Cluster) -> HttpClient:
 
 def measure_cost(cluster: Cluster, send_request: Callable[[], object]) -> int:
     def read_total_cost() -> int:
-        clients = [HttpClient(node.http_address) for node in cluster.nodes.values()]
+        clients = [HttpClient(node.http_address) for node in cluster.storage_nodes.values()]
         text = b"".join(client.send_request("GET", "/metrics").body for client in clients)
         return sum(map(int, re.findall(rb"^forklog_fork_work_cost_total (\d+)", text, re.M)))
 
@@ -95,6 +97,13 @@ def test_every_administration_request_is_charged(cluster: Cluster, raw: RawClien
     assert 0 < measure_request_cost("unknown") <= measure_request_cost("cluster_status")
     drop_cost = measure_request_cost({"drop_fork": {"name": "any"}})
     assert drop_cost > measure_request_cost("cluster_status")
+
+
+def test_storage_nodes_charge_a_creation_through_a_replay_node(tmp_path: Path) -> None:
+    with run_cluster(tmp_path, replay_node_count=1) as cluster:
+        ConfluentClient(cluster.bootstrap_servers).create_topic("orders")
+        agent = HttpClient(cluster.get_node().http_address, {"X-Client-Id": CLIENT_ID})
+        assert measure_cost(cluster, partial(agent.create_fork, "fork", "orders")) >= 256 << 10
 
 
 def test_every_route_is_charged(cluster: Cluster, agent: HttpClient, topic: str, fork: str) -> None:

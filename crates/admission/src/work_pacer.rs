@@ -238,6 +238,35 @@ mod tests {
     use super::*;
 
     #[test]
+    fn periodic_small_requests_do_not_wait_for_large_appends() {
+        forklog_simenv::run_test(1, async |_| {
+            let pacer = WorkPacer::new(Arc::default(), ProbeSchedule::new(500));
+            let append_batches = async |principal_key| loop {
+                pacer.record_production_activity();
+                pacer.admit_work(principal_key, ForkWork::Append { byte_count: 12 << 20 }).await;
+            };
+            let send_small_requests = async {
+                let mut max_delay = Duration::ZERO;
+                for _ in 0..20 {
+                    tokio::time::sleep(Duration::from_millis(500)).await;
+                    let start_time = Instant::now();
+                    pacer.admit_work(0, ForkWork::CatalogChange).await;
+                    pacer.admit_work(0, ForkWork::Append { byte_count: 100 }).await;
+                    max_delay = max_delay.max(start_time.elapsed());
+                }
+                max_delay
+            };
+            tokio::select! {
+                biased;
+                _ = append_batches(1) => {}
+                _ = append_batches(2) => {}
+                _ = append_batches(3) => {}
+                max_delay = send_small_requests => assert_eq!(max_delay, Duration::ZERO),
+            }
+        });
+    }
+
+    #[test]
     fn charge_delays_work_only_after_the_credit_is_used() {
         forklog_simenv::run_test(1, async |_| {
             let pacer = WorkPacer::new(Arc::default(), ProbeSchedule::new(500));

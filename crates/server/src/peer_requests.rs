@@ -6,7 +6,7 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use bytes::Bytes;
 use forklog_access::handle_direct_append;
-use forklog_admission::MemoryUse;
+use forklog_admission::{ForkWork, MemoryUse};
 use forklog_cluster::protocol::{
     AwaitMap, ChangeLostPositions, ForwardDeleteRecords, GetMap, GetReport, GetTraffic,
     PromoteWithFencing, Relay, Report, Request, RevokeLeases, ShardRequest, encode_error, respond,
@@ -80,6 +80,31 @@ impl RpcHandler for Services {
 }
 
 impl Services {
+    /// A storage node paces its clients' requests where they arrive. A replay node sees no production,
+    /// so their queries are paced here. Appends, reads and group requests have their own admission.
+    async fn admit_replay_node_query(&self, peer: NodeId, request: &ShardRequest) {
+        let (principal_key, work) = match request {
+            // The second change is the fork's drop, which asks no shard.
+            ShardRequest::QueryPoints(query) => {
+                (query.principal_key, &[ForkWork::CatalogChange; 2][..])
+            }
+            ShardRequest::GetHoldings(_)
+            | ShardRequest::GetGroupOffsets(_)
+            | ShardRequest::ListGroupOffsets(_)
+            | ShardRequest::GetStops(_) => (u64::from(peer), &[ForkWork::Request][..]),
+            _ => return,
+        };
+        if self.cluster.map.load().replay.nodes.contains_key(&peer) {
+            let admission = self.admission.clone();
+            let admit_query = async move {
+                for &work in work {
+                    admission.pacer.admit_work(principal_key, work).await;
+                }
+            };
+            self.cluster.environment.spawn_with_handle(Pool::Fork, admit_query).await;
+        }
+    }
+
     async fn handle_storage_request(
         &self,
         storage: &StorageServices,
@@ -97,7 +122,10 @@ impl Services {
             Request::Shard(ShardRequest::DirectAppend(request)) => {
                 respond(request, |request| handle_direct_append(&self.access, request)).await
             }
-            Request::Shard(request) => storage.shards.handle_request(request).await,
+            Request::Shard(request) => {
+                self.admit_replay_node_query(peer, &request).await;
+                storage.shards.handle_request(request).await
+            }
             Request::Mirror(request) => {
                 storage.shards.clone().handle_mirror_request(peer, request).await
             }
