@@ -129,7 +129,7 @@ impl Connection {
         let mut frame = frame.ok_or(io::ErrorKind::UnexpectedEof)?;
         let header = decode_request_header(&mut frame).map_err(create_protocol_error)?;
         self.client.set_client_id(header.client_id.as_deref().unwrap_or_default());
-        self.client.principal.attempt.origin = Some(self.origin_tracker.get_origin());
+        self.client.principal.attempt.origin = Some(self.origin_tracker.get_catalog_origin());
         Ok((header, frame))
     }
 

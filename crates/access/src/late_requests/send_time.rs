@@ -19,6 +19,8 @@ const MAX_BACKLOG_AGE: Duration = Duration::from_millis(250);
 pub struct OriginTracker {
     origin: RequestOrigin,
     min_send_instant: Instant,
+    /// How often the connection has had all of its requests answered.
+    exchange_count: u64,
     /// Of the last response, while requests that preceded it can still be in the socket.
     response_time: Option<(Instant, CatalogTime)>,
 }
@@ -27,11 +29,19 @@ impl OriginTracker {
     pub fn new(environment: &Environment, min_connect_time: CatalogTime) -> Self {
         let connection_id = environment.generate_random_u64();
         let origin = RequestOrigin { connection_id, min_send_time: min_connect_time };
-        Self { origin, min_send_instant: Instant::now(), response_time: None }
+        Self { origin, min_send_instant: Instant::now(), exchange_count: 0, response_time: None }
     }
 
     pub fn get_origin(&self) -> RequestOrigin {
         self.origin
+    }
+
+    /// The origin for the catalog. A command can outlive its request's timeout, so the requests after
+    /// a response supersede it, as those of another connection would. They are not superseded by a
+    /// command that was answered, since `min_send_time` has its index.
+    pub fn get_catalog_origin(&self) -> RequestOrigin {
+        let connection_id = self.origin.connection_id ^ self.exchange_count.rotate_left(32);
+        RequestOrigin { connection_id, ..self.origin }
     }
 
     /// Call it after answering a request that can still arrive at another node. The later requests
@@ -57,6 +67,7 @@ impl OriginTracker {
             let poll = read.as_mut().poll(context);
             if let Some(time) = self.response_time.take_if(|_| poll.is_pending()) {
                 (self.min_send_instant, self.origin.min_send_time) = time;
+                self.exchange_count += 1;
             }
             poll
         })

@@ -56,7 +56,7 @@ pub(super) struct Event {
 }
 
 impl Event {
-    /// A connection's own requests run in order, so none of them supersedes a later one.
+    /// Pipelined requests share a `connection_id` and run in order, so none supersedes a later one.
     pub fn supersedes(&self, origin: &RequestOrigin) -> bool {
         self.connection_id != origin.connection_id
             && self.time.index > origin.min_send_time.index

@@ -10,7 +10,7 @@ use forklog_simulator::ClusterSettings;
 use futures::future::join;
 use tokio::time::sleep;
 
-use super::Sender;
+use super::{Sender, read_state};
 use crate::scenario::*;
 
 const GROUP: &str = "billing";
@@ -236,6 +236,30 @@ fn late_group_deletion_through_a_replay_node_is_refused_by_the_next_coordinator(
         };
         let send = async |connection: &_| send_change(connection, ApiKey::DeleteGroups).await;
         sender.expect_one_refusal(send, later_steps).await
+    });
+}
+
+#[test]
+fn creation_that_timed_out_between_nodes_does_not_follow_its_retry_on_the_same_connection() {
+    run_scenario(async |scenario| {
+        let status = scenario.get_roles().await?.0.get_cluster_status().await?;
+        let (cluster, network) = (&scenario.cluster, scenario.cluster.get_network());
+        let controller = cluster.get_node(status.controller_leader.expect("it is healthy"));
+        let node = cluster.list_other_nodes(controller)[0];
+        let connection = Sender::connect(scenario, node).await?.connection;
+        network.block_link(&node.host, &controller.host);
+        assert!(connection.create_topic("late", 1, &[]).await.is_err());
+        // A third node then relays the calls.
+        sleep(Duration::from_secs(5)).await;
+        connection.create_topic("late", 1, &[]).await?;
+        scenario.client.delete_topic("late").await?;
+        sleep(Duration::from_secs(1)).await;
+        let expected_state = read_state(scenario).await?;
+
+        network.heal_links(0.0);
+        sleep(Duration::from_secs(5)).await;
+        assert_eq!(read_state(scenario).await?, expected_state);
+        Ok(())
     });
 }
 
