@@ -154,8 +154,8 @@ def measure_roofline(cluster: Cluster, seconds: float) -> dict[str, float]:
     with multiprocessing.get_context("spawn").Pool(READER_COUNT) as pool:
         pool.map(time.sleep, [1] * READER_COUNT)
         paths = list(Path(node.data_dir).glob("chunk-cache/*.data"))
-        byte_count = sum(pool.starmap(read_files_directly, [(paths, seconds)] * READER_COUNT))
-        figures["direct reads, MB/s"] = byte_count / seconds / 1e6
+        byte_count = sum(pool.starmap(read_files_directly, [(paths, 1)] * READER_COUNT))
+        figures["direct reads, MB/s"] = byte_count / 1e6
         for topic in ROOFLINE_TOPICS:
             tasks = [(node.kafka_address, topic, index, seconds) for index in range(READER_COUNT)]
             before = read_usage(node)
@@ -199,7 +199,7 @@ def restart_with_binary(cluster: Cluster, binary: Path, topic: Topic) -> None:
     cluster.restart_nodes(cluster.nodes)
     with contextlib.closing(RawClient(cluster)) as raw:
         raw.find_leader(f"{topic.name}-fork")
-    time.sleep(PACING_S)
+    time.sleep(1 if cluster.replay_nodes else PACING_S)
 
 
 def main() -> None:
@@ -240,8 +240,11 @@ def main() -> None:
             figures |= measure_roofline(cluster, arguments.seconds) if has_roofline else {}
             for label, value in figures.items():
                 results[label, binary.name].append(value)
-    for (label, binary_name), values in sorted(results.items()):
-        print(f"{label:28}{binary_name:14}", *(f"{value:6.0f}" for value in values))
+    labels = list(dict.fromkeys(label for label, _ in results))
+    print("binary", *labels, sep=" | ")
+    for binary in binaries:
+        cells = (" ".join(f"{rate:.0f}" for rate in results[key, binary.name]) for key in labels)
+        print(binary.name, *cells, sep=" | ")
 
 
 if __name__ == "__main__":

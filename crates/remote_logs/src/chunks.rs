@@ -3,6 +3,7 @@
 
 use std::ops::Range;
 use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use async_trait::async_trait;
 use forklog_cluster::Cluster;
@@ -23,6 +24,8 @@ use crate::peer_chunks::{PeerChunk, ProvisionalChunk, get_provisional_key, list_
 
 const CONCURRENT_REBUILD_COUNT: usize = 4;
 pub(crate) const PREFETCH_CLASS: ReadClass = ReadClass::Fork { principal: 0, fork_id: 0 };
+/// A read that was planned before a provisional chunk was superseded would fetch it again.
+const REMOVAL_DELAY: Duration = Duration::from_secs(3);
 
 /// A log as one leader has it.
 #[derive(Clone, Copy)]
@@ -155,23 +158,27 @@ impl ChunkStore {
         }
     }
 
-    /// Leaves a chunk to its readers if most of it would have to be fetched.
+    /// Leaves a chunk to its readers if none of it is cached, or less than half in a full cache.
     async fn rebuild_chunks(self, log: LogHistory, superseding: Vec<(Chunk, Vec<Chunk>)>) {
-        let _permit = self.rebuild_permits.acquire().await;
+        let (permit, mut obsolete_chunks) = (self.rebuild_permits.acquire().await, Vec::new());
         for (chunk, mut provisional_chunks) in superseding {
             let cached =
                 provisional_chunks.iter().filter(|&&part| self.cache.has_chunk(log.get_key(part)));
             let cached_bytes: u64 = cached.map(|part| u64::from(part.byte_count)).sum();
             let source = self.open_real_chunk(PREFETCH_CLASS, log.get_address(chunk));
-            if 2 * cached_bytes >= chunk.byte_count.into()
+            let min_bytes = if self.cache.has_spare_capacity() { 1 } else { chunk.byte_count / 2 };
+            if cached_bytes >= min_bytes.into()
                 && let Err(error) = source.prefetch(false).await
             {
                 tracing::debug!(?chunk, %error, "cannot rebuild a chunk");
             }
             self.superseded.lock().remove(&source.get_key());
             provisional_chunks.retain(|part| part.end_offset <= chunk.end_offset);
-            self.remove_provisional_chunks(log, provisional_chunks);
+            obsolete_chunks.extend(provisional_chunks);
         }
+        drop(permit);
+        tokio::time::sleep(REMOVAL_DELAY).await;
+        self.remove_provisional_chunks(log, obsolete_chunks);
     }
 }
 
