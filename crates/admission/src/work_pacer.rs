@@ -161,6 +161,11 @@ impl WorkPacer {
     }
 
     /// The latest limit in cost a second. Takes no lock.
+    /// Otherwise work is admitted at once.
+    pub fn is_pacing(&self) -> bool {
+        self.sync_monitor.production.is_active(Instant::now())
+    }
+
     pub fn get_rate(&self) -> u64 {
         self.rate.load(Ordering::Relaxed)
     }

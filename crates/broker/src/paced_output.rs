@@ -93,10 +93,20 @@ impl Connection {
                 tokio::task::yield_now().await;
             }
             let (remaining_size, start_time) = (output.len() - byte_count, Instant::now());
+            let write_slice = async {
+                if is_paced
+                    && !access.admission.pacer.is_pacing()
+                    && forklog_env::is_experiment_on("unsliced")
+                {
+                    output.write_at_least_until(writer, remaining_size).await
+                } else {
+                    output.write_until(writer, remaining_size).await
+                }
+            };
             let mut write = pin!(async {
                 tokio::select! {
                     biased;
-                    result = output.write_until(writer, remaining_size) => result,
+                    result = write_slice => result,
                     never = end_turn_of_slow_reader(&mut self.replay_turn, window) => match never {},
                 }
             });

@@ -17,6 +17,8 @@ use crate::varint;
 const SUPPORTED_VERSIONS: RangeInclusive<i16> = 4..=16;
 const FIRST_FLEXIBLE_VERSION: i16 = 12;
 const FIRST_TOPIC_ID_VERSION: i16 = 13;
+/// An estimate that includes the header of a topic.
+const PARTITION_HEADER_SIZE: usize = 128;
 const CURRENT_LEADER_TAG: u8 = 1;
 const NODE_ENDPOINTS_TAG: u8 = 0;
 
@@ -52,6 +54,17 @@ pub fn encode_fetch_response(
     node_endpoints: &[NodeEndpoint],
 ) {
     assert!(SUPPORTED_VERSIONS.contains(&version), "Fetch version {version} is not supported");
+    let batches = partitions.iter().flat_map(|partition| &partition.batches);
+    let copied_sizes =
+        batches.map(|batch| batch.bytes.len()).filter(|&size| size < MIN_SHARED_SIZE);
+    static IS_ON: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| {
+        std::env::var("REPLAY_EXPERIMENTS").is_ok_and(|names| names.contains("reserve"))
+    });
+    if *IS_ON {
+        output
+            .get_tail_mut()
+            .reserve(copied_sizes.sum::<usize>() + partitions.len() * PARTITION_HEADER_SIZE);
+    }
     let (start_size, start_index) = (output.len(), output.get_tail_mut().len());
     let header_version = FetchResponse::header_version(version);
     put_response_header(output.get_tail_mut(), correlation_id, header_version);

@@ -95,9 +95,27 @@ impl OutputBuffer {
         stream: &mut (impl AsyncWrite + Unpin),
         remaining_size: usize,
     ) -> io::Result<()> {
+        self.write_limited(stream, remaining_size, remaining_size).await
+    }
+
+    /// Like [`Self::write_until`], but also writes as much of the rest as the same calls take.
+    pub async fn write_at_least_until(
+        &mut self,
+        stream: &mut (impl AsyncWrite + Unpin),
+        remaining_size: usize,
+    ) -> io::Result<()> {
+        self.write_limited(stream, remaining_size, 0).await
+    }
+
+    async fn write_limited(
+        &mut self,
+        stream: &mut (impl AsyncWrite + Unpin),
+        max_remaining_size: usize,
+        min_remaining_size: usize,
+    ) -> io::Result<()> {
         self.peak_copied_size = self.peak_copied_size.max(self.copied.len());
-        while self.len() > remaining_size {
-            let max_size = self.len() - remaining_size;
+        while self.len() > max_remaining_size {
+            let max_size = self.len() - min_remaining_size;
             let byte_count = if self.shared.is_empty() {
                 stream.write(&self.copied[..max_size]).await?
             } else {
