@@ -210,9 +210,9 @@ def main() -> None:
     parser.add_argument("--rounds", type=int, default=3)
     parser.add_argument("--seconds", type=float, default=3)
     parser.add_argument("--set", action="append", default=["memory_limit_mb=256"])
-    parser.add_argument("--netem", help='needs root; for example "delay 1ms rate 1800mbit"')
+    parser.add_argument("--qdisc", help='needs root; "tbf rate 1800mbit burst 128k limit 8m"')
     arguments = parser.parse_args()
-    if arguments.netem:
+    if arguments.qdisc:
         if "IS_OWN_NETWORK" not in os.environ:
             command = ["unshare", "--net", sys.executable, *sys.argv]
             os.execvpe("unshare", command, os.environ | {"IS_OWN_NETWORK": "1"})
@@ -231,8 +231,8 @@ def main() -> None:
         for topic in topics:
             fill_topic(cluster, topic)
         time.sleep(PACING_S)
-        if arguments.netem:
-            subprocess.check_call(f"tc qdisc add dev lo root netem {arguments.netem}".split())
+        if arguments.qdisc:
+            subprocess.check_call(f"tc qdisc add dev lo root {arguments.qdisc}".split())
         for binary in binaries * arguments.rounds:
             if len(binaries) > 1:
                 restart_with_binary(cluster, binary, topics[0])
