@@ -41,9 +41,9 @@ class Topic(NamedTuple):
 
 
 SINGLE_TOPICS = [
-    Topic("one-100k", 1, 100, 400_000),
+    Topic("one-100k", 1, 100, 300_000),
     Topic("one-1k", 1, 1, 200_000),
-    Topic("wide-1k", 2000, 1, 400_000),
+    Topic("wide-1k", 2000, 1, 300_000),
 ]
 ROOFLINE_TOPICS = [
     Topic("many-100k", READER_COUNT, 100, 640_000),

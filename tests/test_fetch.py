@@ -1,6 +1,7 @@
 """Fetch requests, fetch sessions and offset lookups."""
 
 import pytest
+from kafka.protocol.consumer import ListOffsetsRequest
 
 from support.clients import CODECS, ConfluentClient, make_values
 from support.raw import (
@@ -135,3 +136,25 @@ def test_leader_epochs_show_no_truncation(
     raw.append_values(fork, make_values("b", 20))
     for log in [topic, fork]:
         check_leader_epochs(raw.connect_leader(log), log)
+
+
+def test_pipelined_offset_lookups_are_answered_in_order(
+    confluent: ConfluentClient, raw: RawClient, topic: str, fork: str
+) -> None:
+    raw.append_values(topic, make_values("a", 100), timestamps=range(1000, 1100))
+    confluent.create_fork(fork, topic)
+    connection = raw.connect_leader(fork)
+
+    def build_lookup(index: int) -> ListOffsetsRequest:
+        """Every 40th request is too large to overlap with others."""
+        topic_type = ListOffsetsRequest.ListOffsetsTopic
+        partitions = [
+            topic_type.ListOffsetsPartition(partition_index=partition, timestamp=1000 + index)
+            for partition in range(1 if index % 40 else 50)
+        ]
+        topics = [topic_type(name=fork, partitions=partitions)]
+        return ListOffsetsRequest(version=5, replica_id=-1, topics=topics)
+
+    connection.send_requests(*map(build_lookup, range(100)))
+    offsets = [connection.receive_response().topics[0].partitions[0].offset for _ in range(100)]
+    assert offsets == list(range(100))

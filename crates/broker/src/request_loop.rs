@@ -22,6 +22,8 @@ use crate::paced_output::FORK_WRITE_TIMEOUT;
 
 /// librdkafka sends one partition in each request.
 const MAX_PIPELINED_REQUESTS: usize = 1024;
+/// A ListOffsets request for one partition of the longest name.
+const MAX_OVERLAPPING_LOOKUP_SIZE: usize = 320;
 const MAX_PIPELINED_BYTES: usize = 16 << 20;
 const MAX_BUFFERED_OUTPUT: usize = 64 << 10;
 
@@ -147,7 +149,17 @@ impl Connection {
                 Some((header, body)) if header.request_api_key == ApiKey::DeleteTopics as i16 => {
                     self.start_deletion(header, body).await?;
                 }
+                Some((header, body))
+                    if header.request_api_key == ApiKey::ListOffsets as i16
+                        && class == TrafficClass::Fork
+                        && body.len() <= MAX_OVERLAPPING_LOOKUP_SIZE =>
+                {
+                    Box::pin(self.start_offset_lookup(header, body)).await?;
+                }
                 Some((header, body)) => {
+                    if self.pipelined_key.is_some() {
+                        self.drain_pipeline().await?;
+                    }
                     // It can drop a fork that the next request names.
                     self.produce_state.forget_targets();
                     let permit = self.request_permit.take().filter(|_| !is_long_poll(&header));

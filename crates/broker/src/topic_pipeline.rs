@@ -1,18 +1,21 @@
-//! Overlaps a connection's consecutive CreateTopics or DeleteTopics requests. A request waits for
-//! the earlier ones if it may name a topic or fork that one of them names.
+//! Overlaps a connection's consecutive CreateTopics, DeleteTopics or ListOffsets requests. A change
+//! waits for the earlier ones if it may name a topic or fork that one of them names.
 
 use std::io;
 
 use bytes::Bytes;
 use forklog_cluster::protocol::TopicKey;
 use forklog_kafka::protocol::messages::{
-    ApiKey, CreateTopicsRequest, DeleteTopicsRequest, RequestHeader,
+    ApiKey, CreateTopicsRequest, DeleteTopicsRequest, ListOffsetsRequest, RequestHeader,
 };
 use forklog_kafka::protocol::protocol::{Encodable, HeaderVersion};
 use forklog_kafka::wire::{OutputBuffer, encode_response};
 
 use crate::connection::{Connection, Outcome, TopicOutcome};
 use crate::topics::find_parent;
+
+/// Each can read a block.
+const MAX_OVERLAPPING_LOOKUPS: usize = 64;
 
 impl Connection {
     pub(crate) async fn start_creation(
@@ -61,6 +64,30 @@ impl Connection {
         if has_ids {
             self.drain_pipeline().await?;
         }
+        Ok(())
+    }
+
+    /// For fork work. librdkafka sends a request for each partition, and each waits for a quorum round.
+    pub(crate) async fn start_offset_lookup(
+        &mut self,
+        header: RequestHeader,
+        body: Bytes,
+    ) -> io::Result<()> {
+        let (key, size, version) = (ApiKey::ListOffsets, body.len(), header.request_api_version);
+        let request: ListOffsetsRequest = self.decode_call(key, version, body).await?;
+        let partition_count: usize =
+            request.topics.iter().map(|topic| topic.partitions.len()).sum();
+        if partition_count > 1 || self.pipeline.len() >= MAX_OVERLAPPING_LOOKUPS {
+            self.drain_pipeline().await?;
+        }
+        let is_topic = |name: &str| {
+            self.client.access.directory.find_topic(&TopicKey::Name(name.into())).is_some()
+        };
+        self.client.has_production_traffic |= !self.client.principal.is_agent()
+            && request.topics.iter().any(|topic| is_topic(&topic.name));
+        let mut client = self.client.clone();
+        let response = async move { client.list_offsets(version, request).await };
+        self.push_topic_request(key, header, size, Vec::new(), response);
         Ok(())
     }
 
