@@ -32,18 +32,24 @@ fn join_batches(
 ) -> Result<Vec<StoredBatch>> {
     let (mut batches, mut byte_count) = (Vec::<StoredBatch>::new(), 0);
     for result in results {
-        let piece_batches = match result {
+        let mut piece_batches = match result {
             Err(_) if !batches.is_empty() => break,
             result => result?,
         };
-        for batch in piece_batches {
+        let mut end_offset = batches.last().map(StoredBatch::get_end_offset);
+        let cut_index = piece_batches.iter().position(|batch| {
             byte_count += batch.bytes.len();
-            if batches.last().is_some_and(|last| {
-                last.get_end_offset() != batch.base_offset || byte_count > max_bytes
-            }) {
-                return Ok(batches);
-            }
-            batches.push(batch);
+            let previous_end = end_offset.replace(batch.get_end_offset());
+            previous_end.is_some_and(|end| end != batch.base_offset || byte_count > max_bytes)
+        });
+        piece_batches.truncate(cut_index.unwrap_or(usize::MAX));
+        if batches.is_empty() {
+            batches = piece_batches;
+        } else {
+            batches.append(&mut piece_batches);
+        }
+        if cut_index.is_some() {
+            break;
         }
     }
     Ok(batches)

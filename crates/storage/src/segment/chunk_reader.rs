@@ -12,6 +12,9 @@ use super::cache::{BlockCache, IndexKey, MIN_UNCOPIED_BLOCK_LENGTH};
 use super::summary_cache::SummaryCache;
 use super::{BlockQuery, ChunkKey, ChunkSource, SegmentError, SharedIndex, VerifiedBlock};
 
+/// The first batch predicts the number of a read's batches, up to this.
+const MAX_RESERVED_BATCH_COUNT: usize = 1024;
+
 /// Each read class has its own, so the classes share no lock.
 pub struct ChunkReader {
     environment: Environment,
@@ -117,7 +120,8 @@ impl ChunkReader {
         let (mut batches, mut byte_count) = (Vec::new(), 0);
         while !block_range.is_empty() {
             let run = index.limit_block_range(block_range.clone(), max_bytes - byte_count);
-            if !batches.is_empty() && index.count_bytes(run.clone()) > max_bytes - byte_count {
+            let run_bytes = index.count_bytes(run.clone());
+            if !batches.is_empty() && run_bytes > max_bytes - byte_count {
                 break;
             }
             let blocks = match self.read_blocks(source, &index, run).await {
@@ -135,6 +139,10 @@ impl ChunkReader {
                 let is_over_limit = byte_count > max_bytes;
                 if batch.base_offset >= offsets.end || (is_over_limit && !batches.is_empty()) {
                     return Ok(batches);
+                }
+                if batches.is_empty() {
+                    batches
+                        .reserve((run_bytes / batch.bytes.len() + 1).min(MAX_RESERVED_BATCH_COUNT));
                 }
                 batches.push(batch);
                 if is_over_limit {
