@@ -93,11 +93,9 @@ impl Connection {
                 tokio::task::yield_now().await;
             }
             let (remaining_size, start_time) = (output.len() - byte_count, Instant::now());
+            // Without production, a slice is only the progress that the timeout requires.
             let write_slice = async {
-                if is_paced
-                    && !access.admission.pacer.is_pacing()
-                    && forklog_env::is_experiment_on("unsliced")
-                {
+                if is_paced && !access.admission.pacer.is_pacing() {
                     output.write_at_least_until(writer, remaining_size).await
                 } else {
                     output.write_until(writer, remaining_size).await

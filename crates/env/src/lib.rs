@@ -134,10 +134,3 @@ impl Environment {
         std::future::pending().await
     }
 }
-
-/// Whether the variable `REPLAY_EXPERIMENTS` names the experiment.
-pub fn is_experiment_on(name: &str) -> bool {
-    static NAMES: std::sync::LazyLock<String> =
-        std::sync::LazyLock::new(|| std::env::var("REPLAY_EXPERIMENTS").unwrap_or_default());
-    NAMES.contains(name)
-}

@@ -80,8 +80,7 @@ fn choose_freshness(
     if unread.is_empty() {
         return Freshness::Any;
     }
-    let is_leased = !forklog_env::is_experiment_on("nolease")
-        && source.is_fork()
+    let is_leased = source.is_fork()
         && !source.prefix.is_continuous
         && (max_bytes == 0
             || ReadPlan::new(&mirror.shard, source, unread, max_bytes)

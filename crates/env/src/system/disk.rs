@@ -238,17 +238,6 @@ impl File for SystemFile {
     }
 
     async fn read_vectored_at(&self, position: u64, lengths: Vec<usize>) -> io::Result<Vec<Bytes>> {
-        static RINGS: Mutex<Vec<Ring>> = Mutex::new(Vec::new());
-        if crate::is_experiment_on("uring") {
-            let (file, ring) = (self.file.clone(), RINGS.lock().expect("no holder panics").pop());
-            let mut ring = ring.or_else(Ring::create).ok_or(io::ErrorKind::Unsupported)?;
-            return tokio::spawn(async move {
-                let pieces = ring.read_vectored(&file, position, &lengths).await?;
-                RINGS.lock().expect("no holder panics").push(ring);
-                Ok(pieces)
-            })
-            .await?;
-        }
         self.run(move |file| read_vectored(file, position, &lengths)).await
     }
 

@@ -41,46 +41,6 @@ impl Ring {
         unsafe { AsyncFd::register_with_interest(ring, Interest::READABLE) }.ok().map(Self)
     }
 
-    /// The future must be polled to its end.
-    pub async fn read_vectored(
-        &mut self,
-        file: &std::fs::File,
-        position: u64,
-        lengths: &[usize],
-    ) -> io::Result<Vec<Bytes>> {
-        let mut buffers =
-            Vec::from_iter(lengths.iter().map(|&length| crate::allocate_aligned(length)));
-        let vectors =
-            Vec::from_iter(buffers.iter_mut().zip(lengths).map(|(buffer, &length)| {
-                [buffer.spare_capacity_mut().as_mut_ptr() as usize, length]
-            }));
-        let entry = opcode::Readv::new(
-            types::Fd(file.as_raw_fd()),
-            vectors.as_ptr().cast(),
-            vectors.len() as u32,
-        )
-        .offset(position)
-        .build();
-        // SAFETY: the buffers outlive the read.
-        unsafe { self.0.get_mut().submission().push(&entry) }.map_err(io::Error::other)?;
-        self.0.get_ref().submit()?;
-        let result = loop {
-            let mut guard = self.0.readable_mut().await?;
-            guard.clear_ready();
-            if let Some(completion) = guard.get_inner_mut().completion().next() {
-                break completion.result();
-            }
-        };
-        let mut remaining =
-            usize::try_from(result).map_err(|_| io::Error::from_raw_os_error(-result))?;
-        for (buffer, &length) in buffers.iter_mut().zip(lengths) {
-            // SAFETY: the read has filled these bytes.
-            unsafe { buffer.set_len(length.min(remaining)) };
-            remaining -= buffer.len();
-        }
-        Ok(buffers.into_iter().map(Bytes::from).collect())
-    }
-
     /// Returns the ring for the next write.
     pub async fn write_durably(
         mut self,

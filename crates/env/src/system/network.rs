@@ -54,11 +54,7 @@ impl Stream for TcpStream {
         let socket = socket2::SockRef::from(&*self);
         if IS_FORK_THREAD.get() {
             socket.set_priority(BULK_PRIORITY)?;
-            socket.set_tcp_notsent_lowat(if crate::is_experiment_on("lowat") {
-                0
-            } else {
-                MAX_UNSENT_BULK_BYTES
-            })?;
+            socket.set_tcp_notsent_lowat(MAX_UNSENT_BULK_BYTES)?;
         } else {
             socket.set_priority(0)?;
             socket.set_tcp_notsent_lowat(0)?;

@@ -57,14 +57,8 @@ pub fn encode_fetch_response(
     let batches = partitions.iter().flat_map(|partition| &partition.batches);
     let copied_sizes =
         batches.map(|batch| batch.bytes.len()).filter(|&size| size < MIN_SHARED_SIZE);
-    static IS_ON: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| {
-        std::env::var("REPLAY_EXPERIMENTS").is_ok_and(|names| names.contains("reserve"))
-    });
-    if *IS_ON {
-        output
-            .get_tail_mut()
-            .reserve(copied_sizes.sum::<usize>() + partitions.len() * PARTITION_HEADER_SIZE);
-    }
+    let copied_size = copied_sizes.sum::<usize>() + partitions.len() * PARTITION_HEADER_SIZE;
+    output.get_tail_mut().reserve(copied_size);
     let (start_size, start_index) = (output.len(), output.get_tail_mut().len());
     let header_version = FetchResponse::header_version(version);
     put_response_header(output.get_tail_mut(), correlation_id, header_version);

@@ -226,12 +226,7 @@ impl ChunkSource for CachedChunk {
         };
         let cause =
             if block_range.len() > 1 { FillCause::SequentialRead } else { FillCause::PointRead };
-        let end = if forklog_env::is_experiment_on("parts") && block_range.len() > 1 {
-            part.end
-        } else {
-            block_range.end.min(part.end)
-        };
-        let blocks = &index.blocks[part.start..end];
+        let blocks = &index.blocks[part.start..block_range.end.min(part.end)];
         let skipped_count = block_range.start - part.start;
         let read_stored = |key| async move {
             let lengths = Vec::from_iter(blocks.iter().map(|block| block.get_length()));

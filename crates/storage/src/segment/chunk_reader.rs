@@ -76,14 +76,13 @@ impl ChunkReader {
         };
         let end = (start + 1..end).find(|&next| cache.contains_key(&get_key(next))).unwrap_or(end);
         let blocks = source.read_blocks(index, start..end).await?;
-        let mut blocks = Vec::from_iter(blocks.into_iter().map(detach_short_block));
+        let blocks = Vec::from_iter(blocks.into_iter().map(detach_short_block));
         // Readers that wait for the first block then find the others.
-        for (block_index, block) in (start..).zip(&blocks).skip(1) {
+        for (block_index, block) in (start..end).zip(&blocks).skip(1) {
             cache.insert(get_key(block_index), block.clone());
         }
         // The insertion fails only if the placeholder was removed; the block is valid either way.
         let _ = placeholder.insert(blocks[0].clone());
-        blocks.truncate(end - start);
         Ok(blocks)
     }
 
