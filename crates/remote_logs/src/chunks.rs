@@ -33,6 +33,7 @@ pub(crate) struct LogHistory {
     pub shard_id: ShardId,
     pub log_id: LogId,
     pub history_id: HistoryId,
+    pub is_topic: bool,
 }
 
 impl LogHistory {
@@ -153,32 +154,37 @@ impl ChunkStore {
             self.superseded.lock().insert(key, Arc::new((log, provisional_chunks.clone())));
         }
         if !changes.superseding.is_empty() {
-            let rebuild = self.clone().rebuild_chunks(log, changes.superseding);
-            self.cluster.environment.spawn(Pool::Fork, rebuild);
+            let task = self.clone().supersede_chunks(log, changes.superseding);
+            self.cluster.environment.spawn(Pool::Fork, task);
         }
     }
 
-    /// Leaves a chunk to its readers if none of it is cached, or less than half in a full cache.
-    async fn rebuild_chunks(self, log: LogHistory, superseding: Vec<(Chunk, Vec<Chunk>)>) {
-        let (permit, mut obsolete_chunks) = (self.rebuild_permits.acquire().await, Vec::new());
-        for (chunk, mut provisional_chunks) in superseding {
-            let cached =
-                provisional_chunks.iter().filter(|&&part| self.cache.has_chunk(log.get_key(part)));
-            let cached_bytes: u64 = cached.map(|part| u64::from(part.byte_count)).sum();
-            let source = self.open_real_chunk(PREFETCH_CLASS, log.get_address(chunk));
-            let min_bytes = if self.cache.has_spare_capacity() { 1 } else { chunk.byte_count / 2 };
-            if cached_bytes >= min_bytes.into()
-                && let Err(error) = source.prefetch(false).await
-            {
-                tracing::debug!(?chunk, %error, "cannot rebuild a chunk");
-            }
-            self.superseded.lock().remove(&source.get_key());
-            provisional_chunks.retain(|part| part.end_offset <= chunk.end_offset);
-            obsolete_chunks.extend(provisional_chunks);
+    /// Leaves the chunk to its readers if none of it is cached, or less than half in a full cache.
+    async fn rebuild_chunk(&self, log: LogHistory, chunk: Chunk, parts: &[Chunk]) {
+        let _permit = self.rebuild_permits.acquire().await;
+        let cached = parts.iter().filter(|&&part| self.cache.has_chunk(log.get_key(part)));
+        let cached_bytes: u64 = cached.map(|part| u64::from(part.byte_count)).sum();
+        let min_bytes = if self.cache.has_spare_capacity() { 1 } else { chunk.byte_count / 2 };
+        let source = self.open_real_chunk(PREFETCH_CLASS, log.get_address(chunk));
+        if cached_bytes >= min_bytes.into()
+            && let Err(error) = source.prefetch(false).await
+        {
+            tracing::debug!(?chunk, %error, "cannot rebuild a chunk");
         }
-        drop(permit);
+    }
+
+    /// Most chunks of forks are tiny and never read again, so only a read rebuilds one.
+    async fn supersede_chunks(self, log: LogHistory, superseding: Vec<(Chunk, Vec<Chunk>)>) {
+        for (chunk, parts) in if log.is_topic { &superseding[..] } else { &[] } {
+            self.rebuild_chunk(log, *chunk, parts).await;
+        }
         tokio::time::sleep(REMOVAL_DELAY).await;
-        self.remove_provisional_chunks(log, obsolete_chunks);
+        for (chunk, mut parts) in superseding {
+            let key = self.open_peer_chunk(log.get_address(chunk)).get_key();
+            self.superseded.lock().remove(&key);
+            parts.retain(|part| part.end_offset <= chunk.end_offset);
+            self.remove_provisional_chunks(log, parts);
+        }
     }
 }
 

@@ -265,7 +265,8 @@ impl Mirror {
     }
 
     fn get_history(&self, log_id: LogId) -> LogHistory {
-        LogHistory { shard_id: self.shard_id, log_id, history_id: self.history_id }
+        let is_topic = self.logs.get(&log_id).is_some_and(|log| log.is_topic);
+        LogHistory { shard_id: self.shard_id, log_id, history_id: self.history_id, is_topic }
     }
 
     fn notify_watchers(&mut self, log_id: LogId) {
