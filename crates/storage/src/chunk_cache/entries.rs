@@ -38,6 +38,12 @@ pub(super) struct Region {
     pub usage: Usage,
 }
 
+impl Region {
+    pub fn get_live_share(&self) -> f64 {
+        self.live_count as f64 / self.keys.len().max(1) as f64
+    }
+}
+
 pub(super) fn count_bytes(pieces: &[Bytes]) -> usize {
     pieces.iter().map(Bytes::len).sum()
 }
@@ -54,6 +60,8 @@ pub(super) struct Entries {
     pub disk_bytes: u64,
     pub unwritten: HashMap<u64, Arc<[Bytes]>>,
     pub unwritten_bytes: usize,
+    /// The part of them that readers have missed, by [`Lifetime`].
+    pub unwritten_missed_bytes: [usize; 2],
     /// The keys of `unwritten`, by [`Lifetime`].
     pub write_queues: [VecDeque<u64>; 2],
 }
@@ -77,6 +85,13 @@ impl Entries {
             self.remove_location(key);
             self.locations.insert(key, Location { region_id, position, length });
         }
+    }
+
+    /// Call it after `written_bytes` were added to the region.
+    pub fn assign_misses(&mut self, region_id: u32, lifetime: Lifetime, written_bytes: usize) {
+        let missed_bytes = self.unwritten_missed_bytes[lifetime as usize].min(written_bytes);
+        self.unwritten_missed_bytes[lifetime as usize] -= missed_bytes;
+        self.regions.entry(region_id).and_modify(|region| region.usage.record_read(missed_bytes));
     }
 
     pub fn remove_unwritten(&mut self, key: u64) -> bool {

@@ -12,17 +12,11 @@ const ADMISSION_FACTOR: f64 = 16.0;
 /// Reads count half after the cache's capacity has been written, in this many steps.
 const DECAY_STEP_COUNT: u64 = 16;
 
-/// Decayed counts.
+/// A miss counts as a read. So a region that was only prefetched, or not read since a restart, has none.
+#[derive(Default)]
 pub(super) struct Usage {
-    /// The miss that wrote the region counts as one read of it.
-    write_weight: f64,
+    /// It decays.
     read_bytes: f64,
-}
-
-impl Default for Usage {
-    fn default() -> Self {
-        Self { write_weight: 1.0, read_bytes: 0.0 }
-    }
 }
 
 impl Usage {
@@ -32,7 +26,7 @@ impl Usage {
 }
 
 fn compute_score((_, region): (&u32, &Region)) -> f64 {
-    region.usage.write_weight + region.usage.read_bytes / region.byte_count.max(1) as f64
+    region.get_live_share() * region.usage.read_bytes / region.byte_count.max(1) as f64
 }
 
 #[derive(Default)]
@@ -53,7 +47,6 @@ impl EvictionPolicy {
             let share = std::mem::take(&mut self.written_bytes) as f64 / capacity.max(1) as f64;
             let factor = (-share).exp2();
             for Region { usage, .. } in regions.values_mut() {
-                usage.write_weight *= factor;
                 usage.read_bytes *= factor;
             }
         }

@@ -135,6 +135,9 @@ impl Fills {
             counter.fetch_add(count_bytes(pieces) as u64, Relaxed);
             self.store.wait_for_write_queue().await;
             self.store.insert_entry(key, pieces.clone(), fill.lifetime);
+            if !is_prefetch {
+                self.store.record_miss(count_bytes(pieces), fill.lifetime);
+            }
         }
         self.active.lock().remove(&key);
         result.map_err(Arc::new)

@@ -155,6 +155,13 @@ impl EntryStore {
         }
     }
 
+    /// Counts an entry that was just inserted as read.
+    pub fn record_miss(&self, byte_count: usize, lifetime: Lifetime) {
+        let Entries { unwritten_missed_bytes, unwritten_bytes, .. } = &mut *self.entries.lock();
+        let missed_bytes = &mut unwritten_missed_bytes[lifetime as usize];
+        *missed_bytes = (*missed_bytes + byte_count).min(*unwritten_bytes);
+    }
+
     pub fn remove_entry(&self, key: u64) {
         let entries = &mut *self.entries.lock();
         entries.remove_unwritten(key);

@@ -228,6 +228,7 @@ impl Writer {
         let entries = &mut *self.store.entries.lock();
         records.retain(|record| entries.remove_unwritten(record.key));
         entries.add_records(region.id, &records, byte_count);
+        entries.assign_misses(region.id, lifetime, byte_count as usize);
         if lifetime == Lifetime::Persistent {
             self.policy.record_write(&mut entries.regions, byte_count, self.limit_bytes);
         }

@@ -168,6 +168,28 @@ fn a_repeated_scan_of_four_capacities_keeps_a_part_within_the_limit() {
 }
 
 #[test]
+fn missed_chunks_displace_prefetched_ones_at_once() {
+    run_test(5, async |simulation| {
+        let (host, origins) = (simulation.add_host("node"), create_origins(&[(2, 35_000); 100]));
+        let (prefetched, missed) = origins.split_at(55);
+        let cache = TestCache::open(&host.start_process(), 4 << 20).await;
+        for origin in prefetched {
+            cache
+                .cache
+                .open_chunk(origin.clone(), Lifetime::Persistent)
+                .prefetch(true)
+                .await
+                .unwrap();
+        }
+        sleep_ms(500).await;
+        cache.check_chunks(missed).await;
+        sleep_ms(500).await;
+        cache.check_chunks(missed).await;
+        assert_eq!(take_sent_bytes(missed), count_bytes(missed));
+    });
+}
+
+#[test]
 fn short_chunks_are_bounded_by_memory_and_temporary_ones_are_freed() {
     run_test(4, async |simulation| {
         let host = simulation.add_host("node");
