@@ -59,3 +59,13 @@ A replay node does not pass on the silent loss of a storage node, which changes 
 
 A kill was first worse than a pause, probably because clients back off exponentially from a refused connection. The change does not touch pauses, so the
 first two rows also show how much the load matters. A closed connection only shortens the timeout, since a running node reconnects or finds a relay.
+
+## The stored map
+
+A replay node first started from its stored map, as a storage node does. An independent check found two unauthorized answers:
+
+- After the storage nodes were restored from a backup, the stored map had the higher version and won. A dropped user then read a new topic through a reused ID.
+- A node without `admin_password_hash` joined an authenticated cluster, and served anonymous callers as administrators.
+
+Both had one cause: the node served before any storage node had accepted it. It now starts without a map, which costs nothing, since it is useless without the storage nodes.
+Heartbeats repeat both checks for a node that keeps running.

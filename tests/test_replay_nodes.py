@@ -291,6 +291,38 @@ def test_node_with_a_used_id_exits(cluster: Cluster) -> None:
             future.result()
 
 
+def test_replay_node_without_authentication_serves_nothing_and_exits(tmp_path: Path) -> None:
+    with run_cluster(tmp_path, is_secure=True, replay_node_count=1) as cluster:
+        cluster.kill_nodes([4])
+        node, log_path = cluster.replay_nodes[4], tmp_path / "replay.log"
+        config_path = Path(node.command[-1])
+        config_path.write_text(config_path.read_text().replace("admin_password_hash", "#"))
+        node.process = start_process(node.command, log_path)
+        command = [str(get_binary()), "topic", "create", "anonymous", "--timeout=3s"]
+        command += [f"--bootstrap-server={node.kafka_address}", f"--ca-file={cluster.ca_file}"]
+        assert subprocess.run(command, capture_output=True, timeout=TIMEOUT_S).returncode == 1
+        assert node.process.wait(TIMEOUT_S) == 1
+        assert "admin_password_hash must be set on all nodes" in log_path.read_text()
+
+
+def test_replay_nodes_forget_what_a_restore_has_undone(cluster: Cluster) -> None:
+    directories = [node.data_dir for node in cluster.storage_nodes.values()]
+    cluster.kill_nodes(cluster.storage_nodes)
+    for directory in directories:
+        shutil.copytree(directory, f"{directory}.backup")
+    cluster.restart_nodes(cluster.storage_nodes)
+    for index in range(20):
+        cluster.run_command("topic", "create", f"undone-{index}")
+
+    cluster.kill_nodes([*cluster.storage_nodes, 4])
+    for directory in directories:
+        shutil.rmtree(directory)
+        os.rename(f"{directory}.backup", directory)
+    cluster.restart_nodes([*cluster.storage_nodes, 4])
+    wait_until(lambda: not cluster.replay_nodes[5].is_running(), "the node that ran on to exit")
+    assert describe_routes(cluster.replay_nodes[4], "undone-0")[1] == []
+
+
 def test_replay_node_waits_for_protocol_version_4(tmp_path: Path) -> None:
     with run_cluster(tmp_path, ["max_protocol_version=3"]) as cluster:
         node = cluster.replay_nodes[4] = describe_new_node(cluster, 4)

@@ -50,7 +50,7 @@ fn create_config_admin(password_hash: Secret) -> Arc<User> {
 }
 
 impl Cluster {
-    /// Loads the stored cluster map. It starts no task.
+    /// Loads a storage node's cluster map. It starts no task.
     pub async fn open(
         environment: Environment,
         config: NodeConfig,
@@ -68,6 +68,8 @@ impl Cluster {
         };
         let map = load_map(&environment, &config).await?;
         map.check_node_role(config.node_id, config.role).map_err(io::Error::other)?;
+        // The storage nodes can have been restored to an older state, whose IDs have other meanings.
+        let map = if config.is_replay_node() { ClusterMap::default() } else { map };
         Ok(Arc::new(Self {
             peers: Peers::new(dialer, &config, &map),
             map: ArcSwap::from_pointee(map),

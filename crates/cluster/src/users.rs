@@ -7,6 +7,7 @@ use forklog_core::catalog::{Branch, User};
 use serde::{Deserialize, Serialize};
 
 use crate::cluster::Cluster;
+use crate::error::{RequestError, Result};
 
 const AGENT_CLIENT_ID_PREFIX: &str = "agent-";
 
@@ -38,6 +39,18 @@ pub fn get_role_of_client_id(client_id: &str) -> Role {
 }
 
 impl Cluster {
+    /// A replay node without authentication would serve everyone as an administrator.
+    pub fn check_replay_authentication(&self, requires_authentication: bool) -> Result<()> {
+        if requires_authentication == self.config.is_authentication_required() {
+            return Ok(());
+        }
+        Err(RequestError::refused(format!(
+            "admin_password_hash must be set on all nodes or on none, but the replay node and \
+             storage node {} differ",
+            self.config.node_id
+        )))
+    }
+
     pub fn find_user(&self, name: &str) -> Option<Arc<User>> {
         match name {
             CONFIG_ADMIN_NAME => self.config_admin.clone(),

@@ -11,7 +11,7 @@ use forklog_cluster::protocol::{
 };
 use forklog_cluster::{RequestError, Result};
 use forklog_core::NodeId;
-use forklog_core::catalog::CatalogCommand;
+use forklog_core::catalog::{Catalog, CatalogCommand};
 use forklog_core::membership::NodeState;
 use forklog_core::replay::{AvailabilityDetector, HotPartitionDetector, ReplayCommand, ReplaySet};
 use forklog_replication::ReplicaError;
@@ -88,7 +88,7 @@ impl ReplayNodeMonitor {
                 respond(request, |request| self.register_node(request)).await
             }
             ReplayNodeRequest::ReplayHeartbeat(request) => {
-                respond_now(request, |request| self.accept_heartbeat(request))
+                respond(request, |request| self.accept_heartbeat(request)).await
             }
             ReplayNodeRequest::ListReplayReports(request) => {
                 respond_now(request, |ListReplayReports| {
@@ -115,13 +115,29 @@ impl ReplayNodeMonitor {
         Ok(())
     }
 
-    fn accept_heartbeat(&self, heartbeat: ReplayHeartbeat) -> Result<()> {
-        let ReplayHeartbeat { cluster_uid, node_id, is_stopping, report, load } = heartbeat;
-        let map = self.replica.cluster.map.load();
-        if cluster_uid != map.cluster_uid || map.replay.iter_members().all(|(id, _)| id != node_id)
-        {
-            let message = format!("node {node_id} is not a replay node of this cluster");
-            return Err(RequestError::refused(message));
+    /// Refuses a node whose state is not of this cluster's history.
+    async fn check_history(&self, heartbeat: &ReplayHeartbeat) -> Result<()> {
+        let (replica, seen_index) = (&self.replica, heartbeat.catalog_index);
+        let cluster_uid = heartbeat.cluster_uid;
+        let is_known = move |catalog: &Catalog| {
+            catalog.get_map().cluster_uid == cluster_uid && catalog.get_index() >= seen_index
+        };
+        if replica.read_local(is_known).await || replica.read_confirmed(is_known).await? {
+            return Ok(());
+        }
+        Err(RequestError::refused(
+            "the storage nodes were restored or replaced while this replay node ran; restart it",
+        ))
+    }
+
+    async fn accept_heartbeat(&self, heartbeat: ReplayHeartbeat) -> Result<()> {
+        let cluster = &self.replica.cluster;
+        cluster.check_replay_authentication(heartbeat.requires_authentication)?;
+        self.check_history(&heartbeat).await?;
+        let ReplayHeartbeat { node_id, is_stopping, report, load, .. } = heartbeat;
+        if cluster.map.load().replay.iter_members().all(|(id, _)| id != node_id) {
+            // The node then fetches the map, and learns of its removal.
+            return Err(RequestError::timed_out(format!("node {node_id} is not a member")));
         }
         let mut observations = self.observations.lock();
         let now_ms = self.read_clock_ms();

@@ -76,6 +76,8 @@ impl ReplayMembership {
             let heartbeat = ReplayHeartbeat {
                 cluster_uid: cluster.map.load().cluster_uid,
                 node_id: cluster.config.node_id,
+                requires_authentication: cluster.config.is_authentication_required(),
+                catalog_index: cluster.get_catalog_time().index,
                 is_stopping: self.is_stopping.load(Relaxed),
                 report: ReplayReport { release: env!("CARGO_PKG_VERSION").into(), statistics },
                 load,
@@ -83,8 +85,13 @@ impl ReplayMembership {
             // As fork work it could be delayed by load, which would take a working node out.
             let call = cluster.call_controller(TrafficClass::Production, heartbeat);
             let can_serve = is_registered(cluster) && cluster.gossip.get_view().has_majority;
-            let is_accepted = can_serve && matches!(timeout(CALL_TIMEOUT, call).await, Ok(Ok(())));
-            self.is_connected.store(is_accepted, Relaxed);
+            let result = if can_serve { timeout(CALL_TIMEOUT, call).await.ok() } else { None };
+            self.is_connected.store(matches!(result, Some(Ok(()))), Relaxed);
+            if let Some(Err(error)) = result
+                && !error.is_retriable()
+            {
+                return cluster.environment.stop_node(&error.message).await;
+            }
             sleep_until(start_time + HEARTBEAT_INTERVAL).await;
         }
     }

@@ -4,10 +4,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use forklog_api::{NodeConfig, NodeRole, REPLAY_PROTOCOL_VERSION};
-use forklog_cluster::protocol::{GetMap, RegisterReplayNode};
+use forklog_cluster::protocol::{GetMap, GetMapForReplayNode, RegisterReplayNode};
 use forklog_cluster::{
     Cluster, RequestError, Result, TrafficClass, check_protocol_version, list_peer_addresses,
-    publish_map, store_map,
+    publish_map, read_stored_map, store_map,
 };
 use forklog_core::membership::NodeState;
 use forklog_core::replay::ReplayAddresses;
@@ -56,9 +56,13 @@ pub(crate) fn check_readiness(cluster: &Cluster) -> Result<(), String> {
     }
 }
 
-/// Asks the seeds and the known storage nodes in turn.
+/// Asks the seeds and the known storage nodes in turn. Until this succeeds, the node has no map and
+/// no peers, so it serves nothing.
 async fn fetch_map(cluster: &Cluster, turn: usize) -> Result<()> {
-    let (config, own_map) = (&cluster.config, cluster.map.load_full());
+    let (config, mut own_map) = (&cluster.config, cluster.map.load_full());
+    if own_map.version == 0 {
+        own_map = read_stored_map(&cluster.environment, config).await.unwrap_or_default().into();
+    }
     let peers = list_peer_addresses(config, &own_map.topology);
     let contacts = Vec::from_iter(config.seed_addresses.iter().chain(peers.values()));
     let contact = contacts[turn % contacts.len()];
@@ -80,7 +84,13 @@ async fn fetch_map(cluster: &Cluster, turn: usize) -> Result<()> {
         )));
     }
     map.check_node_role(config.node_id, NodeRole::Replay).map_err(RequestError::refused)?;
-    publish_map(cluster, map);
+    // Only now is the contact known to understand this request.
+    let request =
+        GetMapForReplayNode { requires_authentication: config.is_authentication_required() };
+    match cluster.peers.call_address(contact, request).await {
+        Err(error) if error.is_retriable() => return Err(create_error(&error.message)),
+        result => publish_map(cluster, result?),
+    }
     Ok(())
 }
 
@@ -125,7 +135,7 @@ async fn maintain_registration(cluster: Arc<Cluster>, is_connected: impl Fn() ->
     }
 }
 
-/// The stored map lets the node restart after its seeds have left the cluster.
+/// The stored map only supplies addresses, for a restart after the seeds have left the cluster.
 async fn follow_maps(cluster: Arc<Cluster>) {
     let mut stored_version = 0;
     loop {

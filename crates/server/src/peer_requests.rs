@@ -138,6 +138,10 @@ impl Services {
             Request::ForwardGroupRequest(request) => {
                 respond(request, |request| self.broker.answer_forwarded_request(request)).await
             }
+            Request::GetMapForReplayNode(request) => respond_now(request, |request| {
+                self.cluster.check_replay_authentication(request.requires_authentication)?;
+                Ok(self.cluster.map.load_full())
+            }),
             Request::ForwardDeleteRecords(request) => {
                 respond(request, |ForwardDeleteRecords { guard, starts }| {
                     self.access.appender.delete_records(guard, starts)

@@ -60,6 +60,9 @@ define_requests! {
             body: Bytes,
         } -> (Bytes, BTreeMap<u64, TopicId>);
         Mirror(MirrorRequest);
+        /// Like [`GetMap`], but only a storage node answers it, and only to a replay node with its own
+        /// `requires_authentication`. Since protocol version 4.
+        GetMapForReplayNode { requires_authentication: bool } -> Arc<ClusterMap>;
     }
 }
 

@@ -19,10 +19,13 @@ use crate::users::Identity;
 define_requests! {
     pub enum ReplayNodeRequest {
         RegisterReplayNode { cluster_uid: u64, node_id: NodeId, addresses: ReplayAddresses } -> ();
-        /// Says that the node can serve. It fails for a node that is not a member.
+        /// Says that the node can serve. After a final refusal, the node must stop.
         ReplayHeartbeat {
             cluster_uid: u64,
             node_id: NodeId,
+            requires_authentication: bool,
+            /// The highest that the node has seen.
+            catalog_index: u64,
             is_stopping: bool,
             report: ReplayReport,
             /// Since the last heartbeat.
