@@ -163,12 +163,34 @@ fn move_finishes_while_the_shard_grows_quickly() {
     settings.network_profile.latency = Latency { max_delay_ms: 3, ..latency };
     settings.node_config.wal_file_size_kb = Some(1024);
     settings.node_config.segment_size_kb = Some(32);
-    run_scenario_with(&settings, async |scenario| {
+    check_move_under_load(&settings, 20, Duration::ZERO);
+}
+
+#[test]
+fn move_finishes_although_the_appends_exceed_its_rate() {
+    let mut settings = create_settings(4, 0, 1);
+    settings.node_config.move_rate_mb = 1;
+    settings.node_config.wal_file_size_kb = Some(1024);
+    settings.node_config.segment_size_kb = Some(512);
+    // 1.6 MB/s.
+    check_move_under_load(&settings, 250, Duration::from_millis(250));
+}
+
+/// Each of 8 producers pauses after each batch of `batch_length` records.
+fn check_move_under_load(settings: &ClusterSettings, batch_length: usize, pause: Duration) {
+    run_scenario_with(settings, async |scenario| {
         let append_forever = async |_| {
             let producer = scenario.client.init_producer_id().await?;
-            for first_id in (0..).step_by(20) {
-                let batch = create_batch(producer, first_id as i32, first_id..first_id + 20);
+            for first_id in (0..).step_by(batch_length) {
+                let batch = create_batch(
+                    producer,
+                    first_id as i32,
+                    first_id..first_id + batch_length as i64,
+                );
                 scenario.append_batch(&get_partition(TOPIC), &batch).await?;
+                if !pause.is_zero() {
+                    sleep(pause).await;
+                }
             }
             anyhow::Ok(())
         };

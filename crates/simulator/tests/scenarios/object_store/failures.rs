@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use anyhow::Context;
 use forklog_api::LOCAL_RETENTION_MS;
 use forklog_client::{FetchOptions, ResponseError};
 use forklog_simenv::ObjectStoreFaults;
@@ -98,5 +99,26 @@ fn a_missing_corrupt_or_misplaced_object_is_an_error_until_it_is_restored() {
         scenario.wait_for_problem("the object store lacks 1 objects").await?;
         store.replace_object(&url, Some(intact));
         scenario.check_records(TOPIC, 0..300).await
+    });
+}
+
+#[test]
+fn nothing_is_evicted_before_the_upload_is_committed() {
+    run_store_scenario(async |scenario| {
+        let cluster = &scenario.cluster;
+        scenario.wait_until_uploaded().await?;
+        let fixed_delay = Duration::from_millis(500);
+        scenario.get_store().set_faults(ObjectStoreFaults { fixed_delay, ..Default::default() });
+        scenario.append_records(TOPIC, 0..200).await?;
+        let has_object = async || cluster.list_objects().pop_first().context("no object exists");
+        wait_until(TIMEOUT, has_object).await?;
+        // The uploader is reading the object back.
+        cluster.nodes.iter().for_each(|node| cluster.isolate_node(node));
+        let measure_segments = || Vec::from_iter(cluster.nodes.iter().map(Node::get_segment_bytes));
+        let expected = measure_segments();
+        sleep(COLLECTION_TIMEOUT).await;
+        assert_eq!(measure_segments(), expected);
+        cluster.get_network().heal_links(0.0);
+        cluster.wait_until_segments_are_deleted().await
     });
 }
