@@ -25,7 +25,7 @@ use prometheus_client::metrics::gauge::Gauge;
 use tokio::sync::mpsc;
 
 use crate::machine::ShardMachine;
-use crate::moves::{Direction, MoveTransfers, Pacing, choose_transfer_class};
+use crate::moves::{Direction, MoveTransfers, choose_transfer_class};
 
 const GROWTH_POLL_INTERVAL: Duration = Duration::from_millis(500);
 
@@ -73,7 +73,6 @@ impl ShardFiles {
         &self,
         source: NodeId,
         segment_id: SegmentId,
-        pacing: Pacing,
         class: TransferClass,
     ) -> io::Result<()> {
         let describe_segment = || {
@@ -81,7 +80,8 @@ impl ShardFiles {
             self.call(source, request)
         };
         let read_range = |position, length| async move {
-            let paced_length = pacing.get_paced_length(length);
+            let paced_length =
+                if self.moves.is_paced(segment_id.shard_id, class) { length } else { 0 };
             self.moves.admit_transfer(Direction::Inbound, paced_length).await;
             let request = ReadSegment { segment_id, position, length, paced_length, class };
             self.call(source, request).await
@@ -119,9 +119,9 @@ impl ShardFiles {
         let mut order = sources.lock().clone();
         let (leader, rotation) = (order[0], turn % order.len());
         order.rotate_left(rotation);
-        let (pacing, mut leader_result) = (self.moves.get_pacing(segment_id.shard_id), Ok(()));
+        let mut leader_result = Ok(());
         for source in order {
-            match self.copy_segment(source, segment_id, pacing, class).await {
+            match self.copy_segment(source, segment_id, class).await {
                 Ok(()) => return Ok(()),
                 Err(error) if source == leader => leader_result = Err(error),
                 Err(error) if error.kind() == io::ErrorKind::InvalidData => {}
@@ -218,15 +218,12 @@ impl GroupFiles<ShardMachine> for ShardFiles {
         let new_count = AtomicUsize::new(0);
         tokio::select! {
             biased;
-            result = self.copy_segments(source, shard_id, missing, &new_count) => result?,
+            result = self.copy_segments(source, shard_id, missing, &new_count) => result,
             never = self.track_growth(source, shard_id, end_index, &new_count) => match never {},
         }
-        self.moves.finish_round(shard_id);
-        Ok(())
     }
 
     async fn remove_files(&self, shard_id: GroupId) -> io::Result<()> {
-        self.moves.forget_shard(shard_id);
         Ok(self.segments.remove_shard(shard_id).await?)
     }
 }

@@ -1,6 +1,6 @@
-//! Where a replica that catches up copies its segments from, and how fast.
+//! Where a replica that catches up copies its segments from, and how fast. A copy yields to
+//! production unless it is urgent. See `journal/catch-up.md`.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -8,7 +8,6 @@ use forklog_admission::RateLimiter;
 use forklog_cluster::Cluster;
 use forklog_core::{NodeId, ShardId};
 use forklog_storage::TransferClass;
-use parking_lot::Mutex;
 
 /// The segments that one replica copies at a time.
 const MIN_CONCURRENT_COPIES: usize = 3;
@@ -44,24 +43,6 @@ impl CopyShare {
 }
 
 #[derive(Clone, Copy)]
-pub(crate) enum Pacing {
-    /// A voter's copy restores redundancy, and must exceed the append rate of all of its node's shards.
-    None,
-    /// A learner's. The rate doubles with each round, so that a shard whose appends exceed
-    /// `move_rate_mb` still finishes its move.
-    Move { round: u32 },
-}
-
-impl Pacing {
-    pub fn get_paced_length(self, length: u32) -> u32 {
-        match self {
-            Self::None => 0,
-            Self::Move { round } => length.checked_shr(round).unwrap_or(0),
-        }
-    }
-}
-
-#[derive(Clone, Copy)]
 pub(crate) enum Direction {
     Inbound,
     Outbound,
@@ -74,8 +55,6 @@ pub(crate) struct MoveTransfers {
     limiters: [RateLimiter; 2],
     congestion_limiter: RateLimiter,
     pub copy_share: CopyShare,
-    /// The snapshots that each learner has copied in full.
-    rounds: Mutex<BTreeMap<ShardId, u32>>,
 }
 
 impl MoveTransfers {
@@ -86,7 +65,6 @@ impl MoveTransfers {
             limiters: Default::default(),
             congestion_limiter: RateLimiter::default(),
             copy_share: CopyShare::default(),
-            rounds: Mutex::default(),
         }
     }
 
@@ -114,25 +92,9 @@ impl MoveTransfers {
             .collect()
     }
 
-    pub fn get_pacing(&self, shard_id: ShardId) -> Pacing {
-        if self
-            .cluster
-            .map
-            .load()
-            .topology
-            .get_replicas(shard_id)
-            .contains(&self.cluster.config.node_id)
-        {
-            return Pacing::None;
-        }
-        Pacing::Move { round: self.rounds.lock().get(&shard_id).copied().unwrap_or(0) }
-    }
-
-    pub fn finish_round(&self, shard_id: ShardId) {
-        *self.rounds.lock().entry(shard_id).or_default() += 1;
-    }
-
-    pub fn forget_shard(&self, shard_id: ShardId) {
-        self.rounds.lock().remove(&shard_id);
+    /// Whether a copy counts against `move_rate_mb`. A voter's restores redundancy, so it does not.
+    pub fn is_paced(&self, shard_id: ShardId, class: TransferClass) -> bool {
+        let (map, node_id) = (self.cluster.map.load(), self.cluster.config.node_id);
+        class == TransferClass::Repair && !map.topology.get_replicas(shard_id).contains(&node_id)
     }
 }

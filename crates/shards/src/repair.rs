@@ -11,7 +11,6 @@ use forklog_storage::{SegmentError, SegmentId, TransferClass};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, sleep_until};
 
-use crate::moves::Pacing;
 use crate::reclamation::{get_live_ordinals, list_live_segments, shrink_segment};
 use crate::service::ShardService;
 
@@ -84,10 +83,7 @@ async fn repair_segment(service: &ShardService, segment_id: SegmentId) -> bool {
     }
     for source in replicas.into_iter().filter(|&replica| replica != service.cluster.config.node_id)
     {
-        let result = service
-            .files
-            .copy_segment(source, segment_id, Pacing::None, TransferClass::Repair)
-            .await;
+        let result = service.files.copy_segment(source, segment_id, TransferClass::Repair).await;
         if result.is_ok() && verify_segment(service, segment_id).await.is_ok() {
             tracing::warn!(?segment_id, source, %damage, "repaired a segment");
             service.repaired_segments.inc();
