@@ -20,6 +20,8 @@ use crate::metrics::{RequestKind, StoreMetrics};
 
 const MAX_CONCURRENT_REQUESTS: usize = 128;
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
+/// An upload and its verification each have this much longer for each byte: 1 MB/s.
+const TIMEOUT_PER_BYTE: Duration = Duration::from_micros(1);
 /// While the store answers nothing, requests fail at once for this long after each timeout. A fetch
 /// then still serves its other partitions.
 const OUTAGE_PAUSE: Duration = Duration::from_secs(5);
@@ -70,8 +72,17 @@ impl StoreClient {
         kind: RequestKind,
         request: impl Future<Output = io::Result<T>>,
     ) -> io::Result<T> {
+        self.send_request_within(REQUEST_TIMEOUT, kind, request).await
+    }
+
+    async fn send_request_within<T>(
+        &self,
+        max_duration: Duration,
+        kind: RequestKind,
+        request: impl Future<Output = io::Result<T>>,
+    ) -> io::Result<T> {
         let create_timeout_error = || {
-            let message = format!("the object store sent no response within {REQUEST_TIMEOUT:?}");
+            let message = format!("the object store sent no response within {max_duration:.0?}");
             io::Error::new(io::ErrorKind::TimedOut, message)
         };
         let Availability { success_count, paused_until } = *self.availability.lock();
@@ -79,7 +90,7 @@ impl StoreClient {
             return Err(create_timeout_error());
         }
         self.metrics.requests[kind as usize].inc();
-        let response = timeout(REQUEST_TIMEOUT, async {
+        let response = timeout(max_duration, async {
             let _permit = self.permits.acquire().await;
             request.await
         });
@@ -114,9 +125,13 @@ impl StoreClient {
     ) -> io::Result<ObjectId> {
         let object_id = ObjectId::new(epoch, self.cluster.environment.generate_random_u64());
         let (key, expected) = (self.get_key(shard_id, object_id), compute_checksum(&parts).await);
-        self.send_request(RequestKind::Put, self.store.write_object(&key, parts)).await?;
+        let max_duration = REQUEST_TIMEOUT + TIMEOUT_PER_BYTE.mul_f64(expected.0 as f64);
+        let write = self.store.write_object(&key, parts);
+        self.send_request_within(max_duration, RequestKind::Put, write).await?;
         self.metrics.written_bytes.inc_by(expected.0);
-        let content = self.read_object(shard_id, object_id, None).await?;
+        let read = self.store.read_object(&key, None);
+        let content = self.send_request_within(max_duration, RequestKind::Get, read).await?;
+        self.metrics.read_bytes.inc_by(content.len() as u64);
         if compute_checksum(&[content]).await != expected {
             let message = format!("the object {key} differs from what was written");
             return Err(io::Error::new(io::ErrorKind::InvalidData, message));

@@ -166,7 +166,8 @@ impl ChunkStore {
         let cached_bytes: u64 = cached.map(|part| u64::from(part.byte_count)).sum();
         let min_bytes = if self.cache.has_spare_capacity() { 1 } else { chunk.byte_count / 2 };
         let source = self.open_real_chunk(PREFETCH_CLASS, log.get_address(chunk));
-        if cached_bytes >= min_bytes.into()
+        if !chunk.is_manifest()
+            && cached_bytes >= min_bytes.into()
             && let Err(error) = source.prefetch(false).await
         {
             tracing::debug!(?chunk, %error, "cannot rebuild a chunk");

@@ -21,7 +21,7 @@ use crate::points::answer_point_query;
 use crate::promotion::answer_promotion_query;
 use crate::reclamation::get_live_ordinals;
 use crate::service::ShardService;
-use crate::tiering::{commit_upload, get_object_status, upload_chunks};
+use crate::tiering::{commit_upload, get_object_status, upload_for_leader};
 
 impl ShardService {
     /// `Records` and `DirectAppend` are answered by higher layers, through the reader and the appender.
@@ -107,7 +107,7 @@ impl ShardService {
                 .await
             }
             ShardRequest::UploadChunks(request) => {
-                respond(request, |request| upload_chunks(self, request)).await
+                respond(request, |request| upload_for_leader(self, request)).await
             }
             ShardRequest::CommitUpload(request) => {
                 respond(request, |request| commit_upload(self, request)).await

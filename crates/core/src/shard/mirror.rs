@@ -158,6 +158,8 @@ impl LogState {
         let Some(&Chunk { end_offset: new_end, .. }) = chunks.last() else { return };
         self.release_open_chunk(changes);
         let provisional = self.chunks.remove_chunks_within(&(sealed_end..i64::MAX), usize::MAX);
+        // A manifest can also stand for chunks that the mirror has.
+        self.chunks.remove_chunks_within(&(chunks[0].base_offset..i64::MAX), usize::MAX);
         for chunk in chunks {
             self.chunks.push(chunk);
             let overlapping = provisional.iter().copied().filter(|other| {

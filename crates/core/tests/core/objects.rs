@@ -6,8 +6,8 @@ use std::num::NonZeroU32;
 use forklog_core::catalog::TopicConfig;
 use forklog_core::fork::Prefix;
 use forklog_core::shard::{
-    AppendItem, Chunk, LogSource, ObjectCommand, ObjectId, ObjectRange, ObjectState, ShardCommand,
-    encode_with_batches,
+    AppendItem, Chunk, LogCursor, LogSource, ObjectCommand, ObjectId, ObjectRange, ObjectState,
+    Shard, ShardCommand, encode_with_batches,
 };
 use forklog_core::{LogId, decode, encode};
 use forklog_kafka::records::ProducerStamp;
@@ -23,6 +23,8 @@ const LOG_IDS: [LogId; 2] =
 
 struct Model {
     replica: Replica,
+    /// A replay node's copy of the first log, which is seldom updated.
+    mirror: (Shard, LogCursor),
     random: StdRng,
     /// Each object that exists, with the chunks that it lists if it is a manifest.
     store: BTreeMap<ObjectId, Vec<Chunk>>,
@@ -139,6 +141,20 @@ impl Model {
         }
     }
 
+    fn check_mirror(&mut self) {
+        let ((mirror, cursor), log_id) = (&mut self.mirror, LOG_IDS[0]);
+        let delta = self.replica.shard.create_log_delta(log_id, *cursor, u64::MAX, 0);
+        mirror.apply_log_delta(std::mem::replace(cursor, delta.cursor), delta);
+        let (log, mut record_count) = (mirror.get_log(log_id).unwrap(), 0);
+        for offset in 0..log.get_end_offset() {
+            let is_listed = mirror.find_chunk(log_id, offset).is_some();
+            assert!(is_listed || self.replica.shard.find_chunk(log_id, offset).is_none());
+            record_count += usize::from(is_listed);
+        }
+        let expected = record_count * build_batch(&[0], ProducerStamp::NONE).len();
+        assert_eq!(log.count_bytes(), expected as u64, "the mirror lists each record once");
+    }
+
     fn run_step(&mut self) {
         let log_id = *LOG_IDS.choose(&mut self.random).unwrap();
         match self.random.random_range(0..20) {
@@ -177,12 +193,21 @@ impl Model {
 fn no_live_object_is_deleted_and_no_object_leaks() {
     for seed in 0..40 {
         let (replica, random) = (Replica::new(0), StdRng::seed_from_u64(seed));
-        let mut model = Model { replica, random, store: BTreeMap::new(), proposals: Vec::new() };
+        let mut model = Model {
+            replica,
+            mirror: Default::default(),
+            random,
+            store: BTreeMap::new(),
+            proposals: Vec::new(),
+        };
         model.append_chunks();
         model.apply_command(ObjectCommand::FenceUploads { time_ms: 0 });
-        for _ in 0..600 {
+        for step in 0..600 {
             model.run_step();
             model.check_state();
+            if step % 100 == 99 {
+                model.check_mirror();
+            }
         }
         assert!(model.replica.shard.get_objects().count_manifests() > 0, "seed {seed}");
         let drop_topic =

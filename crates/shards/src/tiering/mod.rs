@@ -16,4 +16,4 @@ mod upload;
 pub(crate) use self::state::{Tiering, is_under_disk_pressure};
 pub(crate) use self::status::{get_object_status, register_tiering_metrics};
 pub(crate) use self::tasks::spawn_tiering_tasks;
-pub(crate) use self::upload::{commit_upload, upload_chunks};
+pub(crate) use self::upload::{commit_upload, upload_for_leader};

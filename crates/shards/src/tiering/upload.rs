@@ -21,7 +21,7 @@ const MEMORY_TIMEOUT: Duration = Duration::from_secs(3);
 /// The fork threads can be starved. A search builds the summaries that an object lacks.
 const SUMMARY_TIMEOUT: Duration = Duration::from_secs(3);
 /// Below the timeout of the leader's call, after which it asks another replica.
-const UPLOAD_TIMEOUT: Duration = Duration::from_secs(25);
+const FOLLOWER_TIMEOUT: Duration = Duration::from_secs(28);
 
 type ChunkContent = Arc<(ChunkIndex, Vec<VerifiedBlock>)>;
 
@@ -80,13 +80,15 @@ pub(crate) async fn upload_chunks(
         timeout(MEMORY_TIMEOUT, tiering.upload_memory.acquire_many(weight as u32)).await.map_err(
             |_| RequestError::timed_out("the store is slower than the uploads that are due"),
         )?;
-    let upload = async {
-        let builder = build_object(service, shard_id, chunks).await?;
-        let chunks = builder.upload_object(&tiering.objects.client, shard_id, epoch).await?;
-        let request = CommitUpload { shard_id, chunks };
-        service.cluster.call_shard_leader(TrafficClass::Production, shard_id, request).await
-    };
-    timeout(UPLOAD_TIMEOUT, upload).await?
+    let builder = build_object(service, shard_id, chunks).await?;
+    let chunks = builder.upload_object(&tiering.objects.client, shard_id, epoch).await?;
+    let request = CommitUpload { shard_id, chunks };
+    service.cluster.call_shard_leader(TrafficClass::Production, shard_id, request).await
+}
+
+/// The leader's own attempt has no such limit, so it completes a large object on a slow store.
+pub(crate) async fn upload_for_leader(service: &ShardService, request: UploadChunks) -> Result<()> {
+    timeout(FOLLOWER_TIMEOUT, upload_chunks(service, request)).await?
 }
 
 pub(crate) async fn commit_upload(
