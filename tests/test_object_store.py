@@ -128,6 +128,7 @@ def test_evicted_history_is_read_pinned_and_deleted(
     cluster.kill_nodes([replay_node.node_id])
     shutil.rmtree(replay_node.data_dir)
     cluster.restart_nodes([replay_node.node_id])
+    wait_until(lambda: not get_status(cluster)["problems"], "clients to be routed to it")
     sent_bytes = sum_metric(cluster.storage_nodes, "replay_sent_bytes")
     assert ConfluentClient(cluster.bootstrap_servers).read_topic(fork) == expected[:1050]
     assert sum_metric(cluster.replay_nodes, "object_read_bytes") > 1_050_000
