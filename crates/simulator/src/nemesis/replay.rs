@@ -1,8 +1,11 @@
 //! Faults of replay nodes. They hold no durable state, so any number of them can lose anything.
 
+use std::time::Duration;
+
 use anyhow::Result;
 use forklog_api::AdminRequest;
 use rand::seq::IteratorRandom;
+use tokio::time::sleep;
 
 use super::{MembershipFault, Nemesis, NetworkFault, NodeFault};
 use crate::{Node, RECOVERY_TIMEOUT, wait_until};
@@ -30,6 +33,8 @@ pub enum ReplayFault {
     LeaderLinkCut,
     /// The node and the controller's leader cannot reach each other.
     ControllerLinkCut,
+    /// The node and one shard's leader reach only each other, and are paused until that has a successor.
+    DeposedLeader,
     /// It can be the cluster's first replay node.
     Join,
     Drain,
@@ -38,7 +43,7 @@ pub enum ReplayFault {
 }
 
 impl ReplayFault {
-    pub const ALL: [Self; 18] = [
+    pub const ALL: [Self; 19] = [
         Self::Pause,
         Self::Kill,
         Self::Shutdown,
@@ -54,6 +59,7 @@ impl ReplayFault {
         Self::OneWayPartition,
         Self::LeaderLinkCut,
         Self::ControllerLinkCut,
+        Self::DeposedLeader,
         Self::Join,
         Self::Drain,
         Self::Remove,
@@ -110,6 +116,7 @@ impl Nemesis<'_> {
                 let leader = status.controller_leader.map(|node_id| self.cluster.get_node(node_id));
                 self.cut_link(node, leader.unwrap_or_else(|| self.choose_node())).await
             }
+            ReplayFault::DeposedLeader => self.isolate_with_leader(node).await,
             ReplayFault::Drain => self.change_membership(MembershipFault::Drain, node).await,
             ReplayFault::Remove => self.change_membership(MembershipFault::Remove, node).await,
         }
@@ -120,6 +127,20 @@ impl Nemesis<'_> {
         tracing::warn!("link {} <-> {} is blocked", left.get_id(), right.get_id());
         network.block_link(&left.host, &right.host);
         network.block_link(&right.host, &left.host);
+        self.wait_for_fault_duration().await;
+        network.heal_links(self.choose_value(&[0.0, 0.5, 1.0]));
+        Ok(())
+    }
+
+    async fn isolate_with_leader(&self, node: &Node) -> Result<()> {
+        let (nodes, network) =
+            ([node, self.choose_leader().await].map(Node::clone), self.cluster.get_network());
+        self.cluster.isolate_nodes(&nodes);
+        nodes.iter().for_each(|node| node.host.set_paused(true));
+        // After a longer pause, `node` no longer trusts the leader's last report.
+        sleep(Duration::from_millis(node.config.election_timeout_ms)).await;
+        self.sleep_up_to(2 * node.config.election_timeout_ms).await;
+        nodes.iter().for_each(|node| node.host.set_paused(false));
         self.wait_for_fault_duration().await;
         network.heal_links(self.choose_value(&[0.0, 0.5, 1.0]));
         Ok(())

@@ -1,10 +1,11 @@
-//! A replay node's caches outlive no fork, share or grant.
+//! A replay node's caches outlive no fork, share, grant or leader.
 
 use std::time::Duration;
 
 use anyhow::Result;
-use forklog_client::{Connection, FetchOptions};
+use forklog_client::{Connection, FetchOptions, OffsetQuery};
 use forklog_simulator::ClusterSettings;
+use futures::future::join;
 use serde_json::{Value, json};
 use tokio::time::sleep;
 
@@ -58,4 +59,40 @@ fn replay_node_serves_no_topic_after_its_grant_is_revoked() {
     // A node closes a changed user's connections within 250 ms.
     let delay = Duration::from_millis(250);
     check_revocation(TOPIC, &json!({"alter_user": {"settings": settings}}), delay);
+}
+
+#[test]
+fn replay_node_takes_no_end_offset_from_a_deposed_leader() {
+    let settings = ClusterSettings { replay_node_count: 1, ..ClusterSettings::default() };
+    run_scenario_with(&settings, async |scenario| {
+        let (leader, followers) = scenario.get_roles().await?;
+        let (node, partition) = (&scenario.cluster.replay_nodes[0], &get_partition(TOPIC));
+        scenario.append_records(TOPIC, 0..10).await?;
+        let (reader, observer) = (scenario.connect(node).await?, scenario.connect(node).await?);
+        assert_eq!(fetch_records(&reader, TOPIC).await?, Vec::from_iter(0..10));
+        let batch = scenario.prepare_batch(10..20).await?;
+        let writers =
+            [scenario.connect(followers[0]).await?, scenario.connect(followers[1]).await?];
+
+        scenario.cluster.isolate_nodes(&[leader.clone(), node.clone()]);
+        [leader, node].iter().for_each(|node| node.host.set_paused(true));
+        for writer in writers.iter().cycle() {
+            if writer.produce(partition, batch.clone()).await.is_ok() {
+                break;
+            }
+            sleep(Duration::from_millis(10)).await;
+        }
+        node.host.set_paused(false);
+        let resume_leader = async {
+            sleep(Duration::from_millis(20)).await;
+            leader.host.set_paused(false);
+        };
+        let reads = join(
+            fetch_records(&reader, TOPIC),
+            observer.list_offset(partition, OffsetQuery::Latest),
+        );
+        let ((records, end), ()) = join(reads, resume_leader).await;
+        assert!(records.is_err() && end.is_err(), "{records:?}, {end:?}");
+        Ok(())
+    });
 }
