@@ -74,6 +74,18 @@ That looked like one stall, or a change of leader. It was neither: the logs were
 fell seconds behind. `dd` of 17 GB averaged 2.3 GB/s once and 1.1 to 1.2 GB/s twice, though not in the same turns.
 So the virtual disk probably slows down once its host's cache is full. Longer runs need another disk.
 
+## Whether blobs still earn their code
+
+An object store does not remove the second local write. `forklog bench --profile ingest` at `b159c72`, before its last rebase, on a quiet 32-core host with one disk:
+three alternating runs of 10 s, with the default `blob_min_rate_mb_s` and with one that is never reached.
+
+| Rate, MB/s | Delivery p99 with blobs, ms | Without | Server cores with | Without |
+| --- | --- | --- | --- | --- |
+| 150 | 15.6, 16.5, 16.3 | 16.0, 22.8, 20.9 | 2.1, 2.2, 2.2 | 2.3, 2.5, 2.4 |
+| 300 | 19.9, 21.9, 34.0 | 2,763, 8,303, 6,246 | 3.1, 3.2, 3.1 | Falls behind |
+
+So they stay. They do nothing at the real 25 MB/s a node, but this disk cannot take 300 MB/s without them, and their readers must stay in any case for stored data.
+
 ## What the simulator found
 
 - After a topic's deletion, its unsealed blobs kept their files until the next checkpoint, up to 10 minutes. 122 of
