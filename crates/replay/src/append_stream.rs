@@ -21,8 +21,9 @@ use tokio::time::Instant;
 
 use crate::metrics::ForwardingMetrics;
 
-/// The fork appends in flight, which the storage node holds in memory.
-const WINDOW_BYTES: usize = 4 << 20;
+/// The fork appends in flight. They cross the leader's link before it admits them, and production's
+/// packets queue behind them there. See `journal/replay-measurements.md`.
+const WINDOW_BYTES: usize = 256 << 10;
 const MAX_APPENDS_PER_WRITE: usize = 4096;
 
 /// Takes the results of `batch_count` consecutive batches of an entry.

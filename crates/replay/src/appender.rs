@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use async_trait::async_trait;
-use forklog_admission::check_replica_capacity;
+use forklog_admission::{Admission, check_replica_capacity};
 use forklog_cluster::protocol::ForwardDeleteRecords;
 use forklog_cluster::{Cluster, RequestError, Result, TrafficClass};
 use forklog_core::catalog::RequestGuard;
@@ -21,13 +21,19 @@ use crate::metrics::ForwardingMetrics;
 
 pub struct RemoteAppender {
     cluster: Arc<Cluster>,
+    admission: Arc<Admission>,
     pub metrics: ForwardingMetrics,
     streams: Mutex<BTreeMap<NodeId, Arc<AppendStream>>>,
 }
 
 impl RemoteAppender {
-    pub fn new(cluster: Arc<Cluster>) -> Self {
-        Self { cluster, metrics: ForwardingMetrics::default(), streams: Mutex::default() }
+    pub fn new(cluster: Arc<Cluster>, admission: Arc<Admission>) -> Self {
+        Self {
+            cluster,
+            admission,
+            metrics: ForwardingMetrics::default(),
+            streams: Mutex::default(),
+        }
     }
 
     /// Also returns the leader's term.
@@ -80,6 +86,7 @@ impl LogAppender for RemoteAppender {
         check_replica_capacity(&self.cluster, TrafficClass::Fork, shard_id)?;
         let stream = self.select_stream(shard_id, &mut append)?;
         let reservation = stream.window.reserve_bytes(principal_key, append.byte_count);
+        let reservation = self.admission.backlogs.track_wait(principal_key, reservation);
         let permit = timeout_at(deadline, reservation).await.map_err(|_| {
             RequestError::new(ResponseError::NotEnoughReplicas, "fork appends are throttled; retry")
         })?;

@@ -17,7 +17,7 @@ pub(super) async fn start_replay_node(layers: LowerLayers) -> io::Result<Arc<Ser
     let reader =
         RemoteReader::start(cluster.clone(), objects, layers.admission.memory.budget.replay_cache)
             .await;
-    let appender = Arc::new(RemoteAppender::new(cluster.clone()));
+    let appender = Arc::new(RemoteAppender::new(cluster.clone(), layers.admission.clone()));
     let membership = Arc::new(ReplayMembership::new(cluster.clone()));
     let replay =
         Arc::new(ReplayServices { membership, reader: reader.clone(), appender: appender.clone() });
