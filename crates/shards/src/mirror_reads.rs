@@ -22,9 +22,10 @@ use crate::service::ShardService;
 /// The pacer delays all other fork work by the cost that it admits at once.
 const MAX_ADMITTED_BYTES: usize = 256 << 10;
 
-/// A replay node shares the capacity for fork work like one principal.
-fn get_principal_key(peer: NodeId) -> u64 {
-    !u64::from(peer)
+/// A replay node's reads of each topic or fork count as one principal. As a single one, it would get
+/// the share of one appending agent, and the agents that it serves could not read their tails.
+fn get_principal_key(peer: NodeId, log_id: LogId) -> u64 {
+    !(log_id.owner_id << 16 | u64::from(peer))
 }
 
 pub(crate) async fn read_records(
@@ -34,7 +35,7 @@ pub(crate) async fn read_records(
 ) -> Result<Bytes> {
     let source =
         Arc::new(LogSource { log_id, root_id: log_id.owner_id, prefix: Prefix::default() });
-    let (class, principal_key) = (TrafficClass::Fork, get_principal_key(peer));
+    let (class, principal_key) = (TrafficClass::Fork, get_principal_key(peer, log_id));
     let address = PartitionAddress { class, principal_key, shard_id, source, catalog_index: 0 };
     let (reader, process_id) = (service.open_partition(address), service.mirrors.process_id);
     let byte_count = (byte_count as usize).min(forklog_logs::MAX_BATCH_BYTES as usize);
@@ -76,7 +77,7 @@ pub(crate) async fn read_records(
 }
 
 fn get_read_class(peer: NodeId, log_id: LogId) -> ReadClass {
-    ReadClass::Fork { principal: get_principal_key(peer), fork_id: log_id.owner_id }
+    ReadClass::Fork { principal: get_principal_key(peer, log_id), fork_id: log_id.owner_id }
 }
 
 /// Fails unless this replica has exactly that chunk. Returns it with its present object, if any.
