@@ -1,5 +1,6 @@
 //! What production tells the controllers: whether it is active, and its latency in and between probes.
 
+use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -14,23 +15,33 @@ const PROBE_SETTLING_US: u64 = 10_000;
 const PROBE_COUNT: usize = 7;
 const PRODUCTION_IDLE_TIME: Duration = Duration::from_secs(5);
 
-/// Probes start at each whole second of the wall clock, so that nodes that share a device or a
-/// network pause together without a message.
-#[derive(Clone, Copy, Debug)]
+/// Probes start at each whole second of a common time, so that nodes that share a device or a
+/// network pause together. Clones share their alignment.
+#[derive(Clone, Debug)]
 pub struct ProbeSchedule {
     creation_time: Instant,
-    creation_phase_us: u64,
+    creation_phase_us: Arc<AtomicU64>,
 }
 
 impl ProbeSchedule {
-    pub fn new(wall_time_ms: i64) -> Self {
-        let creation_phase_us = (wall_time_ms as u64).wrapping_mul(1000) % PROBE_PERIOD_US;
-        Self { creation_time: Instant::now(), creation_phase_us }
+    pub fn new(time_ms: i64) -> Self {
+        let schedule = Self { creation_time: Instant::now(), creation_phase_us: Arc::default() };
+        schedule.align_probes(time_ms);
+        schedule
+    }
+
+    /// `time_ms` is the common time now.
+    pub fn align_probes(&self, time_ms: i64) {
+        let elapsed_us = self.creation_time.elapsed().as_micros() as i64;
+        let creation_time_us = time_ms.wrapping_mul(1000).wrapping_sub(elapsed_us);
+        self.creation_phase_us
+            .store(creation_time_us.rem_euclid(PROBE_PERIOD_US as i64) as u64, Relaxed);
     }
 
     /// Returns the number of the period that contains `time`, and the microseconds since its start.
     fn locate_time(&self, time: Instant) -> (u64, u64) {
-        let time_us = (time - self.creation_time).as_micros() as u64 + self.creation_phase_us;
+        let time_us =
+            (time - self.creation_time).as_micros() as u64 + self.creation_phase_us.load(Relaxed);
         (time_us / PROBE_PERIOD_US, time_us % PROBE_PERIOD_US)
     }
 

@@ -177,3 +177,16 @@ fn cancelled_turn_costs_nothing_and_blocks_nobody() {
         assert!(!queue.has_waiters());
     });
 }
+
+#[test]
+fn alignment_moves_the_probes_of_every_clone() {
+    forklog_simenv::run_test(1, async |_| {
+        let schedule = ProbeSchedule::new(0);
+        let clone = schedule.clone();
+        tokio::time::sleep(Duration::from_millis(2500)).await;
+        let now = Instant::now();
+        assert_eq!(clone.find_probe_end(now), None);
+        schedule.align_probes(7010);
+        assert_eq!(clone.find_probe_end(now), Some(now + Duration::from_millis(50)));
+    });
+}

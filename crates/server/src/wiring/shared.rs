@@ -31,6 +31,15 @@ pub(super) struct LowerLayers {
     security: SecuritySettings,
 }
 
+/// Wall clocks can differ by the length of a probe, which would then measure other nodes' fork work.
+async fn follow_cluster_time(cluster: Arc<Cluster>, schedule: ProbeSchedule) {
+    const ALIGNMENT_INTERVAL: Duration = Duration::from_secs(5);
+    loop {
+        tokio::time::sleep(ALIGNMENT_INTERVAL).await;
+        schedule.align_probes(cluster.gossip.get_view().clock.get_time_ms());
+    }
+}
+
 impl LowerLayers {
     pub async fn open(
         environment: Environment,
@@ -43,7 +52,9 @@ impl LowerLayers {
         let cluster = Cluster::open(environment, config, security.tls.clone()).await?;
 
         let probe_schedule = ProbeSchedule::new(cluster.environment.get_wall_time_ms());
-        let sync_monitor = Arc::new(SyncMonitor::new(probe_schedule, max_fork_delay));
+        let alignment = follow_cluster_time(cluster.clone(), probe_schedule.clone());
+        cluster.environment.spawn(Pool::Background, alignment);
+        let sync_monitor = Arc::new(SyncMonitor::new(probe_schedule.clone(), max_fork_delay));
         let admission =
             Arc::new(Admission::new(WorkPacer::new(sync_monitor.clone(), probe_schedule), budget));
         let (directory, directory_task) = LogDirectory::new(cluster.clone(), &admission.memory);
