@@ -39,6 +39,7 @@ pub(crate) async fn read_records(
     let address = PartitionAddress { class, principal_key, shard_id, source, catalog_index: 0 };
     let (reader, process_id) = (service.open_partition(address), service.mirrors.process_id);
     let byte_count = (byte_count as usize).min(forklog_logs::MAX_BATCH_BYTES as usize);
+    service.admission.pacer.admit_work(principal_key, ForkWork::Request).await;
     for admitted_bytes in (0..byte_count).step_by(MAX_ADMITTED_BYTES) {
         let byte_count = (byte_count - admitted_bytes).min(MAX_ADMITTED_BYTES);
         service.admission.pacer.admit_work(principal_key, ForkWork::Response { byte_count }).await;
@@ -76,8 +77,11 @@ pub(crate) async fn read_records(
     Ok(records.into())
 }
 
-fn get_read_class(peer: NodeId, log_id: LogId) -> ReadClass {
-    ReadClass::Fork { principal: get_principal_key(peer, log_id), fork_id: log_id.owner_id }
+/// A wide fork makes thousands of small requests, which cost more than their bytes.
+async fn admit_read(service: &ShardService, peer: NodeId, log_id: LogId) -> ReadClass {
+    let principal = get_principal_key(peer, log_id);
+    service.admission.pacer.admit_work(principal, ForkWork::Request).await;
+    ReadClass::Fork { principal, fork_id: log_id.owner_id }
 }
 
 /// Fails unless this replica has exactly that chunk. Returns it with its present object, if any.
@@ -104,7 +108,7 @@ pub(crate) async fn list_uploaded_chunks(
     peer: NodeId,
     ListUploadedChunks { shard_id, log_id, offset }: ListUploadedChunks,
 ) -> Result<Vec<Chunk>> {
-    let class = get_read_class(peer, log_id);
+    let class = admit_read(service, peer, log_id).await;
     service.get_tiering()?.list_uploaded_chunks(class, shard_id, log_id, offset, false).await
 }
 
@@ -113,7 +117,7 @@ pub(crate) async fn read_chunk_index(
     peer: NodeId,
     ReadChunkIndex { address }: ReadChunkIndex,
 ) -> Result<Bytes> {
-    let class = get_read_class(peer, address.log_id);
+    let class = admit_read(service, peer, address.log_id).await;
     let address = find_own_chunk(service, class, address).await?;
     let (reader, source) = service.open_chunk(class, address);
     let index = reader.read_index(&*source).await;
@@ -125,7 +129,7 @@ pub(crate) async fn read_chunk_summaries(
     peer: NodeId,
     ReadChunkSummaries { address }: ReadChunkSummaries,
 ) -> Result<StoredSummaries> {
-    let class = get_read_class(peer, address.log_id);
+    let class = admit_read(service, peer, address.log_id).await;
     let address = find_own_chunk(service, class, address).await?;
     let (_, source) = service.open_chunk(class, address);
     Ok(source.read_summaries().await?)
