@@ -1,7 +1,7 @@
 //! An agent's task: fork, replay, write, read back, and release the previous fork.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use forklog_client::{Client, Compression, ForkOptions, Producer, TopicPartition};
@@ -21,6 +21,8 @@ use crate::workload::{Behavior, ClientLibrary};
 
 /// The records that each agent's first fork gets, so that it has a tail.
 const INITIAL_RECORD_COUNT: u32 = 10;
+const INITIAL_REFUSAL_TIMEOUT: Duration = Duration::from_secs(60);
+const INITIAL_RETRY_DELAY: Duration = Duration::from_millis(200);
 
 /// A fork that is not created yet.
 pub(super) struct ForkRequest {
@@ -39,6 +41,19 @@ struct TaskTimes {
     creation_time: Duration,
 }
 
+/// Repeats a refused creation, since the read that warms the caches can leave a backlog.
+async fn create_initial_fork(client: &Client, request: &ForkRequest) -> anyhow::Result<()> {
+    let deadline = Instant::now() + INITIAL_REFUSAL_TIMEOUT;
+    loop {
+        match create_fork(client, &request.fork.name, &request.options).await {
+            Err(error) if error.is::<ForkRefusal>() && Instant::now() < deadline => {
+                tokio::time::sleep(INITIAL_RETRY_DELAY).await;
+            }
+            result => return result,
+        }
+    }
+}
+
 impl Agent {
     pub(super) async fn prepare_forks(&mut self) -> anyhow::Result<()> {
         if !self.uses_forks() || super::continuous::is_continuous(self.get_workload().behavior) {
@@ -49,7 +64,8 @@ impl Agent {
         let mut request = self.choose_task_fork(&client).await?;
         // No poll renews it before the agents start.
         request.options.lease_ms = None;
-        self.create_requested_fork(&client, &mut request).await?;
+        create_initial_fork(&client, &request).await?;
+        self.resolve_fork_offset(&client, &mut request).await?;
         if workload.has_retention() {
             self.resolve_replay_start(&client, &mut request.fork).await?;
         }
@@ -65,7 +81,7 @@ impl Agent {
                 self.active_fork.as_ref()
             };
             let request = self.choose_fork_with_parent(parent.cloned());
-            create_fork(&client, &request.fork.name, &request.options).await?;
+            create_initial_fork(&client, &request).await?;
             self.fork_names.retain(|name| *name != request.fork.name);
             idle_forks.push(request.fork);
         }
