@@ -134,3 +134,5 @@ impl Environment {
         std::future::pending().await
     }
 }
+
+pub mod experiment;
