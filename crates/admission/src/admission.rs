@@ -95,13 +95,7 @@ impl Admission {
 
     /// Hold the permit until the append is applied.
     pub async fn admit_append(&self, append: StagedAppend) -> BytePermit {
-        self.appends
-            .reserve_bytes(
-                append.principal_key,
-                forklog_env::experiment::Switch::UncommittedSize
-                    .scale_reservation(append.byte_count, MAX_APPEND_BYTES_IN_FLIGHT),
-            )
-            .await
+        self.appends.reserve_bytes(append.principal_key, append.byte_count).await
     }
 
     /// Bounds the batches that scans hold in memory. A step waits in order, so a long scan delays a

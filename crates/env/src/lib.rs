@@ -134,5 +134,3 @@ impl Environment {
         std::future::pending().await
     }
 }
-
-pub mod experiment;

@@ -23,7 +23,7 @@ use crate::metrics::ForwardingMetrics;
 
 /// The fork appends in flight. They cross the leader's link before it admits them, and production's
 /// packets queue behind them there. See `journal/replay-measurements.md`.
-pub(crate) const WINDOW_BYTES: usize = 256 << 10;
+const WINDOW_BYTES: usize = 256 << 10;
 const MAX_APPENDS_PER_WRITE: usize = 4096;
 
 /// Takes the results of `batch_count` consecutive batches of an entry.
@@ -50,10 +50,7 @@ impl Message {
             && let entry = &mut self.entries[index]
             && entry.term == append.term
             && entry.condition.or(append.condition).is_none()
-            && entry.byte_count + append.byte_count
-                <= forklog_env::experiment::Switch::EntrySize
-                    .get_value()
-                    .map_or(MAX_FORK_ENTRY_SIZE, |size_kb| size_kb << 10)
+            && entry.byte_count + append.byte_count <= MAX_FORK_ENTRY_SIZE
         {
             entry.items.extend(append.items);
             entry.batches.extend(append.batches);
@@ -119,7 +116,6 @@ pub(crate) struct AppendStream {
     /// Bounded by `window`, and by the memory budget of production's requests.
     queue: mpsc::UnboundedSender<QueuedAppend>,
     pub window: ByteBudget,
-    pub next_send_time: parking_lot::Mutex<Instant>,
 }
 
 impl AppendStream {
@@ -129,7 +125,7 @@ impl AppendStream {
         environment.spawn(Pool::Fork, async move {
             send_messages(&cluster, leader, metrics, receiver).await
         });
-        Self { queue, next_send_time: Instant::now().into(), window: ByteBudget::new(WINDOW_BYTES) }
+        Self { queue, window: ByteBudget::new(WINDOW_BYTES) }
     }
 
     /// The leader admits `append` by `deadline` or refuses it. `permit` is held until its answer.

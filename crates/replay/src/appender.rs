@@ -85,29 +85,11 @@ impl LogAppender for RemoteAppender {
     ) -> Result<PendingAppend> {
         check_replica_capacity(&self.cluster, TrafficClass::Fork, shard_id)?;
         let stream = self.select_stream(shard_id, &mut append)?;
-        let reservation = stream.window.reserve_bytes(
-            principal_key,
-            forklog_env::experiment::Switch::ForwardWindow
-                .scale_reservation(append.byte_count, crate::append_stream::WINDOW_BYTES),
-        );
+        let reservation = stream.window.reserve_bytes(principal_key, append.byte_count);
         let reservation = self.admission.backlogs.track_wait(principal_key, reservation);
         let permit = timeout_at(deadline, reservation).await.map_err(|_| {
             RequestError::new(ResponseError::NotEnoughReplicas, "fork appends are throttled; retry")
         })?;
-        if let Some(rate_mb_s) = forklog_env::experiment::Switch::ForwardRate.get_value() {
-            let send_time = {
-                let mut next_send_time = stream.next_send_time.lock();
-                // The credit covers the timer's resolution.
-                let send_time =
-                    (*next_send_time).max(Instant::now() - std::time::Duration::from_millis(1));
-                *next_send_time = send_time
-                    + std::time::Duration::from_micros((append.byte_count / rate_mb_s) as u64);
-                send_time
-            };
-            if send_time > Instant::now() {
-                tokio::time::sleep_until(send_time).await;
-            }
-        }
         let sender = (TrafficClass::Fork, principal_key);
         Ok(stream.queue_append(sender, shard_id, append, deadline, Some(permit)))
     }

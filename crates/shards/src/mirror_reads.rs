@@ -25,9 +25,6 @@ const MAX_ADMITTED_BYTES: usize = 256 << 10;
 /// A replay node's reads of each topic or fork count as one principal. As a single one, it would get
 /// the share of one appending agent, and the agents that it serves could not read their tails.
 fn get_principal_key(peer: NodeId, log_id: LogId) -> u64 {
-    if forklog_env::experiment::Switch::SingleReadPrincipal.get_value().is_some() {
-        return !u64::from(peer);
-    }
     !(log_id.owner_id << 16 | u64::from(peer))
 }
 

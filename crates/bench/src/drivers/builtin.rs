@@ -28,12 +28,7 @@ pub fn create_agent_producer(client: &Client, compression: Compression) -> Produ
     let linger = Duration::from_millis(5);
     let config =
         ProducerConfig { compression, linger, buffer_memory: 4 << 20, ..Default::default() };
-    let batch_kb =
-        std::env::var("EXPERIMENT_BATCH_KB").ok().and_then(|text| text.parse::<usize>().ok());
-    Producer::new(
-        client,
-        ProducerConfig { batch_size: batch_kb.map_or(config.batch_size, |kb| kb << 10), ..config },
-    )
+    Producer::new(client, config)
 }
 
 #[async_trait]

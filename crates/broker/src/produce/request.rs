@@ -313,11 +313,7 @@ fn select_entry<'a>(
     batch: &Bytes,
 ) -> &'a mut ShardEntry {
     let is_full = |entry: &ShardEntry| {
-        class == TrafficClass::Fork
-            && entry.append.byte_count + batch.len()
-                > forklog_env::experiment::Switch::EntrySize
-                    .get_value()
-                    .map_or(MAX_FORK_ENTRY_SIZE, |size_kb| size_kb << 10)
+        class == TrafficClass::Fork && entry.append.byte_count + batch.len() > MAX_FORK_ENTRY_SIZE
     };
     if entries.last().is_none_or(is_full) {
         entries.push(ShardEntry::default());

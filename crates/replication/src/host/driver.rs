@@ -175,12 +175,8 @@ impl<M: StateMachine> Replicas<M> {
             self.replica_options.election_timeout / TICKS_PER_ELECTION_TIMEOUT,
         );
         ticker.set_missed_tick_behavior(MissedTickBehavior::Delay);
-        let mut low_priority_deadline = Instant::now();
         loop {
             self.poll_replicas();
-            let coalescing_ms = forklog_env::experiment::Switch::CoalescingDelay
-                .get_value()
-                .filter(|_| self.host.0.options.pool == forklog_env::Pool::Replication);
             let (mut link_event, mut call, mut is_tick_due) = (None, None, false);
             tokio::select! {
                 biased;
@@ -188,7 +184,7 @@ impl<M: StateMachine> Replicas<M> {
                 sequence = self.context.wal.wait_for_sync() => self.handle_wal_sync(sequence),
                 event = queues.links.recv() => link_event = event,
                 received = queues.high_priority.recv() => call = received,
-                received = queues.low_priority.recv(), if coalescing_ms.is_none() => call = received,
+                received = queues.low_priority.recv() => call = received,
             }
             let link_events =
                 std::iter::from_fn(|| queues.links.try_recv().ok()).take(MAX_EVENTS_PER_ITERATION);
@@ -201,18 +197,10 @@ impl<M: StateMachine> Replicas<M> {
                 }
             }
             self.context.now = Instant::now();
-            let has_production_call = call.is_some() || !queues.high_priority.is_empty();
             let high = std::iter::from_fn(|| queues.high_priority.try_recv().ok())
                 .take(MAX_EVENTS_PER_ITERATION);
             for call in call.into_iter().chain(high) {
                 call(&mut self);
-            }
-            if let Some(delay_ms) = coalescing_ms {
-                if !has_production_call && !is_tick_due && self.context.now < low_priority_deadline
-                {
-                    continue;
-                }
-                low_priority_deadline = self.context.now + Duration::from_millis(delay_ms as u64);
             }
             let mut slice_end = None;
             // `try_recv` would block this thread while a sender of idle priority is preempted.

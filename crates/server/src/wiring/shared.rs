@@ -37,9 +37,6 @@ async fn follow_cluster_time(cluster: Arc<Cluster>, schedule: ProbeSchedule) {
     loop {
         tokio::time::sleep(ALIGNMENT_INTERVAL).await;
         schedule.align_probes(cluster.gossip.get_view().clock.get_time_ms());
-        if forklog_env::experiment::Switch::UnalignedProbes.get_value().is_some() {
-            schedule.align_probes(cluster.environment.get_wall_time_ms());
-        }
     }
 }
 
