@@ -60,4 +60,10 @@ Each was enabled by a variable in a scratch copy of `e4184a4`, before its last r
 | The sweep ignores manifests | 3 | 4 |
 
 Of the first 150 seeds, 7 ended with objects in the store. Six had restored the whole cluster, which then rightly deleted nothing; such runs now
-claim the prefix. The seventh had large clock jumps. It passed once an entry that is queued in the future was dated again.
+claim the prefix. The seventh had large clock jumps, so an entry that is queued in the future is now dated again; that seed was not run again. With replay nodes added, 546 of
+548 seeds passed, and none leaked. The two others violated promises about reused names.
+
+## The soak
+
+2.5% of [its](../docs/object-store.md#measurements) tasks failed. The errors were `NotLeaderOrFollower` for an idle poll, replays so slow that retention passed the records with which the generator compares them, and the end of the run.
+The host's load average was 35 to 95. Two runs of 4 minutes with a release build, two faults and no idle forks finished all 1,917 tasks, with and without a store. So the cause is open.
