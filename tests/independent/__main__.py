@@ -39,6 +39,7 @@ def parse_arguments() -> argparse.Namespace:
         command.add_argument("--records-per-second", type=int, default=2000)
         command.add_argument("--binary", type=Path, default=DEFAULT_BINARY)
     record.add_argument("--bootstrap-server", required=True, metavar="HOST:PORT,...")
+    record.add_argument("--replay-bootstrap-server", default="", metavar="HOST:PORT,...")
     record.add_argument("--http-addresses", required=True, metavar="HOST:PORT,...")
     record.add_argument("--ca-file", type=Path, help="use TLS, and trust this authority")
     record.add_argument("--token-file", type=Path, help="USER:PASSWORD of an administrator")
@@ -52,7 +53,9 @@ def parse_arguments() -> argparse.Namespace:
         help="Unix times between which no majority of any replicas was connected; repeatable",
     )
     run.add_argument("--secure", action="store_true", help="use TLS and authentication")
-    run.add_argument("--base-port", type=int, default=28000, help="uses the next 15 ports")
+    run.add_argument("--base-port", type=int, default=28000, help="uses the next 27 ports")
+    run.add_argument("--replay-nodes", type=int, choices=range(4), default=0)
+    run.add_argument("--object-store", action="store_true", help="evict to a file:// store at once")
     run.add_argument("--set", action="append", default=[], metavar="KEY=VALUE")
     run.add_argument("--faults", nargs="+", default=[], help="default: all in faults.py")
     run.add_argument("--tmpfs", action="store_true", help="adds ENOSPC faults; requires root")
@@ -77,7 +80,8 @@ def run_workloads(target: Target, arguments: argparse.Namespace, directory: Path
 def record_cluster(arguments: argparse.Namespace, directory: Path) -> None:
     token = arguments.token_file and arguments.token_file.read_text().strip()
     addresses = arguments.bootstrap_server, arguments.http_addresses.split(",")
-    target = Target(arguments.binary, *addresses, arguments.ca_file, token)
+    replay_servers = arguments.replay_bootstrap_server
+    target = Target(arguments.binary, *addresses, arguments.ca_file, token, replay_servers)
     with run_workloads(target, arguments, directory):
         time.sleep(arguments.duration)
         retry_query(lambda: not target.get_readiness_errors() or None)
@@ -86,13 +90,20 @@ def record_cluster(arguments: argparse.Namespace, directory: Path) -> None:
 def run_local_cluster(arguments: argparse.Namespace, directory: Path) -> LocalCluster:
     recorder = Recorder(directory, "faults")
     cluster = LocalCluster(
-        arguments.binary, directory, arguments.base_port, arguments.set, recorder
+        arguments.binary,
+        directory,
+        arguments.base_port,
+        arguments.set,
+        recorder,
+        arguments.replay_nodes,
     )
     with closing(cluster):
         if arguments.tmpfs:
             cluster.mount_tmpfs()
         if arguments.secure:
             cluster.enable_security()
+        if arguments.object_store:
+            cluster.enable_object_store()
         try:
             cluster.initialize()
             with run_workloads(cluster.target, arguments, directory):

@@ -1,4 +1,4 @@
-"""Three `forklog server` processes on loopback, connected through `PeerProxy`."""
+"""Three storage nodes and optional replay nodes on loopback, connected through `PeerProxy`."""
 
 import shutil
 import signal
@@ -16,11 +16,20 @@ READY_TIMEOUT_S = 60
 TMPFS_SIZE = "4g"
 # Each is added to `base_port`, together with the node ID.
 KAFKA_PORT, HTTP_PORT, PEER_PORT, PROXY_PORT = 0, 3, 6, 9
+REPLAY_NODE_IDS = [101, 102, 103]
+# The replay nodes' twelve ports follow the 15 of the storage nodes.
+REPLAY_PORT_SHIFT = 15 - 100
 
 
 class LocalCluster:
     def __init__(
-        self, binary: Path, directory: Path, base_port: int, settings: list[str], recorder: Recorder
+        self,
+        binary: Path,
+        directory: Path,
+        base_port: int,
+        settings: list[str],
+        recorder: Recorder,
+        replay_node_count: int = 0,
     ) -> None:
         self.directory, self.base_port, self.settings = directory, base_port, settings
         self.recorder = recorder
@@ -29,16 +38,26 @@ class LocalCluster:
         self.processes: dict[int, subprocess.Popen[bytes]] = {}
         self.mount_points: list[Path] = []
         self.proxy = PeerProxy(lambda: {key: p.pid for key, p in list(self.processes.items())})
-        servers = ",".join(self.get_address(KAFKA_PORT, node_id) for node_id in NODE_IDS)
-        http_addresses = [self.get_address(HTTP_PORT, node_id) for node_id in NODE_IDS]
-        self.target = Target(self.binary, servers, http_addresses, ca_file=None, token=None)
-        for node_id in NODE_IDS:
+        self.replay_node_ids = REPLAY_NODE_IDS[:replay_node_count]
+        self.all_node_ids = NODE_IDS + self.replay_node_ids
+        self.object_directory: Path | None = None
+        servers, replay_servers = (
+            ",".join(self.get_address(KAFKA_PORT, node_id) for node_id in node_ids)
+            for node_ids in (NODE_IDS, self.replay_node_ids)
+        )
+        http_addresses = [self.get_address(HTTP_PORT, node_id) for node_id in self.all_node_ids]
+        self.target = Target(self.binary, servers, http_addresses, None, None, replay_servers)
+        for node_id in self.all_node_ids:
             self.get_data_directory(node_id).parent.mkdir()
-            port = base_port + node_id
-            self.proxy.add_listener(node_id, port + PROXY_PORT, port + PEER_PORT)
+            ports = self.get_port(PROXY_PORT, node_id), self.get_port(PEER_PORT, node_id)
+            self.proxy.add_listener(node_id, *ports)
+
+    def get_port(self, port_offset: int, node_id: int) -> int:
+        shift = REPLAY_PORT_SHIFT if node_id in REPLAY_NODE_IDS else 0
+        return self.base_port + port_offset + node_id + shift
 
     def get_address(self, port_offset: int, node_id: int) -> str:
-        return f"127.0.0.1:{self.base_port + port_offset + node_id}"
+        return f"127.0.0.1:{self.get_port(port_offset, node_id)}"
 
     def get_data_directory(self, node_id: int) -> Path:
         return self.directory / f"node-{node_id}" / "data"
@@ -58,6 +77,18 @@ class LocalCluster:
         token = (directory / "admin.token").read_text().strip()
         self.target = replace(self.target, ca_file=directory / "ca.pem", token=token)
 
+    def enable_object_store(self) -> None:
+        """Uploads and evicts each chunk at once, and folds, sweeps and deletes within seconds."""
+        self.object_directory = self.directory / "objects"
+        self.object_directory.mkdir()
+        self.settings = [
+            f"object_store_url={self.object_directory.as_uri()}",
+            "local_retention_ms=0",
+            "object_deletion_delay_ms=5000",
+            "object_manifest_chunks=4",
+            *self.settings,
+        ]
+
     def mount_tmpfs(self) -> None:
         for node_id in NODE_IDS:
             path = self.get_data_directory(node_id).parent
@@ -65,15 +96,24 @@ class LocalCluster:
             subprocess.run(command, check=True)
             self.mount_points.append(path)
 
+    def build_role_settings(self, node_id: int) -> list[str]:
+        peers = {i: self.get_address(PROXY_PORT, i) for i in NODE_IDS}
+        if node_id not in REPLAY_NODE_IDS:
+            return ["initial_nodes=" + ",".join(f"{i}@{address}" for i, address in peers.items())]
+        return [
+            "role=replay",
+            f"seed_addresses={','.join(peers.values())}",
+            f"advertised_peer_address={self.get_address(PROXY_PORT, node_id)}",
+        ]
+
     def start_node(self, node_id: int, *extra_settings: str) -> None:
-        peers = ",".join(f"{i}@{self.get_address(PROXY_PORT, i)}" for i in NODE_IDS)
         settings = [
             f"node_id={node_id}",
             f"data_dir={self.get_data_directory(node_id)}",
             f"kafka_address={self.get_address(KAFKA_PORT, node_id)}",
             f"http_address={self.get_address(HTTP_PORT, node_id)}",
             f"peer_address={self.get_address(PEER_PORT, node_id)}",
-            f"initial_nodes={peers}",
+            *self.build_role_settings(node_id),
             *self.settings,
             *extra_settings,
         ]
@@ -113,7 +153,7 @@ class LocalCluster:
         """Starts every stopped node, and waits for `/readyz` on all nodes."""
         deadline = time.monotonic() + READY_TIMEOUT_S
         while True:
-            for node_id in NODE_IDS:
+            for node_id in self.all_node_ids:
                 if node_id not in self.processes or self.report_exit(node_id):
                     self.start_node(node_id)
             time.sleep(0.3)
@@ -129,6 +169,8 @@ class LocalCluster:
             subprocess.run(["umount", str(path)], check=True)
 
     def delete_data(self) -> None:
-        for node_id in NODE_IDS:
+        for node_id in self.all_node_ids:
             shutil.rmtree(self.get_data_directory(node_id).parent)
+        if self.object_directory:
+            shutil.rmtree(self.object_directory)
         Path(self.binary).unlink()

@@ -1,5 +1,6 @@
 """Faults, one at a time. All nodes are ready again before the next one starts."""
 
+import ctypes
 import itertools
 import os
 import random
@@ -21,6 +22,7 @@ FILE_MAGIC = {
     "blob": b"FLOGBLOB",
 }
 SECTOR_SIZE = 512
+AT_FDCWD, RENAME_EXCHANGE = -100, 2
 
 
 class FaultInjector:
@@ -48,11 +50,44 @@ class FaultInjector:
         for method in ["erase", "restore_copy", "restore_in_place"]:
             self.faults[method] = partial(self.revert_disk, method, False)
             self.faults[f"{method}_with_lagging_peer"] = partial(self.revert_disk, method, True)
-        for kind in FILE_MAGIC:
-            self.faults[f"flip_{kind}"] = partial(self.flip_bits, kind)
+        for kind, magic in FILE_MAGIC.items():
+            self.faults[f"flip_{kind}"] = partial(self.flip_bits, partial(has_magic, magic=magic))
         if cluster.mount_points:
             self.faults["fill_one_disk"] = partial(self.fill_disks, 1)
             self.faults["fill_all_disks"] = partial(self.fill_disks, 3)
+        if cluster.object_directory:
+            self.faults["hide_store"] = lambda _: self.hide_store([])
+            self.faults["hide_store_and_erase"] = lambda n: self.hide_store(n[:1])
+        if cluster.replay_node_ids:
+            self.add_replay_faults()
+
+    def add_replay_faults(self) -> None:
+        replay_ids = self.cluster.replay_node_ids
+        # Each takes the IDs of the storage nodes and of the replay nodes, in a random order.
+        faults: dict[str, Callable[[list[int], list[int]], None]] = {
+            "kill_replay_node": lambda _, r: self.stop_nodes(1, signal.SIGKILL, r),
+            "kill_all_replay_nodes": lambda _, r: self.stop_nodes(len(r), signal.SIGKILL, r),
+            "kill_both_roles": lambda n, r: self.stop_nodes(2, signal.SIGKILL, [n[0], r[0]]),
+            "terminate_replay_node": lambda _, r: self.stop_nodes(1, signal.SIGTERM, r),
+            "pause_replay_node": lambda _, r: self.pause_nodes(1, r),
+            "pause_all_replay_nodes": lambda _, r: self.pause_nodes(len(r), r),
+            "pause_both_roles": lambda n, r: self.pause_nodes(2, [n[0], r[0]]),
+            "isolate_replay_node": lambda n, r: self.separate_nodes(r[:1], n + r[1:]),
+            "isolate_both_roles": lambda n, r: self.separate_nodes([n[0], r[0]], n[1:] + r[1:]),
+            "block_replay_links": lambda n, r: self.separate_nodes(n[:1], r),
+            "block_replay_inbound": lambda n, r: self.block_links({(i, r[0]) for i in n}),
+            "block_replay_outbound": lambda n, r: self.block_links({(r[0], i) for i in n}),
+            "erase_replay_node": lambda _, r: self.revert_disk("erase", False, r),
+            "restore_replay_node": lambda _, r: self.revert_disk("restore_copy", False, r),
+            "flip_cache": lambda _, r: self.flip_bits(is_cache_file, r),
+        }
+        if len(replay_ids) > 1:
+            faults["drain_replay_node"] = lambda _, r: self.drain_node(r[0])
+
+        def inject_fault(name: str, node_ids: list[int]) -> None:
+            faults[name](node_ids, self.generator.sample(replay_ids, len(replay_ids)))
+
+        self.faults |= {name: partial(inject_fault, name) for name in faults}
 
     def run_faults(self, names: list[str], duration_s: float) -> None:
         names = names or list(self.faults)
@@ -79,7 +114,7 @@ class FaultInjector:
 
     def stop_nodes(self, count: int, signal_number: int, node_ids: list[int]) -> None:
         self.cluster.stop_nodes(node_ids[:count], signal_number)
-        self.hold_fault(has_quorum=count == 1)
+        self.hold_fault(has_quorum_without(node_ids[:count]))
 
     def pause_nodes(self, count: int, node_ids: list[int]) -> None:
         for node_id in node_ids[:count]:
@@ -89,7 +124,7 @@ class FaultInjector:
             # Other threads run until the thread that receives the signal is scheduled.
             os.waitid(os.P_PID, process.pid, os.WSTOPPED | os.WEXITED | os.WNOWAIT)
             self.cluster.recorder.write_event("pause", start=start, node_id=node_id)
-        self.hold_fault(has_quorum=count == 1)
+        self.hold_fault(has_quorum_without(node_ids[:count]))
         for node_id in node_ids[:count]:
             process = self.cluster.processes[node_id]
             if not os.waitid(os.P_PID, process.pid, os.WSTOPPED | os.WNOHANG | os.WNOWAIT):
@@ -99,19 +134,42 @@ class FaultInjector:
 
     def block_links(self, links: set[tuple[int, int]]) -> None:
         self.cluster.proxy.blocked_links = links
-        self.hold_fault(has_quorum=len(links) < 6)
+        self.hold_fault(has_quorum=not links >= set(itertools.permutations(NODE_IDS, 2)))
         if self.generator.random() < 0.5:
             self.cluster.proxy.close_connections()
         self.cluster.proxy.blocked_links = set()
+
+    def separate_nodes(self, first_ids: list[int], second_ids: list[int]) -> None:
+        links = set(itertools.product(first_ids, second_ids))
+        self.block_links(links | {(second, first) for first, second in links})
+
+    def drain_node(self, node_id: int) -> None:
+        self.cluster.target.run_command("cluster", "drain", str(node_id))
+        self.hold_fault(has_quorum=True)
+        self.cluster.target.run_command("cluster", "resume", str(node_id))
+
+    def hide_store(self, erased_ids: list[int]) -> None:
+        """A regular file replaces the store's directory, so that every request to it fails."""
+        directory, path = self.cluster.object_directory, self.cluster.directory / "hidden-objects"
+        assert directory is not None
+        path.touch()
+        exchange_paths(directory, path)
+        if erased_ids:
+            self.revert_disk("erase", False, erased_ids)
+            self.cluster.start_node(erased_ids[0])
+        self.hold_fault(has_quorum=True)
+        exchange_paths(directory, path)
+        path.unlink()
 
     def revert_disk(self, method: str, has_lagging_peer: bool, node_ids: list[int]) -> None:
         """With a lagging peer, the only node that has the latest appends stays down for a time.
 
         The other two must not form a quorum in that time.
         """
-        target_id, lagging_id, current_id = node_ids
+        target_id = node_ids[0]
         directory = self.cluster.get_data_directory(target_id)
         if has_lagging_peer:
+            _, lagging_id, current_id = node_ids
             self.cluster.proxy.blocked_links = get_links(lagging_id)
             time.sleep(1)
         if method != "erase":
@@ -133,11 +191,11 @@ class FaultInjector:
             self.cluster.start_node(target_id)
             time.sleep(6)
 
-    def flip_bits(self, kind: str, node_ids: list[int]) -> None:
-        """Flips one bit in a non-zero sector of up to 20 files of this kind."""
+    def flip_bits(self, is_selected: Callable[[Path], bool], node_ids: list[int]) -> None:
+        """Flips one bit in a non-zero sector of up to 20 selected files."""
         self.cluster.stop_nodes(node_ids[:1])
         directory = self.cluster.get_data_directory(node_ids[0])
-        paths = [path for path in sorted(directory.rglob("*")) if has_magic(path, FILE_MAGIC[kind])]
+        paths = [path for path in sorted(directory.rglob("*")) if is_selected(path)]
         count = min(len(paths), self.generator.choice([1, 3, 20]))
         for path in self.generator.sample(paths, count):
             data = path.read_bytes()
@@ -170,6 +228,21 @@ class FaultInjector:
 
 def get_links(node_id: int) -> set[tuple[int, int]]:
     return {link for link in itertools.permutations(NODE_IDS, 2) if node_id in link}
+
+
+def has_quorum_without(node_ids: list[int]) -> bool:
+    return len(set(NODE_IDS) - set(node_ids)) >= 2
+
+
+def exchange_paths(first: Path, second: Path) -> None:
+    """Is atomic, since a node would create a missing directory again."""
+    libc = ctypes.CDLL(None, use_errno=True)
+    if libc.renameat2(AT_FDCWD, bytes(first), AT_FDCWD, bytes(second), RENAME_EXCHANGE):
+        raise OSError(ctypes.get_errno(), f"renameat2 cannot exchange {first} and {second}")
+
+
+def is_cache_file(path: Path) -> bool:
+    return "chunk-cache" in path.parts and has_magic(path, b"FLOG")
 
 
 def has_magic(path: Path, magic: bytes) -> bool:

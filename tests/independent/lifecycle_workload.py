@@ -328,7 +328,9 @@ def run_lifecycle_workload(
     directory.mkdir()
     prefix = f"c{uuid.uuid4().hex[:4]}"
     owner, other = (
-        target.create_initial_user(f"{prefix}-{name}", "agent", read=f"{prefix}*")
+        target.create_initial_user(
+            f"{prefix}-{name}", "agent", read=f"{prefix}*"
+        ).select_replay_nodes()
         for name in ["owner", "other"]
     )
     context = Context(prefix, owner, other, stop_load)

@@ -313,6 +313,7 @@ def run_lineage_workload(
     # Without a credential, a caller of MCP is an agent and cannot append to a topic.
     grants = dict.fromkeys(["read", "write", "manage", "group"], "*")
     service = target.create_initial_user(f"l{uuid.uuid4().hex[:6]}", "service", **grants)
+    service = service.select_replay_nodes()
     with contextlib.closing(ProcessGroup(directory, seed)) as processes:
         for index in range(PROCESS_COUNT):
             processes.start_worker(f"lineage-{index}", service, partial(run_rounds, stop_load))

@@ -63,6 +63,12 @@ class Target:
     ca_file: Path | None
     # USER:PASSWORD
     token: str | None
+    replay_bootstrap_servers: str = ""
+
+    def select_replay_nodes(self) -> "Target":
+        """Moves Kafka clients and commands to the replay nodes, if any. HTTP uses all nodes."""
+        servers = self.replay_bootstrap_servers or self.bootstrap_servers
+        return replace(self, bootstrap_servers=servers)
 
     def build_kafka_configs(self) -> tuple[dict[str, Any], dict[str, Any]]:
         """Returns confluent-kafka's and kafka-python's settings, with a random SASL mechanism."""

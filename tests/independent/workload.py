@@ -152,32 +152,35 @@ def start_load(
     service: Target,
     agent: Target,
 ) -> None:
+    replay_service = service.select_replay_nodes()
     for name, target, worker, count in [
         ("producer", service, run_producer, PRODUCER_COUNT),
         ("prober", service, run_prober, 3),
+        ("replay-prober", replay_service, run_prober, 2 if admin.replay_bootstrap_servers else 0),
         ("committer", service, run_committer, 1),
         ("trimmer", service, run_trimmer, 1),
         # Only an administrator can give a fork the name of a deleted topic.
-        ("forker", admin, run_forker, 1),
+        ("forker", admin.select_replay_nodes(), run_forker, 1),
         ("agent-forker", agent, run_forker, 3),
     ]:
         for index in range(count):
             processes.start_worker(f"{name}-{index}", target, partial(worker, context, index))
     for index in range(SHORT_LIVED_PRODUCER_COUNT):
-        processes.start_worker(f"short-lived-producer-{index}", service, growing.run_producers)
+        target = service if index else replay_service
+        processes.start_worker(f"short-lived-producer-{index}", target, growing.run_producers)
     for index in range(EXPIRING_PRODUCER_COUNT):
-        processes.start_worker(
-            f"expiring-producer-{index}", service, growing.run_expiring_producers
-        )
+        target = service if index else replay_service
+        processes.start_worker(f"expiring-producer-{index}", target, growing.run_expiring_producers)
     processes.start_worker("growth", service, growing.run_growth)
 
 
 def start_members(processes: ProcessGroup, context: Context, service: Target) -> None:
-    """The classic group has members of both libraries."""
+    """The classic group has members of both libraries. Members use nodes of both roles."""
     for protocol, index in itertools.product(PROTOCOLS, range(MEMBER_COUNT)):
         library = LIBRARIES[index % 2 if protocol == "classic" else 0]
         worker = partial(run_member, context, library, protocol)
-        processes.start_worker(f"{protocol}-member-{index}", service, worker)
+        target = service.select_replay_nodes() if index else service
+        processes.start_worker(f"{protocol}-member-{index}", target, worker)
 
 
 @contextlib.contextmanager
