@@ -122,7 +122,7 @@ def report_violations(directory: Path, no_quorum_intervals: list[list[float]]) -
         events.append({"kind": "no_quorum", "start": start + shift_s, "end": end + shift_s})
     violations = check_history(events)
     print(json.dumps(count_operations(events)))
-    faults = [event for event in events if event["kind"] == "no_quorum"]
+    faults = [event for event in events if event["kind"] in ("no_quorum", "full_disk")]
     for name, check_events, count_events in [
         (lineage_workload.SUBDIRECTORY, check_lineage_history, count_lineage_operations),
         (lifecycle_workload.SUBDIRECTORY, check_lifecycle_history, count_lifecycle_operations),

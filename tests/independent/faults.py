@@ -22,6 +22,8 @@ FILE_MAGIC = {
     "blob": b"FLOGBLOB",
 }
 SECTOR_SIZE = 512
+# These can exhaust the pin budget, which stops the continuous forks.
+DISK_FAULTS = ("disk_limit", "fill_one_disk", "fill_all_disks")
 AT_FDCWD, RENAME_EXCHANGE = -100, 2
 
 
@@ -104,6 +106,8 @@ class FaultInjector:
             self.cluster.recorder.write_event("fault", name=name, node_ids=node_ids)
             self.faults[name](node_ids)
             self.cluster.wait_until_ready()
+            if name in DISK_FAULTS:
+                self.cluster.recorder.write_event("full_disk", start=start)
             time.sleep(self.generator.uniform(1, 3))
 
     def hold_fault(self, has_quorum: bool) -> None:

@@ -82,6 +82,13 @@ def create_log(
     return int(retry_query(send_request))
 
 
+def record_stop(session: Session, log: str, topic: str) -> None:
+    """Writes a `stop` event if the fork `log` says that it no longer follows `topic`."""
+    _, reply = session.retry_request(partial(session.target.send_request, f"/v1/forks/{log}"))
+    if reply.get("is_stopped"):
+        session.recorder.write_event("stop", log=log, topic=topic)
+
+
 def scan_whole_log(session: Session, log: str, partition_count: int = PARTITION_COUNT) -> None:
     def scan_from_start(partition: int) -> bool | None:
         offset = get_offset(session, "start_offset", log, partition)

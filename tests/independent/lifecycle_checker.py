@@ -1,5 +1,6 @@
 """Replays the history of `lifecycle_workload` on a sequential model."""
 
+import math
 import re
 from collections import Counter, defaultdict
 from typing import Any
@@ -43,8 +44,11 @@ def check_existence(events: list[Event]) -> Violations:
             yield "existence", describe_event(event)
 
 
-def check_contents(events: list[Event]) -> Violations:
-    """The model copies a parent's values, and ignores retention and drops."""
+def replay_contents(events: list[Event], stop_times: dict[str, float]) -> Violations:
+    """The model copies a parent's values, and ignores retention and drops.
+
+    No fork receives the appends to a topic from its entry in `stop_times`.
+    """
     contents: dict[str, list[str]] = {}
     followers = defaultdict(list)
 
@@ -61,9 +65,26 @@ def check_contents(events: list[Event]) -> Violations:
         elif event["kind"] == "append":
             if event["offset"] != (expected_offset := len(contents[event["log"]])):
                 yield "acknowledged_offset", f"expected {expected_offset}: {describe_event(event)}"
+            if event["end"] >= stop_times.get(event["log"], math.inf):
+                followers[event["log"]].clear()
             append_value(event["log"], event["value"])
         elif event["kind"] == "content" and event["values"] != contents[event["log"]]:
             yield "exact_content", f"expected {contents[event['log']]}: {describe_event(event)}"
+
+
+def find_stop_time(events: list[Event], topic: str) -> float:
+    """Returns the append that explains the most answers, of those after a disk became full."""
+    times = [event["end"] for event in events if event.get("log") == topic]
+    faults = [e for e in events if e["kind"] == "full_disk" and times[0] < e["end"]]
+    candidates = [time for time in times if any(fault["start"] < time for fault in faults)]
+    return min(
+        [math.inf, *candidates], key=lambda time: len(list(replay_contents(events, {topic: time})))
+    )
+
+
+def check_contents(events: list[Event]) -> Violations:
+    topics = {event["topic"] for event in events if event["kind"] == "stop"}
+    return replay_contents(events, {topic: find_stop_time(events, topic) for topic in topics})
 
 
 def check_keyed_appends(events: list[Event]) -> Violations:

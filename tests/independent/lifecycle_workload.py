@@ -18,7 +18,7 @@ from pathlib import Path
 from typing import Any
 
 from independent.clients import Session
-from independent.forks import create_log
+from independent.forks import create_log, record_stop
 from independent.history import Recorder
 from independent.processes import ProcessGroup
 from independent.target import RETRIABLE_STATUSES, Target, get_records_path, retry_query
@@ -291,6 +291,7 @@ class Scenarios:
         for log in logs[1:]:
             self.final_steps.append(partial(self.read_values, self.context.owner, log))
             self.final_steps[-1]()
+            self.final_steps.append(partial(record_stop, self.session, log, logs[0]))
 
 
 def repeat_scenario(

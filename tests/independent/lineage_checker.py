@@ -102,6 +102,18 @@ def check_contents(model: LineageModel) -> Violations:
                 yield "no_loss", f"{key} has {actual} at {offset}: {describe_event(event)}"
 
 
+def is_valid_stop(model: LineageModel, log: str, inherited: list[str], expected: list[str]) -> bool:
+    """A topic's stopped fork lacks only a suffix that was not confirmed before a disk was full."""
+    creation, count = model.creations[log], len(inherited)
+    parent = creation["parent"]
+    is_reported = any((e["log"], e["topic"]) == (log, parent) for e in model.events["stop"])
+    if not is_reported or inherited != expected[:count]:
+        return False
+    stop_time = min(model.get_confirmation_time(parent, item) for item in expected[count:])
+    faults = model.events["full_disk"]
+    return any(creation["start"] < fault["end"] and fault["start"] < stop_time for fault in faults)
+
+
 def check_inheritance(model: LineageModel) -> Violations:
     for log, parent, partition in model.list_fork_partitions():
         contents, creation = model.contents[log, partition], model.creations[log]
@@ -110,7 +122,7 @@ def check_inheritance(model: LineageModel) -> Violations:
             item for item in model.contents[parent, partition] if not model.is_own(log, item)
         ]
         if creation["configs"]["fork.mode"] == "continuous":
-            if inherited != expected:
+            if inherited != expected and not is_valid_stop(model, log, inherited, expected):
                 yield "continuous_order", f"partition {partition} of {log} differs from {parent}"
             continue
         count = len(inherited)
@@ -241,7 +253,7 @@ CHECKS = [
 
 
 def check_lineage_history(events: list[Event]) -> dict[str, list[str]]:
-    """Returns the violations by promise. `events` includes the faults' `no_quorum` events."""
+    """Returns the violations by promise. `events` includes `no_quorum` and `full_disk` events."""
     kinds = {event["kind"] for event in events}
     if "failure" in kinds or not kinds >= {"complete", "acknowledgement"}:
         messages = [event["message"] for event in events if event["kind"] == "failure"]

@@ -21,7 +21,7 @@ from typing import Any
 from urllib.parse import urlencode
 
 from independent.clients import CODECS, LIBRARIES, Producer, Session
-from independent.forks import create_log, get_timestamp_ms
+from independent.forks import create_log, get_timestamp_ms, record_stop
 from independent.history import Recorder, RecordId, build_value, identify_record
 from independent.processes import ProcessGroup
 from independent.target import RETRIABLE_STATUSES, Response, Target, get_records_path, retry_query
@@ -289,6 +289,7 @@ class Round:
             self.repeat_append()
         for log in self.logs[1:]:
             retry_query(partial(self.promote_fork, log, is_final=True))
+            record_stop(self.session, log, self.topic)
         scans = [partial(scan_partition, *key) for key in itertools.product(self.logs, PARTITIONS)]
         with ThreadPoolExecutor(len(self.logs)) as executor:
             list(executor.map(retry_query, scans))

@@ -80,3 +80,18 @@ def test_mutation_is_reported(promise: str, event_name: str, fields: dict[str, A
     events = build_history()
     events[event_name].update(fields)
     assert list(check_lifecycle_history(list(events.values()))) == [promise]
+
+
+@pytest.mark.parametrize(
+    ("is_reported", "fault_time", "is_valid"),
+    [(True, 2, True), (False, 2, False), (True, 3.5, False), (True, -5, False)],
+)
+def test_stop_needs_a_report_and_a_full_disk(
+    is_reported: bool, fault_time: float, is_valid: bool
+) -> None:
+    events = build_history()
+    events["fork append"]["offset"], events["content"]["values"] = 0, ["b"]
+    events["fault"] = {"kind": "full_disk", "start": fault_time, "end": fault_time + 1}
+    if is_reported:
+        events["stop"] = {"kind": "stop", "log": "fork", "topic": "topic"}
+    assert (check_lifecycle_history(list(events.values())) == {}) == is_valid

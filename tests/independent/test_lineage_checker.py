@@ -100,3 +100,23 @@ def test_mutation_is_reported(promise: str) -> None:
     events = build_history()
     MUTATIONS[promise](events)
     assert promise in check_lineage_history(list(events.values()))
+
+
+@pytest.mark.parametrize(
+    ("stopped_log", "fault_event_name", "record_ids", "is_valid"),
+    [
+        ("fork", Y, [A, X, Y], True),
+        ("severed", Y, [A, X, Y], False),
+        ("fork", "conditional", [A, X, Y], False),
+        ("fork", "create topic", [A, X, Y], False),
+        ("fork", "create fork", [X, Y, B], False),
+    ],
+)
+def test_stop_needs_a_report_and_a_full_disk(
+    stopped_log: str, fault_event_name: str, record_ids: list[str], is_valid: bool
+) -> None:
+    events = build_history()
+    replace_scan("fork", record_ids)(events)
+    events["fault"] = {**events[fault_event_name], "kind": "full_disk"}
+    events["stop"] = {"kind": "stop", "log": stopped_log, "topic": "topic"}
+    assert ("continuous_order" not in check_lineage_history(list(events.values()))) == is_valid
