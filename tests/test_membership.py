@@ -15,6 +15,7 @@ import pytest
 
 from support.clients import ConfluentClient, ConfluentProducer, Record
 from support.cluster import Cluster, Node, find_free_base_port, run_cluster
+from support.raw import Connection, build_metadata
 from support.waiting import TIMEOUT_S, wait_until
 from test_recovery import PARTITION_COUNT, run_loads, wait_for_progress
 
@@ -182,6 +183,12 @@ def test_mistaken_commands_are_refused_with_their_cause(cluster: Cluster) -> Non
     assert get_status(cluster)["problems"] == []
 
 
+def refuses_metadata(node: Node, topic: str) -> bool:
+    with contextlib.closing(Connection(node.kafka_address)) as connection:
+        connection.send_requests(build_metadata(topic))
+        return connection.receive_frame() is None
+
+
 def test_last_node_continues_after_recovery(
     cluster: Cluster, confluent: ConfluentClient, topic: str, fork: str
 ) -> None:
@@ -189,6 +196,8 @@ def test_last_node_continues_after_recovery(
     confluent.create_fork(fork, topic)
     wait_until_balanced(cluster, 3)
     cluster.kill_nodes([1, 3])
+    wait_until(lambda: refuses_metadata(cluster.nodes[2], topic), "node 2 to notice its isolation")
+    assert "1 of 3 alive" in run_command(cluster, "cluster status").stdout
 
     preview = run_command(cluster, "cluster recover --lost-nodes 1,3").stdout
     assert "What may be lost" in preview

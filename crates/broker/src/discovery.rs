@@ -55,10 +55,11 @@ impl Client {
     pub(crate) fn check_discovery(&mut self, key: ApiKey, version: i16) -> io::Result<()> {
         use ApiKey::*;
         let is_discovery = match key {
-            Metadata | DescribeCluster | FindCoordinator | InitProducerId => true,
+            Metadata | FindCoordinator | InitProducerId => true,
+            // Each command starts with these two, and `cluster status` and `recover` must reach any node.
+            DescribeCluster => !self.is_forklog_client,
             ApiVersions => {
                 self.is_forklog_client = version == 0;
-                // `forklog cluster status` must reach any node.
                 !self.is_forklog_client
             }
             // aiokafka starts with ApiVersions 0 too, but fetches with an older version.
