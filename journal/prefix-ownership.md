@@ -11,6 +11,7 @@ history. A node with another bucket, or with a directory that is not shared, wou
 | --- | --- |
 | Another cluster | The object `owner` is created conditionally, and names the cluster's random ID. |
 | Nodes with different stores | The catalog binds the cluster to the random ID in `owner` only once every storage node reports it. |
+| A node that loses its mount | Each upload reads `owner` between its write and its read-back. The periodic read alone [lost records](independent-check.md#check-of-replay-nodes-and-the-object-store). |
 | A restore of files | It gives each disk a new incarnation. The map lists the owner's incarnations, and a listed node vouches for a new disk. After a restore of all disks, none is listed. |
 | A restore of volumes, which no node can see | Every 10 minutes the owner commits a new claim, and then writes it to `owner`. A copy finds a claim that it has not committed. |
 

@@ -16,6 +16,7 @@ use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, timeout};
 
+use crate::marker::{Marker, check_marker, read_marker};
 use crate::metrics::{RequestKind, StoreMetrics};
 
 const MAX_CONCURRENT_REQUESTS: usize = 128;
@@ -115,6 +116,10 @@ impl StoreClient {
         format!("{}/{object_id}", self.get_directory(shard_id))
     }
 
+    pub(crate) async fn fetch_marker(&self) -> io::Result<Option<Marker>> {
+        self.send_request(RequestKind::Get, read_marker(&*self.store)).await
+    }
+
     /// Writes a new object of `epoch`, and reads it back. After an error, a sweep removes whatever
     /// was or will be written.
     pub async fn upload_object(
@@ -129,6 +134,9 @@ impl StoreClient {
         let write = self.store.write_object(&key, parts);
         self.send_request_within(max_duration, RequestKind::Put, write).await?;
         self.metrics.written_bytes.inc_by(expected.0);
+        // The directory below a lost mount also accepts the object and returns it.
+        let marker = self.fetch_marker().await?;
+        check_marker(marker.as_ref(), &self.cluster.map.load()).map_err(io::Error::other)?;
         let read = self.store.read_object(&key, None);
         let content = self.send_request_within(max_duration, RequestKind::Get, read).await?;
         self.metrics.read_bytes.inc_by(content.len() as u64);

@@ -15,7 +15,7 @@ use forklog_storage::SegmentError;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::client::StoreClient;
-use crate::marker::{MARKER_KEY, Marker, check_marker, read_marker};
+use crate::marker::{MARKER_KEY, Marker, check_marker};
 use crate::metrics::RequestKind;
 
 const PASS_INTERVAL: Duration = Duration::from_secs(1);
@@ -84,10 +84,6 @@ impl Ownership {
         }
     }
 
-    async fn fetch_marker(&self) -> io::Result<Option<Marker>> {
-        self.client.send_request(RequestKind::Get, read_marker(&*self.client.store)).await
-    }
-
     fn create_marker(&self, store_id: u64, claim: PrefixClaim) -> Marker {
         let cluster = &self.client.cluster;
         let (cluster_id, cluster_uid) =
@@ -96,7 +92,7 @@ impl Ownership {
     }
 
     async fn fetch_or_create_marker(&self) -> io::Result<Option<Marker>> {
-        let (marker, cluster) = (self.fetch_marker().await?, &self.client.cluster);
+        let (marker, cluster) = (self.client.fetch_marker().await?, &self.client.cluster);
         let map = cluster.map.load_full();
         if marker.is_some()
             || map.object_store.is_some()
@@ -109,7 +105,7 @@ impl Ownership {
         let request = self.client.store.create_object(MARKER_KEY, content);
         match self.client.send_request(RequestKind::Put, request).await {
             Err(error) if error.kind() != io::ErrorKind::AlreadyExists => Err(error),
-            _ => self.fetch_marker().await,
+            _ => self.client.fetch_marker().await,
         }
     }
 
@@ -192,7 +188,7 @@ impl Ownership {
         let binding = map.object_store.as_ref().ok_or_else(|| {
             RequestError::invalid_request("the cluster has not started to use an object store")
         })?;
-        let marker = self.fetch_marker().await.map_err(SegmentError::Io)?;
+        let marker = self.client.fetch_marker().await.map_err(SegmentError::Io)?;
         if marker.is_some() {
             check_marker(marker.as_ref(), &map).map_err(RequestError::invalid_request)?;
         }

@@ -36,6 +36,8 @@ pub struct ObjectStoreFaults {
     pub corrupt_write_probability: f64,
     /// Their requests are denied, as with expired credentials.
     pub denied_hosts: BTreeSet<String>,
+    /// Each reaches a directory of its own instead, as below the mount point of a shared file system.
+    pub unmounted_hosts: BTreeSet<String>,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -157,8 +159,14 @@ impl Client {
         Ok(faults)
     }
 
+    fn get_url(&self, key: &str) -> String {
+        let is_unmounted = self.store.lock_state().faults.unmounted_hosts.contains(&self.host_name);
+        format!("{}{}{key}", if is_unmounted { &self.host_name } else { "" }, self.prefix)
+    }
+
     fn get_content(&self, key: &str) -> io::Result<Bytes> {
-        let content = self.store.lock_state().objects.get(&(self.prefix.clone() + key)).cloned();
+        let url = self.get_url(key);
+        let content = self.store.lock_state().objects.get(&url).cloned();
         content.ok_or_else(|| io::Error::new(io::ErrorKind::NotFound, format!("NoSuchKey {key}")))
     }
 
@@ -168,9 +176,9 @@ impl Client {
         key: &str,
         content: Option<Bytes>,
     ) -> io::Result<()> {
-        let mut state = self.store.lock_state();
+        let (url, mut state) = (self.get_url(key), self.store.lock_state());
         state.counts.written_bytes += content.as_ref().map_or(0, |content| content.len() as u64);
-        let change = (self.prefix.clone() + key, content);
+        let change = (url, content);
         self.store.context.record_event(&change);
         if self.store.sample_fault(faults.late_effect_probability) {
             let delay = faults.max_effect_delay.mul_f64(self.store.context.lock_random().random());
@@ -231,7 +239,7 @@ impl ObjectStore for Client {
     }
 
     fn list_names(&self, directory: &str) -> BoxStream<'static, io::Result<String>> {
-        let (client, prefix) = (self.clone(), format!("{}{directory}/", self.prefix));
+        let (client, prefix) = (self.clone(), self.get_url(directory) + "/");
         let list = async move {
             client.send_request().await?;
             let state = client.store.lock_state();

@@ -33,7 +33,7 @@ const MAX_SWEEP_RETRY_DELAY: Duration = Duration::from_secs(3600);
 const UPLOAD_DELAY_MS: i64 = 30_000;
 /// Nothing waits once a replica's disk is this full.
 const URGENT_DISK_PERCENT: u64 = 50;
-/// An object takes five requests, so 1.5 GB/s takes 300 a second.
+/// An object takes six requests, so 1.5 GB/s takes 360 a second.
 const TARGET_OBJECT_BYTES: u64 = 24 << 20;
 /// Bounds one call on the replication thread, and one entry.
 const MAX_PLANNED_CHUNKS: usize = 512;

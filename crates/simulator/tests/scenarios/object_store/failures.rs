@@ -51,6 +51,29 @@ fn a_replica_with_expired_credentials_keeps_its_copies() {
 }
 
 #[test]
+fn a_replica_that_loses_the_mount_of_the_store_replaces_no_object() {
+    run_store_scenario(async |scenario| {
+        scenario.set_topic_config(LOCAL_RETENTION_MS, -1).await?;
+        scenario.append_records(TOPIC, 0..300).await?;
+        scenario.wait_until_uploaded().await?;
+        let (store, node) = (scenario.get_store(), &scenario.cluster.nodes[2]);
+        let list_hosts = || [node.host.get_name().into()].into();
+        // The other replicas evict their copies first.
+        store.set_faults(ObjectStoreFaults { denied_hosts: list_hosts(), ..Default::default() });
+        scenario.set_topic_config(LOCAL_RETENTION_MS, 0).await?;
+        sleep(Duration::from_secs(2)).await;
+        store.set_faults(ObjectStoreFaults { unmounted_hosts: list_hosts(), ..Default::default() });
+        scenario.wait_for_problem("the prefix is not the one").await?;
+        sleep(COLLECTION_TIMEOUT).await;
+        assert!(node.get_segment_bytes() > 50_000);
+        store.set_faults(Default::default());
+        scenario.cluster.wait_until_segments_are_deleted().await?;
+        scenario.restart_cluster().await?;
+        scenario.check_records(TOPIC, 0..300).await
+    });
+}
+
+#[test]
 fn an_object_that_is_lost_before_the_eviction_is_uploaded_again() {
     run_store_scenario(async |scenario| {
         scenario.set_topic_config(LOCAL_RETENTION_MS, -1).await?;
