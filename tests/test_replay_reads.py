@@ -95,6 +95,11 @@ def test_cache_survives_a_restart_and_refetches_what_is_damaged(
     history = produce_history(production, topic)
     wait_until(lambda: count_persistent_bytes() >= expected_bytes, "sealed chunks to be cached")
     cluster.kill_nodes([node.node_id])
+    # Otherwise the controller can act on the failure after the node is ready again.
+    wait_until(
+        lambda: sum_metric(cluster.storage_nodes.values(), "serving_replay_nodes") == 0,
+        "the replay node to leave the routing",
+    )
     cluster.restart_nodes([node.node_id])
     if damage == "erase":
         shutil.rmtree(directory, ignore_errors=True)

@@ -77,7 +77,8 @@ pub(super) struct Fills {
     store: Arc<EntryStore>,
     /// By entry key. A fill outlives its readers, so that a retry finds the entry.
     active: Mutex<HashMap<u64, Shared<RemoteHandle<FillResult>>>>,
-    permits: Semaphore,
+    /// By [`Lifetime`], since the origin of a persistent chunk can wait for a temporary one.
+    permits: [Semaphore; 2],
     permit_count: usize,
     pub missed_bytes: AtomicU64,
     pub prefetched_bytes: AtomicU64,
@@ -86,7 +87,7 @@ pub(super) struct Fills {
 impl Fills {
     pub fn new(store: Arc<EntryStore>, buffer_bytes: usize) -> Self {
         let permit_count = (buffer_bytes / MAX_PART_LENGTH).max(16);
-        let (active, permits) = (Mutex::default(), Semaphore::new(permit_count));
+        let (active, permits) = (Mutex::default(), [permit_count; 2].map(Semaphore::new));
         Self {
             store,
             active,
@@ -127,7 +128,7 @@ impl Fills {
     }
 
     async fn run_fill(self: Arc<Self>, fill: Fill) -> FillResult {
-        let _permit = self.permits.acquire().await;
+        let _permit = self.permits[fill.lifetime as usize].acquire().await;
         let (key, result) = (fill.get_entry_key(), fill.fetch_pieces().await);
         if let Ok(pieces) = &result {
             let is_prefetch = fill.cause == FillCause::Prefetch;
