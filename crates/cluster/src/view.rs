@@ -115,7 +115,7 @@ impl ClusterView {
                     let known = &shards[shard_id as usize];
                     let term_starts = match term - known.term {
                         0 => known.term_starts,
-                        _ if known.term == 0 => [None; 2],
+                        _ if known.term == 0 => [Some(now), None],
                         1 => [Some(now), known.term_starts[0]],
                         _ => [Some(now); 2],
                     };

@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use forklog_client::protocol::messages::*;
 use forklog_client::{Connection, ForkOptions, ProducerIdentity, check_error_code};
-use forklog_simulator::ClusterSettings;
+use forklog_simulator::{ClusterSettings, Node};
 use futures::future::join;
 use tokio::time::sleep;
 
@@ -222,6 +222,21 @@ fn late_group_deletion_is_refused_if_another_coordinator_took_its_retry() {
 
 #[test]
 fn late_group_deletion_through_a_replay_node_is_refused_by_the_next_coordinator() {
+    check_forwarded_deletion_after(async |_, coordinator| {
+        coordinator.shut_down().await;
+        Ok(())
+    });
+}
+
+#[test]
+fn late_group_deletion_through_a_replay_node_is_refused_by_a_restarted_coordinator() {
+    check_forwarded_deletion_after(async |scenario, _| scenario.restart_cluster().await);
+}
+
+/// `replace_coordinator` ends the process that has taken the retry.
+fn check_forwarded_deletion_after(
+    replace_coordinator: impl AsyncFn(&Scenario, &Node) -> Result<()>,
+) {
     let settings = ClusterSettings { replay_node_count: 1, ..ClusterSettings::default() };
     run_scenario_with(&settings, async |scenario| {
         let (coordinator, _) = scenario.get_roles().await?;
@@ -230,7 +245,7 @@ fn late_group_deletion_through_a_replay_node_is_refused_by_the_next_coordinator(
         let later_steps = async {
             scenario.client.delete_group(GROUP).await?;
             send_on_new_connections(scenario, &[ApiKey::OffsetCommit]).await?;
-            coordinator.shut_down().await;
+            replace_coordinator(scenario, coordinator).await?;
             sleep(Duration::from_secs(5)).await;
             Ok(())
         };
