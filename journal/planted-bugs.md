@@ -100,3 +100,45 @@ the scenarios nor the seeds caught the lease or the recreated tail. The new faul
 | `refine_start` ignores a chunk's append marks | `records_inside_an_old_chunk_expire_…` |
 | `drop_owners` keeps group offsets | `group_offsets_of_a_dropped_fork_are_freed` |
 | `DiskIdentity::open` ignores the change time | `node_restored_in_place_does_not_vote_…` |
+
+## Replay nodes and descriptor leases
+
+The same method, on the server of `5cc5619` with the workload of `ebdf366`. In that build every fetch confirmed its high watermark,
+to exclude the second real bug below. `verify` ran for 30 s with `--replay-nodes 2 --faults none --seed 1 --step-interval 50ms`.
+
+| Bug | Exact change | Failed seeds of 0 to 9, `--replay-nodes 2` | `verify`: violations, and the first |
+| --- | --- | --- | --- |
+| Stale end offset | `Mirror::is_fresh` is true after the first sync. | 10 | 174, `FreshContinuousFork` |
+| Reordered forward | `send_messages` reverses the appends that are queued together. | 4 | 26, `ProducerOrder` |
+| Cached chunk of a reused name | A chunk's cache key is its log's name, its partition and its first offset. | 9 | 14, `NoStaleName` |
+| Lease not revoked | `DescriptorCache::revoke_lease` does nothing. | 10 | 415, `FreshEndOffset` |
+
+Every producer of the workload was idempotent, and a sequence check turns a reordering into a retry. So the generator
+`unsequenced-appends` was added; each seed's first violation is in one of its logs.
+
+Narrower variants, each with 16 seeds and only the faults named:
+
+| Bug | Faults | Failed seeds | Failed scenarios |
+| --- | --- | --- | --- |
+| The leader waits only 100 ms for a holder | `ReplayControllerLinkCut`, `ReplayPause` | 4 | 2 |
+| A new leader does not wait for old leases | `Shutdown`, `ReplayIsolatedNode` | 2 | 1 |
+| A grant counts although its revocation came first | None | 1 | Not run |
+| A mirror trusts a sync without proof of leadership | `ReplayDeposedLeader` (new) | 2 | 1 (new) |
+| The receiver of forwards has no lock and no sequence check | `ReplayLeaderLinkCut`, `ReplayConnectionReset` | **0** | Not run |
+
+`ReplayIsolatedNode` missed the first variant, since an isolated node can read nothing anyway. Four faults of the storage nodes
+missed the fourth in 32 seeds: the replay node must reach the old leader, and not the new one. The last probably needs appends that wait
+for admission, which the light workload rarely causes.
+
+### Real bugs that the runs found
+
+| Symptom | Cause | Fix |
+| --- | --- | --- |
+| In 14 of 20 seeds without faults, a continuous fork showed its promoted records twice. | A promotion extends the fork's merge list, but reported only the parent's log as changed. | `b1f9117` |
+| In 3 of 60 seeds, a fetch had a stale high watermark. | A full response that continued a replay waited for no leader. | [replay-reads.md](replay-reads.md) |
+| In 7 of 900 seeds and in `verify`, a late DeleteGroups or OffsetDelete removed newer offsets. | A request returns to its coordinator after two elections, but a replay node forwards it after one. | `08487ef` |
+| The same, in 1 of 1,000 further seeds. | A restart erases the coordinator's history of retries, and closes no connection to a replay node. | Requests from before its start are refused. |
+| In one seed, a dropped name existed again. | A creation that had timed out between two nodes was not superseded by a later one on the same connection. This needs no replay node. | `6797615` |
+
+Three `NoStalePosition` failures were the workload's: it moved a production consumer from a storage node to a replay node, which
+no Metadata response does.
