@@ -61,23 +61,31 @@ of each batch is rewritten; it was not tried.
 ## One reader
 
 `tests/measure_replay.py --only single --set memory_limit_mb=1024 --set segment_size_kb=1024 --qdisc "tbf rate 1800mbit burst 128k limit 8m"`:
-kcat on its defaults, in MB/s, with a TCP stream of 216 to 224 and no added delay. The host had a load of 60 to 100 on 32 cores, which starves
-threads of idle priority. So these three alternating rounds show directions and no more.
+kcat on its defaults, in MB/s, with a TCP stream of 212 to 224 and no added delay. The host had a load of 60 to 100 on 32 cores.
+That starved the storage nodes' fork threads: rates varied from 10 to 205, and cold fetches ran into their 8 s timeout. For these three
+alternating rounds those threads were raised to normal priority from outside.
 
 | | One partition, 100 KB batches | One partition, 1 KB | 2,000 partitions, 1 KB |
 | --- | --- | --- | --- |
-| Topic, from the storage nodes' disks | 84, 93, 117 | 93, 86, 96 | 187, 167, 208 |
-| Fork, replay node | 80, 28, 205 | 47, 164, 164 | 33, 57, 115 |
-| The same without read-ahead | 79, 74, 136 | 106, 124, 105 | 16, 52, 83 |
-| The same with responses of 1 MiB | 61, 193, 208 | 44, 139, 170 | 10, 46, 60 |
-| Fork, plain nodes | 156, 10, 160 | 18, 20, 136 | 103, 141, 204 |
-| The same without both | 22, 25, 38 | 12, 48, 44 | 20, 153, 112 |
+| Topic, from the storage nodes' disks | 79, 109, 91 | 78, 96, 83 | 148, 169, 213 |
+| Fork, replay node | 163, 176, 165 | 134, 109, 157 | 79, 92, 101 |
+| The same without read-ahead | 115, 126, 124 | 106, 108, 113 | 79, 76, 97 |
+| The same with responses of 1 MiB | 196, 191, 170 | 119, 138, 125 | 45, 40, 43 |
+| Fork, plain nodes | 137, 163, 140 | 137, 124, 136 | 179, 175, 178 |
+| The same without both | 96, 114, 104 | 88, 105, 80 | 136, 142, 126 |
+
+The client limits one partition to 1 MiB anyway, so the second and fourth rows differ there only by noise. A fork of one partition now beats
+its topic, whose reads have no read-ahead, but stays below 80% of the stream. The wide replay through a replay node misses both goals.
+
+One suspect for that: a sync whose 512 KiB of records were used up listed each further log's few batches as a provisional chunk of their own. Such logs now
+wait for the next sync. With all records unsealed, two debug builds side by side gave 66, 105 and 91 before, and 97, 116 and 115 after.
+So it is at most a part of the cause, and the rest is not known.
 
 librdkafka sends one ListOffsets request for each partition, and each waits at least for the 2 ms between syncs. They now overlap; that
 was not measured by itself.
 
 ## Left
 
-- A wide replay of 25 KB chunks takes a disk read for each chunk. Reading neighbours in a region together is the next step.
+- A wide replay of 25 KB chunks takes a disk read for each chunk. Reading neighbours in a region together was not tried.
 - A fork's own records come back from the leader, although the replay node has just forwarded them.
 - A mirror forgets deleted chunks only from the start of a log, so its list keeps those above a long-lived pin until the leader changes.

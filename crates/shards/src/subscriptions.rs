@@ -11,6 +11,7 @@ use forklog_cluster::protocol::{HistoryId, LogSubscription, ShardDelta, Subscrip
 use forklog_core::shard::{LogCursor, Shard, StopTable};
 use forklog_core::{LogId, NodeId};
 use forklog_env::{Environment, HashMap};
+use forklog_storage::MAX_BLOCK_LENGTH;
 use futures::task::AtomicWaker;
 use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
@@ -178,6 +179,7 @@ impl Subscriptions {
         let mut subscription = self.take_subscription(context, changes.previous_sync_id)?;
         let Subscription { logs, changed_log_ids, stops, durable_index: synced_index, .. } =
             &mut subscription;
+        let requested_log_ids = BTreeSet::from_iter(changes.logs.iter().map(|(log_id, _)| *log_id));
         for (log_id, change) in changes.logs {
             if let Some(mut log) = change {
                 if changes.history_id != history_id {
@@ -195,10 +197,17 @@ impl Subscriptions {
             let unsealed = logs.iter().filter(|(_, log)| log.cursor.has_unsealed_records());
             changed_log_ids.extend(unsealed.map(|(log_id, _)| log_id));
         }
-        let mut deltas = Vec::new();
+        let (mut deltas, mut skipped_log_ids) = (Vec::new(), Vec::new());
         while context.remaining_items > 0
             && let Some(log_id) = changed_log_ids.pop_first()
         {
+            // Its few new batches would become a tiny provisional chunk, which takes a read of its own.
+            if context.remaining_record_bytes < MAX_BLOCK_LENGTH
+                && !requested_log_ids.contains(&log_id)
+            {
+                skipped_log_ids.push(log_id);
+                continue;
+            }
             let cursor = &mut logs.get_mut(&log_id).expect("a changed log is subscribed").cursor;
             let max_bytes = context.remaining_record_bytes;
             let delta = shard.create_log_delta(log_id, *cursor, durable_index, max_bytes);
@@ -209,6 +218,7 @@ impl Subscriptions {
             changed_log_ids.extend((!delta.is_complete).then_some(log_id));
             deltas.push(delta);
         }
+        changed_log_ids.extend(skipped_log_ids);
         let has_new_stops = stops.as_ref() != Some(shard.get_stops());
         let delta = ShardDelta {
             history_id,
