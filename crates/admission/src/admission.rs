@@ -87,8 +87,6 @@ impl Admission {
         let byte_count = byte_count + batch_count * APPEND_OVERHEAD_BYTES;
         let admission = async {
             self.pacer.admit_work(principal_key, ForkWork::Append { byte_count }).await;
-            let byte_count =
-                if forklog_env::Mechanism::Staged.is_disabled() { 0 } else { byte_count };
             self.staged_appends.reserve_bytes(principal_key, byte_count).await
         };
         let _permit = self.backlogs.track_wait(principal_key, admission).await;
@@ -97,9 +95,7 @@ impl Admission {
 
     /// Hold the permit until the append is applied.
     pub async fn admit_append(&self, append: StagedAppend) -> BytePermit {
-        let byte_count =
-            if forklog_env::Mechanism::InFlight.is_disabled() { 0 } else { append.byte_count };
-        self.appends.reserve_bytes(append.principal_key, byte_count).await
+        self.appends.reserve_bytes(append.principal_key, append.byte_count).await
     }
 
     /// Bounds the batches that scans hold in memory. A step waits in order, so a long scan delays a

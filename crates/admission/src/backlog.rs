@@ -147,11 +147,7 @@ impl ReplayBacklogs {
         node_ids: impl Iterator<Item = [Option<NodeId>; 2]>,
     ) -> Result<()> {
         let (current, recent) = (self.by_node.load(), self.recent_long_backlogs.load());
-        let node_ids = if recent.is_empty() || forklog_env::Mechanism::Refusal.is_disabled() {
-            Vec::new()
-        } else {
-            node_ids.collect()
-        };
+        let node_ids = if recent.is_empty() { Vec::new() } else { node_ids.collect() };
         let find_refusing_node = |backlogs: &BTreeMap<NodeId, ReplayBacklog>| {
             let is_refusing = |node_id: &NodeId| {
                 backlogs.get(node_id).is_some_and(|backlog| {
@@ -170,7 +166,6 @@ impl ReplayBacklogs {
                 format!("has a backlog of {} replays and appends", current[&node_id].replay_count),
             )
         } else if let Some(node_id) = find_refusing_node(&recent)
-            && !forklog_env::Mechanism::Recovery.is_disabled()
             && self.admissions.try_acquire(1, limit, Duration::from_secs(1)).is_err()
         {
             (node_id, "is recovering from a backlog".into())

@@ -187,9 +187,7 @@ impl WorkPacer {
     /// For work whose size is unknown at admission. The principal's next work that has no credit
     /// pays for it, so an occasional large request is not delayed. Takes no lock.
     pub fn charge_work(&self, principal_key: u64, work: ForkWork) {
-        if self.sync_monitor.production.is_active(Instant::now())
-            && !forklog_env::Mechanism::Charges.is_disabled()
-        {
+        if self.sync_monitor.production.is_active(Instant::now()) {
             self.get_charges(principal_key).fetch_add(work.get_cost(), Ordering::Relaxed);
         }
     }
@@ -198,9 +196,7 @@ impl WorkPacer {
     pub async fn admit_work(&self, principal_key: u64, work: ForkWork) {
         let cost = work.get_cost();
         self.admitted_cost.fetch_add(cost, Ordering::Relaxed);
-        if !self.sync_monitor.production.is_active(Instant::now())
-            || forklog_env::Mechanism::Pacer.is_disabled()
-        {
+        if !self.sync_monitor.production.is_active(Instant::now()) {
             return;
         }
         let mut early_start_time = None;
@@ -234,12 +230,7 @@ impl WorkPacer {
         if now < pacer.get_next_start_time() {
             return Some(pacer.get_next_start_time());
         }
-        let limit = if forklog_env::Mechanism::PacerFeedback.is_disabled() {
-            INITIAL_RATE
-        } else {
-            rate.compute_limit(now, &self.append_latencies)
-        };
-        let interval = compute_interval(cost, limit);
+        let interval = compute_interval(cost, rate.compute_limit(now, &self.append_latencies));
         self.rate.store(rate.get_limit() as u64, Ordering::Relaxed);
         rate.record_usage(cost as f64);
         pacer.record_start(now, interval, &self.append_latencies.schedule);

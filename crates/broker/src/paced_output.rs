@@ -30,7 +30,7 @@ async fn end_turn_of_slow_reader(
 ) -> Infallible {
     while turn.is_some() {
         sleep(WINDOW_POLL_INTERVAL).await;
-        turn.take_if(|_| window.is_closed() && !forklog_env::Mechanism::WindowCheck.is_disabled());
+        turn.take_if(|_| window.is_closed());
     }
     std::future::pending().await
 }
@@ -85,11 +85,7 @@ impl Connection {
         let (access, output) = (&self.client.access, &mut self.output);
         let (interval, response_size) = (memory_use.get_progress_interval(), output.len());
         while !output.is_empty() {
-            let byte_count = output.len().min(if forklog_env::Mechanism::Slicing.is_disabled() {
-                usize::MAX
-            } else {
-                SLICE_SIZE
-            });
+            let byte_count = output.len().min(SLICE_SIZE);
             if is_paced {
                 let work = ForkWork::Response { byte_count };
                 access.admission.pacer.admit_work(self.client.principal.key, work).await;

@@ -16,7 +16,6 @@ impl TrafficClass {
     pub fn get_priority(self) -> Priority {
         match self {
             Self::Production => Priority::High,
-            Self::Fork if forklog_env::Mechanism::HostQueues.is_disabled() => Priority::High,
             Self::Fork => Priority::Low,
         }
     }

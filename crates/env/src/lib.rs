@@ -11,7 +11,6 @@
 //! - Hash tables are this crate's [`HashMap`] and [`HashSet`].
 
 mod disk;
-mod experiment;
 mod network;
 mod object_store;
 pub mod system;
@@ -27,7 +26,6 @@ pub use disk::{
     DIRECT_IO_ALIGNMENT, Disk, DiskSpace, File, HUGE_PAGE_SIZE, OpenMode, allocate_aligned,
     allocate_huge, read_file, replace_file,
 };
-pub use experiment::Mechanism;
 pub use network::{Listener, Network, Stream, WindowMonitor};
 
 pub use self::object_store::{ObjectStore, ObjectStores};

@@ -101,8 +101,7 @@ impl FairQueue {
     pub fn try_bypass(&self, principal: u64, cost: u64, try_start: impl FnOnce() -> bool) -> bool {
         let state = &mut *self.state.lock();
         let flow = state.get_flow(principal, self.credit);
-        let is_started =
-            flow.credit >= cost && !forklog_env::Mechanism::Credits.is_disabled() && try_start();
+        let is_started = flow.credit >= cost && try_start();
         if is_started {
             (flow.credit, flow.last_turn_time) = (flow.credit - cost, Instant::now());
         }
@@ -129,7 +128,7 @@ impl FairQueue {
         let flow = state.get_flow(principal, self.credit);
         // Others can take turns between two of a principal's requests, and it may catch up with them.
         let start_tag = flow.finish_tag.max(virtual_time.saturating_sub(self.credit));
-        let is_on_credit = flow.credit >= cost && !forklog_env::Mechanism::Credits.is_disabled();
+        let is_on_credit = flow.credit >= cost;
         flow.credit = flow.credit.saturating_sub(cost);
         flow.finish_tag = start_tag + cost;
         flow.turn_count += 1;

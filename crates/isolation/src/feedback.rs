@@ -41,11 +41,6 @@ impl FeedbackOptions {
     fn compute_margin_share(&self, limit: f64) -> f64 {
         let relative_limit = limit / self.initial_limit;
         let surplus_share = relative_limit.powi(SURPLUS_EXPONENT).max(self.surplus_margin_share);
-        let surplus_share = if forklog_env::Mechanism::Surplus.is_disabled() {
-            surplus_share.max(1.0)
-        } else {
-            surplus_share
-        };
         relative_limit.powf(FAIRNESS_EXPONENT).min(surplus_share)
     }
 }

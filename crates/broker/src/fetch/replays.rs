@@ -17,7 +17,7 @@ impl Connection {
     pub(crate) async fn wait_for_replay_turn(&mut self, pass: &Pass) -> bool {
         // It is 0 at first, so a first record needs no turn either.
         let unread_bytes = std::mem::take(&mut self.unread_bytes);
-        if !pass.has_failure_or_surplus || forklog_env::Mechanism::ReplayQueue.is_disabled() {
+        if !pass.has_failure_or_surplus {
             (self.replay, self.replayed_bytes) = (None, 0);
             return true;
         }

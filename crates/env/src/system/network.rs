@@ -52,7 +52,7 @@ impl Stream for TcpStream {
 
     fn move_to_current_pool(self: Box<Self>) -> io::Result<Box<dyn Stream>> {
         let socket = socket2::SockRef::from(&*self);
-        if IS_FORK_THREAD.get() && !crate::Mechanism::Socket.is_disabled() {
+        if IS_FORK_THREAD.get() {
             socket.set_priority(BULK_PRIORITY)?;
             socket.set_tcp_notsent_lowat(MAX_UNSENT_BULK_BYTES)?;
         } else {

@@ -84,19 +84,6 @@ fn set_idle_priority() {
     let parameters = libc::sched_param { sched_priority: 0 };
     // SAFETY: `parameters` outlives the call, and process ID 0 means the calling thread.
     unsafe { libc::sched_setscheduler(0, libc::SCHED_IDLE, &parameters) };
-    if std::env::var_os("EXPERIMENT_MASK_FILE").is_some() {
-        // SAFETY: the call has no arguments.
-        let thread_id = unsafe { libc::gettid() };
-        std::thread::spawn(move || {
-            loop {
-                let is_disabled = crate::Mechanism::IdlePriority.is_disabled();
-                let policy = if is_disabled { libc::SCHED_OTHER } else { libc::SCHED_IDLE };
-                // SAFETY: `parameters` outlives the call.
-                unsafe { libc::sched_setscheduler(thread_id, policy, &parameters) };
-                std::thread::sleep(Duration::from_secs(1));
-            }
-        });
-    }
 }
 
 fn spawn_dedicated_thread(task: BoxFuture<'static, ()>) {

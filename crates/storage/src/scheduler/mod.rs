@@ -164,13 +164,7 @@ impl IoScheduler {
                     return Ok(queue.create_permit(Instant::now()));
                 }
                 let read = self.principal_reads.try_acquire_permit(principal).ok_or(QueueFull)?;
-                let head = self
-                    .fork_heads
-                    .acquire_permits(
-                        (principal, fork_id),
-                        usize::from(!forklog_env::Mechanism::ForkHeads.is_disabled()),
-                    )
-                    .await;
+                let head = self.fork_heads.acquire_permits((principal, fork_id), 1).await;
                 (principal, Some((read, head)))
             }
             _ => (0, None),
@@ -215,10 +209,6 @@ impl IoScheduler {
                 IoClass::Flush => reported_depth,
                 // Their guaranteed depths also hold during a probe.
                 IoClass::CatchUp | IoClass::Repair => depth.max(min_depth),
-                IoClass::Fork if forklog_env::Mechanism::Disk.is_disabled() => {
-                    return queue.limits.idle_depth;
-                }
-                IoClass::Fork if forklog_env::Mechanism::DiskFeedback.is_disabled() => 1.0,
                 IoClass::Fork => depth,
             };
         }
@@ -229,11 +219,9 @@ impl IoScheduler {
                 && monitor.latencies.compute_baseline().is_some_and(is_slow)
         });
         let higher_queues = &self.queues[..class as usize];
-        if is_sync_stalled && !forklog_env::Mechanism::SyncStall.is_disabled() {
+        if is_sync_stalled {
             depth.min(min_depth.max(1.0))
-        } else if !forklog_env::Mechanism::HigherClass.is_disabled()
-            && higher_queues.iter().any(|queue| queue.in_flight_count.load(Relaxed) > 0)
-        {
+        } else if higher_queues.iter().any(|queue| queue.in_flight_count.load(Relaxed) > 0) {
             depth.min(min_depth.max(depth.min(2.0) / 2.0))
         } else {
             depth
