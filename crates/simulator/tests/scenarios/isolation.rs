@@ -14,7 +14,7 @@ use forklog_client::{
 };
 use forklog_env::{MemoryUsage, Stream};
 use forklog_simenv::{Latency, NetworkProfile};
-use forklog_simulator::Node;
+use forklog_simulator::{ClusterSettings, Node};
 use futures::future::{join_all, try_join, try_join_all};
 use serde_json::json;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -109,7 +109,10 @@ async fn open_stalled_readers(
 
 #[test]
 fn agents_that_wait_for_memory_do_not_disconnect_a_stalled_production_reader() {
-    run_scenario(async |scenario| {
+    // The records stay in the write cache, so the response holds no production memory.
+    let mut settings = ClusterSettings::default();
+    settings.node_config.segment_size_kb = Some(4096);
+    run_scenario_with(&settings, async |scenario| {
         fill_topic(scenario, RECORD_COUNT).await?;
         scenario.create_fork(FORK, TOPIC).await?;
         let (leader, _) = scenario.get_roles().await?;
