@@ -18,8 +18,8 @@ use tokio::sync::Notify;
 use tokio::time::Instant;
 
 use self::policy::{
-    ClassLimits, DURATION_WEIGHT, MAX_PAUSE, MAX_QUEUE_LENGTH_PER_PRINCIPAL,
-    MIN_STALLED_SYNC_DURATION, READ_CREDIT, STALLED_SYNC_RATIO, get_class_limits,
+    ClassLimits, DURATION_WEIGHT, MAX_PAUSE, MAX_QUEUE_LENGTH_PER_PRINCIPAL, READ_CREDIT,
+    get_class_limits,
 };
 pub(crate) use self::policy::{MAX_READ_LENGTH, PACED_FLUSH_PAUSE};
 use crate::{ReadClass, SyncMonitor};
@@ -213,15 +213,8 @@ impl IoScheduler {
             };
         }
         queue.depth_bits.store(reported_depth.to_bits(), Relaxed);
-        let is_sync_stalled = monitor.get_current_sync_duration().is_some_and(|duration| {
-            let is_slow = |baseline| duration > baseline * STALLED_SYNC_RATIO;
-            duration > MIN_STALLED_SYNC_DURATION
-                && monitor.latencies.compute_baseline().is_some_and(is_slow)
-        });
         let higher_queues = &self.queues[..class as usize];
-        if is_sync_stalled {
-            depth.min(min_depth.max(1.0))
-        } else if higher_queues.iter().any(|queue| queue.in_flight_count.load(Relaxed) > 0) {
+        if higher_queues.iter().any(|queue| queue.in_flight_count.load(Relaxed) > 0) {
             depth.min(min_depth.max(depth.min(2.0) / 2.0))
         } else {
             depth

@@ -21,9 +21,6 @@ pub(super) const MAX_QUEUE_LENGTH_PER_PRINCIPAL: u32 = 1024;
 pub(super) const READ_CREDIT: u64 = 6;
 /// The weight of each operation in the mean duration.
 pub(super) const DURATION_WEIGHT: f64 = 1.0 / 8.0;
-/// A sync in progress for this many times its baseline holds a class to one operation at a time.
-pub(super) const STALLED_SYNC_RATIO: u32 = 8;
-pub(super) const MIN_STALLED_SYNC_DURATION: Duration = Duration::from_millis(3);
 
 #[derive(Clone, Copy)]
 pub(super) struct ClassLimits {
