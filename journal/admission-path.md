@@ -50,11 +50,39 @@ operation and two allocations. That CPU time was **not measured**.
 - A first test of rewinding consumers passed on release 0.1, with 226 MiB. It had 192 MB of history and four start offsets; the
   present one has 864 MB and twenty.
 
+## Decoded requests, responses and peers
+
+200 agents each sent a DeleteTopics request of 16 KB with 16,000 names. Within a minute a node took 399 MiB before `dbe63dc`, and 160
+after (one run each; a release and a dev build). An agent's request is now decoded, counted, and if it is large dropped and decoded again once it has its memory. A bound from
+the frame's size alone would overcharge an append a hundredfold. A fork response reserves its real size once it is encoded, and a
+peer's fork request before it is read. Reads, offsets and fork points are charged by their time on the replication thread. The CPU cost of this was not measured.
+
+Agents could disconnect a stalled production reader in one way. A service's connection that had used only forks served its first fetch of
+a topic on the fork pool, as a fork response. A simulator scenario now covers that, and fails without the fix.
+
+With a cgroup of 256 MiB for each node (`TEST_MEMORY_CGROUP=DIRECTORY pytest tests/test_memory_limit.py`, dev build, one run), no node was killed and
+production had no error. The nodes enter the cgroup after their start, so it omits their first pages, which `VmHWM` includes.
+
+| Flood | Highest `VmHWM`, MiB |
+| --- | --- |
+| 4,000 groups commit 2,000 partitions once | 85 |
+| The same commits in four groups | 136 |
+| Wide forks; first frames | 120; 88 |
+| Large batches; rewinding consumers | 222; 200 |
+
+`bench` has the group floods as `group-flood` and `commit-loop`. They were not run, so production's p99 under them is still **not measured**.
+
+`tests/test_admission.py` fails for planted omissions: of ListGroups, and of `GET /v1/cluster`.
+
+The calls that the shard service queues on the replication thread were read for growth; apply and checkpoints were not. DescribeLogDirs visited all named
+forks in one call, and now takes 256 at a time. Two still grow: the removal of cancelled watchers with a shard's waiting readers, and
+`CountSegments` with the segments after the index that a replica's copy names.
+
 ## Not accounted
 
-- A request is charged by its frame. Decoded, it can take up to 20 MB.
-- Kafka responses other than Fetch and a fork connection's Metadata reserve nothing.
+- Services' decoded requests, the decoded form of a waiting JoinGroup or SyncGroup, and of a peer's request.
+- A listing above 128 KiB, between its encoding and its reservation.
+- Responses to peers, other than records for a replay node, are bounded only by their requesters' budgets.
+- Applying an entry, and group reads, are charged by bytes and constants. A replay node's reads of the catalog are not paced.
 - A stalled production reader keeps up to 16 MiB of batches alive after the write cache evicts them.
 - A service's first request on a connection returns its production memory once it proves to be fork work.
-- Peers' frames are bounded only by their senders' budgets.
-- Replication-thread time is charged by constants for a request and a partition, not by measurement.
