@@ -70,7 +70,9 @@ production had no error. The nodes enter the cgroup after their start, so it omi
 | Wide forks; first frames | 120; 88 |
 | Large batches; rewinding consumers | 222; 200 |
 
-`bench` has the group floods as `group-flood` and `commit-loop`. They were not run, so production's p99 under them is still **not measured**.
+`bench` has the group floods as `group-flood` and `commit-loop`. With four agents and 2,000 partitions, production had no error. Its p99 in
+alternating phases of 6 s, without and with agents, was 15, 9, 10 and 10 ms under the first, and 6, 8, 42 and 14 ms under the second.
+That is one run each, of a dev build on a busy host without the cgroup: it excludes the former 200 to 870 ms, and gives no ratio.
 
 `tests/test_admission.py` fails for planted omissions: of ListGroups, and of `GET /v1/cluster`.
 
