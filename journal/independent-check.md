@@ -284,3 +284,63 @@ with real processes on one busy host. Producers were idempotent, and consumers r
 - With all three replicas of a shard and of the controller erased, the rejoined shard answered as an empty log.
 - kafka-python's `poll` raised `UnknownBrokerIdError` in one of the two upgrades. In six restarts it did so 10 times on 0.1, and never on this build.
 - A backfilled outlier that is not after its append still decides a fork point, as it does in ListOffsets.
+
+## Check of replay nodes and the object store
+
+A fifth checker, a model that wrote none of the server, read the code since `79c8332` against the documents. It gave the harness
+[replay nodes, a store and 18 faults](../tests/independent/README.md#replay-nodes-and-the-object-store), and then tried each suspicion directly.
+The random faults found no defect of the server. All four fixed findings came from a documented procedure or a mistake of an operator.
+
+All runs used `dev` builds on a loaded machine, with `segment_size_kb=64`, `memory_limit_mb=64` and `--records-per-second 1000`.
+
+| Server | Replay nodes | Store | Faults | Seed | TLS | Duration | Injections | Appends | Violations |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| About `8e21cf0` | 2 | Yes | The new ones, erasure, isolation | 1 | No | 150 s | 15 | 312,560 | None |
+| `dbe63dc` | 2 | Yes | All | 2 | Yes | 300 s | 31 | 548,421 | 6, all stopped forks; see below |
+| | 2 | Yes | `disk_limit`, kills, pauses | 3 | No | 90 s | 11 | 199,697 | None |
+| With the four fixes | 2 | Yes | All | 2 | Yes | 330 s | 40 | 675,004 | None |
+| `16c2203`, with blobs | 3 | No | All, with `--tmpfs` | 5 | No | 270 s | 32 | 634,120 | None |
+
+### Findings 7 to 10 (fixed)
+
+| Finding | Reproduction | Fix |
+| --- | --- | --- |
+| 7: a replay node outlived a restore | The storage nodes were restored from a backup. The replay node kept its newer stored map, so a user who no longer existed read a new topic through a reused ID. | `66719b6`, [by its author](replay-routing.md#the-stored-map) |
+| 8: anonymous administration | A replay node without `admin_password_hash` joined an authenticated cluster. A caller without a credential read a topic and created an administrator. | The same |
+| 9: a lost mount lost records | One node's `file://` directory was empty for about 10 s. It took the objects for lost, uploaded its copies below the mount point, and committed those after the other replicas had evicted. Three objects were missing, the first among them, so a consumer got none of 4,000 records. | `16c2203`: an upload reads `owner` between its write and its read-back |
+| 10: no forced recovery | Once the last node of three had noticed its isolation, it closed the connection at the DescribeCluster with which each command starts. `cluster recover` and `cluster status` failed. The test had run the command before that moment. | `38f7859` |
+
+The tests of findings 9 and 10 fail without their fixes. Reading `owner` only before a replacement would save a request for each upload, but a manifest
+has no local copy from which to replace it; that was not measured. The first test of finding 9 took the mount from all three nodes, and passed without the fix.
+
+### Directed attempts without a finding
+
+| Case | Result |
+| --- | --- |
+| Three fast replays of a severed fork, beside 131 appends and 24 promotions into it, under cuts, pauses and restarts | No stale high watermark in 81,662 fetches. 107 appends took over 25 ms, as they do under a lease on the end. |
+| The same pages, searches and ListOffsets on a storage node and two replay nodes, one without the store and with a 2 MB cache | 3,924 of 3,924 equal |
+| A commit or an append held in a paused replay node or its link, across a later commit or a recreation of the fork | 8 trials; no offset undone, nothing in the new fork |
+| A forced recovery that reuses offsets which a running replay node has cached | It served the new records |
+| Forks of dropped forks over folded history, then DeleteRecords, a drop of the topic, and the erasure of each node in turn | Every fork whole; no object left after their drop |
+| Turning the store on, a restore and claim, a wrong and a moved directory, a deleted `owner`, a missing setting | As documented |
+| Topic administration while a replay node is cut off, paused or down | At most 0.14 s for each command |
+| A store whose files block every read | Appends took at most 21 ms |
+| 16 other mistakes in a replay node's settings | An error that names the cause, a node that stays unready, or no harm |
+| 18,000 forks created, written, read and dropped through one replay node | Its mirrors returned to 1 KB. Its resident memory went from 55 to 62 MB. |
+| kafka-python, aiokafka, kafkajs, sarama, franz-go and librdkafka, while one of two replay nodes is killed, stopped or paused for 20 s | Each acknowledged record was delivered once. The first four wait out the pause. |
+
+The attempt at a manifest that overlaps a mirror's chunks passed, on a build that had that defect. Its author found it, and `b159c72` fixes it.
+
+### Found and left
+
+- A *storage* node that restarts without `admin_password_hash` also serves anonymous reads, and the status reports no problem.
+- A node of either role served a dropped user's reads and appends just after a cut, a pause or a restart. The manual now says so.
+- While the store hangs, a consumer with one evicted partition gets its other partitions' new records up to 10 s late.
+- With both replay nodes down for 3 s, sarama failed 18 sends in each of two trials. kafkajs's consumer once restarted, and had not caught up 15 s after their return.
+- `cluster remove`, if its only bootstrap server is the node that it removes, succeeds and ends with a connection error.
+
+### What failed in the harness
+
+`disk_limit` exhausted the pin budget, which [stops](../docs/continuous-forks.md#stopped-forks) the continuous forks. The checker did not know stops, and reported them as
+missing records. Since `9173b39` it accepts a missing suffix of the topic, if the fork reports the stop and nothing is missing from before a full-disk fault.
+The same seed then passed. One earlier run ended without a result, because `rsync` was not installed.
