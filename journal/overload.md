@@ -42,7 +42,7 @@ The drain was shorter than a task, so 28, 102 and 100 admitted tasks were cut of
   of appends now count. Overload with such tasks then finished 24 a second, and none failed (one run).
 - **With three replay nodes on the same host,** refusing only during a backlog finished 2.7 tasks a second, and 3.1 at three times the
   demand (one run each). Probably a burst of tasks passed the replay before the first of them waited to append. `b30ff08` limits admissions
-  after a backlog. That case was **not measured again**, so its gain is unknown.
+  after a backlog. That case was **not measured again**, so its gain is unknown. [Later runs on separate machines](replay-measurements.md#overload) include it.
 - **The benchmark's own preparation** was refused, for a backlog of 25 on a storage node. It now retries. That probably also ended the failed run.
 
 ## Small requests at a production peak

@@ -48,4 +48,4 @@ Choosing between the two by set dueling might get both; it was not tried.
   has not been read again yet, so LFU degenerates to FIFO.
 - The model had no prefetching. On separate machines, a cache of a quarter of the history hit only 3 to 4%. Every region started
   as read once, so prefetched ones that nobody read kept their room for four capacities of misses. Now only a miss counts as a read, and
-  a region's score shrinks with its removed entries. A test covers it.
+  a region's score shrinks with its removed entries. A test covers it. The [hit rate](replay-measurements.md#the-final-series) then reached 18 and 21%.
