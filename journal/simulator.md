@@ -79,3 +79,15 @@ A node that was restored with `rsync --inplace` voted while the only peer that c
 down (`replica-recovery.md`). The simulator treated that restore as a block snapshot, and its
 scenario let every peer hear from the node after the copy. The simulated disk now has a restore in
 place, and a scenario isolates the third node before the copy.
+
+## A coordinator that no Metadata response had listed
+
+On `1911736`, seed 11 with `UnconfirmedHandover` left three clients blocked for 120 s. Later commits passed it only by their schedule.
+
+The workload's client was wrong, and the server was right. Replay node 9 entered the routing at 27.79 s, 0.1 s before the workload began to stop.
+FindCoordinator then returned node 9 and its address 3,439 times, without an error. The client discarded the address, and looked the ID up
+among the brokers of earlier Metadata responses: 7 and 8. Its retry sends no Metadata, and no other client refreshed that shared list any more.
+
+The client now uses the address in the response, as the protocol intends. On `1911736`, the same run passed when the client did so only after
+500 failed attempts, which keeps the schedule up to the blocked state. No limit or check changed.
+`reaches_a_coordinator_that_no_metadata_response_has_listed` is the regression test.

@@ -280,7 +280,10 @@ impl Client {
     }
 
     pub async fn connect_to_coordinator(&mut self, group: &str) -> Option<NodeConnection> {
-        let node_id = self.connect_to_any_node().await.find_coordinator(group).await.ok()?;
+        let (node_id, address) =
+            self.connect_to_any_node().await.find_coordinator(group).await.ok()?;
+        // The coordinator can be newer than the last Metadata response.
+        self.shared.registry.lock().get_nodes(self.node_role).insert(node_id, address);
         self.connect_to_node(node_id).await
     }
 }

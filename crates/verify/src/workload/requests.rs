@@ -331,10 +331,12 @@ impl NodeConnection {
         outcome
     }
 
-    pub async fn find_coordinator(&self, group: &str) -> Reply<i32> {
+    /// Returns the coordinator's node ID and address.
+    pub async fn find_coordinator(&self, group: &str) -> Reply<(i32, String)> {
         let response =
             self.send(FindCoordinatorRequest::default().with_key(to_text(group))).await?;
-        check_error(response.error_code, None, None).map(|()| response.node_id.0)
+        check_error(response.error_code, None, None)?;
+        Ok((response.node_id.0, format!("{}:{}", response.host, response.port)))
     }
 
     pub async fn commit_offset(

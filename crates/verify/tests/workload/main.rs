@@ -15,8 +15,13 @@ use parking_lot::Mutex;
 use self::store::{Bug, Store};
 
 fn record_history(seed: u64, bug: Option<Bug>) -> History {
+    record_history_with(seed, bug, |_| ())
+}
+
+fn record_history_with(seed: u64, bug: Option<Bug>, configure_store: fn(&mut Store)) -> History {
     run_test(seed, async |simulation| {
         let store = Arc::new(Mutex::new(Store::new(bug)));
+        configure_store(&mut store.lock());
         let environment = simulation.add_host("server").start_process();
         environment.spawn(Pool::Production, server::serve(environment.clone(), store.clone()));
         let environment = simulation.add_host("clients").start_process();
@@ -53,6 +58,12 @@ fn accepts_a_correct_server_that_loses_and_delays_messages() {
         assert!(progress.operations["append"].unknown > 0);
         assert!(report.ambiguous_operation_count * 50 < history.operations.len() as u64);
     }
+}
+
+#[test]
+fn reaches_a_coordinator_that_no_metadata_response_has_listed() {
+    let history = record_history_with(1, None, |store| store.has_unlisted_coordinator = true);
+    assert!(Progress::from_history(&history).get_ok_count("commit_offset") > 0);
 }
 
 #[test]

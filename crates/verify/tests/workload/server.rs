@@ -101,9 +101,7 @@ fn handle_request(
             )
         }
         ApiKey::FindCoordinator => {
-            respond!(
-                |_, _: FindCoordinatorRequest| build!(FindCoordinatorResponse, node_id: 1.into())
-            )
+            respond!(find_coordinator)
         }
         key => panic!("unexpected API {key:?}"),
     }
@@ -126,6 +124,11 @@ fn get_metadata(store: &mut Store, request: MetadataRequest) -> MetadataResponse
     let broker =
         build!(MetadataResponseBroker, node_id: 1.into(), host: "server".into(), port: 9092);
     build!(MetadataResponse, topics: topics.collect(), brokers: vec![broker])
+}
+
+fn find_coordinator(store: &mut Store, _: FindCoordinatorRequest) -> FindCoordinatorResponse {
+    let node_id = if store.has_unlisted_coordinator { 2 } else { 1 };
+    build!(FindCoordinatorResponse, node_id: node_id.into(), host: "server".into(), port: 9092)
 }
 
 fn create_topic(store: &mut Store, request: CreateTopicsRequest) -> CreateTopicsResponse {

@@ -44,6 +44,8 @@ pub struct Topic {
 
 #[derive(Default)]
 pub struct Store {
+    /// FindCoordinator returns a node ID that Metadata omits.
+    pub has_unlisted_coordinator: bool,
     pub bug: Option<Bug>,
     topics: BTreeMap<String, Topic>,
     dropped_topics: BTreeMap<String, Topic>,
