@@ -95,3 +95,6 @@ The controller now refuses a table that is older than the last rewind.
 
 Two scenarios depended on the old timing. One expected an isolated node to refuse at once, and now waits for its leases to end.
 The other searched for a race by chance, and now builds it with a fork point that needs no quorum.
+
+A review found the second as strict as before, and the first too lax. It waited 2 s, where the documented leases add up to 1,905 ms,
+and it no longer checked a response during the leases. It now requires the fork or a retriable error at once, and the error at 1,905 ms.

@@ -260,16 +260,30 @@ fn log_directory_description_omits_no_fork_without_an_error() {
     run_scenario(async |scenario| {
         scenario.create_fork(FORK, TOPIC).await?;
         let node = &scenario.cluster.nodes[0];
-        let connection = scenario.connect(node).await?;
-        scenario.cluster.isolate_node(node);
-        // Until its Raft lease and its descriptor lease end, the node resolves the fork by itself.
-        sleep(Duration::from_secs(2)).await;
+        let early_connection = scenario.connect(node).await?;
+        let late_connection = scenario.connect(node).await?;
         let topic = DescribableLogDirTopic::default()
             .with_topic(create_topic_name(FORK))
             .with_partitions(vec![0]);
         let request = DescribeLogDirsRequest::default().with_topics(Some(vec![topic]));
-        let error = ResponseError::try_from_code(connection.send(&request).await?.error_code);
-        assert!(error.is_some_and(|error| error.is_retriable()), "{error:?}");
+        scenario.cluster.isolate_node(node);
+        // Until its Raft lease and its descriptor lease end, the node can resolve the fork by itself.
+        let lease_end = tokio::time::Instant::now() + Duration::from_millis(405 + 1500);
+        let check_early_response = async {
+            let response = early_connection.send(&request).await?;
+            let is_listed = response.results.iter().any(|result| !result.topics.is_empty());
+            let error = ResponseError::try_from_code(response.error_code);
+            assert!(error.map_or(is_listed, |error| error.is_retriable()), "{response:?}");
+            anyhow::Ok(())
+        };
+        let check_late_response = async {
+            tokio::time::sleep_until(lease_end).await;
+            let error =
+                ResponseError::try_from_code(late_connection.send(&request).await?.error_code);
+            assert!(error.is_some_and(|error| error.is_retriable()), "{error:?}");
+            anyhow::Ok(())
+        };
+        futures::try_join!(check_early_response, check_late_response)?;
         Ok(())
     });
 }
