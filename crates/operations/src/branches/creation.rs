@@ -198,7 +198,9 @@ async fn commit_branch(
         + &detail;
     let parents = resolve_parents(&access.names, principal, topics, parent.as_ref()).await?;
     let targets = Vec::from_iter(parents.iter().map(|(_, target)| target.clone()));
-    let _permit = reserve_creation_memory(access, principal, &targets).await;
+    let partition_count =
+        targets.iter().map(|target| target.get_placement().partition_count as usize).sum();
+    let _permit = reserve_creation_memory(access, principal, partition_count).await;
     // Before the fork points, so that the branch has the output of all input below these offsets.
     let copied_offsets =
         copy_group_offsets(access, principal, parent.as_ref(), targets, &options.copy_groups)

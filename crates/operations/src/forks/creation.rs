@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use forklog_access::{AuditedAction, LogAccess, Permission, Principal};
 use forklog_admission::{MemoryPermit, MemoryUse};
-use forklog_api::{FORK_LEASE_MS, FORK_PARENT, ForkMode, Role};
+use forklog_api::{FORK_LEASE_MS, FORK_PARENT, FORK_PARTITIONS, ForkMode, Role, parse_partitions};
 use forklog_cluster::protocol::PointRequest;
 use forklog_cluster::{Cluster, RequestError, Result, TrafficClass, commit_command};
 use forklog_core::catalog::{CatalogCommand, CatalogError, NewFork};
@@ -31,16 +31,22 @@ const CREATION_BYTES: usize = 64 << 10;
 /// The requested point and its row in each copy of the command.
 const CREATION_BYTES_PER_PARTITION: usize = 96;
 
-/// Hold the result until the forks of `parents` are committed.
+/// Hold the result until the forks, which inherit `partition_count` partitions in total, are committed.
 pub(crate) async fn reserve_creation_memory(
     access: &LogAccess,
     principal: &Principal,
-    parents: &[Target],
+    partition_count: usize,
 ) -> MemoryPermit {
-    let partition_count: usize =
-        parents.iter().map(|parent| parent.get_placement().partition_count as usize).sum();
     let byte_count = CREATION_BYTES + partition_count * CREATION_BYTES_PER_PARTITION;
     access.reserve_memory(principal, MemoryUse::ForkCreation, byte_count).await
+}
+
+/// An invalid selection counts as all partitions, and [`ForkOptions::parse`] reports it.
+fn count_inherited_partitions(configs: &BTreeMap<String, String>, partition_count: u32) -> usize {
+    configs
+        .get(FORK_PARTITIONS)
+        .and_then(|selection| parse_partitions(selection, partition_count).ok())
+        .map_or(partition_count as usize, |partitions| partitions.len())
 }
 
 /// Tells a repeated request from another one for the same name.
@@ -113,7 +119,8 @@ async fn attempt_creation(
         let message = format!("{FORK_LEASE_MS}: a fork in a branch has the lease of the branch");
         return Err(RequestError::invalid_config(message));
     }
-    let _permit = reserve_creation_memory(access, principal, std::slice::from_ref(&parent)).await;
+    let inherited_count = count_inherited_partitions(configs, parent_partition_count);
+    let _permit = reserve_creation_memory(access, principal, inherited_count).await;
     let name = principal.get_stored_name(name.into());
     let prepare_command = || async {
         let fork = prepare_fork(access, principal, name.clone(), &parent, configs).await?;
@@ -245,6 +252,20 @@ pub(crate) async fn commit_creation<F: Future<Output = Result<CatalogCommand>>>(
                 try_join_all(Vec::from_iter(confirmations)).await?;
                 return Ok(id);
             }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_valid_selection_reduces_the_partition_count() {
+        assert_eq!(count_inherited_partitions(&BTreeMap::new(), 2000), 2000);
+        for (selection, expected_count) in [("0", 1), ("0-9,20", 11), ("", 2000), ("2000", 2000)] {
+            let configs = BTreeMap::from([(FORK_PARTITIONS.to_owned(), selection.to_owned())]);
+            assert_eq!(count_inherited_partitions(&configs, 2000), expected_count, "{selection:?}");
         }
     }
 }
