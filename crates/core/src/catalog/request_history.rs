@@ -1,8 +1,9 @@
 //! When clients last reused each name and changed each setting, and which requests have ended.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use forklog_api::AdminErrorKind;
+use forklog_env::HashMap;
 use serde::{Deserialize, Serialize};
 
 use crate::{LogId, NodeId, TopicId, compute_digest};
@@ -79,26 +80,26 @@ pub(super) struct HistoryEntry {
 
 #[derive(Default)]
 pub(super) struct RequestHistory {
-    /// By [`Subject::compute_key`].
-    entries: BTreeMap<u64, HistoryEntry>,
+    /// By [`Subject::compute_key`]. Boxed, because up to three quarters of the buckets are empty.
+    entries: HashMap<u64, Box<HistoryEntry>>,
     /// (update index, key), by `is_production`.
     eviction_queues: [BTreeSet<(u64, u64)>; 2],
 }
 
 impl RequestHistory {
     pub fn get_entry(&self, key: u64) -> Option<&HistoryEntry> {
-        self.entries.get(&key)
+        self.entries.get(&key).map(Box::as_ref)
     }
 
     pub fn insert_entry(&mut self, key: u64, entry: HistoryEntry) {
         self.eviction_queues[usize::from(entry.is_production)].insert((entry.update_index, key));
-        self.entries.insert(key, entry);
+        self.entries.insert(key, Box::new(entry));
     }
 
     fn remove_entry(&mut self, key: u64) -> Option<HistoryEntry> {
         let entry = self.entries.remove(&key)?;
         self.eviction_queues[usize::from(entry.is_production)].remove(&(entry.update_index, key));
-        Some(entry)
+        Some(*entry)
     }
 
     /// Creates the entry if necessary. Returns the key of the entry that this evicts.

@@ -4,6 +4,7 @@
 use std::collections::BTreeMap;
 
 use forklog_api::AuditEvent;
+use forklog_env::HashMap;
 
 use super::checkpoint::Key;
 use super::{Catalog, CatalogCommand, CatalogResult};
@@ -16,7 +17,7 @@ pub(super) struct AppliedRequests {
     /// By catalog index.
     digests: BTreeMap<u64, u64>,
     /// By digest.
-    results: BTreeMap<u64, TopicId>,
+    results: HashMap<u64, TopicId>,
 }
 
 impl AppliedRequests {
