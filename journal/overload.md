@@ -34,6 +34,9 @@ The first run precedes `b30ff08`, and its host stole three cores. One more run f
 The normal demand is 8.3 tasks a second. Demands between the two were not run, so the best rate, of which the goal is 90%, is unknown.
 The drain was shorter than a task, so 28, 102 and 100 admitted tasks were cut off.
 
+`tests/test_overload.py` repeats a backlog with stock clients: 12 consumers each of confluent-kafka and kafka-python, on their defaults,
+replay forks of 8 MB from one node. All get every record in order, without an error. It does not force a wait of 2 s for a turn, or a refusal.
+
 ## What failed
 
 - **Exempting each connection's first 4 MiB** finished nothing: at 42 tasks a second, the exempt bytes exceeded the capacity, and no
