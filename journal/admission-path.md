@@ -76,9 +76,46 @@ That is one run each, of a dev build on a busy host without the cgroup: it exclu
 
 `tests/test_admission.py` fails for planted omissions: of ListGroups, and of `GET /v1/cluster`.
 
-The calls that the shard service queues on the replication thread were read for growth; apply and checkpoints were not. DescribeLogDirs visited all named
-forks in one call, and now takes 256 at a time. Two still grow: the removal of cancelled watchers with a shard's waiting readers, and
-`CountSegments` with the segments after the index that a replica's copy names.
+## Work on the replication thread
+
+The shard service's calls, mirror syncs, tiering, the apply of shard commands and checkpoints were read for growth. Nothing here was
+**measured**. The catalog's state machine, the Raft host's own work and read plans were not read.
+
+| Grew with | Work | Now, in one call |
+| --- | --- | --- |
+| The named forks | DescribeLogDirs | 256 forks |
+| Waiting readers | Removal of cancelled watchers | 1,024 watchers and logs of each of two tables |
+| Segments after an index | `CountSegments` | 4,096 segments |
+| Unused objects | Search for expired objects | 512 objects |
+
+A hash table's iteration cannot be resumed, and a `BTreeMap` would add a search to each append. So the watchers are in an `IndexMap`,
+which a cursor sweeps downwards.
+
+| Already bounded | In one call or entry |
+| --- | --- |
+| Listings | 2,000 owners, 4,096 segments or 1,024 groups |
+| `TrimLogs` and `DropOwners` | About 512 logs, pins and offsets, but all logs of one owner; 1,024 chunks and producers |
+| `ExpireGroups` | 64 groups |
+| `take_checkpoint` | It is due at 512 changed logs, 1,024 changed groups or 16,384 changes. Another thread encodes the groups. |
+| The deltas of a mirror sync | About 1,024 items and 512 KiB |
+| `Promote` | Its staged batches, and a list of up to 1,024 promotions |
+
+| **Still grows** | With | When |
+| --- | --- | --- |
+| Copy of the object table | A shard's resident objects and manifests, so with history | Each sweep of the store |
+| `find_foldable_chunks` | The manifests of all topics' logs | Each search for chunks to fold |
+| `list_expired_copies` | Logs with an unexpired local copy, forks' tails included | Each eviction pass |
+| `FenceUploads` | All logs of the shard | Once, when a store is first used |
+| Scan of a mirror's logs for unsealed records | The logs that one replay node mirrors | Its first sync after each checkpoint |
+| A sync's subscription changes and deferred logs | The changed logs of one mirror | Each sync |
+| Removal of a subscription | The logs that one replay node mirrors | Its expiry, or a lost sync |
+| Notification of all watchers and mirrors | Waiting readers and mirrored logs | `CloseTopic`, and a loss of leadership |
+| Notification of a log's watchers | Its direct readers, not those of its continuous forks | Each append |
+| Compaction of a log's continuous watchers | Those watchers | When their list is full; amortized constant |
+| Copy or comparison of the stop table; `StopForks` | Stops that a live fork uses; `StopForks` with their square | Each sync; each stop |
+| Scan of a producer table | The log's producers | Expiry, compaction and drop |
+| Retention, disk samples and the collector's list | Topics and their partitions, not forks | Each pass |
+| Retention's search, and removal or replacement of chunks | The log's pages, of 128 chunks each | A shorter retention; each trim or upload |
 
 ## Not accounted
 

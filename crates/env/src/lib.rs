@@ -34,6 +34,8 @@ pub use self::object_store::{ObjectStore, ObjectStores};
 pub type HashMap<K, V> = std::collections::HashMap<K, V, foldhash::fast::FixedState>;
 /// A hash set whose iteration order depends only on its history.
 pub type HashSet<T> = std::collections::HashSet<T, foldhash::fast::FixedState>;
+/// A hash table whose entries have indexes, so that an iteration can be resumed.
+pub type IndexMap<K, V> = indexmap::IndexMap<K, V, foldhash::fast::FixedState>;
 
 /// The threads on which a task runs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

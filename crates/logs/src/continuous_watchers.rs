@@ -9,11 +9,12 @@ use std::time::Duration;
 
 use forklog_core::LogId;
 use forklog_core::shard::LogSource;
-use forklog_env::{Environment, HashMap, Pool};
+use forklog_env::{Environment, IndexMap, Pool};
 use smallvec::SmallVec;
 use tokio::sync::mpsc;
 use tokio::time::sleep;
 
+use crate::watcher_sweep::SweepCursor;
 use crate::watchers::Watcher;
 
 /// The notifier sleeps this long after each round, so most appends need not wake its thread.
@@ -70,7 +71,10 @@ impl WatcherGroup {
 }
 
 #[derive(Default)]
-pub struct ContinuousWatchers(HashMap<LogId, WatcherGroup>);
+pub struct ContinuousWatchers {
+    logs: IndexMap<LogId, WatcherGroup>,
+    sweep_cursor: SweepCursor,
+}
 
 impl ContinuousWatchers {
     /// Notifies `watcher` of the next change of the continuous fork `source` or of a log that it
@@ -82,7 +86,7 @@ impl ContinuousWatchers {
         notifier: &WatchNotifier,
     ) -> ChangeFlags {
         let add_to_group = |log_id| {
-            let group = self.0.entry(log_id).or_insert_with(|| WatcherGroup {
+            let group = self.logs.entry(log_id).or_insert_with(|| WatcherGroup {
                 has_changed: Arc::default(),
                 watchers: Vec::new(),
                 notifier: notifier.clone(),
@@ -99,26 +103,26 @@ impl ContinuousWatchers {
     }
 
     pub fn is_watched(&self, log_id: LogId) -> bool {
-        let watchers = self.0.get(&log_id).map_or(&[][..], |group| &group.watchers);
+        let watchers = self.logs.get(&log_id).map_or(&[][..], |group| &group.watchers);
         watchers.iter().rev().any(|(_, watcher)| !watcher.is_cancelled())
     }
 
     pub fn notify(&mut self, log_id: LogId) {
-        if !self.0.is_empty()
-            && let Some(group) = self.0.remove(&log_id)
+        if !self.logs.is_empty()
+            && let Some(group) = self.logs.swap_remove(&log_id)
         {
             group.send_to_notifier();
         }
     }
 
-    pub fn remove_cancelled(&mut self) {
-        self.0.retain(|_, group| {
-            group.remove_cancelled();
-            !group.watchers.is_empty()
-        });
+    /// Does bounded work. Call it until it returns false.
+    #[must_use]
+    pub fn sweep_page(&mut self) -> bool {
+        let is_cancelled = |(_, watcher): &(LogId, Watcher)| watcher.is_cancelled();
+        self.sweep_cursor.sweep_page(&mut self.logs, |group| &mut group.watchers, is_cancelled)
     }
 
     pub fn remove_all(&mut self) {
-        self.0.drain().for_each(|(_, group)| group.send_to_notifier());
+        self.logs.drain(..).for_each(|(_, group)| group.send_to_notifier());
     }
 }

@@ -17,6 +17,7 @@ mod shard_access;
 mod tail_quotas;
 mod target;
 mod unleased_lookup;
+mod watcher_sweep;
 mod watchers;
 
 pub use self::appender::{

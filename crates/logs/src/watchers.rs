@@ -5,9 +5,11 @@ use std::sync::atomic::{AtomicIsize, Ordering};
 use std::sync::{Arc, Weak};
 
 use forklog_core::LogId;
-use forklog_env::HashMap;
+use forklog_env::IndexMap;
 use forklog_kafka::records::StoredBatch;
 use tokio::sync::mpsc;
+
+use crate::watcher_sweep::SweepCursor;
 
 /// Bounds the entries that the batches in a session's queue keep in memory.
 const MAX_QUEUED_BYTES: isize = 2 << 20;
@@ -72,32 +74,36 @@ impl Watcher {
 /// A watcher is notified before an append to its log is acknowledged, when the log's start moves,
 /// and when this replica loses leadership.
 #[derive(Default)]
-pub struct Watchers(HashMap<LogId, Vec<Watcher>>);
+pub struct Watchers {
+    logs: IndexMap<LogId, Vec<Watcher>>,
+    sweep_cursor: SweepCursor,
+}
 
 impl Watchers {
     pub fn add(&mut self, log_id: LogId, watcher: Watcher) {
-        self.0.entry(log_id).or_default().push(watcher);
+        self.logs.entry(log_id).or_default().push(watcher);
     }
 
     pub fn is_watched(&self, log_id: LogId) -> bool {
-        self.0.get(&log_id).is_some_and(|watchers| watchers.iter().rev().any(|w| !w.is_cancelled()))
+        self.logs
+            .get(&log_id)
+            .is_some_and(|watchers| watchers.iter().rev().any(|w| !w.is_cancelled()))
     }
 
-    pub fn remove_cancelled(&mut self) {
-        self.0.retain(|_, watchers| {
-            watchers.retain(|watcher| !watcher.is_cancelled());
-            !watchers.is_empty()
-        });
+    /// Does bounded work. Call it until it returns false.
+    #[must_use]
+    pub fn sweep_page(&mut self) -> bool {
+        self.sweep_cursor.sweep_page(&mut self.logs, |watchers| watchers, Watcher::is_cancelled)
     }
 
     pub fn notify(&mut self, log_id: LogId, batch: Option<&StoredBatch>, entry_size: usize) {
-        if let Some(watchers) = self.0.get_mut(&log_id) {
+        if let Some(watchers) = self.logs.get_mut(&log_id) {
             watchers.retain(|watcher| watcher.notify(log_id, batch, entry_size));
         }
     }
 
     pub fn remove_all(&mut self) {
-        for (log_id, mut watchers) in self.0.drain() {
+        for (log_id, mut watchers) in self.logs.drain(..) {
             watchers.retain(|watcher| watcher.notify(log_id, None, 0));
         }
     }

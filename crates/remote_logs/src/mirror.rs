@@ -349,8 +349,8 @@ impl Mirror {
 
     /// Removes unused logs. No sync may be running, since its deltas would not fit a log that is added again.
     fn sweep_logs(&mut self, now: Instant, chunks: &ChunkStore, surplus: MirrorSize) {
-        self.watchers.remove_cancelled();
-        self.continuous_watchers.remove_cancelled();
+        while self.watchers.sweep_page() {}
+        while self.continuous_watchers.sweep_page() {}
         (self.sweep_time, self.size) = (Some(now), MirrorSize::default());
         for log_id in Vec::from_iter(self.logs.keys().copied()) {
             let has_watchers = self.has_watchers(log_id);

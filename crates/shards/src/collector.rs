@@ -18,6 +18,7 @@ use tokio::time::sleep;
 
 use crate::fork_stops::get_stops;
 use crate::machine::ShardMachine;
+use crate::paging::list_ids_in_pages;
 use crate::service::ShardService;
 
 const PASS_INTERVAL: Duration = Duration::from_secs(2);
@@ -37,13 +38,7 @@ pub(crate) async fn collect_garbage(service: Arc<ShardService>) {
             continue;
         }
         for &shard_id in &shard_ids {
-            let _ = service
-                .access_shard(Priority::Low, shard_id, |machine| {
-                    machine.watchers.remove_cancelled();
-                    machine.continuous_watchers.remove_cancelled();
-                    machine.subscriptions.remove_expired();
-                })
-                .await;
+            let _ = sweep_watchers(&service, shard_id).await;
         }
         let table_index =
             service.cluster.call_controller(TrafficClass::Production, GetPinTableIndex);
@@ -72,16 +67,27 @@ async fn list_ids(
     shard_id: ShardId,
     list_page: fn(&Shard, TopicId) -> Vec<TopicId>,
 ) -> Result<Vec<TopicId>> {
-    let mut ids = Vec::new();
-    loop {
-        let first_id = ids.last().map_or(0, |last_id| last_id + 1);
+    let read_page = |first_id| {
         let list = move |machine: &mut ShardMachine| list_page(&machine.shard, first_id);
-        let page = service.access_shard(Priority::Low, shard_id, list).await?;
-        ids.extend(&page);
-        if page.len() < OWNERS_PER_PAGE {
-            return Ok(ids);
-        }
+        service.access_shard(Priority::Low, shard_id, list)
+    };
+    list_ids_in_pages(0, OWNERS_PER_PAGE, read_page).await
+}
+
+/// Removes cancelled watchers and expired subscriptions.
+async fn sweep_watchers(service: &ShardService, shard_id: ShardId) -> Result<()> {
+    let mut has_pages = [true; 2];
+    while has_pages.contains(&true) {
+        let sweep_page = move |machine: &mut ShardMachine| {
+            machine.subscriptions.remove_expired();
+            [
+                has_pages[0] && machine.watchers.sweep_page(),
+                has_pages[1] && machine.continuous_watchers.sweep_page(),
+            ]
+        };
+        has_pages = service.access_shard(Priority::Low, shard_id, sweep_page).await?;
     }
+    Ok(())
 }
 
 /// Splits `pins` into lists of bounded length, which together leave the same offsets unpinned.

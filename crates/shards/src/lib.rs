@@ -18,6 +18,7 @@ mod metrics;
 mod mirror_reads;
 mod mirror_requests;
 mod moves;
+mod paging;
 mod points;
 mod promotion;
 mod promotion_resources;

@@ -11,6 +11,7 @@ use forklog_storage::{SegmentError, SegmentId};
 use tokio::time::sleep;
 
 use crate::machine::ShardMachine;
+use crate::paging::list_ids_in_pages;
 use crate::service::ShardService;
 
 const PASS_INTERVAL: Duration = Duration::from_secs(1);
@@ -24,19 +25,14 @@ const MAX_OVERHEAD_PERCENT: u64 = 5;
 pub(crate) async fn list_live_segments(
     service: &ShardService,
     shard_id: ShardId,
+    first_index: u64,
 ) -> Result<Vec<u64>> {
-    let mut seal_indexes = Vec::new();
-    loop {
-        let first_index = seal_indexes.last().map_or(0, |last_index| last_index + 1);
-        let list_page = move |machine: &mut ShardMachine| {
+    let read_page = |first_index| {
+        service.access_shard(Priority::Low, shard_id, move |machine| {
             Vec::from_iter(machine.shard.iter_segments(first_index).take(SEGMENTS_PER_PAGE))
-        };
-        let page = service.access_shard(Priority::Low, shard_id, list_page).await?;
-        seal_indexes.extend(&page);
-        if page.len() < SEGMENTS_PER_PAGE {
-            return Ok(seal_indexes);
-        }
-    }
+        })
+    };
+    list_ids_in_pages(first_index, SEGMENTS_PER_PAGE, read_page).await
 }
 
 /// Returns `None` for a segment that is not written yet. One that this replica's state does not
@@ -117,7 +113,7 @@ async fn has_expected_size(service: &ShardService, shard_id: ShardId) -> bool {
 /// missing files. Only its index shows whether a segment has lost its last chunks, so an old one
 /// without a gap in its ordinals is left to the scrub.
 async fn reconcile_shard(service: Arc<ShardService>, shard_id: ShardId) {
-    let Ok(live) = list_live_segments(&service, shard_id).await else { return };
+    let Ok(live) = list_live_segments(&service, shard_id, 0).await else { return };
     let live = BTreeSet::from_iter(live);
     let Ok(stored) = list_stored_segments(&service, shard_id).await else { return };
     let has_expected_size = has_expected_size(&service, shard_id).await;

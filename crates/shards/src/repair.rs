@@ -42,7 +42,7 @@ pub async fn scrub_files(service: &ShardService) {
     // `None` is the shard's checkpoint.
     let mut files = Vec::new();
     for shard_id in list_local_shards(service) {
-        let seal_indexes = list_live_segments(service, shard_id).await.unwrap_or_default();
+        let seal_indexes = list_live_segments(service, shard_id, 0).await.unwrap_or_default();
         let seal_indexes = seal_indexes.into_iter().map(Some).chain([None]);
         files.extend(seal_indexes.map(|seal_index| (shard_id, seal_index)));
     }

@@ -19,7 +19,7 @@ use crate::holdings::get_holdings;
 use crate::moves::Direction;
 use crate::points::answer_point_query;
 use crate::promotion::answer_promotion_query;
-use crate::reclamation::get_live_ordinals;
+use crate::reclamation::{get_live_ordinals, list_live_segments};
 use crate::service::ShardService;
 use crate::tiering::{commit_upload, get_object_status, upload_for_leader};
 
@@ -81,10 +81,8 @@ impl ShardService {
                 .await
             }
             ShardRequest::CountSegments(request) => {
-                respond(request, |CountSegments { shard_id, first_index }| {
-                    self.access_shard(Priority::Low, shard_id, move |machine| {
-                        machine.shard.iter_segments(first_index).count()
-                    })
+                respond(request, |CountSegments { shard_id, first_index }| async move {
+                    Ok(list_live_segments(self, shard_id, first_index).await?.len())
                 })
                 .await
             }

@@ -105,6 +105,14 @@ impl ObjectTable {
         self.garbage.iter().copied()
     }
 
+    /// The objects that were queued by `time_ms`, oldest first. It visits no unused object.
+    pub fn iter_queued_objects(&self, time_ms: i64) -> impl Iterator<Item = ObjectId> {
+        let first = (ObjectState::Queued { time_ms: i64::MIN }, ObjectId::new(0, 0));
+        let queued = self.garbage.range(first..);
+        let due = queued.take_while(move |(state, _)| *state <= ObjectState::Queued { time_ms });
+        due.map(|(_, object_id)| *object_id)
+    }
+
     pub fn count_manifests(&self) -> usize {
         self.manifest_count
     }
@@ -191,5 +199,20 @@ impl ObjectTable {
         if let Some(ObjectState::Queued { .. }) = self.get_state(object_id) {
             self.set_state(object_id, None, changes);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn queued_objects_are_listed_by_time_without_unused_ones() {
+        let mut table = ObjectTable::default();
+        let queued = [7, i64::MIN, 8].map(|time_ms| ObjectState::Queued { time_ms });
+        for (state, nonce) in queued.into_iter().chain([ObjectState::Unused]).zip(0..) {
+            table.restore_state(ObjectId::new(0, nonce), Some(state));
+        }
+        assert!(table.iter_queued_objects(7).eq([1, 0].map(|nonce| ObjectId::new(0, nonce))));
     }
 }

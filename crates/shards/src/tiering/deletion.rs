@@ -36,12 +36,9 @@ fn list_undated_objects(table: &ObjectTable, max_time_ms: i64) -> Vec<ObjectId> 
 
 /// Lists the objects that were queued by `cutoff_ms`, once one of them is `slack_ms` older.
 fn list_expired_objects(table: &ObjectTable, cutoff_ms: i64, slack_ms: i64) -> Vec<ObjectId> {
-    let list_until = |time_ms| {
-        let queued = table.iter_garbage().skip_while(|(state, _)| *state == ObjectState::Unused);
-        queued.take_while(move |(state, _)| *state <= ObjectState::Queued { time_ms })
-    };
+    let list_until = |time_ms| table.iter_queued_objects(time_ms);
     let max_count = list_until(cutoff_ms - slack_ms).next().map_or(0, |_| OBJECTS_PER_ENTRY);
-    list_until(cutoff_ms).take(max_count).map(|(_, object_id)| object_id).collect()
+    list_until(cutoff_ms).take(max_count).collect()
 }
 
 pub(super) async fn delete_unused_objects(tiering: &Tiering, shard_id: ShardId) -> Result<()> {
