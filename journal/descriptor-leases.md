@@ -84,7 +84,7 @@ The goals under load are missed. A creation has the same round trips at 1.4 ms i
 threads and the shared disk; it was not traced. Back-to-back creations at a timestamp lost 0.1 ms, probably to the lookup after each.
 
 The creation rate was below its goal before this change; release 0.1 reached 42,000. In a profile on a busy machine, the leader's two
-largest symbols were `Catalog::apply` and the lookup of late requests (`check_effect`), together a ninth of its background threads. It was not bisected.
+largest symbols were `Catalog::apply` and the lookup of late requests (`check_effect`), together a ninth of its background threads. See [the creation rate](fork-creation-rate.md).
 The rate of drops was not measured.
 
 ## What failed
