@@ -33,6 +33,8 @@ struct Observations {
     hot_partitions: HotPartitionDetector,
     removal_start_ms: BTreeMap<NodeId, u64>,
     reports: BTreeMap<NodeId, ReplayReport>,
+    /// A planned command is not in the map yet.
+    is_committing: bool,
 }
 
 impl Observations {
@@ -130,7 +132,7 @@ impl ReplayNodeMonitor {
         ))
     }
 
-    async fn accept_heartbeat(&self, heartbeat: ReplayHeartbeat) -> Result<()> {
+    async fn accept_heartbeat(&self, heartbeat: ReplayHeartbeat) -> Result<Option<u64>> {
         let cluster = &self.replica.cluster;
         cluster.check_replay_authentication(heartbeat.requires_authentication)?;
         self.check_history(&heartbeat).await?;
@@ -144,7 +146,9 @@ impl ReplayNodeMonitor {
         observations.get_detector(node_id, now_ms).record_heartbeat(now_ms, is_stopping);
         observations.hot_partitions.add_load(load);
         observations.reports.insert(node_id, report);
-        Ok(())
+        let map = cluster.map.load();
+        let is_available = map.replay.nodes.get(&node_id).is_some_and(|node| node.is_available);
+        Ok((is_available && !observations.is_committing).then_some(map.version))
     }
 
     pub fn handle_disconnection(&self, peer: NodeId) {
@@ -161,10 +165,16 @@ impl ReplayNodeMonitor {
                 continue;
             }
             let map = self.replica.cluster.map.load_full();
-            let command = self.observations.lock().plan_command(&map.replay, self.read_clock_ms());
+            let command = {
+                let mut observations = self.observations.lock();
+                let command = observations.plan_command(&map.replay, self.read_clock_ms());
+                observations.is_committing = command.is_some();
+                command
+            };
             if let Some(command) = command {
                 tracing::info!(?command, "changing the routing to replay nodes");
                 let _ = self.replica.commit(&CatalogCommand::Replay(command)).await;
+                self.observations.lock().is_committing = false;
             }
         }
     }

@@ -2,8 +2,8 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::Duration;
 
 use forklog_api::ReplayStatistics;
@@ -28,11 +28,18 @@ pub struct ReplayMembership {
     /// The controller has accepted the last heartbeat.
     is_connected: AtomicBool,
     is_stopping: AtomicBool,
+    /// The first map version that routes clients to this process, and not to its predecessor.
+    routed_version: AtomicU64,
 }
 
 impl ReplayMembership {
     pub fn new(cluster: Arc<Cluster>) -> Self {
-        Self { cluster, is_connected: false.into(), is_stopping: false.into() }
+        Self {
+            cluster,
+            is_connected: false.into(),
+            is_stopping: false.into(),
+            routed_version: u64::MAX.into(),
+        }
     }
 
     /// `take_sample` returns the statistics with the hits and misses since the start, and the load
@@ -47,7 +54,7 @@ impl ReplayMembership {
     }
 
     pub fn check_readiness(&self) -> Result<(), String> {
-        check_readiness(&self.cluster)
+        check_readiness(&self.cluster, self.routed_version.load(Relaxed))
     }
 
     /// Lets the other replay nodes take this one's clients.
@@ -86,7 +93,10 @@ impl ReplayMembership {
             let call = cluster.call_controller(TrafficClass::Production, heartbeat);
             let can_serve = is_registered(cluster) && cluster.gossip.get_view().has_majority;
             let result = if can_serve { timeout(CALL_TIMEOUT, call).await.ok() } else { None };
-            self.is_connected.store(matches!(result, Some(Ok(()))), Relaxed);
+            self.is_connected.store(matches!(result, Some(Ok(_))), Relaxed);
+            if let Some(Ok(Some(version))) = result {
+                self.routed_version.fetch_min(version, Relaxed);
+            }
             if let Some(Err(error)) = result
                 && !error.is_retriable()
             {

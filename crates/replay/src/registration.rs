@@ -42,14 +42,18 @@ pub(crate) fn is_registered(cluster: &Cluster) -> bool {
 }
 
 /// A replay node is ready while clients are routed to it, and it reaches the storage nodes.
-pub(crate) fn check_readiness(cluster: &Cluster) -> Result<(), String> {
-    match cluster.map.load().replay.nodes.get(&cluster.config.node_id) {
+/// A map below `routed_version` can precede the failure of the node's previous process.
+pub(crate) fn check_readiness(cluster: &Cluster, routed_version: u64) -> Result<(), String> {
+    let map = cluster.map.load();
+    match map.replay.nodes.get(&cluster.config.node_id) {
         None => Err(MISSING_MAP_REASON.into()),
         Some(node) if node.state != NodeState::Active => Err(format!("the node is {}", node.state)),
         Some(_) if !cluster.gossip.get_view().has_majority => {
             Err("the node reaches no majority of the storage nodes".into())
         }
-        Some(node) if !node.is_available || !is_registered(cluster) => {
+        Some(node)
+            if !node.is_available || map.version < routed_version || !is_registered(cluster) =>
+        {
             Err("the controller does not route clients to this node yet".into())
         }
         Some(_) => Ok(()),

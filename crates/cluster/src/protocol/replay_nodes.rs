@@ -19,7 +19,8 @@ use crate::users::Identity;
 define_requests! {
     pub enum ReplayNodeRequest {
         RegisterReplayNode { cluster_uid: u64, node_id: NodeId, addresses: ReplayAddresses } -> ();
-        /// Says that the node can serve. After a final refusal, the node must stop.
+        /// Says that the node can serve. After a final refusal, the node must stop. Returns the version
+        /// of a map that routes clients to it, and that no earlier failure of the node will change.
         ReplayHeartbeat {
             cluster_uid: u64,
             node_id: NodeId,
@@ -30,7 +31,7 @@ define_requests! {
             report: ReplayReport,
             /// Since the last heartbeat.
             load: ReadLoad,
-        } -> ();
+        } -> Option<u64>;
         /// Reads each node's latest report.
         ListReplayReports -> BTreeMap<NodeId, ReplayReport>;
     }
