@@ -300,6 +300,7 @@ All runs used `dev` builds on a loaded machine, with `segment_size_kb=64`, `memo
 | | 2 | Yes | `disk_limit`, kills, pauses | 3 | No | 90 s | 11 | 199,697 | None |
 | With the four fixes | 2 | Yes | All | 2 | Yes | 330 s | 40 | 675,004 | None |
 | `16c2203`, with blobs | 3 | No | All, with `--tmpfs` | 5 | No | 270 s | 32 | 634,120 | None |
+| `50be841` | 2 | Yes | All | 6 | Yes | 300 s | 36 | 645,274 | None |
 
 ### Findings 7 to 10 (fixed)
 
@@ -343,4 +344,4 @@ The attempt at a manifest that overlaps a mirror's chunks passed, on a build tha
 
 `disk_limit` exhausted the pin budget, which [stops](../docs/continuous-forks.md#stopped-forks) the continuous forks. The checker did not know stops, and reported them as
 missing records. Since `9173b39` it accepts a missing suffix of the topic, if the fork reports the stop and nothing is missing from before a full-disk fault.
-The same seed then passed. One earlier run ended without a result, because `rsync` was not installed.
+A second reader accepted that change, and the same seed then passed. One earlier run ended without a result, because `rsync` was not installed.
