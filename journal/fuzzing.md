@@ -50,3 +50,8 @@ The node's configuration, token, password, PEM and JSON files and the input of `
 endings, blank lines and stray spaces. `server --check` accepted an empty key file, `produce --key-separator` stopped at
 a blank line, and `--password-stdin` refused a trailing space; these are fixed. A lone CR still ends no line for
 `produce`, because it can be part of a record.
+
+## The chunk cache
+
+`segment_index` also decodes the chunk cache's files. In 3 minutes each, from an empty corpus and without AddressSanitizer, it ran 5.4 million inputs and
+`peer_frame` 8.7 million, without a finding. Objects' headers and manifests have no target yet.

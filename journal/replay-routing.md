@@ -69,3 +69,9 @@ A replay node first started from its stored map, as a storage node does. An inde
 
 Both had one cause: the node served before any storage node had accepted it. It now starts without a map, which costs nothing, since it is useless without the storage nodes.
 Heartbeats repeat both checks for a node that keeps running.
+
+## Readiness after a quick restart
+
+A node that restarted within 0.3 s fetched a map that still routed clients to its previous process, and reported itself ready. The controller then committed
+that process's failure, and the node's return 100 ms later. A librdkafka consumer that started in between got `_UNKNOWN_PARTITION`, in 2 of 5 runs of one test.
+A heartbeat now returns the version of a map that no pending command changes, and the node is ready only from that version (`8e83959`).
