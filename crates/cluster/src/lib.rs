@@ -9,6 +9,7 @@ mod cluster;
 mod error;
 mod gossip;
 mod handover;
+mod identity;
 mod liveness;
 mod map;
 mod metrics;
@@ -30,6 +31,7 @@ mod view_updates;
 pub use self::catalog_changes::{change_topology, commit_change, commit_command};
 pub use self::cluster::{Cluster, LocalNode};
 pub use self::error::{RequestError, Result, convert_batch_error, create_stopped_error};
+pub use self::identity::Identity;
 pub use self::map::{
     publish_map, wait_for_map, wait_for_map_everywhere, wait_for_map_on_replay_nodes,
 };
@@ -42,6 +44,6 @@ pub use self::status::describe_cluster;
 pub use self::topology::{find_group_shard, is_only_node, list_peer_addresses};
 pub use self::traffic_class::TrafficClass;
 pub use self::upgrade::{check_protocol_version, raise_protocol_version};
-pub use self::users::{Identity, get_role_of_client_id};
+pub use self::users::get_role_of_client_id;
 pub use self::view::{ClusterView, DiskReport, LedShard, NodeReport};
 pub use self::view_updates::{handle_disconnection, handle_report};

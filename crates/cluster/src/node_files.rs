@@ -35,8 +35,7 @@ pub async fn check_directory_owner(
     environment: &Environment,
     config: &NodeConfig,
 ) -> anyhow::Result<()> {
-    let node_ids: Vec<_> =
-        config.get_initial_nodes().iter().map(|cluster| cluster.node_id).collect();
+    let node_ids: Vec<_> = config.get_initial_nodes().iter().map(|node| node.node_id).collect();
     let is_joining = node_ids.is_empty();
     let (path, expected) =
         (config.data_dir.join("node"), (config.cluster_id.clone(), config.node_id, node_ids));

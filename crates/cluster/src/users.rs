@@ -3,21 +3,13 @@
 use std::sync::Arc;
 
 use forklog_api::{CONFIG_ADMIN_NAME, Quotas, Role};
-use forklog_core::catalog::{Branch, User};
-use serde::{Deserialize, Serialize};
+use forklog_core::catalog::User;
 
 use crate::cluster::Cluster;
 use crate::error::{RequestError, Result};
+use crate::identity::Identity;
 
 const AGENT_CLIENT_ID_PREFIX: &str = "agent-";
-
-#[derive(Clone, Serialize, Deserialize)]
-pub enum Identity {
-    /// The name is a `client.id`, which proves nothing. So it has every grant and reaches every fork.
-    Unauthenticated,
-    User(Arc<User>),
-    Branch(Arc<Branch>),
-}
 
 impl Identity {
     /// Whether the user has changed or ended since it was found. A branch ends with its owner.

@@ -13,6 +13,7 @@ mod range_buffer;
 mod read_ahead;
 mod reader;
 mod service;
+mod streams;
 
 pub use self::check::check_store;
 pub use self::chunk::{ObjectBuilder, ObjectChunk, get_chunk_key};

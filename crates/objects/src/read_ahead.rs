@@ -9,20 +9,13 @@ use async_trait::async_trait;
 use forklog_cluster::Result;
 use forklog_cluster::protocol::ChunkAddress;
 use forklog_core::shard::{Chunk, ObjectId};
-use forklog_core::{LogId, ShardId, TopicId};
-use forklog_env::HashMap;
+use forklog_core::{LogId, ShardId};
 use forklog_storage::{MAX_BLOCK_LENGTH, ReadClass};
 use tokio::time::Instant;
 
 use crate::range_buffer::MIN_RANGE_WEIGHT;
 use crate::reader::ObjectReader;
 
-/// A reader's rate is averaged over this time.
-const RATE_DURATION: Duration = Duration::from_millis(150);
-/// The window holds what the reader consumes in this time.
-const WINDOW_DURATION: Duration = Duration::from_millis(600);
-const MAX_WINDOW_BYTES: u64 = 96 << 20;
-const STREAM_TIMEOUT: Duration = Duration::from_secs(2);
 /// At the end of a log's uploaded chunks, the same list is requested at most this often.
 const LISTING_INTERVAL: Duration = Duration::from_millis(500);
 
@@ -38,57 +31,6 @@ pub trait ChunkLocator: Send + Sync {
         log_id: LogId,
         offset: i64,
     ) -> Result<Vec<Chunk>>;
-}
-
-struct Stream {
-    read_time: Instant,
-    end_offset: i64,
-    /// The bytes read, with exponential decay.
-    recent_bytes: f64,
-    /// Follows `listed_offset`.
-    upcoming: Vec<Chunk>,
-    listed_offset: i64,
-    listing_time: Option<Instant>,
-}
-
-/// By log and by the fork that reads it.
-pub(crate) struct Streams {
-    streams: HashMap<(LogId, TopicId), Stream>,
-    cleanup_time: Instant,
-}
-
-impl Streams {
-    pub fn new() -> Self {
-        Self { streams: HashMap::default(), cleanup_time: Instant::now() }
-    }
-
-    /// Returns the stream, and its window in bytes.
-    fn record_read(
-        &mut self,
-        key: (LogId, TopicId),
-        byte_count: u64,
-        capacity: u64,
-    ) -> (&mut Stream, u64) {
-        let now = Instant::now();
-        if now - self.cleanup_time > STREAM_TIMEOUT / 2 {
-            self.streams.retain(|_, stream| now - stream.read_time < STREAM_TIMEOUT);
-            self.cleanup_time = now;
-        }
-        let share_bytes = capacity * 3 / 4 / self.streams.len().max(1) as u64;
-        let stream = self.streams.entry(key).or_insert(Stream {
-            read_time: now,
-            end_offset: -1,
-            recent_bytes: 0.0,
-            upcoming: Vec::new(),
-            listed_offset: 0,
-            listing_time: None,
-        });
-        let idle_time = now - std::mem::replace(&mut stream.read_time, now);
-        stream.recent_bytes *= (-idle_time.div_duration_f64(RATE_DURATION)).exp();
-        let window = stream.recent_bytes * WINDOW_DURATION.div_duration_f64(RATE_DURATION);
-        stream.recent_bytes += byte_count.max(MIN_RANGE_WEIGHT) as f64;
-        (stream, (window as u64).min(share_bytes).min(MAX_WINDOW_BYTES))
-    }
 }
 
 /// The object that holds an uploaded chunk, and the range of its header and blocks.
@@ -155,7 +97,7 @@ impl ObjectReader {
         self.client.cluster.environment.spawn(self.pool, async move {
             let chunks = locator.list_remote_chunks(class, shard_id, log_id, next_offset).await;
             if let Some(chunks) = chunks.ok().filter(|chunks| !chunks.is_empty())
-                && let Some(stream) = reader.streams.lock().streams.get_mut(&key)
+                && let Some(stream) = reader.streams.lock().find_stream(key)
             {
                 let kept_offsets = chunk.end_offset..next_offset;
                 stream.upcoming.retain(|next| kept_offsets.contains(&next.base_offset));

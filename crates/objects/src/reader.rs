@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 
 use crate::client::StoreClient;
 use crate::range_buffer::{MAX_RANGE_LENGTH, ObjectKey, RangeBuffer};
-use crate::read_ahead::Streams;
+use crate::streams::Streams;
 
 const MAX_BUFFER_BYTES: u64 = 1 << 30;
 /// The cache of manifests has this fraction of the buffer's capacity, in addition to it.

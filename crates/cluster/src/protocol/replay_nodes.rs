@@ -13,8 +13,8 @@ use forklog_core::{NodeId, ShardId, TopicId};
 use serde::{Deserialize, Serialize};
 
 use super::typing::define_requests;
+use crate::identity::Identity;
 use crate::traffic_class::TrafficClass;
-use crate::users::Identity;
 
 define_requests! {
     pub enum ReplayNodeRequest {
