@@ -19,8 +19,8 @@ from kafka.protocol.metadata import MetadataRequest
 
 from support.clients import ConfluentClient, ConfluentProducer
 from support.cluster import NODE_COUNT, Cluster, run_cluster
-from support.raw import Connection, RawClient, build_fetch, is_retriable
-from support.waiting import TIMEOUT_S
+from support.raw import LATEST_TIMESTAMP, Connection, RawClient, build_fetch, is_retriable
+from support.waiting import TIMEOUT_S, wait_until
 
 MEMORY_LIMIT_MB = 256
 FLOOD_TIMEOUT_S = 2 * TIMEOUT_S
@@ -151,7 +151,7 @@ def test_large_first_frames(cluster: Cluster, client_id: bytes) -> None:
     run_concurrently(60, send_frame)
 
 
-def test_requests_that_grow_when_decoded(cluster: Cluster) -> None:
+def test_requests_that_grow_when_decoded(cluster: Cluster, raw: RawClient) -> None:
     # DeleteTopics 5 with empty names: 16 KB, whose response has an error message for each byte.
     name_count = 16_000
     array_length = bytes([(name_count + 1) & 0x7F | 0x80, (name_count + 1) >> 7])
@@ -164,6 +164,13 @@ def test_requests_that_grow_when_decoded(cluster: Cluster) -> None:
         by_socket = {connection.socket: connection for connection in connections}
         [first_socket, *_], _, _ = select.select(by_socket, [], [], FLOOD_TIMEOUT_S)
         assert len(by_socket[first_socket].receive_frame() or b"") > 10 * len(body)
+        # The other responses stay unread until production has appended.
+        leader = raw.connect_leader("orders")
+        end_offset = max(leader.list_offset("orders", LATEST_TIMESTAMP).offset, 0)
+        wait_until(
+            lambda: leader.list_offset("orders", LATEST_TIMESTAMP).offset >= end_offset + 5,
+            "production to append",
+        )
 
 
 @pytest.mark.parametrize("group_count", [1000, 1])
