@@ -32,7 +32,7 @@ data in memory, and the proxy. Three pairs of 25 s, alternating.
 
 The p99 ratios are 1.18, 1.10 and 1.02, so the goal of 1.05 is missed in two. Whether the cause is the upload's disk reads or
 the shared host was not separated. Uploading from the write cache would avoid those reads; it is not built. Objects averaged 21 MB, which gives
-350 requests a second at 1.5 GB/s, 70 of them PUT.
+350 requests a second at 1.5 GB/s, 70 of them PUT. Reading `owner` in each upload (`16c2203`) makes it 420.
 
 ## What was checked
 
