@@ -13,7 +13,7 @@ use forklog_storage::{
 };
 use serde::de::DeserializeOwned;
 
-use crate::protocol::RELEASE_0_2_VERSION;
+use crate::protocol::{RELEASE_0_2_VERSION, RELEASE_0_3_VERSION};
 
 fn get_map_path(config: &NodeConfig) -> PathBuf {
     config.data_dir.join(CLUSTER_MAP_FILE_NAME)
@@ -53,9 +53,12 @@ pub async fn check_directory_owner(
         }
     }
     // An entry of a new version can reach the WAL before the map that announces the version.
-    if config.get_max_protocol_version() >= RELEASE_0_2_VERSION {
-        retry_while_full(|| raise_checked_file_version(environment, &path)).await?;
-    }
+    let file_version = match config.get_max_protocol_version() {
+        RELEASE_0_3_VERSION.. => 3,
+        RELEASE_0_2_VERSION => 2,
+        _ => 1,
+    };
+    retry_while_full(|| raise_checked_file_version(environment, &path, file_version)).await?;
     Ok(())
 }
 

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use bytes::{Buf, Bytes};
 use forklog_env::{Environment, File, OpenMode, read_file};
 
-use crate::format::{Format, PAGE_SIZE};
+use crate::format::{Format, PAGE_SIZE, read_u32};
 
 /// The size of one bulk write: a WAL sync that queues behind it waits well under a millisecond.
 pub(crate) const BULK_WRITE_SIZE: usize = 256 << 10;
@@ -154,14 +154,19 @@ pub async fn write_checked_file(
     replace_file(environment, path, Format::STATE_FILE_V1.encode_envelope(payload)).await
 }
 
-/// Gives a state file the newest version, so that earlier releases refuse its data directory.
-pub async fn raise_checked_file_version(environment: &Environment, path: &Path) -> io::Result<()> {
+/// Gives a state file at least `version`, so that earlier releases refuse its data directory.
+pub async fn raise_checked_file_version(
+    environment: &Environment,
+    path: &Path,
+    version: u32,
+) -> io::Result<()> {
     let bytes = read_file(&*environment.disk, path).await?.ok_or(io::ErrorKind::NotFound)?;
-    if bytes.starts_with(&Format::STATE_FILE.encode_header()) {
+    let payload = Format::STATE_FILE.decode_envelope(&bytes)?;
+    if read_u32(&bytes, 8) >= version {
         return Ok(());
     }
-    let payload = Format::STATE_FILE.decode_envelope(&bytes)?;
-    replace_file(environment, path, Format::STATE_FILE.encode_envelope(&payload)).await
+    let format = Format { version, ..Format::STATE_FILE };
+    replace_file(environment, path, format.encode_envelope(&payload)).await
 }
 
 async fn replace_file(environment: &Environment, path: &Path, content: Bytes) -> io::Result<()> {
