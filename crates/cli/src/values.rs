@@ -13,12 +13,12 @@ pub fn get_wall_time_ms() -> i64 {
 
 /// Parses a duration such as `90s` or `1h30m`.
 pub fn parse_duration(text: &str) -> Result<Duration, String> {
-    humantime::parse_duration(text.trim())
+    forklog_api::parse_duration(text)
         .map_err(|error| format!("expected a duration, such as 500ms, 10m or 7d: {error}"))
 }
 
 pub fn parse_duration_ms(text: &str) -> Result<i64, String> {
-    parse_duration(text)?.as_millis().try_into().map_err(|_| "the duration is too long".into())
+    Ok(parse_duration(text)?.as_millis() as i64)
 }
 
 /// Like [`parse_duration_ms`], but `unlimited`, `never` and `-1` give -1.
@@ -102,7 +102,7 @@ mod tests {
         assert_eq!(parse_duration_limit_ms("never"), Ok(-1));
         assert_eq!(parse_size_limit("1KiB"), Ok(1024));
         assert_eq!(parse_size_limit("-1"), Ok(-1));
-        for text in ["", "10", "-5s", "500000000000y"] {
+        for text in ["", "10", "-5s", "500000000000y", "18446744073709551615s 1000ms"] {
             assert!(parse_duration_limit_ms(text).is_err(), "{text:?}");
         }
         assert!(parse_size_limit("10EiB").is_err());

@@ -192,3 +192,14 @@ fn fetch_encoding_equals_reference_in_every_version() {
         assert!(drain_output(actual) == drain_output(expected), "version {version}");
     }
 }
+
+#[test]
+fn response_of_two_gibibytes_is_an_error() {
+    let message = Some(StrBytes::from_string("x".repeat(1 << 20)));
+    let result =
+        describe_configs_response::DescribeConfigsResult::default().with_error_message(message);
+    let response = DescribeConfigsResponse::default().with_results(vec![result; 2048]);
+    let mut output = OutputBuffer::default();
+    assert!(matches!(encode_response(&mut output, 1, 4, &response), Err(WireError::Encode(_))));
+    assert!(output.is_empty());
+}

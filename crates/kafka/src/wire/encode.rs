@@ -5,6 +5,9 @@ use kafka_protocol::protocol::{Encodable, HeaderVersion};
 
 use super::{OutputBuffer, WireError};
 
+/// A frame's length is an `i32`, and includes a header of up to 5 bytes.
+const MAX_BODY_SIZE: usize = i32::MAX as usize - 5;
+
 /// Appends a response frame to `output`. After an error, `output` is unchanged.
 pub fn encode_response<T: Encodable + HeaderVersion>(
     output: &mut OutputBuffer,
@@ -14,10 +17,15 @@ pub fn encode_response<T: Encodable + HeaderVersion>(
 ) -> Result<(), WireError> {
     let tail = output.get_tail_mut();
     let start = tail.len();
+    let convert_error = |error| WireError::Encode(format!("{error:#}"));
+    let size = response.compute_size(version).map_err(convert_error)?;
+    if size > MAX_BODY_SIZE {
+        return Err(WireError::Encode(format!("{size} bytes exceed the limit of {MAX_BODY_SIZE}")));
+    }
     put_response_header(tail, correlation_id, T::header_version(version));
     if let Err(error) = response.encode(tail, version) {
         tail.truncate(start);
-        return Err(WireError::Encode(format!("{error:#}")));
+        return Err(convert_error(error));
     }
     let frame_size = tail.len() - start;
     set_frame_length(&mut tail[start..], frame_size);

@@ -18,13 +18,13 @@ pub struct VerifyArguments {
     #[command(subcommand)]
     pub command: Option<VerifyCommand>,
     /// How long the workload runs, such as 90s or 20m.
-    #[arg(long, default_value = "60s", value_parser = humantime::parse_duration)]
+    #[arg(long, default_value = "60s", value_parser = forklog_api::parse_duration)]
     pub duration: Duration,
     /// Selects the faults and the clients' choices [default: random].
     #[arg(long)]
     pub seed: Option<u64>,
     /// The mean time between two steps of a client. A lower value raises the load.
-    #[arg(long, default_value = "20ms", value_parser = humantime::parse_duration)]
+    #[arg(long, default_value = "20ms", value_parser = forklog_api::parse_duration)]
     pub step_interval: Duration,
     /// The clients that run beside the basic workload, separated by commas [default: all].
     #[arg(long, num_args = 0..=1, value_delimiter = ',')]
