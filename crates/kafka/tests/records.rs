@@ -308,3 +308,19 @@ fn digest_covers_keys_values_headers_and_order_but_neither_timestamps_nor_the_co
         (8959627834768726854, [175, 161, 247, 255], [238, 222, 23, 76])
     );
 }
+
+#[test]
+fn wrapped_timestamp_delta_is_refused_but_readable_once_stored() {
+    let mut builder = BatchBuilder::new();
+    builder.append_record(-1, None, None, &[]);
+    assert!(builder.accepts_timestamp(i64::MAX - 1) && !builder.accepts_timestamp(i64::MAX));
+    builder.append_record(i64::MAX, None, None, &[]);
+    let bytes = builder.finish(Compression::None, ProducerStamp::NONE);
+    let error = validate_batch(bytes.clone()).unwrap_err();
+    assert!(matches!(error, BatchError::MalformedRecord { index: 1, .. }), "{error}");
+
+    let batch = StoredBatch::from_encoded(bytes);
+    let timestamps = Vec::from_iter(batch.decode().unwrap().iter().map(|r| r.unwrap().timestamp));
+    assert_eq!(timestamps, [-1, i64::MAX]);
+    assert_eq!(batch.find_timestamp(0..2, 0).unwrap().map(|position| position.offset), Some(1));
+}

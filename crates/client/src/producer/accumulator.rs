@@ -112,7 +112,10 @@ impl Accumulator {
         let Some(queue_index) = self.select_queue(record, size)? else { return Ok(None) };
         let was_ready = !self.ready_queues.is_empty();
         let was_lingering = !self.lingering.is_empty();
-        if !self.queues[queue_index].has_space(size, self.batch_size) {
+        let queue = &self.queues[queue_index];
+        if !queue.has_space(size, self.batch_size)
+            || queue.batches.back().is_some_and(|batch| !batch.builder.accepts_timestamp(timestamp))
+        {
             self.open_batch(queue_index, size);
         }
         let queue = &mut self.queues[queue_index];

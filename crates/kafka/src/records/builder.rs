@@ -63,6 +63,12 @@ impl BatchBuilder {
         self.buffer.len()
     }
 
+    /// Whether the delta from the first record's timestamp to `timestamp` fits in an `i64`.
+    pub fn accepts_timestamp(&self, timestamp: i64) -> bool {
+        self.is_empty() || timestamp.checked_sub(self.base_timestamp).is_some()
+    }
+
+    /// A broker refuses the batch unless it [accepts](Self::accepts_timestamp) `timestamp`.
     pub fn append_record(
         &mut self,
         timestamp: i64,

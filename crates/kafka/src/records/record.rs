@@ -63,8 +63,9 @@ impl<'a> Records<'a> {
         let mut body = read_nullable_bytes(&mut self.input).flatten().ok_or("invalid length")?;
         // No record attribute is defined, and Go clients read this byte as a varint.
         body.split_off_first().filter(|&&byte| byte < 0x80).ok_or("invalid attributes")?;
+        // The sum wraps, as in Java: earlier releases stored such deltas in promoted batches.
         let timestamp = varint::read_signed::<64>(&mut body)
-            .and_then(|delta| self.base_timestamp.checked_add(delta))
+            .map(|delta| self.base_timestamp.wrapping_add(delta))
             .ok_or("invalid timestamp delta")?;
         let offset = varint::read_signed::<32>(&mut body)
             .and_then(|delta| self.base_offset.checked_add(delta))

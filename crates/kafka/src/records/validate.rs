@@ -78,6 +78,9 @@ fn check_records(
             let reason = "offset delta differs from its index";
             return Err(BatchError::MalformedRecord { index, reason });
         }
+        if record.timestamp.checked_sub(header.base_timestamp).is_none() {
+            return Err(BatchError::MalformedRecord { index, reason: "invalid timestamp delta" });
+        }
         max_timestamp = max_timestamp.max(record.timestamp);
         hasher.add_record(header, record.timestamp, records.last_content);
         index += 1;

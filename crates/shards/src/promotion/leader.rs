@@ -392,7 +392,7 @@ impl<'a> PartitionWork<'a> {
             fencing,
         };
         let Some(result) =
-            committer.commit_promotion(command, &records.take_batches(), scan).await?
+            committer.commit_promotion(command, &records.take_batches()?, scan).await?
         else {
             return Ok(PartitionState::Unchecked);
         };

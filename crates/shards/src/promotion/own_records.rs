@@ -7,7 +7,9 @@ use forklog_admission::ForkWork;
 use forklog_api::{MAX_PROMOTED_PARTITION_BYTES, MAX_PROMOTED_PARTITION_RECORDS};
 use forklog_cluster::{RequestError, Result, convert_batch_error};
 use forklog_core::shard::{OwnRun, ReadError};
-use forklog_kafka::records::{BatchBuilder, Compression, ProducerStamp, Record, StoredBatch};
+use forklog_kafka::records::{
+    BatchBuilder, Compression, ProducerStamp, Record, StoredBatch, validate_batch,
+};
 use forklog_logs::{PartitionReader, ReadPlan, Target};
 
 use super::conflicts::{ConflictFinder, KeyWrite};
@@ -119,7 +121,10 @@ impl OwnRecords {
         let mut single = BatchBuilder::new();
         single.append_record(timestamp, key, value, &headers);
         match self.builders.last_mut() {
-            Some((builder, _)) if builder.get_size() + single.get_size() <= max_size => {
+            Some((builder, _))
+                if builder.get_size() + single.get_size() <= max_size
+                    && builder.accepts_timestamp(timestamp) =>
+            {
                 let earlier_size = builder.get_size();
                 builder.append_record(timestamp, key, value, &headers);
                 self.byte_count += (builder.get_size() - earlier_size) as u64;
@@ -140,8 +145,13 @@ impl OwnRecords {
     }
 
     /// The batches have no producer ID: the fork's producers can also write to the parent.
-    pub fn take_batches(&mut self) -> Vec<Bytes> {
-        let builders = self.builders.drain(..);
-        builders.map(|(builder, codec)| builder.finish(codec, ProducerStamp::NONE)).collect()
+    pub fn take_batches(&mut self) -> Result<Vec<Bytes>> {
+        let finish_batch = |(builder, codec): (BatchBuilder, Compression)| {
+            let result = validate_batch(builder.finish(codec, ProducerStamp::NONE));
+            result.map(|(_, batch)| batch).map_err(|error| {
+                RequestError::refused(format!("the fork's records form an invalid batch: {error}"))
+            })
+        };
+        self.builders.drain(..).map(finish_batch).collect()
     }
 }

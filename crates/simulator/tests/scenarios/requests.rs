@@ -1,5 +1,6 @@
 //! The order of requests on one connection, and the limits on one request.
 
+mod extreme_values;
 mod late;
 
 use std::time::Duration;
