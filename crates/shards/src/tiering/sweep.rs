@@ -1,10 +1,12 @@
 //! Compares a shard's objects in the store with those that its state refers to. That finds abandoned
 //! uploads, the objects of deleted manifests, and lost objects. See `journal/object-deletion.md`.
 
+use std::collections::BTreeSet;
+
 use forklog_api::NodeConfig;
 use forklog_cluster::Result;
 use forklog_core::ShardId;
-use forklog_core::shard::{ObjectId, ObjectState, Shard};
+use forklog_core::shard::{Chunk, ObjectCommand, ObjectId, ObjectState, Shard};
 use forklog_storage::SegmentError;
 use futures::{StreamExt, stream};
 
@@ -27,18 +29,56 @@ pub(super) fn get_sweep_interval_ms(config: &NodeConfig, manifest_count: usize) 
         .max(folded_count * INTERVAL_MS_PER_FOLDED_CHUNK)
 }
 
-async fn list_manifest_objects(
+/// Returns the objects that a manifest lists, or none if the shard has deleted it meanwhile. It fails
+/// unless the store's response matches the shard's summary of the manifest.
+async fn read_manifest_objects(
     tiering: &Tiering,
     shard_id: ShardId,
     manifest_id: ObjectId,
-) -> Result<Vec<ObjectId>, SegmentError> {
-    let mut result = Err(SegmentError::Missing);
-    for _ in 0..MANIFEST_ATTEMPTS {
-        if result.is_err() {
-            result = tiering.objects.client.read_manifest(shard_id, manifest_id).await;
+) -> Result<Vec<ObjectId>> {
+    let (log_id, chunks) = tiering.objects.client.read_manifest(shard_id, manifest_id).await?;
+    let list_objects = move |shard: &Shard| {
+        if shard.get_objects().get_state(manifest_id) != Some(ObjectState::Manifest) {
+            return Some(Vec::new());
+        }
+        let summary = shard.find_chunk(log_id, chunks.first()?.base_offset)?;
+        let range = summary.object.filter(|range| range.object_id == manifest_id)?;
+        (Chunk::create_manifest(&chunks, range) == Some(summary))
+            .then(|| chunks.iter().filter_map(|chunk| Some(chunk.object?.object_id)).collect())
+    };
+    tiering.query_shard(shard_id, list_objects).await?.ok_or_else(|| {
+        let key = tiering.objects.client.get_key(shard_id, manifest_id);
+        SegmentError::Corrupt(format!("the manifest {key} lists other chunks")).into()
+    })
+}
+
+/// Calls `mark_object` with each object that a readable manifest lists, and with that manifest. It
+/// fails afterwards if any manifest was unreadable.
+async fn mark_manifest_objects(
+    tiering: &Tiering,
+    shard_id: ShardId,
+    manifest_ids: Vec<ObjectId>,
+    mut mark_object: impl FnMut(ObjectId, ObjectId),
+) -> Result<()> {
+    let read_with_retries = |manifest_id| async move {
+        let mut result = read_manifest_objects(tiering, shard_id, manifest_id).await;
+        for _ in 1..MANIFEST_ATTEMPTS {
+            if result.is_err() {
+                result = read_manifest_objects(tiering, shard_id, manifest_id).await;
+            }
+        }
+        (manifest_id, result)
+    };
+    let mut reads =
+        stream::iter(manifest_ids).map(read_with_retries).buffer_unordered(CONCURRENT_READS);
+    let mut result = Ok(());
+    while let Some((manifest_id, object_ids)) = reads.next().await {
+        match object_ids {
+            Ok(ids) => ids.into_iter().for_each(|object_id| mark_object(object_id, manifest_id)),
+            Err(error) => result = Err(error),
         }
     }
-    Ok(result?.1.iter().filter_map(|chunk| Some(chunk.object?.object_id)).collect())
+    result
 }
 
 /// An object below the fence that nothing refers to now can never be referred to, so the state is
@@ -57,16 +97,22 @@ pub(super) async fn sweep_objects(tiering: &Tiering, shard_id: ShardId) -> Resul
         Err(_) => missing.push((object_id, holder_id)),
     };
     table.iter().for_each(|&(object_id, _)| mark_object(object_id, object_id));
-    let manifests = table.into_iter().filter(|(_, state)| *state == ObjectState::Manifest);
-    let mut reads = stream::iter(Vec::from_iter(manifests))
-        .map(|(id, _)| async move { (id, list_manifest_objects(tiering, shard_id, id).await) })
-        .buffer_unordered(CONCURRENT_READS);
-    let mut result = Ok(());
-    while let Some((manifest_id, object_ids)) = reads.next().await {
-        match object_ids {
-            Ok(ids) => ids.into_iter().for_each(|object_id| mark_object(object_id, manifest_id)),
-            Err(error) => result = Err(error),
+    let manifests = table.iter().filter(|(_, state)| *state == ObjectState::Manifest);
+    let manifest_ids = Vec::from_iter(manifests.map(|(object_id, _)| *object_id));
+    // A sweep of release 0.2 can have queued an object that a manifest lists.
+    let mut live_queued_ids = BTreeSet::new();
+    let mark_listed_object = |object_id, manifest_id| {
+        mark_object(object_id, manifest_id);
+        let index = table.binary_search_by_key(&object_id, |(id, _)| *id);
+        if index.is_ok_and(|index| table[index].1.is_garbage()) {
+            live_queued_ids.insert(object_id);
         }
+    };
+    let result =
+        mark_manifest_objects(tiering, shard_id, manifest_ids.clone(), mark_listed_object).await;
+    for object_ids in Vec::from_iter(live_queued_ids).chunks(OBJECTS_PER_QUERY) {
+        let command = ObjectCommand::ForgetObjects { object_ids: object_ids.to_vec() };
+        tiering.commit_command(shard_id, command).await?;
     }
     missing.sort_unstable();
     missing.dedup_by_key(|(object_id, _)| *object_id);
@@ -90,6 +136,11 @@ pub(super) async fn sweep_objects(tiering: &Tiering, shard_id: ShardId) -> Resul
     result?;
     let unknown = stored_ids.iter().zip(is_known).filter(|(_, is_known)| !is_known);
     let unused_ids = unknown.map(|(id, _)| *id).filter(|id| id.epoch < fence.epoch);
-    let unused_ids = Vec::from_iter(unused_ids);
-    queue_objects(tiering, shard_id, &unused_ids).await
+    let mut unused_ids = BTreeSet::from_iter(unused_ids);
+    if !unused_ids.is_empty() {
+        // An abandoned manifest of the same chunks matches the summary too, but can list other objects.
+        let keep_object = |object_id, _| _ = unused_ids.remove(&object_id);
+        mark_manifest_objects(tiering, shard_id, manifest_ids, keep_object).await?;
+    }
+    queue_objects(tiering, shard_id, &Vec::from_iter(unused_ids)).await
 }

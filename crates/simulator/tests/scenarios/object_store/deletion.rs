@@ -107,3 +107,24 @@ fn a_sweep_deletes_nothing_while_a_manifest_is_unreadable() {
         scenario.wait_until_uploaded().await
     });
 }
+
+#[test]
+fn a_sweep_deletes_nothing_while_a_manifest_has_the_content_of_another() {
+    let settings = create_settings(|config| config.object_manifest_chunks = 4);
+    run_scenario_with(&settings, async |scenario| {
+        for first_id in (0..2000).step_by(200) {
+            scenario.append_evicted_records(first_id..first_id + 200).await?;
+        }
+        sleep(COLLECTION_TIMEOUT).await;
+        let (store, expected) = (scenario.get_store(), scenario.cluster.list_objects());
+        let mut manifests = store.list_objects();
+        manifests.retain(|_, content| content.starts_with(b"FLOGMNFT"));
+        let other_content = manifests.pop_last().map(|(_, content)| content);
+        manifests.keys().for_each(|url| store.replace_object(url, other_content.clone()));
+        sleep(TIMEOUT).await;
+        manifests.into_iter().for_each(|(url, content)| store.replace_object(&url, Some(content)));
+        assert_eq!(scenario.cluster.list_objects(), expected);
+        scenario.restart_cluster().await?;
+        scenario.check_records(TOPIC, 0..2000).await
+    });
+}
