@@ -49,6 +49,7 @@ impl GroupFiles<CatalogMachine> for CatalogFiles {
         _source: NodeId,
         _group_id: GroupId,
         _machine: &CatalogMachine,
+        _durable_index: u64,
     ) -> io::Result<()> {
         Ok(())
     }

@@ -37,14 +37,25 @@ pub fn get_chunk_key(cluster: &Cluster, address: ChunkAddress) -> ChunkKey {
     ChunkKey::from_identity(&(cluster.map.load().cluster_uid, address))
 }
 
-/// Fails unless `index` has the offsets and the length of `chunk`.
-pub(crate) fn check_index(chunk: &Chunk, index: &ChunkIndex) -> Result<(), SegmentError> {
-    let bounds = index.blocks.first().zip(index.blocks.last());
-    let offsets = bounds.map(|(first, last)| first.base_offset..last.end_offset);
-    if offsets != Some(chunk.base_offset..chunk.end_offset)
-        || index.count_bytes(0..index.blocks.len()) != chunk.byte_count as usize
-    {
-        return Err(SegmentError::Corrupt(format!("the index of {offsets:?} is not of {chunk:?}")));
+/// Returns the chunk that was sealed with `index`, unless that is empty.
+pub fn describe_chunk(seal_index: u64, ordinal: u32, index: &ChunkIndex) -> Option<Chunk> {
+    Some(Chunk {
+        base_offset: index.blocks.first()?.base_offset,
+        end_offset: index.blocks.last()?.end_offset,
+        max_timestamp: index.blocks.iter().map(|block| block.max_timestamp).max()?,
+        max_append_time_ms: index.marks.iter().map(|mark| mark.max_append_time_ms).max()?,
+        seal_index,
+        ordinal,
+        byte_count: index.count_bytes(0..index.blocks.len()).try_into().ok()?,
+        object: None,
+    })
+}
+
+/// Fails unless `index` has the offsets, the length and the times of `chunk`.
+pub fn check_index(chunk: &Chunk, index: &ChunkIndex) -> Result<(), SegmentError> {
+    let actual = describe_chunk(chunk.seal_index, chunk.ordinal, index);
+    if actual != Some(chunk.get_identity()) {
+        return Err(SegmentError::Corrupt(format!("the index is of {actual:?}, not of {chunk:?}")));
     }
     Ok(())
 }

@@ -16,7 +16,7 @@ mod service;
 mod streams;
 
 pub use self::check::check_store;
-pub use self::chunk::{ObjectBuilder, ObjectChunk, get_chunk_key};
+pub use self::chunk::{ObjectBuilder, ObjectChunk, check_index, describe_chunk, get_chunk_key};
 pub use self::client::StoreClient;
 pub use self::fallback::FallbackChunk;
 pub use self::ownership::Ownership;

@@ -68,6 +68,8 @@ pub(crate) struct Checkpointer<M: StateMachine> {
     pub group_files: Arc<dyn GroupFiles<M>>,
     pub group_id: GroupId,
     pub file: CheckpointFile,
+    /// The index of the checkpoint in `file`.
+    pub durable_index: u64,
     /// The file no longer reads back, so deltas are useless until a snapshot replaces it.
     pub is_damaged: bool,
 }
@@ -154,6 +156,7 @@ impl<M: StateMachine> Checkpointer<M> {
         while !self.is_damaged {
             match self.file.append(metadata.clone(), &changes).await {
                 Ok(()) => {
+                    self.durable_index = positions[positions.len() - 1].index;
                     return self.update_replica(move |replica| {
                         positions
                             .into_iter()
@@ -176,7 +179,7 @@ impl<M: StateMachine> Checkpointer<M> {
                     index = restored.position.index,
                     "installed a snapshot"
                 );
-                self.is_damaged = false;
+                (self.durable_index, self.is_damaged) = (restored.position.index, false);
                 Some(restored)
             }
             Err(error) => {
@@ -200,7 +203,9 @@ impl<M: StateMachine> Checkpointer<M> {
         if index < min_index {
             return Err(io::Error::other(format!("snapshot index {index} is below {min_index}")));
         }
-        self.group_files.fetch_files(source, self.group_id, &restored.machine).await?;
+        self.group_files
+            .fetch_files(source, self.group_id, &restored.machine, self.durable_index)
+            .await?;
         let checkpoint = Checkpoint::decode(snapshot)?;
         // After a failure the file may hold either checkpoint, so only success ends the job.
         while let Err(error) = self.file.replace(&checkpoint).await {

@@ -81,7 +81,14 @@ pub trait GroupFiles<M: StateMachine>: Send + Sync + 'static {
     async fn fetch_snapshot(&self, source: NodeId, group_id: GroupId) -> io::Result<Bytes>;
 
     /// Copies from `source` the files that `machine` refers to and this node lacks.
-    async fn fetch_files(&self, source: NodeId, group_id: GroupId, machine: &M) -> io::Result<()>;
+    /// `durable_index` is that of the checkpoint that `machine` replaces.
+    async fn fetch_files(
+        &self,
+        source: NodeId,
+        group_id: GroupId,
+        machine: &M,
+        durable_index: u64,
+    ) -> io::Result<()>;
 
     /// Deletes all files of a group of which this node has no replica.
     async fn remove_files(&self, group_id: GroupId) -> io::Result<()>;

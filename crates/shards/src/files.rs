@@ -26,6 +26,7 @@ use tokio::sync::mpsc;
 
 use crate::machine::ShardMachine;
 use crate::moves::{Direction, MoveTransfers, choose_transfer_class};
+use crate::segment_identity::check_segment_identity;
 
 const GROWTH_POLL_INTERVAL: Duration = Duration::from_millis(500);
 
@@ -206,14 +207,26 @@ impl GroupFiles<ShardMachine> for ShardFiles {
         source: NodeId,
         shard_id: GroupId,
         machine: &ShardMachine,
+        durable_index: u64,
     ) -> io::Result<()> {
         let mut present = self.segments.list_segments(shard_id).await?;
         present.sort_unstable();
-        let missing: Vec<_> = machine
-            .shard
-            .iter_segments(0)
-            .filter(|index| present.binary_search(index).is_err())
-            .collect();
+        let mut missing = Vec::new();
+        for seal_index in Vec::from_iter(machine.shard.iter_segments(0)) {
+            // A later file is from an interrupted copy, or from an abandoned history.
+            let is_committed = async {
+                let (id, chunks) =
+                    (SegmentId { shard_id, seal_index }, machine.shard.get_live_chunks(seal_index));
+                check_segment_identity(&self.segments, TransferClass::Urgent, id, &chunks)
+                    .await
+                    .is_ok()
+            };
+            if present.binary_search(&seal_index).is_err()
+                || seal_index > durable_index && !is_committed.await
+            {
+                missing.push(seal_index);
+            }
+        }
         let end_index = machine.shard.iter_segments(0).last().map_or(0, |index| index + 1);
         let new_count = AtomicUsize::new(0);
         tokio::select! {

@@ -27,6 +27,7 @@ mod reclamation;
 mod repair;
 mod requests;
 mod retention;
+mod segment_identity;
 mod service;
 mod startup;
 mod subscriptions;

@@ -17,6 +17,7 @@ use forklog_storage::{ChunkReader, ChunkSource, ReadClass, SegmentError};
 
 use crate::fetch::SlotReader;
 use crate::machine::ShardMachine;
+use crate::segment_identity::CommittedChunk;
 use crate::service::ShardService;
 
 const MAX_LOGS_PER_READ: usize = 256;
@@ -116,7 +117,7 @@ impl LogReader for ShardService {
         });
         let source: Box<dyn ChunkSource> = match object {
             Some(object) => Box::new(FallbackChunk::new(address.chunk, local, object)),
-            None => Box::new(local),
+            None => Box::new(CommittedChunk { chunk: address.chunk, source: local }),
         };
         (self.segments.get_chunk_reader(class), source)
     }

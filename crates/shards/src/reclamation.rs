@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use forklog_cluster::Result;
 use forklog_core::ShardId;
+use forklog_core::shard::LiveChunks;
 use forklog_replication::Priority;
 use forklog_storage::{SegmentError, SegmentId};
 use tokio::time::sleep;
@@ -37,16 +38,22 @@ pub(crate) async fn list_live_segments(
 
 /// Returns `None` for a segment that is not written yet. One that this replica's state does not
 /// reach is never taken for garbage, so a lost checkpoint deletes nothing.
+pub(crate) async fn get_live_chunks(
+    service: &ShardService,
+    segment_id: SegmentId,
+) -> Result<Option<LiveChunks>> {
+    let SegmentId { shard_id, seal_index } = segment_id;
+    let get_chunks = move |machine: &mut ShardMachine| {
+        (seal_index <= machine.durable_index).then(|| machine.shard.get_live_chunks(seal_index))
+    };
+    service.access_shard(Priority::Low, shard_id, get_chunks).await
+}
+
 pub(crate) async fn get_live_ordinals(
     service: &ShardService,
     segment_id: SegmentId,
 ) -> Result<Option<Vec<u32>>> {
-    let SegmentId { shard_id, seal_index } = segment_id;
-    let get_ordinals = move |machine: &mut ShardMachine| {
-        (seal_index <= machine.durable_index)
-            .then(|| machine.shard.get_live_ordinals(seal_index).to_vec())
-    };
-    service.access_shard(Priority::Low, shard_id, get_ordinals).await
+    Ok(get_live_chunks(service, segment_id).await?.map(|chunks| chunks.get_ordinals().to_vec()))
 }
 
 /// Like [`get_live_ordinals`], with those of the local copies of uploaded chunks.

@@ -11,7 +11,8 @@ use forklog_storage::{SegmentError, SegmentId, TransferClass};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, sleep_until};
 
-use crate::reclamation::{get_live_ordinals, list_live_segments, shrink_segment};
+use crate::reclamation::{get_live_chunks, get_live_ordinals, list_live_segments, shrink_segment};
+use crate::segment_identity::check_segment_identity;
 use crate::service::ShardService;
 
 const SCRUB_START_DELAY: Duration = Duration::from_secs(1);
@@ -26,9 +27,11 @@ async fn verify_segment(
     service: &ShardService,
     segment_id: SegmentId,
 ) -> Result<bool, SegmentError> {
-    match get_live_ordinals(service, segment_id).await {
-        Ok(Some(ordinals)) if !ordinals.is_empty() => {
-            Ok(service.segments.verify_segment(segment_id, &ordinals).await?.has_dead_chunks)
+    match get_live_chunks(service, segment_id).await {
+        Ok(Some(chunks)) if !chunks.get_ordinals().is_empty() => {
+            let segments = &service.segments;
+            check_segment_identity(segments, TransferClass::Repair, segment_id, &chunks).await?;
+            Ok(segments.verify_segment(segment_id, chunks.get_ordinals()).await?.has_dead_chunks)
         }
         _ => Ok(true),
     }

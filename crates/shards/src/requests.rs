@@ -19,7 +19,8 @@ use crate::holdings::get_holdings;
 use crate::moves::Direction;
 use crate::points::answer_point_query;
 use crate::promotion::answer_promotion_query;
-use crate::reclamation::{get_live_ordinals, list_live_segments};
+use crate::reclamation::{get_live_chunks, get_live_ordinals, list_live_segments};
+use crate::segment_identity::check_segment_identity;
 use crate::service::ShardService;
 use crate::tiering::{commit_upload, get_object_status, upload_for_leader};
 
@@ -147,13 +148,17 @@ async fn describe_segment(
     class: TransferClass,
     segment_id: SegmentId,
 ) -> Result<Option<SegmentManifest>> {
-    let ordinals = get_live_ordinals(service, segment_id).await?;
-    let ordinals = ordinals
+    let chunks = get_live_chunks(service, segment_id).await?;
+    let chunks = chunks
         .ok_or_else(|| RequestError::timed_out("this replica has not written the segment yet"))?;
-    if ordinals.is_empty() {
+    if chunks.get_ordinals().is_empty() {
         return Ok(None);
     }
-    let result = service.segments.describe_segment(class, segment_id, ordinals).await;
+    let describe = async {
+        check_segment_identity(&service.segments, class, segment_id, &chunks).await?;
+        service.segments.describe_segment(class, segment_id, chunks.get_ordinals().to_vec()).await
+    };
+    let result = describe.await;
     // Its last chunk can have been deleted meanwhile.
     if result.is_err() && get_live_ordinals(service, segment_id).await? == Some(Vec::new()) {
         return Ok(None);

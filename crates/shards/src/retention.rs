@@ -17,6 +17,7 @@ use forklog_storage::{ChunkId, ReadClass, SegmentId};
 use futures::FutureExt;
 use tokio::time::sleep;
 
+use crate::segment_identity::CommittedChunk;
 use crate::service::ShardService;
 
 const PASS_INTERVAL: Duration = Duration::from_secs(2);
@@ -103,15 +104,16 @@ async fn refine_start(
         return Some(*known);
     }
     let segment_id = SegmentId { shard_id, seal_index: chunk.seal_index };
-    let marks = service
-        .segments
-        .read_append_marks(ReadClass::CatchUp, ChunkId { segment_id, ordinal: chunk.ordinal })
-        .await;
-    if marks.is_err() && chunk.object.is_some() {
+    let chunk_id = ChunkId { segment_id, ordinal: chunk.ordinal };
+    let source =
+        CommittedChunk { chunk, source: service.segments.open_chunk(ReadClass::CatchUp, chunk_id) };
+    let index = service.segments.get_chunk_reader(ReadClass::CatchUp).read_index(&source).await;
+    if index.is_err() && chunk.object.is_some() {
         // An evicted chunk expires as a whole, which takes no request.
         return Some((chunk.seal_index, chunk.max_append_time_ms));
     }
-    for mark in marks.map_err(|error| service.report_segment_error(segment_id, error)).ok()? {
+    let index = index.map_err(|error| service.report_segment_error(segment_id, error)).ok()?;
+    for mark in &index.marks {
         if mark.max_append_time_ms >= cutoff_ms {
             return Some((chunk.seal_index, mark.max_append_time_ms));
         }

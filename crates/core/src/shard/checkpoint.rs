@@ -11,7 +11,7 @@ use super::idempotency::{IdempotencyKeys, KeyDigest};
 use super::log::LogHeader;
 use super::merge_list::MergeLists;
 use super::producer::{Producer, SequenceOnlyProducer};
-use super::{Chunk, Log, ObjectId, SealedChunks, Shard, find_log_mut};
+use super::{Chunk, LiveChunks, Log, ObjectId, SealedChunks, Shard, find_log_mut};
 use crate::changes::ChangeList;
 use crate::{LazyChanges, LogId, ShardId, TopicId, decode, encode};
 
@@ -87,6 +87,7 @@ impl Shard {
                     self.upload_cursors.entry(log_id).or_insert(chunk.base_offset);
                 }
                 self.segment_bytes += u64::from(chunk.byte_count);
+                self.segments.entry(seal_index).or_default().add_chunk(&chunk);
                 state.chunks.push(chunk);
                 chunks.push(batches);
                 self.chunk_count += 1;
@@ -97,7 +98,7 @@ impl Shard {
         self.packable_logs.append(&mut self.dirty_logs);
         let chunks = SealedChunks::new(chunks);
         if !chunks.is_empty() {
-            self.segments.insert(seal_index, (0..chunks.len() as u32).collect());
+            self.segments.entry(seal_index).and_modify(LiveChunks::sort_ordinals);
             self.cache.push(seal_index, chunks.clone());
         }
         self.collection_version += 1;
@@ -116,7 +117,7 @@ impl Shard {
 
     pub fn restore(shard_id: ShardId, entries: BTreeMap<Bytes, Bytes>) -> io::Result<Self> {
         let (mut shard, mut logs) = (Self { shard_id, ..Self::default() }, LogEntries::new());
-        let (mut chunk_ids, mut dropped_ids) = (Vec::new(), Vec::new());
+        let mut dropped_ids = Vec::new();
         let mut idempotency_keys = Vec::new();
         let mut merge_pages = BTreeMap::new();
         let missing_log = |log_id| io::Error::other(format!("the checkpoint lacks {log_id:?}"));
@@ -129,7 +130,7 @@ impl Shard {
                     logs.get_mut(&log_id).ok_or_else(|| missing_log(log_id))?.1.push(chunk);
                     shard.chunk_count += 1;
                     if chunk.object.is_none() {
-                        chunk_ids.push((chunk.seal_index, chunk.ordinal));
+                        shard.segments.entry(chunk.seal_index).or_default().add_chunk(&chunk);
                         shard.segment_bytes += u64::from(chunk.byte_count);
                     } else {
                         shard.uploaded_bytes += u64::from(chunk.byte_count);
@@ -179,9 +180,7 @@ impl Shard {
         }
         shard.idempotency_keys = IdempotencyKeys::restore(idempotency_keys);
         shard.merge_lists = MergeLists::restore(merge_pages);
-        chunk_ids.sort_unstable();
-        let list_ordinals = |ids: &[(u64, u32)]| (ids[0].0, ids.iter().map(|id| id.1).collect());
-        shard.segments = chunk_ids.chunk_by(|a, b| a.0 == b.0).map(list_ordinals).collect();
+        shard.segments.values_mut().for_each(LiveChunks::sort_ordinals);
         Ok(shard)
     }
 }

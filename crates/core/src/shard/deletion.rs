@@ -77,14 +77,10 @@ impl Shard {
 
     pub(super) fn remove_from_segment(&mut self, chunk: &Chunk) {
         self.segment_bytes -= u64::from(chunk.byte_count);
-        let ordinals =
-            self.segments.get_mut(&chunk.seal_index).expect("a live chunk has a segment");
-        let index = ordinals.binary_search(&chunk.ordinal).expect("a live chunk is listed");
-        ordinals.remove(index);
-        if ordinals.is_empty() {
+        let chunks = self.segments.get_mut(&chunk.seal_index).expect("a live chunk has a segment");
+        chunks.remove_chunk(chunk);
+        if chunks.get_ordinals().is_empty() {
             self.segments.remove(&chunk.seal_index);
-        } else if ordinals.len() < ordinals.capacity() / 4 {
-            ordinals.shrink_to_fit();
         }
     }
 

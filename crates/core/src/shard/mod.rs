@@ -8,6 +8,7 @@ mod chunks;
 mod command;
 mod deletion;
 mod idempotency;
+mod live_chunks;
 mod local_copies;
 mod log;
 mod merge_list;
@@ -41,6 +42,7 @@ pub use self::idempotency::{
     IDEMPOTENCY_KEY_LIFETIME_MS, IdempotencyKey, KeyRouting, MAX_IDEMPOTENCY_KEY_COUNT,
     MIN_IDEMPOTENCY_KEY_LIFETIME_MS,
 };
+pub use self::live_chunks::LiveChunks;
 use self::local_copies::LocalCopies;
 pub use self::log::Log;
 use self::merge_list::MergeLists;
@@ -113,9 +115,8 @@ pub struct Shard {
     promotions: BTreeMap<LogId, Vec<Promotion>>,
     /// By the fork's log: the catalog index after which a promotion must have started.
     promotion_fences: BTreeMap<LogId, u64>,
-    /// The live chunk ordinals of each segment, sorted, by seal index. An uploaded chunk is no longer
-    /// live in its segment.
-    segments: BTreeMap<u64, SmallVec<[u32; 4]>>,
+    /// By seal index. An uploaded chunk is no longer live in its segment.
+    segments: BTreeMap<u64, LiveChunks>,
     segment_bytes: u64,
     objects: ObjectTable,
     uploaded_bytes: u64,
@@ -294,7 +295,11 @@ impl Shard {
     }
 
     pub fn get_live_ordinals(&self, seal_index: u64) -> &[u32] {
-        self.segments.get(&seal_index).map_or(&[], |ordinals| ordinals)
+        self.segments.get(&seal_index).map_or(&[], LiveChunks::get_ordinals)
+    }
+
+    pub fn get_live_chunks(&self, seal_index: u64) -> LiveChunks {
+        self.segments.get(&seal_index).cloned().unwrap_or_default()
     }
 }
 

@@ -109,6 +109,7 @@ impl<M: StateMachine> Host<M> {
             group_files: self.0.group_files.clone(),
             group_id,
             file,
+            durable_index: restored.position.index,
             is_damaged: false,
         };
         let handle = CheckpointerHandle::spawn(&environment, checkpointer.run(receiver));

@@ -63,7 +63,9 @@ async fn build_object(
             let build = service.cluster.environment.spawn_with_handle(Pool::Fork, build);
             summaries = timeout_at(deadline, build).await.unwrap_or_default();
         }
-        builder.add_chunk((log_id, chunk), content, &summaries)?;
+        let segment_id = SegmentId { shard_id, seal_index: chunk.seal_index };
+        let result = builder.add_chunk((log_id, chunk), content, &summaries);
+        result.map_err(|error| service.report_segment_error(segment_id, error))?;
     }
     Ok(builder)
 }

@@ -1,5 +1,6 @@
 //! Directed scenarios: each drives a simulated cluster into one known fault of replicated logs.
 
+mod abandoned_segments;
 mod branches;
 mod capacity;
 mod collection;

@@ -63,6 +63,27 @@ pub struct VerifiedSegment {
     pub has_dead_chunks: bool,
 }
 
+async fn read_indexes(
+    file: &mut SegmentFile<'_>,
+    ordinals: &[u32],
+) -> Result<Vec<ChunkIndex>, SegmentError> {
+    let id = file.id;
+    let root = file.load_layout().await?;
+    root.check_ordinals(ordinals)?;
+    let mut indexes = Vec::with_capacity(ordinals.len());
+    while let Some(&ordinal) = ordinals.get(indexes.len()) {
+        let (group, previous_count) = (root.find_group(ordinal)?, indexes.len());
+        let chunks = decode_group(id, &file.read_extent(group.extent).await?)?;
+        let is_requested = |other: &u32| ordinals[previous_count..].binary_search(other).is_ok();
+        let chunks = (group.first_ordinal..).zip(chunks).filter(|pair| is_requested(&pair.0));
+        indexes.extend(chunks.map(|(_, index)| index));
+        if indexes.len() == previous_count {
+            return Err(SegmentError::Corrupt(format!("{id}: the index lacks chunk {ordinal}")));
+        }
+    }
+    Ok(indexes)
+}
+
 /// All segments of a node. Only reads with [`ReadClass::Fork`] may run on `Pool::Fork`. Each list
 /// of `live_ordinals` is sorted.
 pub struct SegmentStore {
@@ -231,15 +252,6 @@ impl SegmentStore {
         summary_file::write_file(&self.directory, id, content).await
     }
 
-    pub async fn read_append_marks(
-        &self,
-        class: ReadClass,
-        chunk: ChunkId,
-    ) -> Result<Vec<AppendMark>, SegmentError> {
-        let source = self.open_chunk(class, chunk);
-        Ok(self.get_chunk_reader(class).read_index(&source).await?.marks.clone())
-    }
-
     /// Verifies the index, the live blocks and the padding on disk.
     pub async fn verify_segment(
         &self,
@@ -264,6 +276,16 @@ impl SegmentStore {
         })
     }
 
+    /// Reads past the caches. `ordinals` are sorted.
+    pub async fn read_chunk_indexes(
+        &self,
+        class: TransferClass,
+        id: SegmentId,
+        ordinals: &[u32],
+    ) -> Result<Vec<ChunkIndex>, SegmentError> {
+        read_indexes(&mut self.open_for_transfer(class, id).await?, ordinals).await
+    }
+
     /// Reads whole chunks for an upload, past the caches. `ordinals` are sorted.
     pub async fn export_chunks(
         &self,
@@ -271,22 +293,7 @@ impl SegmentStore {
         ordinals: &[u32],
     ) -> Result<Vec<(ChunkIndex, Vec<VerifiedBlock>)>, SegmentError> {
         let mut file = self.directory.open_for_repair(id).await?;
-        let root = file.load_layout().await?;
-        root.check_ordinals(ordinals)?;
-        let mut indexes = Vec::with_capacity(ordinals.len());
-        while let Some(&ordinal) = ordinals.get(indexes.len()) {
-            let (group, previous_count) = (root.find_group(ordinal)?, indexes.len());
-            let chunks = decode_group(id, &file.read_extent(group.extent).await?)?;
-            let is_requested =
-                |other: &u32| ordinals[previous_count..].binary_search(other).is_ok();
-            let chunks = (group.first_ordinal..).zip(chunks).filter(|pair| is_requested(&pair.0));
-            indexes.extend(chunks.map(|(_, index)| index));
-            if indexes.len() == previous_count {
-                return Err(SegmentError::Corrupt(format!(
-                    "{id}: the index lacks chunk {ordinal}"
-                )));
-            }
-        }
+        let indexes = read_indexes(&mut file, ordinals).await?;
         let extents = indexes.iter().flat_map(|index| &index.blocks).map(|block| block.extent);
         let (extents, mut blocks) = (Vec::from_iter(extents), Vec::new());
         for run in split_into_runs(&extents, MAX_STEP_LENGTH) {

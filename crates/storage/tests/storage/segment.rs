@@ -6,7 +6,7 @@ use forklog_kafka::records::{BatchBuilder, Compression, ProducerStamp, StoredBat
 use forklog_simenv::run_test;
 use forklog_storage::{
     BlobOptions, ChunkBatch, ChunkId, MAX_BLOCK_LENGTH, ReadClass, SegmentError, SegmentId,
-    SegmentStore, SegmentStoreOptions,
+    SegmentStore, SegmentStoreOptions, TransferClass,
 };
 use futures::future::join_all;
 use rand::Rng;
@@ -176,7 +176,8 @@ fn marks_each_four_seconds_of_append_time() {
         let chunks = [build_chunk(0, 200, 2000)];
         store.write_segment(ID, &chunks).await.unwrap();
         let mut remainder = &chunks[0][..];
-        for mark in store.read_append_marks(ReadClass::CatchUp, get_chunk_id(0)).await.unwrap() {
+        let indexes = store.read_chunk_indexes(TransferClass::Repair, ID, &[0]).await.unwrap();
+        for mark in &indexes[0].marks {
             let count =
                 remainder.partition_point(|entry| entry.batch.base_offset < mark.end_offset);
             assert!((1..=4).contains(&count));
