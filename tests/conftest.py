@@ -52,6 +52,11 @@ def pytest_addoption(parser: pytest.Parser) -> None:
         action="store_true",
         help="also run the optional modules through replay nodes",
     )
+    parser.addoption(
+        "--control",
+        action="store_true",
+        help="run the scripts of tests/known_bugs without their triggers, and expect them to pass",
+    )
 
 
 def pytest_generate_tests(metafunc: pytest.Metafunc) -> None:

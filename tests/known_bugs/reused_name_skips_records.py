@@ -1,0 +1,78 @@
+#!/usr/bin/env python3
+"""An aiokafka consumer with a manual assignment has read 5 records. While its application is
+busy, the topic is dropped and created again with 8 records, and the nodes are restarted one at a
+time. The consumer then skips 5 records without an error, and its old offset is committed on the
+new topic.
+
+--control: no node is restarted.
+--idle: no node is restarted, but the nodes close the consumer's idle connections before the drop.
+"""
+
+import asyncio
+import logging
+import signal
+import sys
+import time
+
+from aiokafka import AIOKafkaConsumer, TopicPartition
+
+from known_support import run_scenario
+
+logging.disable(logging.CRITICAL)
+IS_IDLE = "--idle" in sys.argv
+
+
+async def consume_records(cluster, is_control):
+    partition = TopicPartition("orders", 0)
+    cluster.create_topic("orders", 1)
+    cluster.append_records("orders", 0, [f"old-{index}" for index in range(5)])
+    consumer = AIOKafkaConsumer(
+        bootstrap_servers=cluster.get_bootstrap_servers(),
+        group_id="billing",
+        auto_offset_reset="earliest",
+        enable_auto_commit=False,
+    )
+    await consumer.start()
+    consumer.assign([partition])
+    for _ in range(5):
+        await asyncio.wait_for(consumer.getone(), 30)
+    await asyncio.sleep(1)
+
+    # These calls block the event loop, as a long computation of the application does.
+    time.sleep(15 if IS_IDLE and not is_control else 0)
+    cluster.run_json("topic", "drop", "orders")
+    cluster.create_topic("orders", 1)
+    expected = [f"new-{index}" for index in range(8)]
+    cluster.append_records("orders", 0, expected)
+    for node_id in [] if is_control or IS_IDLE else cluster.node_ids:
+        cluster.stop_node(node_id, signal.SIGTERM)
+        cluster.start_node(node_id)
+        cluster.wait_until_healthy()
+    time.sleep(5)
+
+    try:
+        await asyncio.wait_for(consumer.commit({partition: 5}), 20)
+        commit_result = "succeeded"
+    except Exception as error:
+        commit_result = type(error).__name__
+    values, deadline = [], time.monotonic() + 30
+    while expected[-1] not in values and time.monotonic() < deadline:
+        values += [
+            message.value.decode()
+            for message in (await consumer.getmany(timeout_ms=500)).get(partition, [])
+        ]
+    assert expected[-1] in values, f"the consumer did not reach the end: {values}"
+    skipped = [value for value in expected if value not in values]
+    return (
+        skipped or commit_result == "succeeded",
+        f"skipped {len(skipped)} of 8 records {skipped}; the commit of the old offset 5: "
+        f"{commit_result}",
+    )
+
+
+run_scenario(
+    lambda cluster, is_control: asyncio.new_event_loop().run_until_complete(
+        consume_records(cluster, is_control)
+    ),
+    settings=["connection_idle_timeout_ms=10000"] if IS_IDLE else [],
+)

@@ -1,0 +1,819 @@
+"""Cluster processes, a minimal Kafka wire client and an HTTP client."""
+
+import base64
+import ctypes
+import errno
+import hashlib
+import hmac
+import http.client
+import json
+import os
+import shutil
+import signal
+import socket
+import ssl
+import struct
+import subprocess
+import sys
+import tempfile
+import time
+import traceback
+import uuid
+from pathlib import Path
+
+from kafka.record.default_records import DefaultRecordBatchBuilder
+from kafka.record.memory_records import MemoryRecords
+
+BINARY = os.environ.get("FORKLOG_BINARY", "forklog")
+BASE_PORT = int(os.environ.get("FORKLOG_BASE_PORT", "22000"))
+FIRST_REPLAY_NODE_ID = 21
+GATEWAY_ADDRESS = "10.77.0.254"
+IO_URING_SETUP_NUMBER, PR_SET_SECCOMP, PR_SET_NO_NEW_PRIVS = 425, 22, 38
+
+
+def wait_until(predicate, timeout_s, description):
+    deadline = time.monotonic() + timeout_s
+    while not (result := predicate()):
+        if time.monotonic() > deadline:
+            raise TimeoutError(f"{description}: not true after {timeout_s} s")
+        time.sleep(0.1)
+    return result
+
+
+def disable_io_uring():
+    """Makes io_uring_setup fail with ENOSYS in this process, as container runtimes do, so that
+    strace sees the WAL's writes."""
+    instructions = [
+        (0x20, 0, 0, 0),
+        (0x15, 0, 1, IO_URING_SETUP_NUMBER),
+        (0x06, 0, 0, 0x50000 | errno.ENOSYS),
+        (0x06, 0, 0, 0x7FFF0000),
+    ]
+    program = ctypes.create_string_buffer(
+        b"".join(struct.pack("HBBI", *instruction) for instruction in instructions)
+    )
+    libc = ctypes.CDLL(None)
+    assert libc.prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0) == 0
+    assert (
+        libc.prctl(
+            PR_SET_SECCOMP, 2, struct.pack("HP", len(instructions), ctypes.addressof(program)), 0, 0
+        )
+        == 0
+    )
+
+
+class Cluster:
+    """With `use_namespaces`, the caller must run in its own network namespace."""
+
+    def __init__(
+        self,
+        directory,
+        storage_count=3,
+        replay_count=0,
+        settings=(),
+        is_secure=False,
+        store=None,
+        use_namespaces=False,
+        use_io_uring=True,
+    ):
+        self.directory = Path(directory)
+        self.storage_ids = list(range(1, storage_count + 1))
+        self.replay_ids = list(range(FIRST_REPLAY_NODE_ID, FIRST_REPLAY_NODE_ID + replay_count))
+        self.node_ids = self.storage_ids + self.replay_ids
+        self.settings, self.use_namespaces = (
+            ["production_threads=1", "fork_threads=2", *settings],
+            use_namespaces,
+        )
+        self.processes, self.namespace_holders, self.minio = {}, {}, None
+        self.ca_file = self.token = None
+        self.tracers, self.use_io_uring = [], use_io_uring
+        self.environment = {
+            k: v for k, v in os.environ.items() if not k.startswith(("FORKLOG_", "AWS_"))
+        }
+        self.is_secure, self.store = is_secure, store
+
+    def get_host(self, node_id):
+        return f"10.77.0.{node_id}" if self.use_namespaces else "127.0.0.1"
+
+    def get_address(self, node_id, kind):
+        return self.get_host(node_id), BASE_PORT + 3 * node_id + ("kafka", "http", "peer").index(
+            kind
+        )
+
+    def format_address(self, node_id, kind):
+        return "{}:{}".format(*self.get_address(node_id, kind))
+
+    def get_bootstrap_servers(self, node_ids=None):
+        return ",".join(self.format_address(i, "kafka") for i in node_ids or self.storage_ids)
+
+    def get_data_directory(self, node_id):
+        return self.directory / f"data-{node_id}"
+
+    def get_namespace_prefix(self, node_id):
+        return (
+            ["nsenter", "-t", str(self.namespace_holders[node_id].pid), "-n"]
+            if self.use_namespaces
+            else []
+        )
+
+    def create_namespaces(self):
+        def run(text, prefix=()):
+            return subprocess.run([*prefix, "sh", "-ec", text], check=True)
+
+        run(
+            "ip link set lo up; ip link add br0 type bridge; ip addr add "
+            f"{GATEWAY_ADDRESS}/24 dev br0; ip link set br0 up"
+        )
+        own_namespace = os.readlink("/proc/self/ns/net")
+        for i in self.node_ids:
+            holder = self.namespace_holders[i] = subprocess.Popen(
+                ["unshare", "-n", "sleep", "7200"]
+            )
+            wait_until(
+                lambda: os.readlink(f"/proc/{holder.pid}/ns/net") != own_namespace,
+                5,
+                "namespace exists",
+            )
+            run(
+                f"ip link add name v{i} type veth peer name e{i} netns {holder.pid}; ip link "
+                f"set v{i} master br0 up"
+            )
+            run(
+                f"ip link set lo up; ip addr add {self.get_host(i)}/24 dev e{i}; ip link set "
+                f"e{i} up; nft add table ip f;"
+                "nft 'add chain ip f i { type filter hook input priority 0; }'",
+                self.get_namespace_prefix(i),
+            )
+
+    def add_input_rule(self, node_id, rule):
+        subprocess.run(
+            [*self.get_namespace_prefix(node_id), "nft", f"add rule ip f i {rule}"], check=True
+        )
+
+    def cut_links(self, first_ids, second_ids):
+        for a in first_ids:
+            for b in second_ids:
+                self.add_input_rule(a, f"ip saddr {self.get_host(b)} drop")
+                self.add_input_rule(b, f"ip saddr {self.get_host(a)} drop")
+
+    def flush_rules(self, node_id):
+        subprocess.run(
+            [*self.get_namespace_prefix(node_id), "nft", "flush chain ip f i"], check=True
+        )
+
+    def start_minio(self):
+        import boto3
+
+        endpoint = f"{GATEWAY_ADDRESS if self.use_namespaces else '127.0.0.1'}:{BASE_PORT}"
+        secret = "history-secret"
+        variables = self.environment | {
+            "MINIO_ROOT_USER": "history",
+            "MINIO_ROOT_PASSWORD": secret,
+            "MINIO_BROWSER": "off",
+            "MINIO_UPDATE": "off",
+            "GOMAXPROCS": "2",
+        }
+        command = [
+            "minio",
+            "server",
+            "--quiet",
+            "--address",
+            endpoint,
+            "--certs-dir",
+            str(self.directory / "certs"),
+            str(self.directory / "minio"),
+        ]
+        with open(self.directory / "minio.log", "ab") as log:
+            self.minio = subprocess.Popen(command, env=variables, stdout=log, stderr=log)
+        self.environment |= {
+            "AWS_ENDPOINT_URL": f"http://{endpoint}",
+            "AWS_ACCESS_KEY_ID": "history",
+            "AWS_SECRET_ACCESS_KEY": secret,
+            "AWS_REGION": "us-east-1",
+        }
+        client = boto3.client(
+            "s3",
+            endpoint_url=f"http://{endpoint}",
+            aws_access_key_id="history",
+            aws_secret_access_key=secret,
+            region_name="us-east-1",
+        )
+
+        def create_bucket():
+            try:
+                return client.create_bucket(Bucket="history")
+            except Exception:
+                return None
+
+        wait_until(create_bucket, 30, "bucket exists")
+        self.settings.append("object_store_url=s3://history/p")
+
+    def start_node(self, node_id):
+        peers = {i: self.format_address(i, "peer") for i in self.storage_ids}
+        settings = [
+            f"node_id={node_id}",
+            f"data_dir={self.get_data_directory(node_id)}",
+            *(
+                f"{kind}_address={self.format_address(node_id, kind)}"
+                for kind in ("kafka", "http", "peer")
+            ),
+        ]
+        if node_id in self.replay_ids:
+            settings += ["role=replay", "seed_addresses=" + ",".join(peers.values())]
+        elif len(peers) > 1:
+            settings += ["initial_nodes=" + ",".join(f"{i}@{a}" for i, a in peers.items())]
+        command = [
+            *self.get_namespace_prefix(node_id),
+            BINARY,
+            "server",
+            *(f"--set={s}" for s in settings + self.settings),
+        ]
+        with open(self.directory / f"node-{node_id}.log", "ab") as log:
+            self.processes[node_id] = subprocess.Popen(
+                command,
+                env=self.environment,
+                stdin=subprocess.DEVNULL,
+                stdout=log,
+                stderr=log,
+                preexec_fn=None if self.use_io_uring else disable_io_uring,
+            )
+
+    def stop_node(self, node_id, signal_number=signal.SIGKILL):
+        process = self.processes.pop(node_id)
+        process.send_signal(signal_number)
+        return process.wait(30)
+
+    def get_peak_resident_mb(self, node_id):
+        lines = Path(f"/proc/{self.processes[node_id].pid}/status").read_text().splitlines()
+        return next(int(line.split()[1]) for line in lines if line.startswith("VmHWM")) >> 10
+
+    def delay_system_calls(self, node_id, calls, delay):
+        """Delays each of `calls` by `delay`, such as `600s`, until the returned strace process
+        ends."""
+        command = [
+            "strace",
+            "-f",
+            "-qq",
+            "-o",
+            os.devnull,
+            "-p",
+            str(self.processes[node_id].pid),
+            "-e",
+            f"trace={calls}",
+            "-e",
+            f"inject={calls}:delay_enter={delay}",
+        ]
+        self.tracers.append(subprocess.Popen(command))
+        return self.tracers[-1]
+
+    def erase_node(self, node_id):
+        shutil.rmtree(self.get_data_directory(node_id))
+
+    def run_command(self, *arguments, timeout_s=60, stdin=""):
+        command = [BINARY, *arguments, "--bootstrap-server", self.get_bootstrap_servers()]
+        command += ["--ca-file", self.ca_file] if self.ca_file else []
+        variables = self.environment | ({"FORKLOG_TOKEN": self.token} if self.token else {})
+        return subprocess.run(
+            command, env=variables, capture_output=True, text=True, timeout=timeout_s, input=stdin
+        )
+
+    def start(self):
+        self.directory.mkdir(parents=True, exist_ok=True)
+        if self.use_namespaces:
+            self.create_namespaces()
+        if self.is_secure:
+            tls = self.directory / "tls"
+            hosts = list(dict.fromkeys(self.get_host(i) for i in self.node_ids))
+            subprocess.run(
+                [BINARY, "security", "init", "--output-dir", tls, ",".join(hosts)],
+                check=True,
+                capture_output=True,
+            )
+            self.ca_file, self.token = (
+                str(tls / "ca.pem"),
+                (tls / "admin.token").read_text().strip(),
+            )
+            self.settings += [
+                f"tls_certificate_file={tls}/node-{hosts[0]}.pem",
+                f"tls_key_file={tls}/node-{hosts[0]}.key",
+                f"tls_ca_file={self.ca_file}",
+                f"admin_password_hash={(tls / 'admin.hash').read_text().strip()}",
+            ]
+        elif self.use_namespaces:
+            self.settings.append("insecure=true")
+        if self.store == "minio":
+            self.start_minio()
+        elif self.store == "file":
+            (self.directory / "objects").mkdir()
+            self.settings.append(f"object_store_url=file://{self.directory}/objects")
+        for node_id in self.storage_ids:
+            self.start_node(node_id)
+        if len(self.storage_ids) > 1:
+            result = self.run_command("cluster", "init")
+            assert result.returncode == 0, result.stderr
+        for node_id in self.replay_ids:
+            self.start_node(node_id)
+        self.wait_until_ready()
+        return self
+
+    def get_unready_nodes(self, node_ids=None):
+        return [
+            i
+            for i in node_ids or self.node_ids
+            if self.send_http(i, "GET", "/readyz", timeout_s=2)[0] != 200
+        ]
+
+    def wait_until_ready(self, timeout_s=60, node_ids=None):
+        wait_until(lambda: not self.get_unready_nodes(node_ids), timeout_s, "all nodes are ready")
+
+    def get_tls_context(self):
+        if self.ca_file and not hasattr(self, "tls_context"):
+            self.tls_context = ssl.create_default_context(cafile=self.ca_file)
+        return self.tls_context if self.ca_file else None
+
+    def open_http(self, node_id, timeout_s=10):
+        address = self.get_address(node_id, "http")
+        if self.ca_file:
+            return http.client.HTTPSConnection(
+                *address, timeout=timeout_s, context=self.get_tls_context()
+            )
+        return http.client.HTTPConnection(*address, timeout=timeout_s)
+
+    def send_http(
+        self,
+        node_id,
+        method,
+        path,
+        body=None,
+        headers=None,
+        token=None,
+        timeout_s=10,
+        connection=None,
+    ):
+        """Returns (status, body). The status is None after a connection error."""
+        token = token or self.token
+        headers = {
+            "Content-Type": "application/json",
+            **({"Authorization": f"Bearer {token}"} if token else {}),
+            **(headers or {}),
+        }
+        active_connection = connection or self.open_http(node_id, timeout_s)
+        try:
+            active_connection.request(
+                method, path, None if body is None else json.dumps(body), headers
+            )
+            response = active_connection.getresponse()
+            text = response.read().decode()
+        except (OSError, http.client.HTTPException) as error:
+            active_connection.close()
+            return None, repr(error)
+        if not connection:
+            active_connection.close()
+        content_type = response.getheader("Content-Type", "")
+        if "ndjson" in content_type:
+            return response.status, [json.loads(line) for line in text.splitlines()]
+        return response.status, json.loads(text) if "json" in content_type and text else text
+
+    def call_http(
+        self, method, path, body=None, headers=None, token=None, node_ids=None, timeout_s=40
+    ):
+        """Repeats the request on each of `node_ids` in turn, until the status is final."""
+        headers = {"Forklog-Request-Id": uuid.uuid4().hex, **(headers or {})}
+        deadline, node_ids = time.monotonic() + timeout_s, node_ids or self.storage_ids
+        while time.monotonic() < deadline:
+            for node_id in node_ids:
+                result = self.send_http(node_id, method, path, body, headers, token)
+                if result[0] not in (None, 429, 503):
+                    return result
+            time.sleep(0.1)
+        raise TimeoutError(f"{method} {path}: no final status in {timeout_s} s: {result}")
+
+    def open_kafka(self, node_id, token=None, client_id="suspects", timeout_s=10):
+        return KafkaConnection(
+            self.get_address(node_id, "kafka"),
+            self.get_tls_context(),
+            token or self.token,
+            client_id,
+            timeout_s,
+        )
+
+    def get_librdkafka_config(self, node_ids=None, token=None):
+        token = token or self.token
+        config = {
+            "bootstrap.servers": self.get_bootstrap_servers(node_ids),
+            "log_level": 0,
+            "security.protocol": ("SASL_" if token else "")
+            + ("SSL" if self.ca_file else "PLAINTEXT"),
+        }
+        if self.ca_file:
+            config["ssl.ca.location"] = self.ca_file
+        if token:
+            user, _, password = token.rpartition(":")
+            config |= {
+                "sasl.mechanism": "SCRAM-SHA-256",
+                "sasl.username": user,
+                "sasl.password": password,
+            }
+        return config
+
+    def close(self):
+        for process in [
+            *self.tracers,
+            *self.processes.values(),
+            *self.namespace_holders.values(),
+            *filter(None, [self.minio]),
+        ]:
+            process.kill()
+            process.wait()
+
+
+def run_scenario(scenario, attempt_count=1, **cluster_options):
+    """Exits with 1 if `scenario` returns a true first value, 0 if a false one in all attempts,
+    and 2 on an exception."""
+    if cluster_options.get("use_namespaces") and "SUSPECTS_IN_NAMESPACE" not in os.environ:
+        flags = ["-n"] if os.geteuid() == 0 else ["-rn"]
+        os.execvpe(
+            "unshare",
+            ["unshare", *flags, sys.executable, *sys.argv],
+            os.environ | {"SUSPECTS_IN_NAMESPACE": "1"},
+        )
+    for _ in range(attempt_count):
+        with tempfile.TemporaryDirectory() as directory:
+            cluster = Cluster(directory, **cluster_options)
+            try:
+                has_bug, message = scenario(cluster.start(), "--control" in sys.argv)
+                exit_code = int(bool(has_bug))
+            except Exception as error:
+                traceback.print_exc()
+                exit_code, message = 2, repr(error)
+            finally:
+                cluster.close()
+        if exit_code:
+            break
+        if attempt_count > 1:
+            print("attempt:", message, flush=True)
+    print(("OK", "BUG", "HARNESS ERROR")[exit_code] + ": " + message, flush=True)
+    sys.exit(exit_code)
+
+
+def encode_string(text):
+    return (
+        struct.pack(">h", -1)
+        if text is None
+        else struct.pack(">h", len(text.encode())) + text.encode()
+    )
+
+
+def encode_bytes(data):
+    return struct.pack(">i", len(data)) + data
+
+
+def encode_array(items):
+    items = list(items)
+    return struct.pack(">i", len(items)) + b"".join(items)
+
+
+class Decoder:
+    def __init__(self, data):
+        self.data, self.position = data, 0
+
+    def read(self, layout):
+        values = struct.unpack_from(">" + layout, self.data, self.position)
+        self.position += struct.calcsize(">" + layout)
+        return values[0] if len(values) == 1 else values
+
+    def read_bytes(self, layout="i"):
+        size = self.read(layout)
+        if size < 0:
+            return None
+        self.position += size
+        return self.data[self.position - size : self.position]
+
+    def read_string(self):
+        data = self.read_bytes("h")
+        return None if data is None else data.decode()
+
+    def read_array(self, read_item):
+        return [read_item() for _ in range(max(0, self.read("i")))]
+
+
+def build_batch(records, producer_id, sequence, codec=0):
+    """Each record is (key, value, timestamp, headers)."""
+    builder = DefaultRecordBatchBuilder(
+        2, codec, False, producer_id, 0 if producer_id >= 0 else -1, sequence, 1 << 26
+    )
+    for index, (key, value, timestamp, headers) in enumerate(records):
+        builder.append(index, timestamp, key, value, headers)
+    return bytes(builder.build())
+
+
+class KafkaConnection:
+    """Each method sends one request for one topic, and returns a dictionary with `error`."""
+
+    def __init__(self, address, tls_context, token, client_id, timeout_s):
+        self.socket, self.client_id = socket.create_connection(address, timeout_s), client_id
+        self.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        if tls_context:
+            self.socket = tls_context.wrap_socket(self.socket, server_hostname=address[0])
+        if token:
+            self.authenticate(*token.rsplit(":", 1))
+
+    def close(self):
+        self.socket.close()
+
+    def receive_exactly(self, size):
+        data = bytearray()
+        while len(data) < size:
+            chunk = self.socket.recv(size - len(data))
+            if not chunk:
+                raise ConnectionError("the node closed the connection")
+            data += chunk
+        return bytes(data)
+
+    def call(self, api_key, version, body):
+        self.socket.sendall(
+            encode_bytes(
+                struct.pack(">hhi", api_key, version, 1) + encode_string(self.client_id) + body
+            )
+        )
+        return Decoder(self.receive_exactly(struct.unpack(">i", self.receive_exactly(4))[0])[4:])
+
+    def authenticate(self, user, password):
+        self.call(17, 1, encode_string("SCRAM-SHA-256"))
+
+        def exchange(text):
+            reply = self.call(36, 0, encode_bytes(text.encode()))
+            error, message = reply.read("h"), reply.read_string()
+            if error:
+                raise PermissionError(f"SASL error {error}: {message}")
+            return reply.read_bytes().decode()
+
+        first = f"n={user},r={uuid.uuid4().hex}"
+        challenge = exchange("n,," + first)
+        fields = dict(item.split("=", 1) for item in challenge.split(","))
+        salted = hashlib.pbkdf2_hmac(
+            "sha256", password.encode(), base64.b64decode(fields["s"]), int(fields["i"])
+        )
+        key, final = hmac.digest(salted, b"Client Key", "sha256"), f"c=biws,r={fields['r']}"
+        signature = hmac.digest(
+            hashlib.sha256(key).digest(), f"{first},{challenge},{final}".encode(), "sha256"
+        )
+        proof = bytes(a ^ b for a, b in zip(key, signature, strict=False))
+        exchange(f"{final},p={base64.b64encode(proof).decode()}")
+
+    def get_metadata(self, name):
+        r = self.call(3, 7, encode_array([encode_string(name)]) + b"\0")
+        (
+            r.read("i"),
+            r.read_array(lambda: (r.read("i"), r.read_string(), r.read("i"), r.read_string())),
+            r.read_string(),
+            r.read("ii"),
+        )
+        error, _, _ = r.read("h"), r.read_string(), r.read("b")
+        rows = r.read_array(
+            lambda: (r.read("hiii"), [r.read_array(lambda: r.read("i")) for _ in range(3)])
+        )
+        return {
+            "error": error,
+            "leaders": {row[0][1]: row[0][2] for row in rows},
+            "replicas": {row[0][1]: row[1][0] for row in rows},
+        }
+
+    def init_producer(self):
+        _, error, producer_id, _ = self.call(
+            22, 1, encode_string(None) + struct.pack(">i", 1000)
+        ).read("ihqh")
+        return {"error": error, "producer_id": producer_id}
+
+    def produce(self, name, partition, batch, timeout_ms=3000):
+        r = self.call(
+            0,
+            8,
+            encode_string(None)
+            + struct.pack(">hii", -1, timeout_ms, 1)
+            + encode_string(name)
+            + struct.pack(">ii", 1, partition)
+            + encode_bytes(batch),
+        )
+        r.read("i"), r.read_string()
+        _, _, error, offset, _, _ = r.read("iihqqq")
+        r.read_array(lambda: (r.read("i"), r.read_string()))
+        return {"error": error, "offset": offset, "message": r.read_string()}
+
+    def fetch(self, name, partition, offset, max_bytes=1 << 20, wait_ms=0, session=(0, -1)):
+        r = self.call(
+            1,
+            11,
+            struct.pack(">iiiibiii", -1, wait_ms, 1, max_bytes, 0, *session, 1)
+            + encode_string(name)
+            + struct.pack(">iiiqqii", 1, partition, -1, offset, -1, max_bytes, 0)
+            + encode_string(""),
+        )
+        _, error, session_id, topic_count = r.read("ihii")
+        if error or not topic_count:
+            return {
+                "error": error,
+                "session_id": session_id,
+                "records": [],
+                "end": None,
+                "start": None,
+            }
+        r.read_string()
+        _, _, error, end, _, start = r.read("iihqqq")
+        r.read_array(lambda: r.read("qq")), r.read("i")
+        batches, records, epochs = MemoryRecords(r.read_bytes() or b""), [], []
+        while batches.has_next():
+            batch = batches.next_batch()
+            assert batch.validate_crc(), "CRC mismatch"
+            epochs.append(batch.leader_epoch)
+            records += [(x.offset, x.key, x.value, x.timestamp, x.headers) for x in batch]
+        return {
+            "error": error,
+            "start": start,
+            "end": end,
+            "records": records,
+            "session_id": session_id,
+            "epochs": epochs,
+        }
+
+    def list_offset(self, name, partition, timestamp):
+        r = self.call(
+            2,
+            5,
+            struct.pack(">ibi", -1, 0, 1)
+            + encode_string(name)
+            + struct.pack(">iiiq", 1, partition, -1, timestamp),
+        )
+        r.read("ii"), r.read_string()
+        _, _, error, timestamp, offset, epoch = r.read("iihqqi")
+        return {"error": error, "offset": offset, "timestamp": timestamp, "epoch": epoch}
+
+    def create_topic(self, name, partition_count, configs):
+        r = self.call(
+            19,
+            4,
+            struct.pack(">i", 1)
+            + encode_string(name)
+            + struct.pack(">ihi", partition_count, -1, 0)
+            + encode_array(encode_string(k) + encode_string(str(v)) for k, v in configs.items())
+            + struct.pack(">ib", 5000, 0),
+        )
+        r.read("ii"), r.read_string()
+        return {"error": r.read("h"), "message": r.read_string()}
+
+    def delete_topic(self, name):
+        r = self.call(20, 3, encode_array([encode_string(name)]) + struct.pack(">i", 5000))
+        r.read("ii"), r.read_string()
+        return {"error": r.read("h")}
+
+    def add_partitions(self, name, partition_count):
+        r = self.call(
+            37,
+            1,
+            struct.pack(">i", 1)
+            + encode_string(name)
+            + struct.pack(">iiib", partition_count, -1, 5000, 0),
+        )
+        r.read("ii"), r.read_string()
+        return {"error": r.read("h"), "message": r.read_string()}
+
+    def delete_records(self, name, partition, offset):
+        r = self.call(
+            21,
+            1,
+            struct.pack(">i", 1)
+            + encode_string(name)
+            + struct.pack(">iiqi", 1, partition, offset, 5000),
+        )
+        r.read("ii"), r.read_string()
+        _, _, start, error = r.read("iiqh")
+        return {"error": error, "start": start}
+
+    def describe_configs(self, name):
+        r = self.call(
+            32, 2, struct.pack(">ib", 1, 2) + encode_string(name) + struct.pack(">ib", -1, 0)
+        )
+        _, _, error = r.read("iih")
+        r.read_string(), r.read("b"), r.read_string()
+        rows = r.read_array(
+            lambda: (
+                r.read_string(),
+                r.read_string(),
+                r.read("bbb"),
+                r.read_array(lambda: (r.read_string(), r.read_string(), r.read("b"))),
+            )
+        )
+        return {"error": error, "configs": {row[0]: row[1] for row in rows}}
+
+    def alter_configs(self, name, configs):
+        r = self.call(
+            44,
+            0,
+            struct.pack(">ib", 1, 2)
+            + encode_string(name)
+            + encode_array(
+                encode_string(k) + b"\0" + encode_string(str(v)) for k, v in configs.items()
+            )
+            + b"\0",
+        )
+        return {"error": r.read("iih")[2], "message": r.read_string()}
+
+    def find_coordinator(self, group):
+        r = self.call(10, 2, encode_string(group) + b"\0")
+        error = r.read("ih")[1]
+        r.read_string()
+        return {"error": error, "node_id": r.read("i")}
+
+    def commit_offset(self, group, name, partition, offset, metadata=""):
+        r = self.call(
+            8,
+            7,
+            encode_string(group)
+            + struct.pack(">i", -1)
+            + encode_string("")
+            + encode_string(None)
+            + struct.pack(">i", 1)
+            + encode_string(name)
+            + struct.pack(">iiqi", 1, partition, offset, -1)
+            + encode_string(metadata),
+        )
+        r.read("ii"), r.read_string()
+        return {"error": r.read("iih")[2]}
+
+    def fetch_offset(self, group, name, partition):
+        r = self.call(
+            9,
+            5,
+            encode_string(group)
+            + struct.pack(">i", 1)
+            + encode_string(name)
+            + struct.pack(">ii", 1, partition),
+        )
+        r.read("i")
+        topics = r.read_array(
+            lambda: (
+                r.read_string(),
+                r.read_array(lambda: (r.read("iqi"), r.read_string(), r.read("h"))),
+            )
+        )
+        error = r.read("h")
+        if error:
+            return {"error": error}
+        (_, offset, _), metadata, error = topics[0][1][0]
+        return {"error": error, "offset": offset, "metadata": metadata}
+
+    def delete_offset(self, group, name, partition):
+        r = self.call(
+            47,
+            0,
+            encode_string(group)
+            + struct.pack(">i", 1)
+            + encode_string(name)
+            + struct.pack(">ii", 1, partition),
+        )
+        error, _, topic_count = r.read("hii")
+        if error or not topic_count:
+            return {"error": error}
+        r.read_string()
+        return {"error": r.read("iih")[2]}
+
+    def join_group(self, group, topic_names, member_id="", session_timeout_ms=60000):
+        subscription = (
+            struct.pack(">h", 0)
+            + encode_array(map(encode_string, topic_names))
+            + struct.pack(">i", -1)
+        )
+        r = self.call(
+            11,
+            2,
+            encode_string(group)
+            + struct.pack(">ii", session_timeout_ms, 60000)
+            + encode_string(member_id)
+            + encode_string("consumer")
+            + encode_array([encode_string("range") + encode_bytes(subscription)]),
+        )
+        _, error, generation = r.read("ihi")
+        r.read_string(), r.read_string()
+        return {"error": error, "generation": generation, "member_id": r.read_string()}
+
+    def sync_group(self, group, generation, member_id):
+        r = self.call(
+            14,
+            1,
+            encode_string(group)
+            + struct.pack(">i", generation)
+            + encode_string(member_id)
+            + encode_array([]),
+        )
+        return {"error": r.read("ih")[1]}
+
+    def send_heartbeat(self, group, generation, member_id):
+        r = self.call(
+            12, 1, encode_string(group) + struct.pack(">i", generation) + encode_string(member_id)
+        )
+        return {"error": r.read("ih")[1]}
+
+    def delete_group(self, group):
+        r = self.call(42, 1, encode_array([encode_string(group)]))
+        r.read("ii"), r.read_string()
+        return {"error": r.read("h")}
