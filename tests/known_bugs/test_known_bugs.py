@@ -45,7 +45,7 @@ def run_script(name: str, arguments: list[str], directory: Path) -> str | None:
         "FORKLOG_BINARY": str(get_binary()),
         "FORKLOG_BASE_PORT": "22000",
         "PATH": f"{MINIO_BINARY.parent}:{os.environ['PATH']}",
-        "PYTHONPATH": str(ROOT / "python"),
+        "PYTHONPATH": f"{ROOT / 'python'}:{ROOT / 'tests'}",
         "TMPDIR": str(data_directory),
     }
     try:
