@@ -2,6 +2,7 @@
 
 import contextlib
 import http.client
+import itertools
 import json
 import os
 import random
@@ -21,7 +22,12 @@ NODE_COUNT = 3
 MAX_REPLAY_NODE_COUNT = 3
 PORT_COUNT = 3 * (NODE_COUNT + MAX_REPLAY_NODE_COUNT)
 # Below the ephemeral range, so that no outgoing connection takes the port of a killed node.
-BASE_PORTS = range(21000, 22000 - PORT_COUNT, PORT_COUNT)
+BASE_PORTS = range(21000, 24000 - PORT_COUNT, PORT_COUNT)
+# Each pytest-xdist worker has its own ports, because those of a killed node appear to be free.
+WORKER_INDEX = int(os.environ.get("PYTEST_XDIST_WORKER", "gw0").removeprefix("gw"))
+WORKER_BASE_PORTS = BASE_PORTS[WORKER_INDEX :: int(os.environ.get("PYTEST_XDIST_WORKER_COUNT", 1))]
+# A random order keeps concurrent test runs apart. The cycle delays the reuse of a port.
+BASE_PORT_CYCLE = itertools.cycle(random.sample(WORKER_BASE_PORTS, len(WORKER_BASE_PORTS)))
 DEFAULT_BINARY = Path(__file__).parents[2] / "target/release/forklog"
 
 
@@ -148,13 +154,12 @@ def start_process(command: list[str], log_path: Path) -> subprocess.Popen[bytes]
 
 
 def find_free_base_port() -> int:
-    # A random order keeps concurrent test runs apart.
-    for base_port in random.sample(BASE_PORTS, len(BASE_PORTS)):
+    for base_port in itertools.islice(BASE_PORT_CYCLE, len(WORKER_BASE_PORTS)):
         with contextlib.ExitStack() as listeners, contextlib.suppress(OSError):
             for port in range(base_port, base_port + PORT_COUNT):
                 listeners.enter_context(socket.create_server(("127.0.0.1", port)))
             return base_port
-    raise RuntimeError(f"no {PORT_COUNT} consecutive ports are free in {BASE_PORTS}")
+    raise RuntimeError(f"no {PORT_COUNT} consecutive ports are free in {WORKER_BASE_PORTS}")
 
 
 @contextlib.contextmanager
