@@ -6,8 +6,8 @@ use forklog_access::{LogAccess, Permission, Principal};
 use forklog_api::{
     FORK_EXPIRES_AT_MS, FORK_LEASE_MS, FORK_MODE, FORK_OFFSETS, FORK_PARENT, FORK_PARTITIONS,
     FORK_PROMOTE_ENABLE, FORK_STOPPED, LOCAL_RETENTION_MS, MAX_MESSAGE_BYTES, NodeConfig,
-    PRODUCER_IDEMPOTENCE_REQUIRED, RETENTION_BYTES, RETENTION_MS, format_fork_offsets,
-    format_partitions,
+    PRODUCER_IDEMPOTENCE_REQUIRED, REQUEST_ID_TAG, RETENTION_BYTES, RETENTION_MS,
+    format_fork_offsets, format_partitions,
 };
 use forklog_cluster::{RequestError, Result, TrafficClass};
 use forklog_core::fork::ForkDescriptor;
@@ -297,9 +297,11 @@ impl Client {
                     )),
                 });
                 let changes = changes.collect::<Result<Vec<_>>>()?;
+                let request_id = resource.unknown_tagged_fields.get(&REQUEST_ID_TAG);
+                let identity = request_id.map(|id| ("alter", id, resource.resource_name.as_str()));
                 alter_topic(
                     &self.access,
-                    &self.principal,
+                    &self.principal.for_attempt_of(identity),
                     &resource.resource_name,
                     &changes,
                     true,

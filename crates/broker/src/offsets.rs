@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 
 use forklog_access::Permission;
+use forklog_api::TOPIC_ID_TAG;
 use forklog_cluster::protocol::PartitionAddress;
 use forklog_cluster::{RequestError, Result, TrafficClass};
 use forklog_core::ShardId;
@@ -277,9 +278,11 @@ impl Client {
         let logs = self.confirm_logs(topics).await;
         let (mut name_checks, mut is_relative) = (BTreeMap::new(), false);
         let (mut starts, mut results) = (BTreeMap::<ShardId, Vec<_>>::new(), Vec::new());
-        for (log, partition) in
-            logs.into_iter().zip(request.topics.iter().flat_map(|topic| &topic.partitions))
-        {
+        let entries = request.topics.iter().flat_map(|topic| {
+            let expected_uuid = topic.unknown_tagged_fields.get(&TOPIC_ID_TAG);
+            topic.partitions.iter().zip(std::iter::repeat(expected_uuid))
+        });
+        for (log, (partition, expected_uuid)) in logs.into_iter().zip(Vec::from_iter(entries)) {
             if let Ok(ConfirmedLog { target, .. }) = &log
                 && let Entry::Vacant(entry) = name_checks.entry(target.get_id())
             {
@@ -287,6 +290,10 @@ impl Client {
             }
             is_relative |= partition.offset == LATEST;
             results.push(log.and_then(|log| {
+                let uuid = self.encode_topic_id(log.target.get_id());
+                if expected_uuid.is_some_and(|expected| expected[..] != uuid.as_bytes()[..]) {
+                    return Err(RequestError::new(ResponseError::UnknownTopicOrPartition, ""));
+                }
                 name_checks[&log.target.get_id()].clone()?;
                 let start = self.check_new_start(&log, partition.offset)?;
                 let PartitionAddress { shard_id, source, .. } = log.address;

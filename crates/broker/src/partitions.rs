@@ -1,5 +1,6 @@
 //! CreatePartitions.
 
+use forklog_api::REQUEST_ID_TAG;
 use forklog_cluster::{RequestError, Result};
 use forklog_kafka::protocol::ResponseError;
 use forklog_kafka::protocol::messages::create_partitions_request::CreatePartitionsTopic;
@@ -19,8 +20,10 @@ impl Client {
             ));
         }
         let partition_count = topic.count.max(0) as u32;
-        add_partitions(&self.access, &self.principal, &topic.name, partition_count, is_dry_run)
-            .await
+        let request_id = topic.unknown_tagged_fields.get(&REQUEST_ID_TAG);
+        let principal =
+            self.principal.for_attempt_of(request_id.map(|id| ("grow", id, topic.name.as_str())));
+        add_partitions(&self.access, &principal, &topic.name, partition_count, is_dry_run).await
     }
 
     pub(crate) async fn create_partitions(

@@ -34,8 +34,11 @@ pub use self::traffic::*;
 pub use self::users::*;
 
 pub const ADMIN_API_KEY: i16 = 10000;
-/// The tagged field with a request ID, in DeleteTopics and in each topic of CreateTopics.
+/// The tagged field with a request ID: in DeleteTopics, in each topic of CreateTopics and
+/// CreatePartitions, and in each resource of IncrementalAlterConfigs.
 pub const REQUEST_ID_TAG: i32 = 10000;
+/// The tagged field with the UUID that a topic of DeleteRecords must have.
+pub const TOPIC_ID_TAG: i32 = 10001;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]

@@ -135,15 +135,18 @@ impl Client {
     /// Raises the partition count of `topic` to `partition_count`. If a response is lost, the retry
     /// can fail with `InvalidPartitions` inside [`ClientError::AfterUnknownOutcome`].
     pub async fn create_partitions(&self, topic: &str, partition_count: i32) -> Result<()> {
-        let entry = CreatePartitionsTopic::default()
-            .with_name(TopicName(copy_string(topic)))
-            .with_count(partition_count)
-            .with_assignments(None);
-        let request = &CreatePartitionsRequest::default()
-            .with_topics(vec![entry])
-            .with_timeout_ms(self.get_config().get_broker_timeout_ms());
+        let request_id = self.get_environment().generate_random_u64();
         let attempt = |connection: Connection| async move {
-            let entry = connection.send(request).await?.results.pop();
+            let connection = connection.with_request_id(request_id);
+            let entry = CreatePartitionsTopic::default()
+                .with_name(TopicName(copy_string(topic)))
+                .with_count(partition_count)
+                .with_assignments(None)
+                .with_unknown_tagged_fields(connection.encode_request_id());
+            let request = CreatePartitionsRequest::default()
+                .with_topics(vec![entry])
+                .with_timeout_ms(self.get_config().get_broker_timeout_ms());
+            let entry = connection.send(&request).await?.results.pop();
             let entry = entry.ok_or_else(|| ClientError::from_missing_entry(topic))?;
             check_error_code(entry.error_code, entry.error_message.as_ref())
         };
@@ -227,13 +230,17 @@ impl Client {
                 })
                 .with_value(value.as_deref().map(copy_string))
         });
-        let resource = AlterConfigsResource::default()
+        let resource = &AlterConfigsResource::default()
             .with_resource_type(TOPIC_RESOURCE_TYPE)
             .with_resource_name(copy_string(topic))
             .with_configs(configs.collect());
-        let request = &IncrementalAlterConfigsRequest::default().with_resources(vec![resource]);
+        let request_id = self.get_environment().generate_random_u64();
         self.retry_on_any_node(|connection| async move {
-            let entry = connection.send(request).await?.responses.pop();
+            let connection = connection.with_request_id(request_id);
+            let resource =
+                resource.clone().with_unknown_tagged_fields(connection.encode_request_id());
+            let request = IncrementalAlterConfigsRequest::default().with_resources(vec![resource]);
+            let entry = connection.send(&request).await?.responses.pop();
             let entry = entry.ok_or_else(|| ClientError::from_missing_entry(topic))?;
             check_error_code(entry.error_code, entry.error_message.as_ref())
         })

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use forklog_api::TOPIC_ID_TAG;
 use forklog_kafka::protocol::messages::delete_records_request::{
     DeleteRecordsPartition, DeleteRecordsTopic,
 };
@@ -84,13 +85,17 @@ impl Client {
     }
 
     /// Deletes the records before `offset` (-1: the end), and returns the new log start offset.
+    /// It fails if the topic is dropped and created again meanwhile.
     pub async fn delete_records(&self, partition: &TopicPartition, offset: i64) -> Result<i64> {
+        self.invalidate_topic_metadata(&partition.topic);
+        let topic_id = self.get_topic_metadata(&partition.topic).await?.topic_id;
         let entry = DeleteRecordsPartition::default()
             .with_partition_index(partition.partition)
             .with_offset(offset);
         let topic = DeleteRecordsTopic::default()
             .with_name(TopicName(partition.topic.clone()))
-            .with_partitions(vec![entry]);
+            .with_partitions(vec![entry])
+            .with_unknown_tagged_field(TOPIC_ID_TAG, topic_id.as_bytes().to_vec().into());
         let request = DeleteRecordsRequest::default()
             .with_topics(vec![topic])
             .with_timeout_ms(self.get_config().get_broker_timeout_ms());

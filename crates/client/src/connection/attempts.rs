@@ -293,7 +293,7 @@ impl Connection {
         }
     }
 
-    fn encode_request_id(&self) -> BTreeMap<i32, Bytes> {
+    pub(crate) fn encode_request_id(&self) -> BTreeMap<i32, Bytes> {
         let encode_field =
             |id: u64| (forklog_api::REQUEST_ID_TAG, id.to_be_bytes().to_vec().into());
         self.request_id.into_iter().map(encode_field).collect()

@@ -148,8 +148,8 @@ impl Connection {
         async move { decode_response(frame.await?, version) }
     }
 
-    /// Returns a handle for one attempt of an administration request, or of a topic's creation or
-    /// deletion. Of the attempts with one `request_id`, at most one changes the catalog.
+    /// Returns a handle for one attempt of an administration request, or of a change to a
+    /// topic. Of the attempts with one `request_id`, at most one changes the catalog.
     pub fn with_request_id(self, request_id: u64) -> Self {
         Self { request_id: Some(request_id), ..self }
     }
