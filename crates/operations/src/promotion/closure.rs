@@ -1,7 +1,7 @@
 //! Records a promotion's start and its final answer, so that no attempt appends after that answer.
 
 use forklog_access::AuditedAction;
-use forklog_api::{AdminErrorKind, PartitionState, PromotionReport, PromotionStatus};
+use forklog_api::{AdminError, AdminErrorKind, PartitionState, PromotionReport, PromotionStatus};
 use forklog_cluster::protocol::{Fencing, PartitionResult};
 use forklog_cluster::{RequestError, Result, TrafficClass, commit_command};
 use forklog_core::catalog::{CatalogCommand, CatalogError, CatalogResult, Subject};
@@ -53,6 +53,29 @@ impl Coordinator<'_> {
         }
     }
 
+    /// If `error` is final, stops the other attempts in all partitions, as a refused report does.
+    pub(crate) async fn close_after_error(&mut self, error: &RequestError) -> Result<()> {
+        let kind = AdminError::from(error.clone()).kind;
+        if kind.is_retriable() {
+            return Ok(());
+        }
+        let subject = Some(Subject::Promotions(self.fork.get_id()));
+        let closure = self.access.guards.close_request(
+            self.principal,
+            TrafficClass::Fork,
+            subject,
+            Err(kind),
+        );
+        // With `Ok(0)`, no attempt to promote this fork has started.
+        if closure.await? == Ok(0) {
+            return Ok(());
+        }
+        // The parent can be dropped, or closed to the principal.
+        self.parent = self.fork.clone();
+        let partitions = 0..self.fork.get_placement().partition_count;
+        self.fence_partitions(partitions.collect()).await
+    }
+
     /// Answers an attempt of a request that has already ended with `outcome`.
     pub(crate) async fn repeat_answer(
         &mut self,
@@ -73,11 +96,15 @@ impl Coordinator<'_> {
 
     /// Stops the attempts that have started, and learns what they have promoted.
     async fn fence_attempts(&mut self) -> Result<()> {
+        let pending = self.results.values().filter(|result| result.report.pending_record_count > 0);
+        self.fence_partitions(pending.map(|result| result.report.partition).collect()).await
+    }
+
+    async fn fence_partitions(&mut self, partitions: Vec<u32>) -> Result<()> {
         self.fencing =
             Some(Fencing::Raise { catalog_index: self.access.cluster.get_catalog_time().index });
-        let pending = self.results.values().filter(|result| result.report.pending_record_count > 0);
         // An own end of 0 promotes nothing, and reads no record.
-        let selection = pending.map(|result| (result.report.partition, Some(0))).collect();
+        let selection = partitions.into_iter().map(|partition| (partition, Some(0))).collect();
         self.query_with_retries(selection).await
     }
 

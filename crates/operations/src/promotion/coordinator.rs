@@ -94,7 +94,7 @@ async fn resolve_parent(
     Ok(parent)
 }
 
-/// After an error, this request has appended nothing.
+/// After an error, this attempt has appended nothing. After a final one, no other attempt appends.
 pub(crate) async fn promote_fork(
     access: &Arc<LogAccess>,
     principal: &Principal,
@@ -102,17 +102,22 @@ pub(crate) async fn promote_fork(
 ) -> Result<PromotionReport> {
     let deadline = Instant::now() + WORK_TIMEOUT;
     let (task_access, mut principal) = (access.clone(), principal.clone());
+    if request.expected_fork_id.zip(principal.attempt.expected_id).is_some_and(|(a, b)| a != b) {
+        let message = "expected_fork_id differs from the header Forklog-Expected-Id";
+        return Err(RequestError::invalid_request(message));
+    }
     principal.attempt.expected_id = request.expected_fork_id.or(principal.attempt.expected_id);
     let promote = async move {
         let access = &task_access;
         let fork = resolve_fork(&access.names, &principal, &request.name, Permission::Use).await?;
-        let parent = resolve_parent(&access.directory, &principal, &fork).await?;
-        let coordinator = Coordinator {
+        let parent = resolve_parent(&access.directory, &principal, &fork).await;
+        let mut coordinator = Coordinator {
             access,
             principal: &principal,
             request: &request,
+            // A fence needs only the placement, which the fork shares.
+            parent: parent.as_ref().unwrap_or(&fork).clone(),
             fork,
-            parent,
             deadline,
             has_started: false,
             fencing: None,
@@ -120,7 +125,17 @@ pub(crate) async fn promote_fork(
             planned_searches: BTreeMap::new(),
             searches: BTreeMap::new(),
         };
-        coordinator.run().await
+        let result = async {
+            parent?;
+            coordinator.run().await
+        }
+        .await;
+        if let Err(error) = &result
+            && !request.is_dry_run
+        {
+            coordinator.close_after_error(error).await?;
+        }
+        result
     };
     access.cluster.environment.spawn_with_handle(Pool::Fork, promote).await
 }
@@ -142,7 +157,7 @@ impl Coordinator<'_> {
         Ok(refusal)
     }
 
-    async fn run(mut self) -> Result<PromotionReport> {
+    async fn run(&mut self) -> Result<PromotionReport> {
         let wait_deadline = Instant::now() + CONCURRENT_REQUEST_TIMEOUT;
         loop {
             let refusal = self.check_partitions().await?;
@@ -168,7 +183,7 @@ impl Coordinator<'_> {
         }
     }
 
-    async fn append_and_finish(mut self, selection: Selection) -> Result<PromotionReport> {
+    async fn append_and_finish(&mut self, selection: Selection) -> Result<PromotionReport> {
         self.has_started = true;
         let interruption = self.promote_partitions(selection).await.err();
         // No entry can be atomic with another shard, so this finds what the last search has missed.

@@ -128,6 +128,8 @@ impl Committer<'_> {
         };
         let entry = encode_with_batches(&promotion, batches);
         let Some(_permit) = self.admit_bytes(entry.len()).await? else { return Ok(None) };
+        // A retry that finds the fork dropped cannot fence this attempt, and a child keeps the tail.
+        self.service.directory.revalidate(command.fork_log_id.owner_id).await?;
         let output = match scan {
             Some(scan) => scan.propose_checked(&entry).await?,
             None => Some(self.propose_unchecked(entry).await?),

@@ -3,9 +3,10 @@
 use std::time::Duration;
 
 use forklog_api::{
-    AdminRequest, AdminResponse, PromotionReport, PromotionRequest, PromotionStatus,
+    AdminRequest, AdminResponse, FORK_PROMOTE_ENABLE, PromotionReport, PromotionRequest,
+    PromotionStatus,
 };
-use forklog_client::{Connection, OffsetQuery, TopicPartition};
+use forklog_client::{Client, ClientConfig, Connection, OffsetQuery, TopicPartition};
 use futures::future::join;
 use tokio::time::sleep;
 
@@ -95,6 +96,48 @@ fn promotion_that_is_delayed_between_nodes_appends_nothing_after_its_retry_was_r
             assert_eq!(report.status, PromotionStatus::Refused);
             expected_count += report.promoted_record_count as usize;
             scenario.check_records(TOPIC, vec![0; expected_count]).await?;
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn promotion_that_is_delayed_between_nodes_appends_nothing_after_its_retry_got_a_final_error() {
+    run_scenario(async |scenario| {
+        let (leader, [coordinator, other_node]) = scenario.get_roles().await?;
+        let network = scenario.cluster.get_network();
+        for (delay_ms, is_dropped) in (0..MAX_DELAY_MS).flat_map(|ms| [(ms, false), (ms, true)]) {
+            let name = &format!("{FORK}-{delay_ms}-{is_dropped}");
+            scenario.enable_promotion(TOPIC).await?;
+            scenario.create_fork(name, TOPIC).await?;
+            scenario.append_records(name, 0..1).await?;
+            // It keeps the tail of a dropped fork.
+            scenario.create_fork(&format!("{name}-child"), name).await?;
+            let sender = Sender::connect(scenario, coordinator).await?;
+            let refuse_retry = async {
+                sleep(Duration::from_millis(delay_ms)).await;
+                network.block_link(&coordinator.host, &leader.host);
+                let config = ClientConfig::new(&other_node.config.kafka_address, "service");
+                let client = Client::new(scenario.client.get_environment().clone(), config);
+                match is_dropped {
+                    true => client.delete_topic(name).await?,
+                    false => {
+                        client.alter_configs(TOPIC, &[(FORK_PROMOTE_ENABLE.into(), None)]).await?
+                    }
+                }
+                let request = PromotionRequest { name: name.into(), ..Default::default() };
+                let error = client.promote_fork(&request).await.unwrap_err();
+                assert!(!error.is_retriable(), "{error}");
+                // An entry that was proposed before a drop is not fenced.
+                sleep(Duration::from_millis(if is_dropped { MAX_DELAY_MS } else { 0 })).await;
+                let record_ids = scenario.read_records(TOPIC).await;
+                network.heal_links(0.0);
+                record_ids
+            };
+            let expected =
+                join(promote_fork(&sender.connection, name, None), refuse_retry).await.1?;
+            sleep(Duration::from_secs(1)).await;
+            scenario.check_records(TOPIC, expected).await?;
         }
         Ok(())
     });
