@@ -3,6 +3,7 @@
 import contextlib
 import http.client
 import os
+import re
 import signal
 import threading
 from collections.abc import Iterator
@@ -124,3 +125,24 @@ def test_new_connections_reuse_a_name_without_any_refusal(
         apis[0].create_fork(fork, topic)
         apis[1].append_values(fork, ["value"])
         apis[2].fetch_json("DELETE", f"/v1/forks/{fork}")
+
+
+def test_pipelined_http_request_is_as_old_as_the_one_before_it(
+    cluster: Cluster, api: HttpClient, topic: str, fork: str
+) -> None:
+    api.create_fork(fork, topic)
+    connection = http.client.HTTPConnection(cluster.get_node().http_address, timeout=TIMEOUT_S)
+    with contextlib.closing(connection):
+        connection.request("GET", "/v1/principal")
+        connection.getresponse().read()
+        api.fetch_json("DELETE", f"/v1/forks/{fork}")
+        api.create_fork(fork, topic)
+        targets = ["GET /v1/forks", f"DELETE /v1/forks/{fork}", f"DELETE /v1/forks/{fork}"]
+        requests = [f"{target} HTTP/1.1\r\nHost: localhost\r\n\r\n" for target in targets]
+        connection.sock.sendall("".join(requests).encode())
+        connection.sock.settimeout(5)
+        with connection.sock.makefile("rb") as stream:
+            responses = stream.read()
+    # The refusal ends the connection, so the third request does not run.
+    assert re.findall(rb"HTTP/1.1 (\d+)", responses) == [b"200", b"503"]
+    api.fetch_json("GET", f"/v1/forks/{fork}")

@@ -6,6 +6,7 @@ use forklog_cluster::protocol::{ListForksOf, TopicKey};
 use forklog_cluster::{Cluster, RequestError, Result, TrafficClass};
 use forklog_core::TopicId;
 use forklog_logs::{LogDirectory, Target};
+use futures::future::Either;
 
 use crate::authorization::Permission;
 use crate::principal::Principal;
@@ -29,10 +30,17 @@ impl NameResolver {
             TopicKey::Name(name) => TopicKey::Name(principal.get_stored_name(name)),
             key => key,
         };
-        let (principal, lookup) = (
-            principal.clone(),
-            self.directory.look_up(key, permission.is_use().then(|| principal.get_fork_scope())),
-        );
+        let scope = permission.is_use().then(|| principal.get_fork_scope());
+        let lookup = if self.cluster.map.load().version > 0 {
+            Either::Left(self.directory.look_up(key, scope))
+        } else {
+            let (cluster, directory) = (self.cluster.clone(), self.directory.clone());
+            Either::Right(Box::pin(async move {
+                cluster.wait_for_first_map().await?;
+                directory.look_up(key, scope).await
+            }))
+        };
+        let principal = principal.clone();
         let directory = permission.is_use().then(|| self.directory.clone());
         async move {
             let target = lookup.await.map_err(|error| principal.strip_branch_name_from(error))?;
@@ -89,5 +97,16 @@ impl NameResolver {
         permission: Permission,
     ) -> Result<Target> {
         self.resolve(principal, TopicKey::Name(name.to_owned()), permission).await
+    }
+
+    /// Resolves the name that the request acts on, which must have the request's expected ID.
+    pub async fn resolve_request_target(
+        &self,
+        principal: &Principal,
+        name: &str,
+        permission: Permission,
+    ) -> Result<Target> {
+        let target = self.resolve_name(principal, name, permission).await?;
+        principal.attempt.check_id(name, target.get_id()).map(|()| target)
     }
 }

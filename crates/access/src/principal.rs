@@ -20,8 +20,10 @@ use crate::accounts::Account;
 pub struct RequestAttempt {
     /// Absent if the request cannot be late, or names its target by ID.
     pub origin: Option<RequestOrigin>,
-    /// The ID that the request's fork or branch must have.
+    /// The ID that the request's target must have, which for a creation is the parent.
     pub expected_id: Option<TopicId>,
+    /// Whether an existing fork answers a creation only if the same request ID has created it.
+    pub is_creation_exclusive: bool,
     /// The same for all attempts of a request with an ID.
     pub(crate) digest: Option<u64>,
     /// Whether a repetition can be answered from the result of the request's one command.
@@ -29,7 +31,12 @@ pub struct RequestAttempt {
 }
 
 impl RequestAttempt {
-    /// `id` is that of the fork or branch that `name` denotes now.
+    /// What tells this request's creation from an equal one.
+    pub fn get_creation_digest(&self) -> Option<u64> {
+        self.digest.filter(|_| self.is_creation_exclusive)
+    }
+
+    /// `id` is that of the topic, fork or branch that `name` denotes now.
     pub fn check_id(&self, name: &str, id: TopicId) -> Result<()> {
         let Some(expected_id) = self.expected_id.filter(|&expected_id| expected_id != id) else {
             return Ok(());

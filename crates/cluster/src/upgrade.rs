@@ -7,9 +7,20 @@ use forklog_kafka::protocol::ResponseError;
 use crate::catalog_changes::commit_command;
 use crate::cluster::Cluster;
 use crate::error::{RequestError, Result};
+use crate::map::wait_for_map;
 use crate::traffic_class::TrafficClass;
 
 impl Cluster {
+    /// Call it before any work for a client. Without a map the node knows neither the users nor the
+    /// protocol version, and would omit the checks that release 0.1 lacks.
+    pub async fn wait_for_first_map(&self) -> Result<()> {
+        if self.map.load().version > 0 {
+            return Ok(());
+        }
+        let message = "the cluster has not formed yet, or this node has not joined it; retry";
+        Box::pin(wait_for_map(self, 1)).await.map_err(|_| RequestError::not_leader(message))
+    }
+
     pub fn require_protocol_version(&self, required_version: u32, operation: &str) -> Result<()> {
         let version = self.map.load().protocol_version;
         if version < required_version {

@@ -22,7 +22,7 @@ use crate::error::ApiResult;
 
 /// For all requests but appends. Twice the largest batch of a fork, which MCP can carry.
 pub(crate) const MAX_BODY_BYTES: usize = 2 << 20;
-const BODY_TIMEOUT: Duration = Duration::from_secs(20);
+pub(crate) const BODY_TIMEOUT: Duration = Duration::from_secs(20);
 const ADMISSION_TIMEOUT: Duration = Duration::from_secs(8);
 const MAX_RESERVED_BYTES: u32 = 16 << 20;
 /// For each class. Each takes a slot of a peer connection, which has 4,096.

@@ -15,8 +15,9 @@ use crate::connection::ConnectionUse;
 use crate::error::ApiResult;
 
 const CLIENT_ID_HEADER: &str = "x-client-id";
-const REQUEST_ID_HEADER: &str = "forklog-request-id";
-const EXPECTED_ID_HEADER: &str = "forklog-expected-id";
+pub(crate) const REQUEST_ID_HEADER: &str = "forklog-request-id";
+pub(crate) const EXPECTED_ID_HEADER: &str = "forklog-expected-id";
+pub(crate) const IDEMPOTENCY_KEY_HEADER: &str = "idempotency-key";
 const MAX_CLIENT_ID_LENGTH: usize = 255;
 
 #[derive(Clone)]
@@ -61,7 +62,7 @@ fn check_browser_origin(headers: &HeaderMap, is_loopback: bool) -> Result<(), Ad
 
 fn parse_expected_id(headers: &HeaderMap) -> Result<Option<u64>, AdminError> {
     get_header(headers, EXPECTED_ID_HEADER)?.map(str::parse).transpose().map_err(|_| {
-        let message = "Forklog-Expected-Id must be the `id` of a fork or branch";
+        let message = "Forklog-Expected-Id must be the ID of a topic, fork or branch";
         AdminError::new(AdminErrorKind::InvalidArgument, message)
     })
 }
@@ -94,10 +95,11 @@ pub(crate) async fn authenticate(
     let mut principal = node.authenticate_http(bearer_token, client_name).await?;
     principal.attempt.origin = request.extensions().get().copied();
     principal.attempt.expected_id = parse_expected_id(headers)?;
+    principal.attempt.is_creation_exclusive = true;
     let caller = Caller {
         principal,
         bearer_token: bearer_token.map(Arc::from),
-        request_id: headers.get(REQUEST_ID_HEADER).cloned(),
+        request_id: headers.get(REQUEST_ID_HEADER).or(headers.get(IDEMPOTENCY_KEY_HEADER)).cloned(),
         class: TrafficClass::Fork,
         connection_use: ConnectionUse::from_request(&request),
         server,

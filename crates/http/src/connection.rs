@@ -9,11 +9,12 @@ use std::time::Duration;
 
 use axum::Router;
 use axum::extract::Request;
+use axum::http::{HeaderValue, StatusCode, header};
 use forklog_env::{Environment, Pool, Stream};
 use forklog_security::NodeTls;
-use forklog_server::{BacklogMonitor, CatalogTime, NodeHandle, RequestOrigin, TrafficClass};
-use futures::FutureExt;
+use forklog_server::{BacklogMonitor, CatalogTime, NodeHandle, OriginTracker, TrafficClass};
 use futures::future::{BoxFuture, poll_fn};
+use futures::{FutureExt, TryFutureExt};
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioIo, TokioTimer};
@@ -21,6 +22,7 @@ use tokio::net::TcpListener;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::{Instant, timeout};
 use tokio_io_timeout::TimeoutStream;
+use tokio_util::io::InspectReader;
 use tower_service::Service;
 
 use crate::SharedNode;
@@ -77,10 +79,7 @@ pub(crate) async fn accept_connections(
         match result {
             Ok((stream, _)) => {
                 let _ = stream.set_nodelay(true);
-                let origin = RequestOrigin {
-                    connection_id: environment.generate_random_u64(),
-                    min_send_time,
-                };
+                let origin = OriginTracker::new(&environment, min_send_time);
                 let (tls, router, get_time, task_environment) =
                     (tls.clone(), router.clone(), get_time.clone(), environment.clone());
                 environment.spawn(Pool::Background, async move {
@@ -109,22 +108,35 @@ fn serve_connection(
     stream: Box<dyn Stream>,
     slot: OwnedSemaphorePermit,
     router: Router,
-    origin: RequestOrigin,
+    origin: OriginTracker,
     get_time: impl Fn() -> CatalogTime + Clone + Send + 'static,
 ) {
     let mut stream = TimeoutStream::new(stream);
     stream.set_write_timeout(Some(WRITE_TIMEOUT));
-    let stream: Pin<Box<_>> = Box::pin(stream);
+    let origin = Arc::new(Mutex::new(origin));
+    let reader_origin = origin.clone();
+    // hyper reads ahead while a request runs, so it parses a pipelined one without another read.
+    let finish_exchange =
+        move |_: &[u8]| reader_origin.lock().expect("no holder panics").finish_exchange();
+    let stream: Pin<Box<_>> = Box::pin(InspectReader::new(stream, finish_exchange));
     let connection_use = ConnectionUse::default();
     let extension = connection_use.clone();
-    let origin = Arc::new(Mutex::new(origin));
     let service = service_fn(move |mut request: Request<hyper::body::Incoming>| {
         request.extensions_mut().insert(extension.clone());
-        request.extensions_mut().insert(*origin.lock().expect("no holder panics"));
+        request
+            .extensions_mut()
+            .insert(origin.lock().expect("no holder panics").get_catalog_origin());
         let (origin, get_time) = (origin.clone(), get_time.clone());
-        let response = router.clone().call(request);
-        response
-            .inspect(move |_| origin.lock().expect("no holder panics").min_send_time = get_time())
+        router.clone().call(request).map_ok(move |mut response| {
+            origin.lock().expect("no holder panics").record_response_time(get_time());
+            // On this connection, a request that is still in the link would look like the retry.
+            if response.status() == StatusCode::SERVICE_UNAVAILABLE {
+                response
+                    .headers_mut()
+                    .insert(header::CONNECTION, HeaderValue::from_static("close"));
+            }
+            response
+        })
     });
     let connection = http1::Builder::new()
         .timer(TokioTimer::new())

@@ -13,6 +13,7 @@ pub mod fuzzing;
 mod mcp;
 mod probes;
 mod process_metrics;
+mod route_inputs;
 
 use std::convert::Infallible;
 use std::sync::{Arc, OnceLock};
@@ -63,10 +64,11 @@ fn create_router(
 ) -> Router {
     let server =
         Arc::new(Server { environment, node, waiting_reads: WaitingReads::default(), is_loopback });
-    let (api_routes, document) = api::create_routes();
+    let (api_routes, inputs, document) = api::create_routes();
     Router::new()
         .route("/mcp", post(mcp::handle_request).route_layer(from_fn(admission::run_as_fork_work)))
         .merge(api_routes)
+        .route_layer(from_fn_with_state(Arc::new(inputs), route_inputs::refuse_ignored_inputs))
         .route_layer(from_fn_with_state(server.clone(), caller::authenticate))
         .route("/openapi.json", get(document))
         .merge(console::create_routes())

@@ -11,7 +11,7 @@ mod storage_adapter;
 mod tasks;
 mod wiring;
 
-pub use forklog_access::{BacklogMonitor, Principal, RequestAttempt, load_tls};
+pub use forklog_access::{BacklogMonitor, OriginTracker, Principal, RequestAttempt, load_tls};
 pub use forklog_admission::{ForkWork, MemoryPermit, MemoryUse};
 pub use forklog_cluster::TrafficClass;
 pub use forklog_core::catalog::{CatalogTime, RequestOrigin};

@@ -57,7 +57,20 @@ impl OriginTracker {
 
     /// Call it before the response is written, since the process can be paused just after.
     pub fn record_response(&mut self, cluster: &Cluster) {
-        self.response_time = Some((Instant::now(), cluster.get_catalog_time()));
+        self.record_response_time(cluster.get_catalog_time());
+    }
+
+    /// Like [`Self::record_response`], with the current `time`.
+    pub fn record_response_time(&mut self, time: CatalogTime) {
+        self.response_time = Some((Instant::now(), time));
+    }
+
+    /// Call it once the requests that preceded the last response have been read.
+    pub fn finish_exchange(&mut self) {
+        if let Some(time) = self.response_time.take() {
+            (self.min_send_instant, self.origin.min_send_time) = time;
+            self.exchange_count += 1;
+        }
     }
 
     /// Runs `read`. If that has to wait, all requests that were pipelined have been read.
@@ -65,9 +78,8 @@ impl OriginTracker {
         let mut read = pin!(read);
         poll_fn(|context| {
             let poll = read.as_mut().poll(context);
-            if let Some(time) = self.response_time.take_if(|_| poll.is_pending()) {
-                (self.min_send_instant, self.origin.min_send_time) = time;
-                self.exchange_count += 1;
+            if poll.is_pending() {
+                self.finish_exchange();
             }
             poll
         })

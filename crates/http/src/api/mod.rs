@@ -22,6 +22,7 @@ use utoipa_axum::routes;
 
 use crate::admission::{Reservation, run_as_fork_work};
 use crate::error::ErrorBody;
+use crate::route_inputs::RouteInputs;
 
 const JSON_CONTENT_TYPE: &str = "application/json";
 
@@ -38,7 +39,7 @@ const JSON_CONTENT_TYPE: &str = "application/json";
 )]
 struct ApiDocument;
 
-pub(crate) fn create_routes() -> (Router, impl IntoResponse + Clone) {
+pub(crate) fn create_routes() -> (Router, RouteInputs, impl IntoResponse + Clone) {
     let (router, mut document) = OpenApiRouter::with_openapi(ApiDocument::openapi())
         .routes(routes!(cluster::get_cluster_status))
         .routes(routes!(cluster::get_traffic))
@@ -73,8 +74,9 @@ pub(crate) fn create_routes() -> (Router, impl IntoResponse + Clone) {
             operation.responses.responses.insert("default".into(), error_response.clone().into());
         }
     }
+    let inputs = RouteInputs::from_document(&document);
     let document = Bytes::from(document.to_json().expect("the document is serializable"));
-    (router, ([(header::CONTENT_TYPE, JSON_CONTENT_TYPE)], document))
+    (router, inputs, ([(header::CONTENT_TYPE, JSON_CONTENT_TYPE)], document))
 }
 
 /// A JSON response that holds `reservation` until it is written.

@@ -27,7 +27,11 @@ pub(crate) async fn create_or_find_fork(
         Ok((fork_id, _)) => (fork_id, true),
         Err(error) => match access.names.resolve_name(principal, name, Permission::Inspect).await {
             Ok(Target::Fork { descriptor, .. })
-                if descriptor.request_digest == compute_request_digest(principal, &configs) =>
+                if descriptor.request_digest == compute_request_digest(principal, &configs)
+                    && principal
+                        .attempt
+                        .check_id(&request.parent, descriptor.parent_id)
+                        .is_ok() =>
             {
                 confirm_fork_starts(access, principal, name, None).await?;
                 (descriptor.id, false)

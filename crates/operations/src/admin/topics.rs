@@ -42,7 +42,7 @@ pub(crate) async fn describe_topic(
     principal: &Principal,
     name: String,
 ) -> Result<TopicDescription> {
-    let target = access.names.resolve_name(principal, &name, Permission::Inspect).await?;
+    let target = access.names.resolve_request_target(principal, &name, Permission::Inspect).await?;
     let partition_count = target.get_placement().partition_count;
     let ranges = query_offsets(access, principal, &target, 0..partition_count).await?;
     let record_count = ranges.values().map(|range| range.end - range.start).sum();

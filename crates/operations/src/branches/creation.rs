@@ -56,6 +56,9 @@ async fn find_parent(
         (Some(name), _) | (None, Some(name)) => {
             describe_branch(cluster, principal, name).await.map(Some)
         }
+        (None, None) if principal.attempt.expected_id.is_some() => {
+            Err(RequestError::invalid_request("the expected ID needs a parent branch"))
+        }
         (None, None) => Ok(None),
     }
 }
@@ -154,7 +157,11 @@ pub(crate) async fn create_branch(
         .security
         .create_credential(TrafficClass::Fork, (user_name, Role::Agent), options.password.clone())
         .await?;
-    match commit_branch(access, principal, &options, password_hash).await {
+    let result = commit_branch(access, principal, &options, password_hash).await;
+    // The expected ID is the parent's, and not that of the new branch.
+    let principal = &mut principal.clone();
+    principal.attempt.expected_id = None;
+    match result {
         Err(error) if error.is(ResponseError::TopicAuthorizationFailed) => return Err(error),
         // What an earlier attempt needed can be gone: a parent, its records, or a quota.
         Err(error) => {

@@ -10,7 +10,7 @@ use forklog_cluster::protocol::PointRequest;
 use forklog_cluster::{Cluster, RequestError, Result, TrafficClass, commit_command};
 use forklog_core::catalog::{CatalogCommand, CatalogError, NewFork};
 use forklog_core::fork::{MAX_CONTINUOUS_DEPTH, Prefix, PrefixTable};
-use forklog_core::{LogId, TopicId};
+use forklog_core::{LogId, TopicId, compute_digest};
 use forklog_kafka::protocol::ResponseError;
 use forklog_logs::Target;
 use futures::future::try_join_all;
@@ -54,7 +54,8 @@ pub(crate) fn compute_request_digest(
     principal: &Principal,
     configs: &BTreeMap<String, String>,
 ) -> u64 {
-    u64::from_le_bytes(forklog_core::compute_digest(&(&principal.name, configs)))
+    let compute_content_digest = || u64::from_le_bytes(compute_digest(&(&principal.name, configs)));
+    principal.attempt.get_creation_digest().unwrap_or_else(compute_content_digest)
 }
 
 fn check_continuous_depth(rows: &[(u32, Prefix)]) -> Result<()> {
@@ -106,8 +107,9 @@ async fn attempt_creation(
     configs: &BTreeMap<String, String>,
     is_dry_run: bool,
 ) -> Result<(TopicId, u32)> {
+    let parent_name = configs[FORK_PARENT].trim();
     let parent =
-        access.names.resolve_name(principal, configs[FORK_PARENT].trim(), Permission::Use).await?;
+        access.names.resolve_request_target(principal, parent_name, Permission::Use).await?;
     let parent_partition_count = parent.get_placement().partition_count;
     if let Some(count) = partition_count.filter(|&count| count != parent_partition_count) {
         let message = format!(

@@ -171,7 +171,8 @@ pub(crate) async fn append_records(
     request: AppendRequest,
 ) -> Result<AppendReceipt, AdminError> {
     check_request(&request)?;
-    let mut target = access.names.resolve_name(principal, &request.name, Permission::Write).await?;
+    let mut target =
+        access.names.resolve_request_target(principal, &request.name, Permission::Write).await?;
     access.guards.check_name_not_reused(principal, &target).await?;
     for _ in 0..MAX_FENCED_ATTEMPT_COUNT {
         match attempt_append(access, principal, &target, &request).await? {

@@ -50,7 +50,7 @@ pub(crate) async fn read_records(
     let ReadRequest { name, partition, offset, end_offset, filter, limits, .. } = request;
     check_limits(&limits)?;
     let filter = Filter::parse(filter, access.cluster.gossip.get_view().clock.get_time_ms())?;
-    let target = &access.names.resolve_name(principal, &name, Permission::Use).await?;
+    let target = &access.names.resolve_request_target(principal, &name, Permission::Use).await?;
     if request.expected_id.is_some_and(|id| id != target.get_id()) {
         return Err(ReadError::Dropped.into());
     }
@@ -79,7 +79,7 @@ pub(crate) async fn wait_for_records(
     wait_ms: u32,
 ) -> Result<()> {
     check_range("wait_ms", wait_ms, 0..=MAX_WAIT_MS)?;
-    let target = &access.names.resolve_name(principal, name, Permission::Use).await?;
+    let target = &access.names.resolve_request_target(principal, name, Permission::Use).await?;
     target.check_partition(partition)?;
     let reader = TargetReader { access, principal, target, class: principal.get_class(target) };
     let wait_ms = wait_ms.min(MAX_LEADER_WAIT_MS);

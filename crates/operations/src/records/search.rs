@@ -129,7 +129,8 @@ pub(crate) async fn search_records(
     request: SearchRequest,
 ) -> Result<SearchPage> {
     check_limits(&request.limits)?;
-    let target = &access.names.resolve_name(principal, &request.name, Permission::Use).await?;
+    let target =
+        &access.names.resolve_request_target(principal, &request.name, Permission::Use).await?;
     let mut cursor = match request.cursor.as_ref().filter(|text| !text.is_empty()) {
         Some(text) => Cursor::parse(text, target)?,
         None => Cursor {
