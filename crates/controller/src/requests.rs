@@ -7,8 +7,8 @@ use forklog_admission::check_fork_memory;
 use forklog_cluster::protocol::{
     Commit, CommitGuarded, Committed, ControllerRequest, CountForks, FindStoppedForks,
     GetCatalogSnapshot, GetForkSummary, GetPinTableIndex, GetPins, GetPinsAndStops, ListForks,
-    ListForksOf, LookUpDescriptors, MeasureForks, Pins, RenewLeases, ReportDisk, Resolve,
-    encode_error, respond, respond_now,
+    ListForksOf, LookUpDescriptors, MeasureForks, Pins, RELEASE_0_2_VERSION, RenewLeases,
+    ReportDisk, Resolve, encode_error, respond, respond_now,
 };
 use forklog_cluster::{RequestError, Result};
 use forklog_core::catalog::{Catalog, CatalogCommand, PinTable};
@@ -197,6 +197,12 @@ impl Controller {
         is_fork_work: bool,
     ) -> Result<Committed> {
         let (cluster, new_forks) = (&self.replica.cluster, command.list_new_forks());
+        // Only a client's command is audited, and a sender that knew the version would guard it.
+        if matches!(command, CatalogCommand::Audited { .. })
+            && cluster.map.load().protocol_version >= RELEASE_0_2_VERSION
+        {
+            return Err(RequestError::not_leader("the node's cluster map is outdated; retry"));
+        }
         if !new_forks.is_empty() {
             self.pin_budget.admit_forks(cluster, new_forks)?;
             self.quotas.admit_creation(cluster, &self.admission, new_forks)?;

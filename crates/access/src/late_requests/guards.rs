@@ -107,8 +107,17 @@ impl RequestGuards {
             Some(origin) if self.guards_requests() => {
                 Box::pin(self.query_name_reuse(principal.get_class(target), origin, target)).await
             }
+            Some(_) if self.has_peer_with_newer_map() => {
+                Err(RequestError::not_leader("this node's cluster map is outdated; retry"))
+            }
             _ => Ok(()),
         }
+    }
+
+    /// That map can have a higher protocol version.
+    fn has_peer_with_newer_map(&self) -> bool {
+        let version = self.cluster.map.load().version;
+        self.cluster.gossip.get_view().live_nodes.values().any(|node| node.map_version > version)
     }
 
     /// Whether this node's map shows that the topic existed at the catalog index `index`.

@@ -77,6 +77,10 @@ pub async fn execute_admin(
     request: AdminRequest,
 ) -> Result<AdminResponse, AdminError> {
     let access = &operations.access;
+    let dependence = MapDependence::from_request(&request);
+    if dependence != MapDependence::None {
+        access.cluster.wait_for_first_map().await?;
+    }
     let track_use =
         |name| access.directory.uses.track_request(principal.create_fork_use(Some(name)));
     let _use = get_used_name(&request).map(track_use);
@@ -89,10 +93,7 @@ pub async fn execute_admin(
     }
     let guarded_request = classify_request(principal, &request);
     let attempt = || Box::pin(dispatch_request(operations, principal, request.clone()));
-    let result = access
-        .confirmer
-        .run_on_confirmed_map(principal, MapDependence::from_request(&request), attempt)
-        .await;
+    let result = access.confirmer.run_on_confirmed_map(principal, dependence, attempt).await;
     let Some(GuardedRequest { class, name, .. }) = guarded_request else { return result };
     access.guards.commit_refusal(principal, class, name, result).await
 }

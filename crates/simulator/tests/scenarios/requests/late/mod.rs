@@ -1,7 +1,9 @@
 //! Requests that arrive after their sender gave up.
 
 mod administration;
+mod empty_node;
 mod kafka;
+mod lost_responses;
 mod promotion;
 
 use std::pin::pin;
