@@ -100,5 +100,5 @@ def test_known_bug(bug, arguments, tmp_path, request):
             break
         warnings.warn(f"run {run_number} did not show the bug", stacklevel=1)
     # The mark is added only now, so that it cannot excuse a harness error or a timeout.
-    reason = "the bug did not show; if it is fixed, delete its script and its row"
+    reason = "the bug did not show; once it is fixed, delete its script and its row"
     request.applymarker(pytest.mark.xfail(reason=reason, strict=bug.is_strict))
