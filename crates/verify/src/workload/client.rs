@@ -178,7 +178,10 @@ impl Client {
             }
             self.connections.insert(node_id, connection?);
         }
-        self.connections.get(&node_id).cloned()
+        let mut connection = self.connections.get(&node_id)?.clone();
+        // Without replay nodes, a storage node has both roles, and each role has its own routes.
+        connection.node_role = self.node_role;
+        Some(connection)
     }
 
     /// The replay nodes have the indexes below `replay_node_count`, and the storage nodes the next.
