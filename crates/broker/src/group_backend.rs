@@ -1,5 +1,6 @@
 //! Connects the group coordinators to the shards. A group's coordinator is its shard's leader.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -9,7 +10,7 @@ use forklog_admission::ForkWork;
 use forklog_cluster::protocol::TopicKey;
 use forklog_cluster::{RequestError, TrafficClass, find_group_shard};
 use forklog_core::catalog::ForkScope;
-use forklog_core::shard::ShardCommand;
+use forklog_core::shard::{Shard, ShardCommand};
 use forklog_env::Pool;
 use forklog_groups::{
     BackendError, ConsumerSettings, Coordinator, GroupBackend, GroupCommand, GroupKey, GroupQuota,
@@ -67,11 +68,11 @@ impl Coordinators {
 
 /// Returns the result of `read`, which `queue_read` passes to the storage.
 async fn run_read<T: Send + 'static>(
-    read: impl FnOnce(&GroupStore) -> T + Send + 'static,
+    read: impl FnOnce(&Shard) -> T + Send + 'static,
     queue_read: impl FnOnce(GroupRead),
 ) -> Result<T, BackendError> {
     let (reply, result) = oneshot::channel();
-    queue_read(Box::new(move |store| drop(reply.send(read(store)))));
+    queue_read(Box::new(move |shard| drop(reply.send(read(shard)))));
     result.await.map_err(|_| BackendError::NotCoordinator)
 }
 
@@ -132,6 +133,7 @@ impl GroupBackend for Backend {
         term: u64,
         read: impl FnOnce(&GroupStore) -> T + Send + 'static,
     ) -> Result<T, BackendError> {
+        let read = move |shard: &Shard| read(shard.get_groups());
         run_read(read, |read| self.storage.read_confirmed(self.class, shard_id, term, read)).await
     }
 
@@ -141,7 +143,19 @@ impl GroupBackend for Backend {
         _term: u64,
         read: impl FnOnce(&GroupStore) -> T + Send + 'static,
     ) -> Result<T, BackendError> {
-        run_read(read, |read| self.storage.read_local(shard_id, read)).await
+        let read = move |shard: &Shard| read(shard.get_groups());
+        run_read(read, |read| self.storage.read_local(TrafficClass::Fork, shard_id, read)).await
+    }
+
+    async fn filter_closed_topics(
+        &self,
+        shard_id: u32,
+        topic_ids: Vec<u64>,
+    ) -> Result<BTreeSet<u64>, BackendError> {
+        let read = move |shard: &Shard| {
+            topic_ids.into_iter().filter(|&id| shard.is_topic_closed(id)).collect()
+        };
+        run_read(read, |read| self.storage.read_local(self.class, shard_id, read)).await
     }
 
     /// Divides the node's budget by its share of the shards that hold groups. All replicas keep

@@ -5,9 +5,9 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use forklog_cluster::TrafficClass;
-use forklog_core::shard::ShardCommand;
+use forklog_core::shard::{Shard, ShardCommand};
 use forklog_core::{ShardId, TopicId};
-use forklog_groups::{BackendError, GroupStore};
+use forklog_groups::BackendError;
 use futures::future::BoxFuture;
 
 #[async_trait]
@@ -21,7 +21,7 @@ pub trait LocalReplicas: Send + Sync {
 }
 
 /// It is dropped without a call if the shard cannot be read.
-pub type GroupRead = Box<dyn FnOnce(&GroupStore) + Send>;
+pub type GroupRead = Box<dyn FnOnce(&Shard) + Send>;
 
 /// The replicated state of the consumer groups in the shards that this node leads.
 pub trait GroupStorage: LocalReplicas {
@@ -31,7 +31,7 @@ pub trait GroupStorage: LocalReplicas {
     fn read_confirmed(&self, class: TrafficClass, shard_id: ShardId, term: u64, read: GroupRead);
 
     /// Queues `read` for the local replica, which may be behind its group.
-    fn read_local(&self, shard_id: ShardId, read: GroupRead);
+    fn read_local(&self, class: TrafficClass, shard_id: ShardId, read: GroupRead);
 
     /// Queues `command` before it returns. Only the leader of `term` accepts it.
     fn commit_command(

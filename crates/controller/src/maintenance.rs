@@ -1,17 +1,17 @@
 //! The periodic tasks of the controller's leader.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use arc_swap::ArcSwapOption;
 use forklog_cluster::protocol::{CloseTopic, DESCRIPTOR_LEASE_TIMEOUT, RELEASE_0_2_VERSION};
 use forklog_cluster::{Cluster, Result, TrafficClass, publish_map, raise_protocol_version};
-use forklog_core::NodeId;
 use forklog_core::catalog::{Catalog, CatalogCommand, PinTable};
 use forklog_core::membership::{
     NodeEntry, NodeState, Topology, assign_replicas, get_controller_size,
 };
+use forklog_core::{NodeId, ShardId, TopicId};
 use tokio::time::{Instant, sleep};
 
 use crate::replica::CatalogReplica;
@@ -24,9 +24,12 @@ const PIN_ROWS_BETWEEN_YIELDS: u32 = 50_000;
 
 /// Forms the cluster, and finishes the deletion of topics.
 pub(crate) async fn maintain_catalog(replica: Arc<CatalogReplica>) {
+    // For each deleted topic, the shards that have not closed it yet.
+    let mut open_shards = BTreeMap::new();
     loop {
         sleep(MAINTENANCE_INTERVAL).await;
         if !replica.is_leader() {
+            open_shards.clear();
             continue;
         }
         let map = replica.read_local(|catalog| catalog.get_map().clone()).await;
@@ -35,8 +38,16 @@ pub(crate) async fn maintain_catalog(replica: Arc<CatalogReplica>) {
             let _ = bootstrap_cluster(&replica).await;
         }
         raise_protocol_version(&replica.cluster).await;
-        let deletions =
-            map.deleted_topics.iter().map(|topic| finish_deletion(&replica, topic.placement));
+        let topics = map.deleted_topics.iter().map(|topic| {
+            let (topic_id, placement) = (topic.placement.root_id, topic.placement);
+            // A group coordinator with an old map would use this ID for the name's next topic.
+            let group_shard_ids = 0..map.topology.initial_shard_count;
+            let list_shards = || placement.iter_shard_ids().chain(group_shard_ids).collect();
+            (topic_id, open_shards.remove(&topic_id).unwrap_or_else(list_shards))
+        });
+        open_shards = topics.collect();
+        let deletions = (open_shards.iter_mut())
+            .map(|(&topic_id, shard_ids)| finish_deletion(&replica, topic_id, shard_ids));
         futures::future::join_all(deletions).await;
     }
 }
@@ -66,20 +77,22 @@ async fn bootstrap_cluster(replica: &CatalogReplica) -> Result<()> {
     Ok(())
 }
 
+/// Frees the topic's name once `open_shard_ids` have closed it, and removes each shard that has.
 async fn finish_deletion(
     replica: &CatalogReplica,
-    placement: forklog_core::Placement,
-) -> Result<()> {
-    let topic_id = placement.root_id;
-    let close_topic = |shard_id| {
-        replica.cluster.call_shard_leader(
-            TrafficClass::Production,
-            shard_id,
-            CloseTopic { shard_id, topic_id },
-        )
+    topic_id: TopicId,
+    open_shard_ids: &mut BTreeSet<ShardId>,
+) {
+    let close_topic = |&shard_id| async move {
+        let request = CloseTopic { shard_id, topic_id };
+        let call = replica.cluster.call_shard_leader(TrafficClass::Production, shard_id, request);
+        call.await.is_err().then_some(shard_id)
     };
-    futures::future::try_join_all(placement.iter_shard_ids().map(close_topic)).await?;
-    replica.commit(&CatalogCommand::FinishTopicDeletion { topic_id }).await.map(drop)
+    let failed_ids = futures::future::join_all(open_shard_ids.iter().map(close_topic)).await;
+    *open_shard_ids = failed_ids.into_iter().flatten().collect();
+    if open_shard_ids.is_empty() {
+        let _ = replica.commit(&CatalogCommand::FinishTopicDeletion { topic_id }).await;
+    }
 }
 
 /// Rebuilds the table after drops and retention, in a tenth of one thread's time at most.

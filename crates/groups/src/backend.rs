@@ -1,5 +1,6 @@
 //! What the coordinator needs from the server.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -112,6 +113,14 @@ pub trait GroupBackend: Send + Sync + 'static {
         self.read_store(shard_id, term, read).await
     }
 
+    /// The deleted topics among `topic_ids`, according to the local replica. A topic's name is free
+    /// again only after each shard with groups has applied its deletion.
+    async fn filter_closed_topics(
+        &self,
+        shard_id: u32,
+        topic_ids: Vec<u64>,
+    ) -> Result<BTreeSet<u64>, BackendError>;
+
     fn get_quota(&self) -> GroupQuota;
 
     /// Delays the sender's next fork work by the cost of replicating `byte_count` bytes.
@@ -147,7 +156,8 @@ pub trait GroupBackend: Send + Sync + 'static {
         true
     }
 
-    /// Fails unless the sender's grants are known to be current. It precedes each refusal.
+    /// Fails unless the production topics and the sender's grants are known to be current. It precedes
+    /// each refusal.
     async fn confirm_grants(&self, _principal: &Self::Principal) -> Result<(), BackendError> {
         Ok(())
     }

@@ -1,5 +1,6 @@
 //! The coordination of one shard's groups during one term: loading, timers and replication.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::time::Duration;
@@ -140,6 +141,14 @@ impl<B: GroupBackend> Shard<B> {
         read: impl FnOnce(&GroupStore) -> T + Send + 'static,
     ) -> KafkaResult<T> {
         Ok(self.dependencies.backend.peek_store(self.id, self.term, read).await?)
+    }
+
+    /// See [`GroupBackend::filter_closed_topics`].
+    pub async fn filter_closed_topics(&self, topic_ids: Vec<u64>) -> KafkaResult<BTreeSet<u64>> {
+        if topic_ids.is_empty() {
+            return Ok(BTreeSet::new());
+        }
+        Ok(self.dependencies.backend.filter_closed_topics(self.id, topic_ids).await?)
     }
 
     /// See [`list_stored_groups`].

@@ -74,7 +74,7 @@ impl GroupStorage for ReplayServices {
 
     fn read_confirmed(&self, _: TrafficClass, _: ShardId, _: u64, _: GroupRead) {}
 
-    fn read_local(&self, _: ShardId, _: GroupRead) {}
+    fn read_local(&self, _: TrafficClass, _: ShardId, _: GroupRead) {}
 
     fn commit_command(
         &self,

@@ -14,7 +14,7 @@ use forklog_core::{NodeId, ShardId, TopicId, encode};
 use forklog_groups::BackendError;
 use forklog_membership::{explain_missing_map, initialize_cluster, recover_groups};
 use forklog_operations::ClusterControl;
-use forklog_replication::{Priority, ReplicaError};
+use forklog_replication::ReplicaError;
 use forklog_shards::measure_logs;
 use futures::future::BoxFuture;
 
@@ -82,17 +82,17 @@ impl GroupStorage for StorageServices {
             if let Ok(replica) = replicas.get_mut(shard_id) {
                 replica.read_confirmed(move |machine, current_term| {
                     if current_term == term {
-                        read(machine.shard.get_groups());
+                        read(&machine.shard);
                     }
                 });
             }
         });
     }
 
-    fn read_local(&self, shard_id: ShardId, read: GroupRead) {
-        self.shards.host.run(Priority::Low, move |replicas| {
+    fn read_local(&self, class: TrafficClass, shard_id: ShardId, read: GroupRead) {
+        self.shards.host.run(class.get_priority(), move |replicas| {
             if let Ok(replica) = replicas.get_mut(shard_id) {
-                read(replica.get_machine().shard.get_groups());
+                read(&replica.get_machine().shard);
             }
         });
     }

@@ -144,6 +144,11 @@ impl Shard {
         }
     }
 
+    /// Whether this shard has applied `CloseTopic` for `topic_id`.
+    pub fn is_topic_closed(&self, topic_id: TopicId) -> bool {
+        self.closed_topics.contains(&topic_id)
+    }
+
     /// Returns the partition's own log, if it has been written. `catalog_index` is one at which a
     /// fork was known to exist: without it, a deleted tail would look like one never written.
     fn get_own_log(

@@ -5,6 +5,7 @@ mod consumer;
 mod consumer_request;
 mod description;
 mod membership;
+mod offset_fetch_response;
 mod offsets;
 mod subscription;
 

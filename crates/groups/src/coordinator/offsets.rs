@@ -11,16 +11,15 @@ use kafka_protocol::messages::offset_commit_response::{
 use kafka_protocol::messages::offset_delete_response::{
     OffsetDeleteResponsePartition, OffsetDeleteResponseTopic,
 };
-use kafka_protocol::messages::offset_fetch_response::{
-    OffsetFetchResponseGroup, OffsetFetchResponsePartition, OffsetFetchResponsePartitions,
-    OffsetFetchResponseTopic, OffsetFetchResponseTopics,
-};
 use kafka_protocol::messages::{
     OffsetCommitRequest, OffsetCommitResponse, OffsetDeleteRequest, OffsetDeleteResponse,
     OffsetFetchRequest, OffsetFetchResponse, TopicName,
 };
 use tokio::time::timeout;
 
+use super::offset_fetch_response::{
+    FetchedOffsets, NO_OFFSET, RequestedPartitions, ResponseFormat,
+};
 use super::{CATALOG_TIMEOUT, Coordinator, get_error_code};
 use crate::classic::MemberIdentity;
 use crate::commit_fence::admit_offset;
@@ -39,13 +38,6 @@ const CATALOG_ERROR: ResponseError = ResponseError::CoordinatorLoadInProgress;
 const FIRST_EPOCH_VERSION: i16 = 6;
 /// An offset is as much work for its replicas as this many bytes of records.
 const OFFSET_BYTES: usize = 32;
-const NO_OFFSET: CommittedOffset =
-    CommittedOffset { offset: -1, leader_epoch: -1, metadata: String::new() };
-
-/// Without duplicates, so that a small request cannot repeat large metadata in the response.
-type RequestedPartitions = BTreeMap<TopicName, BTreeSet<i32>>;
-/// For each topic: its name, the error code of its partitions, and their offsets.
-type FetchedOffsets = Vec<(TopicName, i16, Vec<(i32, CommittedOffset)>)>;
 
 impl<B: GroupBackend> Coordinator<B> {
     pub async fn commit_offsets(
@@ -74,12 +66,14 @@ impl<B: GroupBackend> Coordinator<B> {
         context: &RequestContext<B::Principal>,
         request: OffsetFetchRequest,
     ) -> OffsetFetchResponse {
+        let format =
+            ResponseFormat { version: context.version, requires_stable: request.require_stable };
         if context.version < 8 {
             let requested = request.topics.map(|topics| {
                 merge_partitions(topics.into_iter().map(|t| (t.name, t.partition_indexes)))
             });
             let result = self.read_offsets(context, &request.group_id, requested.as_ref()).await;
-            return build_single_group_response(context.version, requested, result);
+            return format.build_single_group_response(requested, result);
         }
         let mut requests: BTreeMap<_, Option<Vec<_>>> = BTreeMap::new();
         for group in request.groups {
@@ -94,7 +88,7 @@ impl<B: GroupBackend> Coordinator<B> {
                 merge_partitions(topics.into_iter().map(|t| (t.name, t.partition_indexes)))
             });
             let result = self.read_offsets(context, &group_id, requested.as_ref()).await;
-            build_group_response(result).with_group_id(group_id)
+            format.build_group_response(requested, result).with_group_id(group_id)
         });
         OffsetFetchResponse::default().with_groups(join_all(groups).await)
     }
@@ -117,8 +111,10 @@ impl<B: GroupBackend> Coordinator<B> {
         request: &OffsetCommitRequest,
     ) -> KafkaResult<Vec<KafkaResult<()>>> {
         let (key, shard) = self.locate_group(context, &request.group_id).await?;
-        let names: Vec<_> = request.topics.iter().map(|topic| topic.name.as_str()).collect();
-        let resolutions = self.resolve_logs(context, &names).await;
+        let topics = request.topics.iter().map(|topic| {
+            (topic.name.as_str(), topic.partitions.iter().map(|entry| entry.partition_index).max())
+        });
+        let resolutions = self.resolve_current_logs(context, &shard, topics).await?;
         let member_id = request.member_id.as_str();
         let identity =
             MemberIdentity { member_id, instance_id: request.group_instance_id.as_deref() };
@@ -224,8 +220,9 @@ impl<B: GroupBackend> Coordinator<B> {
         };
         let names: Vec<_> = requested.keys().map(|name| name.as_str()).collect();
         // An unconfirmed name must fail: the offset -1 would make the consumer reset its position.
+        let topics = names.iter().map(|&name| (name, None));
         let logs: Result<Vec<_>, _> =
-            self.resolve_logs(context, &names).await.into_iter().collect();
+            self.resolve_current_logs(context, &shard, topics).await?.into_iter().collect();
         let logs = logs.map_err(|_| CATALOG_ERROR)?;
         for (name, log) in names.iter().zip(&logs).filter_map(|(name, log)| Some((name, (*log)?))) {
             context.connection_logs.set_log_id(group_id, name, log.topic.id);
@@ -243,7 +240,9 @@ impl<B: GroupBackend> Coordinator<B> {
             let leader_epoch = log.and_then(|log| log.epoch).map_or(-1, LogEpoch::get_value);
             let no_offset = CommittedOffset { leader_epoch, ..NO_OFFSET };
             let find_offset = |index| {
-                let partition = require_partition(log?.topic, index).ok()?;
+                // The store can have an offset of a partition that an old cluster map lacks.
+                let partition =
+                    PartitionId { topic_id: log?.topic.id, index: u32::try_from(index).ok()? };
                 group
                     .and_then(|group| group.offsets.get_offset(partition))
                     .or_else(|| initial_offsets.get(&partition).cloned())
@@ -288,7 +287,11 @@ impl<B: GroupBackend> Coordinator<B> {
             topic_offsets.push((partition.index.cast_signed(), offset));
         }
         let topic_ids: Vec<_> = offsets_by_topic.keys().copied().collect();
-        let resolve = self.dependencies.backend.resolve_topic_names(&context.principal, &topic_ids);
+        let backend = &self.dependencies.backend;
+        if !shard.filter_closed_topics(topic_ids.clone()).await?.is_empty() {
+            backend.confirm_grants(&context.principal).await.map_err(|_| CATALOG_ERROR)?;
+        }
+        let resolve = backend.resolve_topic_names(&context.principal, &topic_ids);
         let Ok(Ok(names)) = timeout(CATALOG_TIMEOUT, resolve).await else {
             return Err(CATALOG_ERROR);
         };
@@ -304,8 +307,10 @@ impl<B: GroupBackend> Coordinator<B> {
         request: &OffsetDeleteRequest,
     ) -> KafkaResult<Vec<OffsetDeleteResponseTopic>> {
         let (key, shard) = self.locate_group(context, &request.group_id).await?;
-        let names: Vec<_> = request.topics.iter().map(|topic| topic.name.as_str()).collect();
-        let resolutions = self.resolve_logs(context, &names).await;
+        let topics = request.topics.iter().map(|topic| {
+            (topic.name.as_str(), topic.partitions.iter().map(|entry| entry.partition_index).max())
+        });
+        let resolutions = self.resolve_current_logs(context, &shard, topics).await?;
         if resolutions.iter().any(Result::is_err) {
             return Err(CATALOG_ERROR);
         }
@@ -347,6 +352,38 @@ impl<B: GroupBackend> Coordinator<B> {
             Ok((shard.commit_command(GroupCommand::DeleteOffsets { key, partitions }), topics))
         })?;
         commit.await.map(|()| topics)
+    }
+
+    /// Like [`Self::resolve_logs`], for names that each have the highest partition index that the
+    /// request changes. The controller must confirm a topic that `shard` has closed, or that lacks
+    /// that partition. The caller's commit or confirmed read proves that `shard` was current.
+    async fn resolve_current_logs(
+        &self,
+        context: &RequestContext<B::Principal>,
+        shard: &Shard<B>,
+        topics: impl Iterator<Item = (&str, Option<i32>)>,
+    ) -> KafkaResult<Vec<Result<Option<ResolvedLog>, BackendError>>> {
+        let (names, max_indexes): (Vec<_>, Vec<_>) = topics.unzip();
+        let mut logs = self.resolve_logs(context, &names).await;
+        let topics = logs.iter().flatten().flatten().filter(|log| !log.topic.is_fork);
+        let closed_ids =
+            shard.filter_closed_topics(topics.map(|log| log.topic.id).collect()).await?;
+        let mut needs_confirmation = false;
+        for (log, max_index) in logs.iter_mut().zip(max_indexes) {
+            if let Ok(Some(ResolvedLog { topic, .. })) = *log
+                && !topic.is_fork
+                && (closed_ids.contains(&topic.id)
+                    || max_index >= Some(topic.partition_count.cast_signed()))
+            {
+                (*log, needs_confirmation) = (Err(BackendError::Unavailable), true);
+            }
+        }
+        if needs_confirmation
+            && self.dependencies.backend.confirm_grants(&context.principal).await.is_ok()
+        {
+            logs = self.resolve_logs(context, &names).await;
+        }
+        Ok(logs)
     }
 
     /// Refuses the offsets of a log exactly if Fetch refuses its records.
@@ -422,48 +459,4 @@ fn merge_partitions(topics: impl Iterator<Item = (TopicName, Vec<i32>)>) -> Requ
         requested.entry(name).or_default().extend(indexes);
     }
     requested
-}
-
-/// The OffsetFetch response before version 8.
-fn build_single_group_response(
-    version: i16,
-    requested: Option<RequestedPartitions>,
-    result: KafkaResult<FetchedOffsets>,
-) -> OffsetFetchResponse {
-    let error_code = get_error_code(&result);
-    let fetched = result.unwrap_or_else(|_| {
-        // Version 1 has no top-level error code, so it repeats the error for each partition.
-        let topics = requested.filter(|_| version < 2).into_iter().flatten();
-        let list_missing = |indexes: BTreeSet<_>| indexes.into_iter().map(|i| (i, NO_OFFSET));
-        topics.map(|(name, indexes)| (name, error_code, list_missing(indexes).collect())).collect()
-    });
-    let topics = fetched.into_iter().map(|(name, error_code, offsets)| {
-        let partitions = offsets.into_iter().map(|(index, committed)| {
-            OffsetFetchResponsePartition::default()
-                .with_partition_index(index)
-                .with_committed_offset(committed.offset)
-                .with_committed_leader_epoch(committed.leader_epoch)
-                .with_metadata(Some(committed.metadata.into()))
-                .with_error_code(error_code)
-        });
-        OffsetFetchResponseTopic::default().with_name(name).with_partitions(partitions.collect())
-    });
-    OffsetFetchResponse::default().with_error_code(error_code).with_topics(topics.collect())
-}
-
-/// One group of the OffsetFetch response since version 8.
-fn build_group_response(result: KafkaResult<FetchedOffsets>) -> OffsetFetchResponseGroup {
-    let error_code = get_error_code(&result);
-    let topics = result.into_iter().flatten().map(|(name, error_code, offsets)| {
-        let partitions = offsets.into_iter().map(|(index, committed)| {
-            OffsetFetchResponsePartitions::default()
-                .with_partition_index(index)
-                .with_committed_offset(committed.offset)
-                .with_committed_leader_epoch(committed.leader_epoch)
-                .with_metadata(Some(committed.metadata.into()))
-                .with_error_code(error_code)
-        });
-        OffsetFetchResponseTopics::default().with_name(name).with_partitions(partitions.collect())
-    });
-    OffsetFetchResponseGroup::default().with_error_code(error_code).with_topics(topics.collect())
 }

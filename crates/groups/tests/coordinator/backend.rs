@@ -1,6 +1,6 @@
 //! A one-shard backend whose leadership, replication and catalog the tests control.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
@@ -27,6 +27,9 @@ pub fn create_log_epoch(log_id: u64) -> LogEpoch {
 pub struct BackendState {
     pub store: GroupStore,
     pub topics: BTreeMap<String, TopicReference>,
+    /// Replaces `topics` when the controller confirms the cluster map.
+    pub newer_topics: Option<BTreeMap<String, TopicReference>>,
+    pub closed_topic_ids: BTreeSet<u64>,
     pub is_controller_down: bool,
     /// Fails reads and commands while this node still believes that it leads.
     pub is_quorum_lost: bool,
@@ -144,6 +147,25 @@ impl GroupBackend for FakeBackend {
         let mut state = self.state.lock();
         state.read_count += 1;
         state.confirm_leadership(term).map(|()| read(&state.store))
+    }
+
+    async fn filter_closed_topics(
+        &self,
+        _shard_id: u32,
+        topic_ids: Vec<u64>,
+    ) -> Result<BTreeSet<u64>, BackendError> {
+        Ok(&self.state.lock().closed_topic_ids & &BTreeSet::from_iter(topic_ids))
+    }
+
+    async fn confirm_grants(&self, (): &()) -> Result<(), BackendError> {
+        let mut state = self.state.lock();
+        if state.is_controller_down {
+            return Err(BackendError::Unavailable);
+        }
+        if let Some(topics) = state.newer_topics.take() {
+            state.topics = topics;
+        }
+        Ok(())
     }
 
     fn commit_command(

@@ -57,7 +57,7 @@ async fn pending_commit_fails_when_leadership_is_lost() {
 async fn coordinator_without_quorum_confirms_nothing() {
     let (mut leader, mut follower) = start_stable_pair().await;
     leader.backend.state.lock().is_quorum_lost = true;
-    assert_eq!(leader.fetch_offset("orders").await, Err(CoordinatorNotAvailable));
+    assert_eq!(leader.fetch_offset("orders").await, Err(NotCoordinator));
     assert_eq!(leader.commit_offset("orders", 7).await, Err(CoordinatorNotAvailable));
     join_clients(&mut [&mut leader, &mut follower]).await;
     assert_eq!(leader.sync_group().await, Err(CoordinatorNotAvailable));

@@ -1,3 +1,4 @@
+use forklog_groups::TopicReference;
 use kafka_protocol::ResponseError::*;
 use kafka_protocol::messages::offset_delete_request::{
     OffsetDeleteRequestPartition, OffsetDeleteRequestTopic,
@@ -114,4 +115,43 @@ async fn deletion_requires_that_no_member_consumes_the_topic() {
     assert_eq!(leader.fetch_offset("orders").await, Ok(-1));
     assert_eq!(delete_group(&leader).await, Err(GroupIdNotFound));
     assert_eq!(delete_offset(&leader, "orders").await, Err(GroupIdNotFound));
+}
+
+/// Gives `orders` this ID and partition count in the catalog, but not in the coordinator's map.
+fn change_topic_without_the_controller(client: &Client, id: u64, partition_count: u32) {
+    let mut state = client.backend.state.lock();
+    let topic = TopicReference { id, is_fork: false, partition_count };
+    state.newer_topics = Some([("orders".to_owned(), topic)].into());
+    state.is_controller_down = true;
+}
+
+#[tokio::test(start_paused = true)]
+async fn old_map_does_not_apply_the_offsets_of_a_deleted_topic_to_its_successor() {
+    let client = Client::start_production();
+    client.commit_offset("orders", 100).await.unwrap();
+    change_topic_without_the_controller(&client, 9, 4);
+    client.backend.state.lock().closed_topic_ids.insert(1);
+    assert_eq!(client.fetch_offset("orders").await, Err(CoordinatorLoadInProgress));
+    assert_eq!(client.commit_offset("orders", 150).await, Err(CoordinatorLoadInProgress));
+    assert_eq!(delete_offset(&client, "orders").await, Err(CoordinatorLoadInProgress));
+    let request = client.create_fetch_request("orders").with_topics(None);
+    let response = client.coordinator.fetch_offsets(&client.create_context(7), request).await;
+    assert_eq!(check_code(response.error_code), Err(CoordinatorLoadInProgress));
+
+    client.backend.state.lock().is_controller_down = false;
+    assert_eq!(client.fetch_offset("orders").await, Ok(-1));
+}
+
+#[tokio::test(start_paused = true)]
+async fn old_map_neither_hides_nor_refuses_the_offset_of_an_added_partition() {
+    let client = Client::start_production();
+    client.commit_offset("orders", 10).await.unwrap();
+    client.backend.state.lock().topics.get_mut("orders").unwrap().partition_count = 0;
+    change_topic_without_the_controller(&client, 1, 4);
+    assert_eq!(client.fetch_offset("orders").await, Ok(10));
+    assert_eq!(client.commit_offset("orders", 11).await, Err(CoordinatorLoadInProgress));
+    assert_eq!(delete_offset(&client, "orders").await, Err(CoordinatorLoadInProgress));
+
+    client.backend.state.lock().is_controller_down = false;
+    assert_eq!(client.commit_offset("orders", 11).await, Ok(()));
 }

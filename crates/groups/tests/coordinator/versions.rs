@@ -57,18 +57,24 @@ fn create_fetch_request(client: &Client) -> OffsetFetchRequest {
     client.create_fetch_request("orders").with_groups(vec![group])
 }
 
+/// The group's error code, and the error code and offset of its only partition.
+fn parse_fetch_response(response: &OffsetFetchResponse) -> (i16, i16, i64) {
+    match response.groups.first() {
+        Some(group) => {
+            let partition = &group.topics[0].partitions[0];
+            (group.error_code, partition.error_code, partition.committed_offset)
+        }
+        None => {
+            let partition = &response.topics[0].partitions[0];
+            (response.error_code, partition.error_code, partition.committed_offset)
+        }
+    }
+}
+
 fn get_fetch_code(response: OffsetFetchResponse) -> i16 {
-    let (error_code, offset) = match (response.groups.first(), response.topics.first()) {
-        (Some(group), _) => {
-            (group.error_code, group.topics.first().map(|t| t.partitions[0].committed_offset))
-        }
-        (None, Some(topic)) => {
-            (topic.partitions[0].error_code, Some(topic.partitions[0].committed_offset))
-        }
-        (None, None) => (response.error_code, None),
-    };
-    assert_eq!(offset.unwrap_or(-1), if error_code == 0 { 7 } else { -1 });
-    error_code
+    let (group_code, partition_code, offset) = parse_fetch_response(&response);
+    assert_eq!(offset == 7, partition_code == 0);
+    if group_code == 0 { partition_code } else { group_code }
 }
 
 test_versions!(join_group, 0..=9, create_restart_request, |r: JoinGroupResponse| r.error_code);
@@ -122,5 +128,25 @@ async fn leader_receives_the_members_at_every_version() {
             Client { join_version, ..Client::start_production() }.with_instance_id("worker");
         client.join_group().await.unwrap();
         assert_eq!(transcode_response(client.joined, join_version).members.len(), 1);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn failed_offset_fetch_has_a_retriable_error_for_each_partition() {
+    use ResponseError::*;
+    let client = Client::start_production();
+    client.backend.state.lock().is_quorum_lost = true;
+    for (version, require_stable, partition_error, offset) in [
+        (3, false, NotCoordinator, -1),
+        (7, false, NotCoordinator, -1),
+        (8, false, NotCoordinator, -1),
+        (7, true, UnstableOffsetCommit, -1000),
+        (9, false, UnstableOffsetCommit, -1000),
+    ] {
+        let request = create_fetch_request(&client).with_require_stable(require_stable);
+        let context = client.create_context(version);
+        let response = client.coordinator.fetch_offsets(&context, request).await;
+        let expected = (NotCoordinator.code(), partition_error.code(), offset);
+        assert_eq!(parse_fetch_response(&transcode_response(response, version)), expected);
     }
 }

@@ -219,3 +219,29 @@ fn topic_that_is_being_deleted_is_not_reported_as_existing() {
         Ok(())
     });
 }
+
+#[test]
+fn name_is_not_reused_while_a_coordinator_has_the_offsets_of_its_deleted_topic() {
+    run_scenario_with(&create_split_settings(), async |scenario| {
+        // The topic's own shard can close it on the side of the controller.
+        wait_until(TIMEOUT, async || {
+            scenario.client.delete_topic(TOPIC).await?;
+            scenario.client.create_topic(TOPIC, 1, &[]).await?;
+            let metadata = scenario.client.get_topic_metadata(TOPIC).await?;
+            let replicas = &metadata.partitions[0].replicas;
+            anyhow::ensure!(replicas.iter().filter(|&&id| id <= 3).count() >= 2, "{replicas:?}");
+            Ok(())
+        })
+        .await?;
+        let nodes = &scenario.cluster.nodes;
+        scenario.cluster.isolate_nodes(&nodes[..3]);
+        sleep(Duration::from_secs(5)).await;
+        let connection = scenario.connect(&nodes[0]).await?;
+        check_retriable(connection.delete_topic(TOPIC).await);
+        check_retriable(scenario.connect(&nodes[0]).await?.create_topic(TOPIC, 1, &[]).await);
+
+        scenario.cluster.get_network().heal_links(1.0);
+        scenario.client.create_topic(TOPIC, 1, &[]).await?;
+        Ok(())
+    });
+}

@@ -1,0 +1,92 @@
+"""Stock consumers start at their committed offsets after their OffsetFetch has failed."""
+
+import asyncio
+import contextlib
+import os
+import signal
+import threading
+import time
+from collections.abc import Iterator
+
+import pytest
+from aiokafka import AIOKafkaConsumer
+from aiokafka import TopicPartition as AsyncTopicPartition
+from confluent_kafka import Consumer, ConsumerGroupTopicPartitions, TopicPartition
+
+from support.clients import ConfluentClient, make_values
+from support.cluster import Cluster, run_cluster
+from support.waiting import TIMEOUT_S, wait_until
+
+COMMITTED_OFFSET = 10
+PAUSE_S = 2
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Cluster]:
+    with run_cluster(tmp_path_factory.mktemp("offset-fetch"), []) as cluster:
+        yield cluster
+
+
+@pytest.fixture
+def group(confluent: ConfluentClient, name: str) -> str:
+    """The name of a group, and of a topic with a backlog in both of its partitions."""
+    confluent.create_topic(name, 2)
+    confluent.produce_values(name, {index: make_values("a", 20) for index in range(2)})
+    partitions = [TopicPartition(name, index, COMMITTED_OFFSET) for index in range(2)]
+
+    def commit_offsets() -> bool:
+        offsets = [ConsumerGroupTopicPartitions(name, partitions)]
+        result = confluent.admin.alter_consumer_group_offsets(offsets)[name].result(TIMEOUT_S)
+        return not any(item.error for item in result.topic_partitions)
+
+    wait_until(commit_offsets, "the commit")
+    return name
+
+
+def pause_coordinator(cluster: Cluster, confluent: ConfluentClient, group: str) -> None:
+    """The coordinator loses its shard, and then answers the requests in its sockets."""
+    description = confluent.admin.describe_consumer_groups([group])[group].result(TIMEOUT_S)
+    pid = cluster.get_all_nodes()[description.coordinator.id].pid
+    os.kill(pid, signal.SIGSTOP)
+    threading.Timer(PAUSE_S, os.kill, (pid, signal.SIGCONT)).start()
+
+
+def test_aiokafka_resumes_after_deposed_coordinator(
+    cluster: Cluster, confluent: ConfluentClient, group: str
+) -> None:
+    async def read_first_offset() -> int:
+        servers = cluster.bootstrap_servers.split(",")
+        async with AIOKafkaConsumer(bootstrap_servers=servers, group_id=group) as consumer:
+            consumer.assign([AsyncTopicPartition(group, 0)])
+            await consumer.getone()
+            pause_coordinator(cluster, confluent, group)
+            consumer.assign([AsyncTopicPartition(group, 1)])
+            return await consumer.position(AsyncTopicPartition(group, 1))
+
+    assert asyncio.run(asyncio.wait_for(read_first_offset(), TIMEOUT_S)) == COMMITTED_OFFSET
+
+
+@pytest.mark.parametrize("changes_assignment", [False, True])
+def test_librdkafka_resumes_after_deposed_coordinator(
+    cluster: Cluster, confluent: ConfluentClient, group: str, changes_assignment: bool
+) -> None:
+    config = {"bootstrap.servers": cluster.bootstrap_servers, "group.id": group}
+    partitions = [TopicPartition(group, index) for index in range(2)]
+    with contextlib.closing(Consumer(config)) as consumer:
+        consumer.committed([TopicPartition(group, 0)], TIMEOUT_S)
+        pause_coordinator(cluster, confluent, group)
+        consumer.incremental_assign(partitions[:1] if changes_assignment else partitions)
+        if changes_assignment:
+            # The OffsetFetch of the first partition is then in the paused node's socket.
+            time.sleep(PAUSE_S / 4)
+            consumer.incremental_assign(partitions[1:])
+        first_offsets: dict[int, int] = {}
+
+        def poll_first_offsets() -> bool:
+            for message in consumer.consume(100, 0.1):
+                if not message.error():
+                    first_offsets.setdefault(message.partition(), message.offset())
+            return len(first_offsets) == len(partitions)
+
+        wait_until(poll_first_offsets, "a record of each partition")
+        assert first_offsets == {0: COMMITTED_OFFSET, 1: COMMITTED_OFFSET}
