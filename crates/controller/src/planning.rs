@@ -4,9 +4,12 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use forklog_cluster::protocol::{GetLoad, LOAD_SAMPLE_INTERVAL, LoadReport, ShardLoad};
+use forklog_cluster::protocol::{
+    CheckLocalCopies, GetLoad, LOAD_SAMPLE_INTERVAL, LoadReport, RELEASE_0_3_VERSION, ShardLoad,
+};
 use forklog_cluster::{TrafficClass, change_topology};
 use forklog_core::NodeId;
+use forklog_core::catalog::ClusterMap;
 use forklog_core::membership::{
     Health, NodeObservation, Observation, Plan, ShardObservation, SlownessDetector, Topology,
     TopologyCommand, create_plan,
@@ -111,6 +114,51 @@ impl Observer {
     }
 }
 
+/// Removes from `plan` each move that would delete local copies on a running node, until that node
+/// has found their objects. Returns whether it has removed one.
+async fn defer_unchecked_moves(
+    replica: &CatalogReplica,
+    map: &ClusterMap,
+    observation: &Observation,
+    plan: &mut Plan,
+) -> bool {
+    if map.object_store.is_none() || map.protocol_version < RELEASE_0_3_VERSION {
+        return false;
+    }
+    let is_up = |id: &NodeId| observation.nodes.get(id).is_some_and(|n| n.health == Health::Up);
+    let mut checks = Vec::new();
+    for (group, voters) in &plan.targets {
+        let Some(shard_id) = group.get_shard_id() else { continue };
+        let assignment = &map.topology.shards[shard_id as usize];
+        let is_leaving =
+            |id: &NodeId| assignment.target.voters.contains(id) && !voters.contains(id);
+        let current_ids = assignment.configuration.voters.iter().copied();
+        checks.extend(current_ids.filter(is_leaving).filter(is_up).map(|node_id| async move {
+            let request = CheckLocalCopies { shard_id };
+            let call = replica.cluster.call(node_id, TrafficClass::Production, request);
+            (!matches!(timeout(LOAD_TIMEOUT, call).await, Ok(Ok(true))))
+                .then_some((*group, node_id))
+        }));
+    }
+    let deferred = Vec::from_iter(futures::future::join_all(checks).await.into_iter().flatten());
+    for (deferred_group, node_id) in &deferred {
+        let old_ids =
+            &map.topology.get_assignment(*deferred_group).expect("it moves").target.voters;
+        let is_new = |id: &NodeId| !old_ids.contains(id);
+        // The same target can also replace a lost replica, which must not wait.
+        plan.targets.retain_mut(|(group, voters)| {
+            if group != deferred_group {
+                return true;
+            }
+            if let Some(index) = voters.iter().rposition(is_new) {
+                voters[index] = *node_id;
+            }
+            voters.iter().any(is_new)
+        });
+    }
+    !deferred.is_empty()
+}
+
 pub(crate) async fn plan_placement(replica: Arc<CatalogReplica>) {
     let (mut observer, mut planned_version) = (Observer::default(), 0);
     loop {
@@ -131,8 +179,9 @@ pub(crate) async fn plan_placement(replica: Arc<CatalogReplica>) {
         // A new leader would otherwise give a slow node its leaderships back.
         let is_balancing =
             replica.cluster.config.balancing_enabled && observer.slowness.is_conclusive();
-        let plan = create_plan(&map.topology, &observation, is_balancing);
-        planned_version = map.version;
+        let mut plan = create_plan(&map.topology, &observation, is_balancing);
+        let is_deferred = defer_unchecked_moves(&replica, &map, &observation, &mut plan).await;
+        planned_version = if is_deferred { 0 } else { map.version };
         if plan != Plan::default() {
             tracing::info!(?plan, "changing the placement");
             let command = TopologyCommand::ApplyPlan { map_version: map.version, plan };

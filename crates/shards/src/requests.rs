@@ -4,9 +4,9 @@ use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
 use forklog_cluster::protocol::{
-    AllocateProducerId, CloseTopic, CountSegments, DescribeSegment, GetGroupOffsets, GetHoldings,
-    GetShardSnapshot, GetStops, ListGroupOffsets, Promote, ReadSegment, ShardRequest, StopForks,
-    encode_error, respond, respond_now,
+    AllocateProducerId, CheckLocalCopies, CloseTopic, CountSegments, DescribeSegment,
+    GetGroupOffsets, GetHoldings, GetShardSnapshot, GetStops, ListGroupOffsets, Promote,
+    ReadObjectLengths, ReadSegment, ShardRequest, StopForks, encode_error, respond, respond_now,
 };
 use forklog_cluster::{RequestError, Result};
 use forklog_core::shard::{ShardCommand, ShardOutput};
@@ -22,7 +22,9 @@ use crate::promotion::answer_promotion_query;
 use crate::reclamation::{get_live_chunks, get_live_ordinals, list_live_segments};
 use crate::segment_identity::check_segment_identity;
 use crate::service::ShardService;
-use crate::tiering::{commit_upload, get_object_status, upload_for_leader};
+use crate::tiering::{
+    commit_upload, get_object_status, list_object_problems, request_move_check, upload_for_leader,
+};
 
 impl ShardService {
     /// `Records` and `DirectAppend` are answered by higher layers, through the reader and the appender.
@@ -110,6 +112,28 @@ impl ShardService {
             }
             ShardRequest::CommitUpload(request) => {
                 respond(request, |request| commit_upload(self, request)).await
+            }
+            ShardRequest::ReadPrefixClaim(request) => {
+                respond(request, |_| async {
+                    self.get_tiering()?.objects.ownership.read_claim().await
+                })
+                .await
+            }
+            ShardRequest::ReadObjectLengths(request) => {
+                respond(request, |ReadObjectLengths { shard_id, object_ids }| async move {
+                    self.get_tiering()?.read_object_lengths(shard_id, object_ids).await
+                })
+                .await
+            }
+            ShardRequest::GetDeletionDelay(request) => {
+                respond_now(request, |_| Ok(self.cluster.config.object_deletion_delay_ms))
+            }
+            ShardRequest::CheckLocalCopies(request) => {
+                respond(request, |CheckLocalCopies { shard_id }| request_move_check(self, shard_id))
+                    .await
+            }
+            ShardRequest::ListObjectProblems(request) => {
+                respond_now(request, |_| Ok(list_object_problems(self)))
             }
             ShardRequest::Records(_) | ShardRequest::DirectAppend(_) => encode_error(
                 RequestError::invalid_request("the request is not for the shard service"),

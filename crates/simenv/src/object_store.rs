@@ -36,6 +36,8 @@ pub struct ObjectStoreFaults {
     pub corrupt_write_probability: f64,
     /// Their requests are denied, as with expired credentials.
     pub denied_hosts: BTreeSet<String>,
+    /// Their writes are denied, as on a read-only mount.
+    pub read_only_hosts: BTreeSet<String>,
     /// Each reaches a directory of its own instead, as below the mount point of a shared file system.
     pub unmounted_hosts: BTreeSet<String>,
 }
@@ -176,6 +178,9 @@ impl Client {
         key: &str,
         content: Option<Bytes>,
     ) -> io::Result<()> {
+        if faults.read_only_hosts.contains(&self.host_name) {
+            return Err(io::ErrorKind::ReadOnlyFilesystem.into());
+        }
         let (url, mut state) = (self.get_url(key), self.store.lock_state());
         state.counts.written_bytes += content.as_ref().map_or(0, |content| content.len() as u64);
         let change = (url, content);

@@ -3,10 +3,10 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use forklog_core::catalog::ShardHoldings;
+use forklog_core::catalog::{PrefixClaim, ShardHoldings};
 use forklog_core::fork::Prefix;
 use forklog_core::shard::{
-    AppendCondition, AppendResult, Chunk, LogSource, ObjectRange, StopTable,
+    AppendCondition, AppendResult, Chunk, LogSource, ObjectId, ObjectRange, StopTable,
 };
 use forklog_core::{LogId, ShardId, TopicId};
 use forklog_groups::{GroupKey, PartitionId};
@@ -72,6 +72,17 @@ define_requests! {
         /// Writes one object of `epoch` from the receiver's segments, and has it committed.
         UploadChunks { shard_id: ShardId, epoch: u32, chunks: Vec<(LogId, Chunk)> } -> ();
         CommitUpload { shard_id: ShardId, chunks: Vec<(LogId, Chunk, ObjectRange)> } -> ();
+        /// Reads the object `owner`. `None` means that it is missing or corrupt. This and the next
+        /// four exist since protocol version 5.
+        ReadPrefixClaim -> Option<PrefixClaim>;
+        /// A missing object has the length 0.
+        ReadObjectLengths { shard_id: ShardId, object_ids: Vec<ObjectId> } -> Vec<u64>;
+        /// The receiver's `object_deletion_delay_ms`.
+        GetDeletionDelay -> u64;
+        /// Whether the receiver has just found the objects of all its local copies of the shard's
+        /// chunks. Otherwise it starts to look for them, and to replace lost ones.
+        CheckLocalCopies { shard_id: ShardId } -> bool;
+        ListObjectProblems -> Vec<String>;
     }
 }
 

@@ -149,7 +149,9 @@ impl Replica {
             let (log_id, range) = (log_chunks[0].0, self.create_object_range());
             let chunks = log_chunks.iter().map(|&(_, chunk)| (log_id, chunk, range)).collect();
             self.apply_object_command(ObjectCommand::CommitUpload { chunks }, upload_timer);
-            if let Some(chunks) = self.shard.find_foldable_chunks(log_id, time_ms - HOUR_MS, 128) {
+            if let Some(chunks) =
+                self.shard.find_foldable_chunks(log_id, time_ms - HOUR_MS, 128, &[].into())
+            {
                 let range = self.create_object_range();
                 self.apply_object_command(
                     ObjectCommand::FoldChunks { log_id, chunks, range },

@@ -21,6 +21,18 @@ impl PrefixClaim {
     pub fn covers(self, stored: Self) -> bool {
         stored == self || stored.generation < self.generation
     }
+
+    /// The generation of an operator's claim at `time_ms`. Its upper half is that time in seconds,
+    /// which renewals keep.
+    pub fn get_takeover_generation(previous_generation: u64, time_ms: i64) -> u64 {
+        let seconds = (time_ms / 1000).clamp(0, i32::MAX.into()) as u64;
+        (seconds << u32::BITS).max(previous_generation + 1)
+    }
+
+    /// The upload epoch at the time of the operator's last claim, or 0.
+    pub fn get_takeover_epoch(self) -> u32 {
+        (self.generation >> u32::BITS) as u32
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

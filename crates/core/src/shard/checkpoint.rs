@@ -39,6 +39,7 @@ pub(super) enum Key<'a> {
     PromotionFence(LogId),
     UploadFence,
     Object(ObjectId),
+    FirstEpoch,
 }
 
 type LogEntries = BTreeMap<LogId, (LogHeader, Vec<Chunk>, Vec<Producer>)>;
@@ -140,6 +141,7 @@ impl Shard {
                     }
                 }
                 Key::UploadFence => shard.objects.fence = decode(&value)?,
+                Key::FirstEpoch => shard.objects.first_epoch = decode(&value)?,
                 Key::Object(id) => shard.objects.restore_state(id, Some(decode(&value)?)),
                 key @ (Key::Producer(log_id, _) | Key::SequenceOnlyProducer(log_id, _)) => {
                     let producer = match key {

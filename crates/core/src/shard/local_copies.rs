@@ -59,6 +59,15 @@ impl Shard {
         self.local_copies.chunks.values().copied()
     }
 
+    /// Iterates over the copies that follow `previous`, or over all without it.
+    pub fn iter_local_copies_after(
+        &self,
+        previous: Option<Chunk>,
+    ) -> impl Iterator<Item = (LogId, Chunk)> {
+        let first = previous.map_or((0, 0), |chunk| (chunk.seal_index, chunk.ordinal + 1));
+        self.local_copies.chunks.range(first..).map(|(_, copy)| *copy)
+    }
+
     /// Lists at most `max_count` copies that are below their log's start, or were appended before
     /// the cutoff of their topic or fork.
     pub fn list_expired_copies(

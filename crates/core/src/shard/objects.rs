@@ -73,6 +73,8 @@ pub struct UploadFence {
 #[derive(Debug, Default, PartialEq, Eq)]
 pub struct ObjectTable {
     pub(super) fence: UploadFence,
+    /// An object of an earlier epoch belongs to a state that the shard has lost. It is 0 if unknown.
+    pub(super) first_epoch: u32,
     states: BTreeMap<ObjectId, ObjectState>,
     /// The unused objects, and then the queued ones by time.
     garbage: BTreeSet<(ObjectState, ObjectId)>,
@@ -88,6 +90,10 @@ impl ObjectState {
 impl ObjectTable {
     pub fn get_fence(&self) -> UploadFence {
         self.fence
+    }
+
+    pub fn get_first_epoch(&self) -> u32 {
+        self.first_epoch
     }
 
     pub fn get_state(&self, object_id: ObjectId) -> Option<ObjectState> {

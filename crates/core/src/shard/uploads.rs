@@ -1,7 +1,7 @@
 //! Records the uploads of chunks, and folds old uploaded chunks into manifests. See
 //! `journal/object-metadata.md`.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
@@ -27,8 +27,10 @@ pub enum ObjectCommand {
     /// Starts the grace period of unused objects, and of fenced ones that a sweep found in neither
     /// the table nor a manifest. It also corrects a later start, which a wrong clock has given.
     QueueObjects { time_ms: i64, object_ids: Vec<ObjectId> },
-    /// The store has deleted these queued objects.
+    /// Removes objects from the queue: the store has deleted them, or a manifest lists them.
     ForgetObjects { object_ids: Vec<ObjectId> },
+    /// Like `FenceUploads`, and records the epoch if it is the shard's first. Since protocol version 5.
+    StartUploads { time_ms: i64 },
 }
 
 /// For each log that may have a chunk to upload, the offset below which it has none. It is derived
@@ -55,9 +57,13 @@ impl Shard {
     pub(super) fn apply_object_command(&mut self, command: ObjectCommand) {
         let (objects, changes) = (&mut self.objects, &mut self.changes);
         match command {
-            ObjectCommand::FenceUploads { time_ms } => {
+            ObjectCommand::FenceUploads { time_ms } | ObjectCommand::StartUploads { time_ms } => {
                 let is_first = objects.fence.epoch == 0;
                 objects.advance_fence(time_ms, changes);
+                if is_first && matches!(command, ObjectCommand::StartUploads { .. }) {
+                    objects.first_epoch = objects.fence.epoch;
+                    changes.set(&Key::FirstEpoch, &objects.first_epoch);
+                }
                 if is_first {
                     self.upload_cursors = self.iter_log_ids().map(|log_id| (log_id, 0)).collect();
                 }
@@ -198,12 +204,14 @@ impl Shard {
     }
 
     /// Returns the oldest full manifest of `chunk_count` chunks, if enough chunks follow it. Each
-    /// is below the log's start, or was appended before `cutoff_ms`.
+    /// is below the log's start, or was appended before `cutoff_ms`, and none is in an object of
+    /// `lost_ids`.
     pub fn find_foldable_chunks(
         &self,
         log_id: LogId,
         cutoff_ms: i64,
         chunk_count: usize,
+        lost_ids: &BTreeSet<ObjectId>,
     ) -> Option<Vec<Chunk>> {
         let log = self.get_log(log_id)?;
         let state = log.get_state();
@@ -217,7 +225,10 @@ impl Shard {
         let (mut run, mut byte_count) = (Vec::<Chunk>::new(), 0);
         let chunks = state.chunks.iter().take(older_count).take_while(is_old);
         for chunk in chunks.take_while(|chunk| chunk.object.is_some()) {
-            if chunk.is_manifest() || u64::from(chunk.byte_count) >= FULL_MANIFEST_BYTES {
+            if chunk.is_manifest()
+                || u64::from(chunk.byte_count) >= FULL_MANIFEST_BYTES
+                || chunk.object.is_some_and(|range| lost_ids.contains(&range.object_id))
+            {
                 continue;
             }
             if run.last().is_some_and(|last| last.end_offset != chunk.base_offset) {

@@ -87,7 +87,7 @@ impl Model {
     }
 
     fn fold_chunks(&mut self, log_id: LogId) {
-        if let Some(chunks) = self.replica.shard.find_foldable_chunks(log_id, 1, 3) {
+        if let Some(chunks) = self.replica.shard.find_foldable_chunks(log_id, 1, 3, &[].into()) {
             let range = self.write_object(chunks.clone());
             self.propose_command(ObjectCommand::FoldChunks { log_id, chunks, range });
         }

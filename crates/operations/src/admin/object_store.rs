@@ -4,11 +4,14 @@ use std::collections::BTreeMap;
 
 use forklog_access::{AuditedAction, LogAccess, Principal};
 use forklog_api::{Health, ObjectStoreStatus};
-use forklog_cluster::protocol::{ClaimPrefix, GetObjectStatus, ObjectStatus, RELEASE_0_2_VERSION};
+use forklog_cluster::protocol::{
+    ClaimPrefix, GetObjectStatus, ListObjectProblems, ObjectStatus, RELEASE_0_2_VERSION,
+    RELEASE_0_3_VERSION,
+};
 use forklog_cluster::{Cluster, ClusterView, RequestError, Result, TrafficClass, commit_change};
 use forklog_core::NodeId;
 use forklog_core::catalog::CatalogCommand;
-use futures::future::join_all;
+use futures::future::{join, join_all};
 use tokio::time::timeout;
 
 use super::problems::{Problem, QUERY_TIMEOUT, format_items};
@@ -55,10 +58,18 @@ pub(crate) async fn describe_object_store(
     let nodes = view.live_nodes.iter();
     let nodes = nodes.filter(|(_, report)| report.max_protocol_version >= RELEASE_0_2_VERSION);
     let node_ids = Vec::from_iter(nodes.map(|(node_id, _)| *node_id));
+    let has_problem_lists = cluster.map.load().protocol_version >= RELEASE_0_3_VERSION;
+    let list_problems = async |node_id: NodeId| {
+        let call = cluster.call(node_id, TrafficClass::Production, ListObjectProblems);
+        timeout(QUERY_TIMEOUT, call).await.ok()?.ok()
+    };
+    let (statuses, problem_lists) = join(
+        join_all(node_ids.iter().copied().map(query_node)),
+        join_all(node_ids.iter().copied().filter(|_| has_problem_lists).map(list_problems)),
+    )
+    .await;
     let (mut total, mut affected) = (ObjectStoreStatus::default(), BTreeMap::new());
-    for (node_id, status) in
-        join_all(node_ids.into_iter().map(query_node)).await.into_iter().flatten()
-    {
+    for (node_id, status) in statuses.into_iter().flatten() {
         total.upload_lag_ms = total.upload_lag_ms.max(status.progress.upload_lag_ms);
         total.pending_bytes += status.progress.led_pending_bytes;
         total.stored_bytes += status.progress.uploaded_bytes;
@@ -86,6 +97,7 @@ pub(crate) async fn describe_object_store(
             total.missing_object_count
         )
     }));
+    messages.extend(problem_lists.into_iter().flatten().flatten());
     Some((total, messages.into_iter().map(|message| (Health::Degraded, message)).collect()))
 }
 

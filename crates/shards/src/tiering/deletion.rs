@@ -1,9 +1,14 @@
 //! Starts the grace period of unused objects, and deletes them after it.
 
-use forklog_cluster::Result;
-use forklog_core::ShardId;
+use std::time::Duration;
+
+use forklog_cluster::protocol::GetDeletionDelay;
+use forklog_cluster::{RequestError, Result, TrafficClass};
 use forklog_core::shard::{ObjectCommand, ObjectId, ObjectState, ObjectTable, Shard};
+use forklog_core::{NodeId, ShardId};
 use forklog_storage::SegmentError;
+use futures::future::join_all;
+use tokio::time::timeout;
 
 use super::state::Tiering;
 
@@ -12,6 +17,7 @@ const OBJECTS_PER_ENTRY: usize = 512;
 /// Deletions wait for this fraction of the grace period more, so that each request has many.
 const BATCHING_DIVISOR: i64 = 64;
 const MAX_CLOCK_ERROR_MS: i64 = 60_000;
+const QUERY_TIMEOUT: Duration = Duration::from_secs(1);
 
 pub(super) async fn queue_objects(
     tiering: &Tiering,
@@ -41,8 +47,25 @@ fn list_expired_objects(table: &ObjectTable, cutoff_ms: i64, slack_ms: i64) -> V
     list_until(cutoff_ms).take(max_count).collect()
 }
 
+/// Returns the longest `object_deletion_delay_ms` of the shard's other replicas, with that node. It
+/// fails if none of them answers.
+async fn query_peer_delay(tiering: &Tiering, shard_id: ShardId) -> Result<Option<(i64, NodeId)>> {
+    let cluster = &tiering.cluster;
+    let mut peers = cluster.map.load().topology.get_replicas(shard_id).to_vec();
+    peers.retain(|&node_id| node_id != cluster.config.node_id);
+    if peers.is_empty() || !tiering.objects.ownership.can_query_peers() {
+        return Ok(None);
+    }
+    let query_peer = |peer| async move {
+        let call = cluster.call(peer, TrafficClass::Production, GetDeletionDelay);
+        Some((timeout(QUERY_TIMEOUT, call).await.ok()?.ok()? as i64, peer))
+    };
+    let longest = join_all(peers.into_iter().map(query_peer)).await.into_iter().flatten().max();
+    longest.map(Some).ok_or_else(|| RequestError::timed_out("no other replica answers"))
+}
+
 pub(super) async fn delete_unused_objects(tiering: &Tiering, shard_id: ShardId) -> Result<()> {
-    let delay_ms = tiering.cluster.config.object_deletion_delay_ms as i64;
+    let mut delay_ms = tiering.cluster.config.object_deletion_delay_ms as i64;
     loop {
         let clock = tiering.cluster.gossip.get_view().clock;
         let Some(now_ms) = clock.get_expiry_time_ms() else { return Ok(()) };
@@ -58,6 +81,15 @@ pub(super) async fn delete_unused_objects(tiering: &Tiering, shard_id: ShardId) 
         let is_complete = unused_ids.len().max(object_ids.len()) < OBJECTS_PER_ENTRY;
         queue_objects(tiering, shard_id, &unused_ids).await?;
         if !object_ids.is_empty() {
+            if let Some((peer_delay_ms, peer)) = query_peer_delay(tiering, shard_id).await?
+                && peer_delay_ms > delay_ms
+            {
+                let message = format!("node {peer} has object_deletion_delay_ms={peer_delay_ms}");
+                tiering.record_error(shard_id, "delete objects", RequestError::refused(message));
+                delay_ms = peer_delay_ms;
+                continue;
+            }
+            tiering.objects.ownership.check_no_suspended_copy().await?;
             tiering.objects.ownership.refresh_marker().await;
             tiering.check_ownership()?;
             let deletion = tiering.objects.client.delete_objects(shard_id, &object_ids);

@@ -6,33 +6,31 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use forklog_cluster::Result;
-use forklog_cluster::protocol::UploadChunks;
 use forklog_core::shard::{Chunk, ObjectId};
 use forklog_core::{LogId, ShardId};
-use forklog_objects::get_extent;
 use forklog_replication::Priority;
 use forklog_storage::SegmentError;
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
+use super::object_lengths::{CONCURRENT_CHECKS, is_chunk_stored};
+use super::replacement::{
+    LocalCopy, ObjectKey, group_copies_by_object, plan_replacement, replace_object,
+};
 use super::state::{Tiering, is_under_disk_pressure};
-use super::upload::upload_chunks;
 use crate::machine::ShardMachine;
 use crate::service::ShardService;
 
 const PASS_INTERVAL: Duration = Duration::from_secs(1);
 /// Bounds one call on the replication thread.
 const COPIES_PER_SHARD: usize = 512;
-const CONCURRENT_CHECKS: usize = 16;
 /// Under pressure, copies are evicted down to this share of the disk.
 const RELIEVED_DISK_PERCENT: u64 = 65;
 /// The evicted copies are freed within this time.
 const RECLAMATION_DELAY: Duration = Duration::from_millis(1500);
 /// An object's chunks expire within about this time of each other, and then share one request.
 const LENGTH_LIFETIME: Duration = Duration::from_secs(60);
-
-type LocalCopy = (ShardId, LogId, Chunk);
 
 struct Evictor {
     service: Arc<ShardService>,
@@ -98,42 +96,35 @@ impl Evictor {
     /// `chunks` are in the object of `key`.
     async fn evict_copies(
         &self,
-        key @ (shard_id, object_id): (ShardId, ObjectId),
-        mut chunks: Vec<(LogId, Chunk)>,
+        key @ (shard_id, object_id): ObjectKey,
+        chunks: Vec<(LogId, Chunk)>,
     ) -> Result<()> {
         let length = self.read_length(key).await?;
         let evict_stored = move |ShardMachine { shard, .. }: &mut ShardMachine| {
-            chunks.retain(|&(log_id, chunk)| {
-                let current = shard.find_chunk(log_id, chunk.base_offset);
-                let is_stored = get_extent(&chunk).is_some_and(|(_, range)| range.end <= length);
-                if is_stored || current.is_none() {
-                    shard.evict_local_copy(&chunk);
+            for (log_id, chunk) in &chunks {
+                if is_chunk_stored(chunk, length)
+                    || shard.find_chunk(*log_id, chunk.base_offset).is_none()
+                {
+                    shard.evict_local_copy(chunk);
                 }
-                !is_stored && current == Some(chunk)
-            });
-            UploadChunks { shard_id, epoch: shard.get_objects().get_fence().epoch, chunks }
+            }
+            plan_replacement((shard_id, shard), chunks, length)
         };
         let lost = self.service.access_shard(Priority::Low, shard_id, evict_stored).await?;
-        if !lost.chunks.is_empty() {
-            upload_chunks(&self.service, lost).await?;
-            let key = self.tiering.objects.client.get_key(shard_id, object_id);
-            tracing::warn!(key, length, "replaced a missing or truncated object");
-        }
-        Ok(())
+        let Some(upload) = lost else { return Ok(()) };
+        // The next pass asks again, since the store's answer may have been wrong.
+        self.lengths.lock().remove(&key);
+        replace_object(&self.service, (object_id, length), upload).await
     }
 
     async fn evict_all(&self, copies: Vec<LocalCopy>) {
         self.lengths.lock().retain(|_, (_, time)| time.elapsed() < LENGTH_LIFETIME);
-        let mut objects = BTreeMap::<_, BTreeMap<_, _>>::new();
-        for (shard_id, log_id, chunk) in copies {
-            let key = (shard_id, chunk.object.expect("a copy is of an uploaded chunk").object_id);
-            objects.entry(key).or_default().insert((log_id, chunk.base_offset), (log_id, chunk));
-        }
-        let evict_object = |(key, chunks): ((ShardId, ObjectId), BTreeMap<_, _>)| async move {
-            if let Err(error) = self.evict_copies(key, chunks.into_values().collect()).await {
+        let evict_object = |(key, chunks): (ObjectKey, _)| async move {
+            if let Err(error) = self.evict_copies(key, chunks).await {
                 self.tiering.record_error(key.0, "evict a local copy", error);
             }
         };
+        let objects = group_copies_by_object(copies);
         stream::iter(objects).for_each_concurrent(CONCURRENT_CHECKS, evict_object).await;
     }
 }

@@ -8,7 +8,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use forklog_cluster::Result;
-use forklog_cluster::protocol::UploadChunks;
+use forklog_cluster::protocol::{RELEASE_0_3_VERSION, UploadChunks};
 use forklog_core::shard::{Chunk, ObjectCommand, PendingChunks, Shard};
 use forklog_core::{LogId, ShardId};
 use forklog_env::Pool;
@@ -61,7 +61,11 @@ impl ShardLeader {
         if fence.epoch > 0 && time_ms.abs_diff(fence.time_ms) < interval_ms {
             return Ok(fence.epoch);
         }
-        tiering.commit_command(*shard_id, ObjectCommand::FenceUploads { time_ms }).await?;
+        let command = match tiering.cluster.map.load().protocol_version >= RELEASE_0_3_VERSION {
+            true if fence.epoch == 0 => ObjectCommand::StartUploads { time_ms },
+            _ => ObjectCommand::FenceUploads { time_ms },
+        };
+        tiering.commit_command(*shard_id, command).await?;
         self.is_sweep_due.store(true, Relaxed);
         Ok(tiering.query_shard(*shard_id, inspect).await?.0.epoch)
     }
@@ -172,6 +176,7 @@ impl ShardLeader {
 
     async fn repeat_deletion_and_folding(&self) {
         let (tiering, shard_id, mut folding_time) = (&self.tiering, self.shard_id, Instant::now());
+        let mut lost_ids = Arc::default();
         loop {
             self.wait_until_owner(DELETION_INTERVAL).await;
             if let Err(error) = delete_unused_objects(tiering, shard_id).await {
@@ -179,7 +184,7 @@ impl ShardLeader {
             }
             if folding_time.elapsed() >= FOLDING_INTERVAL {
                 folding_time = Instant::now();
-                if let Err(error) = fold_old_chunks(tiering, shard_id).await {
+                if let Err(error) = fold_old_chunks(tiering, shard_id, &mut lost_ids).await {
                     tiering.record_error(shard_id, "write a manifest", error);
                 }
             }

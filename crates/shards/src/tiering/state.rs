@@ -14,6 +14,7 @@ use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use tokio::time::Instant;
 
+use super::move_checks::MoveChecks;
 use crate::machine::ShardMachine;
 
 /// Above this share of the disk, copies are evicted before `local.retention.ms`.
@@ -37,6 +38,9 @@ pub(crate) struct Tiering {
     pub(super) progress: Mutex<UploadProgress>,
     /// By shard, as its last sweep has found.
     pub(super) missing_counts: Mutex<BTreeMap<ShardId, u64>>,
+    /// By shard: how many objects of a lost state its last sweep has kept, and their highest epoch.
+    pub(super) kept_objects: Mutex<BTreeMap<ShardId, (usize, u32)>>,
+    pub(super) move_checks: MoveChecks,
     pub(super) last_error: Mutex<Option<(Instant, String)>>,
 }
 
@@ -57,6 +61,8 @@ impl Tiering {
             scan_time: Mutex::new(Instant::now()),
             progress: Mutex::default(),
             missing_counts: Mutex::default(),
+            kept_objects: Mutex::default(),
+            move_checks: MoveChecks::default(),
             last_error: Mutex::default(),
         })
     }
@@ -70,6 +76,12 @@ impl Tiering {
             .ownership
             .check_ownership(self.get_incarnation())
             .map_err(RequestError::timed_out)
+    }
+
+    /// The operator has given up every lost state's objects up to this epoch.
+    pub(super) fn get_takeover_epoch(&self) -> u32 {
+        let map = self.cluster.map.load();
+        map.object_store.as_ref().map_or(0, |binding| binding.claim.get_takeover_epoch())
     }
 
     pub(super) fn record_error(&self, shard_id: ShardId, action: &str, error: RequestError) {

@@ -95,6 +95,31 @@ pub(crate) fn get_object_status(tiering: Option<&Tiering>) -> ObjectStatus {
     }
 }
 
+/// Describes what the node keeps until an operator acts.
+pub(crate) fn list_object_problems(service: &ShardService) -> Vec<String> {
+    let Some(tiering) = &service.tiering else { return Vec::new() };
+    let (led_ids, mut kept_objects) = (service.list_led_shards(), tiering.kept_objects.lock());
+    kept_objects.retain(|shard_id, (_, max_epoch)| {
+        led_ids.contains(shard_id) && *max_epoch > tiering.get_takeover_epoch()
+    });
+    let mut problems = Vec::from_iter(kept_objects.iter().map(|(shard_id, (object_count, _))| {
+        format!(
+            "shard {shard_id} has {object_count} objects that are older than its state, which it \
+             must have lost; restore a backup to read their records, or run `forklog cluster \
+             claim-objects` to delete them"
+        )
+    }));
+    let blocked_count = tiering.move_checks.count_blocked_shards();
+    problems.extend((blocked_count > 0).then(|| {
+        format!(
+            "{blocked_count} replicas cannot leave node {} until the object store has the objects \
+             of their local records",
+            service.cluster.config.node_id
+        )
+    }));
+    problems
+}
+
 pub(crate) fn register_tiering_metrics(registry: &mut Registry, tiering: Option<&Tiering>) {
     let ObjectStatus { progress, obstacle, .. } = get_object_status(tiering);
     let is_unusable = tiering.is_some() && obstacle.is_some();

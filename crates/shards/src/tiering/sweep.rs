@@ -85,9 +85,10 @@ async fn mark_manifest_objects(
 /// read once, and the result stays valid however long the sweep takes.
 pub(super) async fn sweep_objects(tiering: &Tiering, shard_id: ShardId) -> Result<()> {
     let copy_table = |shard: &Shard| {
-        (shard.get_objects().get_fence(), Vec::from_iter(shard.get_objects().iter_objects()))
+        let table = shard.get_objects();
+        (table.get_first_epoch(), table.get_fence(), Vec::from_iter(table.iter_objects()))
     };
-    let (fence, table) = tiering.query_shard(shard_id, copy_table).await?;
+    let (first_epoch, fence, table) = tiering.query_shard(shard_id, copy_table).await?;
     let stored_ids =
         tiering.objects.client.list_objects(shard_id).await.map_err(SegmentError::Io)?;
     // Each missing object, with the entry of the table that needs it.
@@ -136,7 +137,11 @@ pub(super) async fn sweep_objects(tiering: &Tiering, shard_id: ShardId) -> Resul
     result?;
     let unknown = stored_ids.iter().zip(is_known).filter(|(_, is_known)| !is_known);
     let unused_ids = unknown.map(|(id, _)| *id).filter(|id| id.epoch < fence.epoch);
-    let mut unused_ids = BTreeSet::from_iter(unused_ids);
+    let lost_epochs = tiering.get_takeover_epoch() + 1..first_epoch;
+    let (kept_ids, mut unused_ids): (BTreeSet<_>, BTreeSet<_>) =
+        unused_ids.partition(|id| lost_epochs.contains(&id.epoch));
+    let max_kept_epoch = kept_ids.last().map_or(0, |id| id.epoch);
+    tiering.kept_objects.lock().insert(shard_id, (kept_ids.len(), max_kept_epoch));
     if !unused_ids.is_empty() {
         // An abandoned manifest of the same chunks matches the summary too, but can list other objects.
         let keep_object = |object_id, _| _ = unused_ids.remove(&object_id);

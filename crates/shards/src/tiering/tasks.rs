@@ -10,6 +10,7 @@ use tokio::time::sleep;
 
 use super::eviction::evict_local_copies;
 use super::leader::lead_shards;
+use super::move_checks::run_move_checks;
 use super::status::measure_uploads;
 use crate::service::ShardService;
 
@@ -31,6 +32,7 @@ pub(crate) fn spawn_tiering_tasks(service: &Arc<ShardService>) {
     };
     environment.spawn(Pool::Background, lead_shards(service.clone(), tiering.clone()));
     environment.spawn(Pool::Background, evict_local_copies(service.clone(), tiering.clone()));
+    environment.spawn(Pool::Background, run_move_checks(service.clone(), tiering.clone()));
     environment.spawn(Pool::Background, measure_uploads(service.clone(), tiering.clone()));
     environment.spawn(Pool::Background, async move {
         tiering.objects.ownership.maintain_ownership(|| tiering.get_incarnation()).await

@@ -70,10 +70,11 @@ async fn build_object(
     Ok(builder)
 }
 
-pub(crate) async fn upload_chunks(
+/// Writes the object, and returns the request that commits it.
+pub(super) async fn write_chunks(
     service: &ShardService,
     UploadChunks { shard_id, epoch, chunks }: UploadChunks,
-) -> Result<()> {
+) -> Result<CommitUpload> {
     let tiering = service.get_tiering()?;
     tiering.check_ownership()?;
     let limit_bytes = tiering.upload_memory_bytes;
@@ -84,8 +85,12 @@ pub(crate) async fn upload_chunks(
         )?;
     let builder = build_object(service, shard_id, chunks).await?;
     let chunks = builder.upload_object(&tiering.objects.client, shard_id, epoch).await?;
-    let request = CommitUpload { shard_id, chunks };
-    service.cluster.call_shard_leader(TrafficClass::Production, shard_id, request).await
+    Ok(CommitUpload { shard_id, chunks })
+}
+
+pub(crate) async fn upload_chunks(service: &ShardService, request: UploadChunks) -> Result<()> {
+    let request = write_chunks(service, request).await?;
+    service.cluster.call_shard_leader(TrafficClass::Production, request.shard_id, request).await
 }
 
 /// The leader's own attempt has no such limit, so it completes a large object on a slow store.

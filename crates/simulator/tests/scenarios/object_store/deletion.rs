@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use forklog_api::RETENTION_MS;
+use forklog_api::{AdminRequest, RETENTION_MS};
 use forklog_client::{ForkOptions, OffsetQuery};
 use forklog_simenv::ObjectStoreFaults;
 use tokio::time::sleep;
@@ -126,5 +126,42 @@ fn a_sweep_deletes_nothing_while_a_manifest_has_the_content_of_another() {
         assert_eq!(scenario.cluster.list_objects(), expected);
         scenario.restart_cluster().await?;
         scenario.check_records(TOPIC, 0..2000).await
+    });
+}
+
+#[test]
+fn a_leader_with_a_shorter_grace_period_than_its_followers_deletes_nothing_early() {
+    let settings = create_settings(|config| config.object_deletion_delay_ms = 100_000);
+    run_scenario_with(&settings, async |scenario| {
+        scenario.append_evicted_records(0..500).await?;
+        let mut leader = scenario.get_roles().await?.0.clone();
+        leader.config.object_deletion_delay_ms = 0;
+        restart_with_url(&leader, Some(OBJECT_STORE_URL))?;
+        sleep(COLLECTION_TIMEOUT).await;
+        assert_eq!(scenario.get_roles().await?.0.get_id(), leader.get_id());
+        let expected = scenario.cluster.list_objects();
+        scenario.client.delete_topic(TOPIC).await?;
+        sleep(Duration::from_secs(99)).await;
+        assert_eq!(scenario.cluster.list_objects(), expected);
+        scenario.cluster.wait_until_objects_are_deleted().await
+    });
+}
+
+/// A shard whose replicas were all erased finds such objects.
+#[test]
+fn an_object_that_is_older_than_its_shard_stays_until_a_claim() {
+    run_store_scenario(async |scenario| {
+        scenario.append_evicted_records(0..300).await?;
+        let (url, _) = scenario.cluster.list_objects().pop_first().expect("a chunk is uploaded");
+        let (directory, _) = url.rsplit_once('/').expect("an object is in a shard's directory");
+        let old_url = format!("{directory}/60000000-0000000000000001");
+        scenario.get_store().replace_object(&old_url, Some("records".into()));
+        sleep(TIMEOUT).await;
+        assert!(scenario.cluster.list_objects().contains_key(&old_url));
+        scenario.wait_for_problem("1 objects that are older than its state").await?;
+        scenario.cluster.nodes[0].execute_admin(AdminRequest::ClaimObjects).await?;
+        sleep(COLLECTION_TIMEOUT).await;
+        assert!(!scenario.cluster.list_objects().contains_key(&old_url));
+        scenario.wait_until_uploaded().await
     });
 }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use anyhow::Context;
-use forklog_api::LOCAL_RETENTION_MS;
+use forklog_api::{AdminRequest, LOCAL_RETENTION_MS};
 use forklog_client::{FetchOptions, ResponseError};
 use forklog_simenv::ObjectStoreFaults;
 use tokio::time::sleep;
@@ -143,5 +143,57 @@ fn nothing_is_evicted_before_the_upload_is_committed() {
         assert_eq!(measure_segments(), expected);
         cluster.get_network().heal_links(0.0);
         cluster.wait_until_segments_are_deleted().await
+    });
+}
+
+#[test]
+fn a_chunk_whose_object_is_lost_is_not_folded() {
+    let settings = create_settings(|config| config.object_manifest_chunks = 4);
+    run_scenario_with(&settings, async |scenario| {
+        scenario.set_topic_config(LOCAL_RETENTION_MS, -1).await?;
+        scenario.append_records(TOPIC, 0..2000).await?;
+        scenario.wait_until_uploaded().await?;
+        // A rebuilt leader has no copies, so only its followers can replace the objects.
+        let (store, (leader, followers)) = (scenario.get_store(), scenario.get_roles().await?);
+        leader.host.erase_disk();
+        leader.start_server()?;
+        sleep(COLLECTION_TIMEOUT).await;
+        assert_eq!(scenario.get_roles().await?.0.get_id(), leader.get_id());
+        let read_only_hosts = followers.iter().map(|node| node.host.get_name().into()).collect();
+        store.set_faults(ObjectStoreFaults { read_only_hosts, ..Default::default() });
+        scenario.cluster.list_objects().keys().for_each(|url| store.replace_object(url, None));
+        scenario.set_topic_config(LOCAL_RETENTION_MS, 0).await?;
+        sleep(COLLECTION_TIMEOUT).await;
+        store.set_faults(Default::default());
+        scenario.append_evicted_records(2000..2200).await?;
+        scenario.restart_cluster().await?;
+        scenario.check_records(TOPIC, 0..2200).await
+    });
+}
+
+#[test]
+fn a_drain_waits_until_lost_objects_are_uploaded_again() {
+    let mut settings = create_settings(|config| config.local_retention_ms = 3_600_000);
+    settings.spare_node_count = 3;
+    settings.node_config.balancing_enabled = false;
+    run_scenario_with(&settings, async |scenario| {
+        let (cluster, store) = (&scenario.cluster, scenario.get_store());
+        scenario.append_records(TOPIC, 0..600).await?;
+        scenario.wait_until_uploaded().await?;
+        while cluster.start_spare_node()?.is_some() {}
+        cluster.wait_until_healthy().await?;
+        cluster.list_objects().keys().for_each(|url| store.replace_object(url, None));
+        let old_nodes = &cluster.nodes[..3];
+        let read_only_hosts = old_nodes.iter().map(|node| node.host.get_name().into()).collect();
+        store.set_faults(ObjectStoreFaults { read_only_hosts, ..Default::default() });
+        for node in old_nodes {
+            node.execute_admin(AdminRequest::DrainNode { node_id: node.get_id() }).await?;
+        }
+        sleep(COLLECTION_TIMEOUT).await;
+        assert!(old_nodes.iter().all(|node| node.get_segment_bytes() > 100_000));
+        scenario.wait_for_problem("cannot leave").await?;
+        store.set_faults(Default::default());
+        cluster.wait_until_segments_are_deleted().await?;
+        scenario.check_records(TOPIC, 0..600).await
     });
 }

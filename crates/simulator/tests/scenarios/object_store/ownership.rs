@@ -1,10 +1,25 @@
 //! Which cluster may write to and delete from a prefix.
 
+use std::time::Duration;
+
 use anyhow::Context;
-use forklog_api::AdminRequest;
+use forklog_api::{AdminRequest, LOCAL_RETENTION_MS};
+use forklog_simenv::ObjectStoreFaults;
 use tokio::time::sleep;
 
 use super::*;
+
+const OWNER_URL: &str = "s3://bucket/prefix/owner";
+
+impl Scenario {
+    /// Stops all nodes and copies their volumes. The result stops them again, and restores the copies.
+    fn take_volume_snapshots(&self) -> impl Fn() {
+        let nodes = &self.cluster.nodes;
+        nodes.iter().for_each(|node| node.host.cut_power());
+        let images = Vec::from_iter(nodes.iter().map(|node| node.host.get_disk().take_snapshot()));
+        move || nodes.iter().zip(&images).for_each(|(node, image)| node.host.restore_disk(image))
+    }
+}
 
 #[test]
 fn uploads_start_once_every_node_has_the_same_store() {
@@ -65,22 +80,20 @@ fn a_restored_cluster_changes_no_object_until_it_claims_the_prefix() {
     run_store_scenario(async |scenario| {
         let cluster = &scenario.cluster;
         scenario.append_evicted_records(0..300).await?;
-        cluster.nodes.iter().for_each(|node| node.host.cut_power());
-        let images =
-            Vec::from_iter(cluster.nodes.iter().map(|node| node.host.get_disk().take_snapshot()));
+        let restore_volumes = scenario.take_volume_snapshots();
         cluster.start_servers()?;
         scenario.append_evicted_records(300..600).await?;
         sleep(COLLECTION_TIMEOUT).await;
-        for (node, image) in cluster.nodes.iter().zip(&images) {
-            node.host.restore_disk(image);
-        }
+        restore_volumes();
         let expected = scenario.get_store().list_objects();
         cluster.start_servers()?;
         scenario.wait_for_problem("forklog cluster claim-objects").await?;
         scenario.check_records(TOPIC, 0..300).await?;
         scenario.append_records(TOPIC, 1000..1300).await?;
         sleep(TIMEOUT).await;
-        assert_eq!(scenario.get_store().list_objects(), expected);
+        let mut objects = scenario.get_store().list_objects();
+        objects.remove("s3://bucket/prefix/suspended/owner");
+        assert_eq!(objects, expected);
 
         cluster.nodes[0].execute_admin(AdminRequest::ClaimObjects).await?;
         cluster.wait_until_segments_are_deleted().await?;
@@ -88,5 +101,176 @@ fn a_restored_cluster_changes_no_object_until_it_claims_the_prefix() {
         scenario.check_records(TOPIC, (0..300).chain(1000..1300)).await?;
         scenario.client.delete_topic(TOPIC).await?;
         cluster.wait_until_objects_are_deleted().await
+    });
+}
+
+#[test]
+fn a_volume_snapshot_is_recognized_once_its_original_has_uploaded() {
+    let settings = create_settings(|config| config.object_deletion_delay_ms = 86_400_000);
+    run_scenario_with(&settings, async |scenario| {
+        scenario.wait_until_uploaded().await?;
+        let restore_volumes = scenario.take_volume_snapshots();
+        scenario.cluster.start_servers()?;
+        scenario.append_evicted_records(0..300).await?;
+        restore_volumes();
+        scenario.cluster.start_servers()?;
+        scenario.wait_for_problem("forklog cluster claim-objects").await
+    });
+}
+
+#[test]
+fn the_claim_is_renewed_while_the_first_node_cannot_write() {
+    run_store_scenario(async |scenario| {
+        scenario.wait_until_uploaded().await?;
+        let read_only_hosts = [scenario.cluster.nodes[0].host.get_name().into()].into();
+        scenario
+            .get_store()
+            .set_faults(ObjectStoreFaults { read_only_hosts, ..Default::default() });
+        for _ in 0..3 {
+            let previous = scenario.get_store().list_objects().remove(OWNER_URL);
+            sleep(Duration::from_secs(25)).await;
+            assert_ne!(scenario.get_store().list_objects().remove(OWNER_URL), previous);
+        }
+        scenario.restart_cluster().await?;
+        scenario.append_evicted_records(0..300).await
+    });
+}
+
+#[test]
+fn a_backup_from_before_the_store_changes_no_object_until_it_claims_the_prefix() {
+    run_scenario(async |scenario| {
+        let cluster = &scenario.cluster;
+        let start_with_store =
+            || cluster.nodes.iter().try_for_each(|n| restart_with_url(n, Some(OBJECT_STORE_URL)));
+        scenario.append_records(TOPIC, 0..300).await?;
+        let restore_volumes = scenario.take_volume_snapshots();
+        start_with_store()?;
+        scenario.append_evicted_records(300..600).await?;
+        restore_volumes();
+        let expected = scenario.get_store().list_objects();
+        start_with_store()?;
+        sleep(COLLECTION_TIMEOUT).await;
+        assert_eq!(scenario.get_store().list_objects(), expected);
+        scenario.wait_for_problem("forklog cluster claim-objects").await?;
+        cluster.nodes[0].execute_admin(AdminRequest::ClaimObjects).await?;
+        cluster.wait_until_segments_are_deleted().await?;
+        scenario.check_records(TOPIC, 0..300).await
+    });
+}
+
+/// The owner cannot tell whether it or the suspended cluster is the original.
+#[test]
+fn nothing_is_deleted_while_a_suspended_copy_of_the_cluster_runs() {
+    run_store_scenario(async |scenario| {
+        let cluster = &scenario.cluster;
+        scenario.wait_until_uploaded().await?;
+        let restore_loser = scenario.take_volume_snapshots();
+        cluster.start_servers()?;
+        scenario.append_evicted_records(0..300).await?;
+        sleep(COLLECTION_TIMEOUT).await;
+        let (restore_owner, expected) = (scenario.take_volume_snapshots(), cluster.list_objects());
+        restore_loser();
+        cluster.start_servers()?;
+        scenario.wait_for_problem("forklog cluster claim-objects").await?;
+        sleep(Duration::from_secs(10)).await;
+        restore_owner();
+        cluster.start_servers()?;
+        cluster.wait_until_healthy().await?;
+        scenario.client.delete_topic(TOPIC).await?;
+        sleep(COLLECTION_TIMEOUT).await;
+        assert_eq!(cluster.list_objects(), expected);
+        cluster.wait_until_objects_are_deleted().await
+    });
+}
+
+#[test]
+fn a_node_with_the_old_url_after_a_move_changes_no_object() {
+    const NEW_URL: &str = "s3://new-bucket/prefix";
+    for stale_index in [0, 2] {
+        run_store_scenario(async |scenario| {
+            let (nodes, store) = (&scenario.cluster.nodes, scenario.get_store());
+            scenario.append_evicted_records(0..300).await?;
+            sleep(Duration::from_secs(3)).await;
+            let old_objects = store.list_objects();
+            for (url, content) in &old_objects {
+                store
+                    .replace_object(&url.replace(OBJECT_STORE_URL, NEW_URL), Some(content.clone()));
+            }
+            for (index, node) in nodes.iter().enumerate() {
+                let url = if index == stale_index { OBJECT_STORE_URL } else { NEW_URL };
+                restart_with_url(node, Some(url))?;
+            }
+            scenario.append_records(TOPIC, 300..900).await?;
+            sleep(TIMEOUT).await;
+            let mut objects = store.list_objects();
+            objects.retain(|url, _| url.starts_with(OBJECT_STORE_URL));
+            assert!(objects.keys().eq(old_objects.keys()), "{:?}", objects.keys());
+            scenario.wait_for_problem("check that object_store_url is the same").await?;
+            objects.keys().for_each(|url| store.replace_object(url, None));
+            restart_with_url(&nodes[stale_index], Some(NEW_URL))?;
+            scenario.cluster.wait_until_segments_are_deleted().await?;
+            scenario.check_records(TOPIC, 0..900).await
+        });
+    }
+}
+
+#[test]
+fn a_claim_writes_nothing_below_a_lost_mount() {
+    run_store_scenario(async |scenario| {
+        let (cluster, store) = (&scenario.cluster, scenario.get_store());
+        scenario.wait_until_uploaded().await?;
+        let leader_id = cluster.nodes[0].get_cluster_status().await?.controller_leader;
+        let leader = cluster.get_node(leader_id.context("the controller has no leader")?);
+        let unmounted_hosts = [leader.host.get_name().into()].into();
+        store.set_faults(ObjectStoreFaults { unmounted_hosts, ..Default::default() });
+        scenario.wait_for_problem("the prefix is not the one").await?;
+        leader.execute_admin(AdminRequest::ClaimObjects).await?;
+        assert_eq!(Vec::from_iter(store.list_objects().into_keys()), [OWNER_URL]);
+
+        let unmounted_hosts = cluster.nodes.iter().map(|n| n.host.get_name().into()).collect();
+        store.set_faults(ObjectStoreFaults { unmounted_hosts, ..Default::default() });
+        let error = leader.execute_admin(AdminRequest::ClaimObjects).await.unwrap_err();
+        assert!(error.to_string().contains("object_store_url is the same"), "{error}");
+        Ok(())
+    });
+}
+
+/// A renewal leaves that object if the mount is lost between its read and its write.
+#[test]
+fn a_replica_with_a_valid_owner_object_below_a_lost_mount_replaces_no_object() {
+    run_store_scenario(async |scenario| {
+        scenario.set_topic_config(LOCAL_RETENTION_MS, -1).await?;
+        scenario.append_records(TOPIC, 0..300).await?;
+        scenario.wait_until_uploaded().await?;
+        let (store, node) = (scenario.get_store(), &scenario.cluster.nodes[2]);
+        let list_hosts = || [node.host.get_name().into()].into();
+        // The other replicas evict their copies first.
+        store.set_faults(ObjectStoreFaults { denied_hosts: list_hosts(), ..Default::default() });
+        scenario.set_topic_config(LOCAL_RETENTION_MS, 0).await?;
+        sleep(Duration::from_secs(3)).await;
+        let marker = store.list_objects().remove(OWNER_URL);
+        store.replace_object(&format!("{}{OWNER_URL}", node.host.get_name()), marker);
+        store.set_faults(ObjectStoreFaults { unmounted_hosts: list_hosts(), ..Default::default() });
+        sleep(TIMEOUT).await;
+        assert!(node.get_segment_bytes() > 50_000);
+        scenario.wait_for_problem("check that object_store_url is the same").await?;
+        store.set_faults(Default::default());
+        scenario.cluster.wait_until_segments_are_deleted().await?;
+        scenario.restart_cluster().await?;
+        scenario.check_records(TOPIC, 0..300).await
+    });
+}
+
+#[test]
+fn a_claim_replaces_a_deleted_or_corrupt_owner_object() {
+    run_store_scenario(async |scenario| {
+        scenario.wait_until_uploaded().await?;
+        for content in [None, Some("corrupt".into())] {
+            scenario.get_store().replace_object(OWNER_URL, content);
+            scenario.wait_for_problem("object \"owner\"").await?;
+            scenario.cluster.nodes[0].execute_admin(AdminRequest::ClaimObjects).await?;
+            scenario.wait_until_uploaded().await?;
+        }
+        scenario.append_evicted_records(0..300).await
     });
 }

@@ -1,0 +1,192 @@
+//! Binds the cluster to its prefix, and decides whether this node may write, evict and delete. See
+//! `journal/prefix-ownership.md`.
+
+mod binding;
+mod claims;
+mod suspension;
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use arc_swap::ArcSwap;
+use forklog_cluster::protocol::{ObjectStatus, RELEASE_0_2_VERSION, RELEASE_0_3_VERSION};
+use forklog_cluster::{Result, commit_change, wait_for_map};
+use forklog_core::NodeId;
+use forklog_core::catalog::{CatalogCommand, PrefixClaim};
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep};
+
+use self::claims::{Confirmation, RenewalTimer};
+use crate::client::StoreClient;
+use crate::marker::{MARKER_KEY, Marker, check_marker};
+use crate::metrics::RequestKind;
+
+const PASS_INTERVAL: Duration = Duration::from_secs(1);
+const REFRESH_INTERVAL: Duration = Duration::from_secs(15);
+
+const COPY_MESSAGE: &str = "the cluster was restored from a backup, or a copy of it has claimed the \
+    prefix; stop every other copy, and then run `forklog cluster claim-objects`";
+const UNCONFIRMED_MESSAGE: &str = "the node has not yet found a new claim in the prefix that a \
+    majority of the storage nodes find too; if that lasts, check that object_store_url is the same \
+    store on all of them, that it is writable, and that the controller has a leader";
+
+pub struct Ownership {
+    client: Arc<StoreClient>,
+    /// The result of the last read.
+    marker: ArcSwap<std::result::Result<Option<Marker>, String>>,
+    confirmation: Mutex<Confirmation>,
+}
+
+impl Ownership {
+    pub(crate) fn new(client: Arc<StoreClient>) -> Self {
+        let marker = ArcSwap::from_pointee(Err("it has not answered yet".into()));
+        Self { client, marker, confirmation: Mutex::default() }
+    }
+
+    /// Returns the marker, if it is this cluster's.
+    fn get_marker(&self) -> std::result::Result<Marker, String> {
+        let (marker, map) = ((**self.marker.load()).clone()?, self.client.cluster.map.load());
+        if map.protocol_version < RELEASE_0_2_VERSION {
+            return Err(format!(
+                "the cluster is not at protocol version {RELEASE_0_2_VERSION} yet"
+            ));
+        }
+        check_marker(marker.as_ref(), &map)?;
+        marker.ok_or_else(|| "the prefix has no owner yet".into())
+    }
+
+    fn is_owner_disk(&self, incarnation: u64) -> bool {
+        let (map, node_id) = (self.client.cluster.map.load(), self.client.cluster.config.node_id);
+        let binding = map.object_store.as_ref();
+        binding.is_some_and(|binding| binding.owner_disks.get(&node_id) == Some(&incarnation))
+    }
+
+    /// Whether the protocol version has the requests that ask other nodes what they find in the store.
+    pub fn can_query_peers(&self) -> bool {
+        self.client.cluster.map.load().protocol_version >= RELEASE_0_3_VERSION
+    }
+
+    /// Returns the stored claim, unless it or the disk's `incarnation` is of a copy of the cluster.
+    fn get_stored_claim(&self, incarnation: u64) -> std::result::Result<PrefixClaim, String> {
+        let claim = self.get_marker()?.claim;
+        match &self.client.cluster.map.load().object_store {
+            None if claim == PrefixClaim::default() => {
+                Err("uploads start once every storage node has the same object_store_url".into())
+            }
+            Some(binding) if binding.claim.covers(claim) && self.is_owner_disk(incarnation) => {
+                Ok(claim)
+            }
+            _ => Err(COPY_MESSAGE.into()),
+        }
+    }
+
+    /// Explains why the node, whose disk has `incarnation`, must not write, evict or delete.
+    pub fn check_ownership(&self, incarnation: u64) -> std::result::Result<(), String> {
+        self.get_stored_claim(incarnation)?;
+        if self.is_confirmed() { Ok(()) } else { Err(UNCONFIRMED_MESSAGE.into()) }
+    }
+
+    /// Returns the part of the node's status that concerns ownership.
+    pub fn get_status(&self, incarnation: u64) -> ObjectStatus {
+        ObjectStatus {
+            store_id: self.get_marker().ok().map(|marker| marker.store_id),
+            incarnation,
+            is_owner_disk: self.is_owner_disk(incarnation),
+            obstacle: self.check_ownership(incarnation).err(),
+            ..ObjectStatus::default()
+        }
+    }
+
+    fn create_marker(&self, store_id: u64, claim: PrefixClaim) -> Marker {
+        let cluster = &self.client.cluster;
+        let (cluster_id, cluster_uid) =
+            (cluster.config.cluster_id.clone(), cluster.map.load().cluster_uid);
+        Marker { cluster_id, cluster_uid, store_id, claim }
+    }
+
+    async fn fetch_or_create_marker(&self) -> io::Result<Option<Marker>> {
+        let (marker, cluster) = (self.client.fetch_marker().await?, &self.client.cluster);
+        let map = cluster.map.load_full();
+        if marker.is_some()
+            || map.object_store.is_some()
+            || map.protocol_version < RELEASE_0_2_VERSION
+        {
+            return Ok(marker);
+        }
+        let store_id = cluster.environment.generate_random_u64();
+        let content = self.create_marker(store_id, PrefixClaim::default()).encode();
+        let request = self.client.store.create_object(MARKER_KEY, content);
+        match self.client.send_request(RequestKind::Put, request).await {
+            Err(error) if error.kind() != io::ErrorKind::AlreadyExists => Err(error),
+            _ => self.client.fetch_marker().await,
+        }
+    }
+
+    /// Call it before [`Self::check_ownership`] where the result must be current.
+    pub async fn refresh_marker(&self) {
+        let min_generation = self.confirmation.lock().max_stored_generation;
+        let marker = self.fetch_or_create_marker().await;
+        if let Ok(Some(marker)) = &marker {
+            self.confirmation.lock().record_generation(marker.claim.generation, min_generation);
+        }
+        self.marker.store(Arc::new(marker.map_err(|error| error.to_string())));
+    }
+
+    /// Returns once this node's map has `command`, and every change that was committed before it.
+    async fn commit_command(&self, command: CatalogCommand) -> Result<()> {
+        let cluster = &self.client.cluster;
+        wait_for_map(cluster, commit_change(cluster, command).await?).await
+    }
+
+    /// The other live storage nodes.
+    pub fn list_peers(&self) -> Vec<NodeId> {
+        let (cluster, view) = (&self.client.cluster, self.client.cluster.gossip.get_view());
+        view.live_nodes.keys().copied().filter(|&id| id != cluster.config.node_id).collect()
+    }
+
+    /// The number of live storage nodes with a lower ID.
+    fn get_rank(&self) -> u32 {
+        let node_id = self.client.cluster.config.node_id;
+        self.list_peers().into_iter().filter(|&peer| peer < node_id).count() as u32
+    }
+
+    /// Runs on each storage node.
+    pub async fn maintain_ownership(&self, get_incarnation: impl Fn() -> u64) {
+        let cluster = &self.client.cluster;
+        let (mut refresh_time, mut timer) = (Instant::now(), RenewalTimer::new());
+        let mut announcement_time = Instant::now();
+        loop {
+            let incarnation = get_incarnation();
+            let committed_claim = cluster.map.load().object_store.as_ref().map(|b| b.claim);
+            if self.check_ownership(incarnation).is_err()
+                || self.get_stored_claim(incarnation).ok() != committed_claim
+                || refresh_time.elapsed() > REFRESH_INTERVAL
+            {
+                refresh_time = Instant::now();
+                self.refresh_marker().await;
+            }
+            let result = match (&cluster.map.load_full().object_store, self.get_marker()) {
+                (None, Ok(marker))
+                    if marker.claim == PrefixClaim::default() && self.get_rank() == 0 =>
+                {
+                    self.bind_store(marker.store_id).await
+                }
+                (Some(_), _) if !self.is_owner_disk(incarnation) => {
+                    self.register_disk(incarnation).await
+                }
+                (Some(binding), Ok(marker)) if binding.claim.covers(marker.claim) => {
+                    self.maintain_claim(incarnation, marker.claim, &mut timer).await
+                }
+                (Some(_), Ok(marker)) => {
+                    self.announce_suspension(marker.claim, &mut announcement_time).await
+                }
+                _ => Ok(()),
+            };
+            if let Err(error) = result {
+                tracing::debug!(error.message, "cannot update the ownership of the prefix");
+            }
+            sleep(PASS_INTERVAL).await;
+        }
+    }
+}
