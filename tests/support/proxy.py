@@ -35,6 +35,7 @@ def run_proxy(
     cluster: Cluster,
     handle_produce: Callable[[bytes, Forward], bytes],
     on_request: Callable[[bytes], None],
+    change_response: Callable[[bytes], bytes] = bytes,
 ) -> Iterator[str]:
     """Yields a bootstrap address. `on_request` runs even while an earlier request is handled."""
     node_ports: dict[int, int] = {}
@@ -55,7 +56,7 @@ def run_proxy(
                 response = node.receive_frame() or b""
                 for port, node_port in node_ports.items():
                     response = response.replace(encode_endpoint(node_port), encode_endpoint(port))
-                return response
+                return change_response(response)
 
             requests: queue.SimpleQueue[bytes] = queue.SimpleQueue()
             threading.Thread(target=self.read_requests, args=[requests], daemon=True).start()

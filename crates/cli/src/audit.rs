@@ -36,7 +36,7 @@ pub async fn run_audit(
     loop {
         let events = execute_admin!(client, ListAuditEvents { after_sequence, limit: PAGE_SIZE })?;
         for event in &events {
-            output.print_result(event, || format_event(event))?;
+            output.print_item(event, || format_event(event))?;
         }
         match events.last() {
             Some(event) => after_sequence = event.sequence,

@@ -2,13 +2,15 @@
 
 use std::time::Duration;
 
-use anyhow::bail;
+use anyhow::{bail, ensure};
 use forklog_api::{ClusterStatus, NodeState, RecoveredGroup, execute_admin};
 use forklog_client::Client;
+use serde::Serialize;
 use serde_json::json;
 
 use crate::output::{Output, format_list, format_table};
 
+const REPLICA_COUNT: usize = 3;
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 
 const DATA_LOSS_WARNING: &str = "\
@@ -103,7 +105,8 @@ pub async fn run_membership(
         MembershipCommand::Remove(arguments) => drain_nodes(arguments, true, client, output).await,
         MembershipCommand::Resume { node_id } => {
             let state = execute_admin!(client, ResumeNode { node_id })?;
-            print_state(node_id, state, 0, output)
+            let progress = NodeProgress { node_id, state, replicas_to_move: 0 };
+            output.print_result(&progress, || progress.format_text())
         }
         MembershipCommand::Recover { lost_node_ids, accepts_data_loss } => {
             let node_list = format_list(&lost_node_ids);
@@ -114,8 +117,8 @@ pub async fn run_membership(
     }
 }
 
-/// Returns the node's state, and the number of replicas that it has or is to get.
-fn inspect_node(status: &ClusterStatus, node_id: u32) -> (NodeState, usize) {
+/// Returns the node's state if it is listed, and the number of replicas that it has or is to get.
+fn inspect_node(status: &ClusterStatus, node_id: u32) -> (Option<NodeState>, usize) {
     let node = status.nodes.iter().find(|node| node.node_id == node_id);
     let shards = status.shards.iter().map(|shard| (Some(shard.shard_id), &shard.replicas));
     let groups = shards.chain([(None, &status.controller_replicas)]);
@@ -125,7 +128,32 @@ fn inspect_node(status: &ClusterStatus, node_id: u32) -> (NodeState, usize) {
     };
     let replay_node = status.replay_nodes.iter().find(|node| node.node_id == node_id);
     let state = node.map(|node| node.state).or(replay_node.map(|node| node.state));
-    (state.unwrap_or(NodeState::Removed), groups.filter(is_held).count())
+    (state, groups.filter(is_held).count())
+}
+
+/// The cluster checks each node by itself, when the earlier ones are already accepted.
+fn check_node_list(status: &ClusterStatus, node_ids: &[u32]) -> anyhow::Result<()> {
+    let active = status.nodes.iter().filter(|node| node.state == NodeState::Active);
+    let (leaving, remaining): (Vec<_>, Vec<_>) =
+        active.partition(|node| node_ids.contains(&node.node_id));
+    let (remaining_count, replica_count) = (remaining.len(), status.nodes.len().min(REPLICA_COUNT));
+    ensure!(
+        leaving.is_empty() || remaining_count >= replica_count,
+        "only {remaining_count} active nodes would remain for {replica_count} replicas; no node was changed"
+    );
+    Ok(())
+}
+
+/// A repetition changes nothing, and returns the state that the controller has confirmed.
+async fn request_departure(
+    client: &Client,
+    node_id: u32,
+    is_removal: bool,
+) -> forklog_client::Result<NodeState> {
+    match is_removal {
+        true => execute_admin!(client, RemoveNode { node_id }),
+        false => execute_admin!(client, DrainNode { node_id }),
+    }
 }
 
 async fn drain_nodes(
@@ -134,46 +162,89 @@ async fn drain_nodes(
     client: &Client,
     output: &mut Output,
 ) -> anyhow::Result<()> {
-    for &node_id in &arguments.node_ids {
-        if is_removal {
-            execute_admin!(client, RemoveNode { node_id })?;
-        } else {
-            execute_admin!(client, DrainNode { node_id })?;
+    let mut node_ids = arguments.node_ids.clone();
+    // A removed node exits, and it may be the only bootstrap server.
+    client.list_nodes().await?;
+    if node_ids.len() > 1 {
+        let status = execute_admin!(client, ClusterStatus)?;
+        check_node_list(&status, &node_ids)?;
+        // A mistyped ID is then refused before any member changes.
+        node_ids.sort_by_key(|&node_id| inspect_node(&status, node_id).0.is_some());
+    }
+    for (index, &node_id) in node_ids.iter().enumerate() {
+        if let Err(error) = request_departure(client, node_id, is_removal).await {
+            ensure!(index > 0, error);
+            bail!(
+                "{error}; the request for the nodes {} was accepted",
+                format_list(&node_ids[..index])
+            );
         }
     }
-    for &node_id in &arguments.node_ids {
-        let mut printed = None;
-        loop {
-            let (state, replica_count) =
-                inspect_node(&execute_admin!(client, ClusterStatus)?, node_id);
-            if printed.replace((state, replica_count)) != Some((state, replica_count)) {
-                print_state(node_id, state, replica_count, output)?;
-            }
-            match (state, replica_count) {
-                _ if arguments.no_wait => break,
-                (NodeState::Removed, _) | (NodeState::Draining, 0) => break,
-                (NodeState::Active, _) => bail!("node {node_id} is active again"),
-                _ => tokio::time::sleep(POLL_INTERVAL).await,
-            }
-        }
+    let mut results = Vec::new();
+    for node_id in arguments.node_ids {
+        results.push(wait_for_node(node_id, is_removal, arguments.no_wait, client, output).await?);
     }
-    Ok(())
+    match (output.is_json, &results[..]) {
+        (false, _) => Ok(()),
+        (true, [result]) => output.print_result(result, String::new),
+        (true, _) => output.print_result(&results, String::new),
+    }
 }
 
-fn print_state(
+/// Prints each step as text.
+async fn wait_for_node(
+    node_id: u32,
+    is_removal: bool,
+    no_wait: bool,
+    client: &Client,
+    output: &mut Output,
+) -> anyhow::Result<NodeProgress> {
+    let mut printed = None;
+    loop {
+        let (state, replicas_to_move) =
+            inspect_node(&execute_admin!(client, ClusterStatus)?, node_id);
+        let state = match state {
+            Some(state) => state,
+            None if request_departure(client, node_id, is_removal).await? == NodeState::Removed => {
+                NodeState::Removed
+            }
+            // The status came from a node whose cluster map is empty or predates this node.
+            None => {
+                tokio::time::sleep(POLL_INTERVAL).await;
+                continue;
+            }
+        };
+        let progress = NodeProgress { node_id, state, replicas_to_move };
+        if !output.is_json && printed.replace(progress) != Some(progress) {
+            output.print_result(&progress, || progress.format_text())?;
+        }
+        match (state, replicas_to_move) {
+            _ if no_wait => return Ok(progress),
+            (NodeState::Removed, _) | (NodeState::Draining, 0) => return Ok(progress),
+            (NodeState::Active, _) => bail!("node {node_id} is active again"),
+            _ => tokio::time::sleep(POLL_INTERVAL).await,
+        }
+    }
+}
+
+#[derive(Clone, Copy, PartialEq, Serialize)]
+struct NodeProgress {
     node_id: u32,
     state: NodeState,
-    replica_count: usize,
-    output: &mut Output,
-) -> anyhow::Result<()> {
-    let result = json!({"node_id": node_id, "state": state, "replicas_to_move": replica_count});
-    output.print_result(&result, || match (state, replica_count) {
-        (NodeState::Active, _) => format!("Node {node_id} is active."),
-        (NodeState::Removed, _) => format!("Node {node_id} is removed."),
-        (NodeState::Draining, 0) => format!("Node {node_id} is drained."),
-        (NodeState::Removing, 0) => format!("Node {node_id} is being removed."),
-        _ => format!("Node {node_id} has {replica_count} replicas left to move."),
-    })
+    replicas_to_move: usize,
+}
+
+impl NodeProgress {
+    fn format_text(&self) -> String {
+        let Self { node_id, state, replicas_to_move } = *self;
+        match (state, replicas_to_move) {
+            (NodeState::Active, _) => format!("Node {node_id} is active."),
+            (NodeState::Removed, _) => format!("Node {node_id} is removed."),
+            (NodeState::Draining, 0) => format!("Node {node_id} is drained."),
+            (NodeState::Removing, 0) => format!("Node {node_id} is being removed."),
+            _ => format!("Node {node_id} has {replicas_to_move} replicas left to move."),
+        }
+    }
 }
 
 fn format_recovery(groups: &[RecoveredGroup], node_list: &str, is_done: bool) -> String {

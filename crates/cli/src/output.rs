@@ -5,7 +5,8 @@ use std::io::{self, BufWriter, Stdout, Write};
 
 use serde::Serialize;
 
-/// The reader of standard output has exited, as `head` does. The command ends with success.
+/// The reader of standard output has exited, as `head` does. A command that only streams data ends
+/// with success.
 #[derive(Debug, thiserror::Error)]
 #[error("standard output is closed")]
 pub struct OutputClosed;
@@ -20,8 +21,21 @@ impl Output {
         Self { is_json, writer: BufWriter::with_capacity(1 << 16, io::stdout()) }
     }
 
-    /// Prints `value` as one line of JSON, or the text that `format_text` returns.
+    /// Prints `value` as one line of JSON, or the text that `format_text` returns. A closed output is
+    /// no error, so the command still finishes and reports its own outcome.
     pub fn print_result(
+        &mut self,
+        value: &impl Serialize,
+        format_text: impl FnOnce() -> String,
+    ) -> anyhow::Result<()> {
+        match self.print_item(value, format_text) {
+            Err(error) if error.is::<OutputClosed>() => Ok(()),
+            result => result,
+        }
+    }
+
+    /// Like [`Self::print_result`], for an item of a stream, which a closed output ends.
+    pub fn print_item(
         &mut self,
         value: &impl Serialize,
         format_text: impl FnOnce() -> String,

@@ -2,10 +2,32 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::time::Duration;
 
 use anyhow::{Context, anyhow, ensure};
-use forklog_api::parse_partitions;
+use forklog_api::{execute_admin, parse_partitions};
 use forklog_client::{Client, OffsetQuery, TopicPartition};
+use tokio::time::{Instant, sleep};
+
+/// How often a command that keeps running looks for added partitions.
+pub const METADATA_INTERVAL: Duration = Duration::from_secs(5);
+
+/// Makes the client's metadata of `name` have every partition that exists. A node answers Metadata
+/// from its own map, which can be old, and confirms a description with the controller.
+pub async fn confirm_partitions(client: &Client, name: &str) -> anyhow::Result<()> {
+    let mut metadata = client.get_topic_metadata(name).await?;
+    let description = execute_admin!(client, DescribeTopic { name: name.into() })
+        .with_context(|| format!("cannot confirm the partition count of {name}"))?;
+    let deadline = Instant::now() + client.get_config().operation_timeout;
+    while metadata.partitions.len() < description.partition_count as usize {
+        let count = description.partition_count;
+        ensure!(Instant::now() < deadline, "no node lists all {count} partitions of {name}");
+        sleep(client.get_config().min_backoff).await;
+        client.invalidate_topic_metadata(name);
+        metadata = client.get_topic_metadata(name).await?;
+    }
+    Ok(())
+}
 
 /// Parses the value of `--partitions`, whose default is all partitions of `name`.
 pub async fn select_partitions(

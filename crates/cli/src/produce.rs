@@ -3,18 +3,24 @@
 use std::collections::BTreeMap;
 use std::io::{self, BufRead, IsTerminal, Read};
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use clap::builder::NonEmptyStringValueParser;
+use encoding_rs::{Encoding, UTF_8};
+use forklog_api::MAX_MESSAGE_BYTES;
 use forklog_client::{BatchReport, Client, Compression, Producer, ProducerConfig, ProducerRecord};
 use parking_lot::Mutex;
 use serde::Serialize;
+use tokio::time::{Instant, timeout};
 
 use crate::output::Output;
+use crate::partitions::METADATA_INTERVAL;
 use crate::progress::Progress;
 
 /// Bounds the memory that input without line breaks takes. The server has its own limit.
 const MAX_LINE_BYTES: u64 = 32 << 20;
+const DESCRIPTION_TIMEOUT: Duration = Duration::from_secs(2);
 const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
 
 #[derive(clap::Args)]
@@ -78,6 +84,8 @@ pub async fn run_produce(
     let config = ProducerConfig {
         compression: arguments.compression,
         delivery_timeout: client.get_config().operation_timeout,
+        stops_at_failure: true,
+        batch_size: select_batch_size(client, name).await,
         on_delivery: Some(Arc::new(move |report| {
             callback_summary.lock().add_report(report);
             callback_progress
@@ -88,7 +96,7 @@ pub async fn run_produce(
         ..ProducerConfig::default()
     };
     let producer = Producer::new(client, config);
-    let send_result = send_lines(&arguments, &producer, &summary).await;
+    let send_result = send_lines(&arguments, client, &producer, &summary).await;
     let flush_result = producer.flush().await.map_err(anyhow::Error::from);
     progress.lock().take();
 
@@ -101,14 +109,24 @@ pub async fn run_produce(
     output.print_result(&*summary, || format!("Appended {count_text} to {name}."))
 }
 
+/// Leaves a tenth of `max.message.bytes` for a codec's expansion. Appends need no controller, but
+/// a description does, so the default applies without one.
+async fn select_batch_size(client: &Client, name: &str) -> usize {
+    let config =
+        timeout(DESCRIPTION_TIMEOUT, client.describe_config(name, MAX_MESSAGE_BYTES)).await;
+    let limit = config.ok().and_then(|value| value.ok()??.parse::<usize>().ok());
+    limit.map_or(usize::MAX, |limit| limit / 10 * 9).min(ProducerConfig::default().batch_size)
+}
+
 /// Returns at the end of the input, or after a failed delivery.
 async fn send_lines(
     arguments: &ProduceArguments,
+    client: &Client,
     producer: &Producer,
     summary: &Mutex<DeliverySummary>,
 ) -> anyhow::Result<()> {
     let mut input = io::stdin().lock();
-    let mut buffer = Vec::new();
+    let (mut buffer, mut metadata_time) = (Vec::new(), Instant::now());
     for line_number in 1u64.. {
         buffer.clear();
         let length = input.by_ref().take(MAX_LINE_BYTES + 1).read_until(b'\n', &mut buffer);
@@ -117,6 +135,19 @@ async fn send_lines(
             break;
         }
         ensure!(length <= MAX_LINE_BYTES, "line {line_number} exceeds {MAX_LINE_BYTES} bytes");
+        ensure!(
+            line_number > 1
+                || Encoding::for_bom(&buffer).is_none_or(|(encoding, _)| encoding == UTF_8),
+            "the input starts with a UTF-16 byte order mark: convert it with `iconv -f UTF-16 -t UTF-8`"
+        );
+        if metadata_time.elapsed() >= METADATA_INTERVAL {
+            // Without an answer, the known partitions stay in use.
+            let refresh = client.refresh_topic_metadata(&arguments.name);
+            if let Ok(Ok(_)) = timeout(DESCRIPTION_TIMEOUT, refresh).await {
+                producer.prepare_topic(&arguments.name).await?;
+            }
+            metadata_time = Instant::now();
+        }
         let line = buffer.strip_suffix(b"\r\n").or(buffer.strip_suffix(b"\n")).unwrap_or(&buffer);
         let line = line.strip_prefix(BYTE_ORDER_MARK).filter(|_| line_number == 1).unwrap_or(line);
         let (key, value) = match &arguments.key_separator {

@@ -6,14 +6,16 @@ use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
 use forklog_client::{
-    Client, GroupConfig, GroupConsumer, ResponseError, StartOffset, TopicMetadata, TopicPartition,
+    Client, GroupConfig, GroupConsumer, ResponseError, StartOffset, TopicPartition,
 };
 use forklog_launcher::listen_for_termination;
 use tokio::sync::oneshot;
-use tokio::time::{MissedTickBehavior, interval, sleep};
+use tokio::time::{Instant, MissedTickBehavior, interval, sleep, timeout};
 
-use super::ConsumeArguments;
 use super::printer::RecordPrinter;
+use super::{ConsumeArguments, create_progress_error, is_end_of_stopped_fork};
+use crate::output::OutputClosed;
+use crate::partitions::METADATA_INTERVAL;
 
 const COMMIT_INTERVAL: Duration = Duration::from_millis(250);
 /// The time after a signal for committing and leaving the group.
@@ -31,19 +33,26 @@ pub async fn consume_in_group(
         StartOffset::Offset(_) => bail!("with --group, --from takes start or end, not an offset"),
         start => start,
     };
-    // The client would commit whole fetches, also the part that was not printed.
-    config.commit_interval = None;
+    config.commit_interval = Some(COMMIT_INTERVAL);
+    config.metadata_interval = METADATA_INTERVAL;
     config.consumer.out_of_range_reset = Some(StartOffset::Earliest);
-    let topic = client.get_topic_metadata(&arguments.name).await?;
+    let progress_timeout = client.get_config().operation_timeout;
+    // A join can wait for the session of a member that was killed.
+    let timeouts = (progress_timeout, progress_timeout + config.rebalance_timeout);
     let termination = listen_with_exit_timeout()?;
     let mut consumer = GroupConsumer::new(client, config);
     let end_ranges = arguments.until_end.then_some(ranges);
     let print_result = tokio::select! {
-        result = print_group_records(&mut consumer, end_ranges, printer) => result,
+        result = print_group_records(&mut consumer, end_ranges, timeouts, printer) => result,
         _ = termination => Ok(()),
     };
-    let leave_result = commit_and_leave(client, group_id, &topic, consumer, printer).await;
-    leave_result.context(format!("cannot commit the offsets of group {group_id}")).and(print_result)
+    let leave_result = commit_and_leave(client, group_id, consumer, printer).await;
+    let leave_result =
+        leave_result.context(format!("cannot commit the offsets of group {group_id}"));
+    match print_result {
+        Err(error) if !error.is::<OutputClosed>() => Err(error),
+        _ => leave_result,
+    }
 }
 
 /// The main thread can be blocked on standard output, so another thread enforces the exit.
@@ -63,26 +72,51 @@ fn listen_with_exit_timeout() -> anyhow::Result<oneshot::Receiver<()>> {
 async fn print_group_records(
     consumer: &mut GroupConsumer,
     end_ranges: Option<&BTreeMap<u32, Range<i64>>>,
+    (progress_timeout, join_timeout): (Duration, Duration),
     printer: &mut RecordPrinter<'_>,
 ) -> anyhow::Result<()> {
-    let mut commit_timer = interval(COMMIT_INTERVAL);
-    commit_timer.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    let mut end_timer = interval(COMMIT_INTERVAL);
+    end_timer.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    let (mut progress_time, mut assignment_count) = (Instant::now(), 0);
     while !printer.is_complete() {
-        tokio::select! {
-            records = consumer.receive() => match records {
-                Err(error) if error.error.get_code() == Some(ResponseError::OffsetOutOfRange) => {
-                    tracing::warn!("{error}; continuing at the partition's start");
-                }
-                records => _ = printer.print_records(&records?)?,
-            },
-            _ = commit_timer.tick() => {
-                // A commit would cancel a join in progress.
-                let positions = consumer.wait_for_assignment().await?;
-                // If a rebalance fails the commit, the records are delivered again.
-                let _ = consumer.commit().await;
-                if end_ranges.is_some_and(|ranges| is_at_end(&positions, ranges)) {
-                    break;
-                }
+        let records = tokio::select! {
+            records = consumer.receive() => Some(records),
+            _ = end_timer.tick(), if end_ranges.is_some() => None,
+        };
+        let positions = match records {
+            Some(_) => BTreeMap::new(),
+            None => timeout(join_timeout, consumer.wait_for_assignment()).await.with_context(
+                || format!("the group assigned no partitions within {join_timeout:?}"),
+            )??,
+        };
+        if assignment_count != consumer.get_assignment_count() {
+            (progress_time, assignment_count) = (Instant::now(), consumer.get_assignment_count());
+            // Each partition restarts at its committed offset, perhaps on another member.
+            printer.next_offsets.clear();
+        }
+        match records {
+            // A partition without a position has failed, and the next `receive` says why.
+            None if positions.len() == consumer.get_assigned_partitions().len()
+                && end_ranges.is_some_and(|ranges| is_at_end(&positions, ranges)) =>
+            {
+                break;
+            }
+            None => ensure!(
+                progress_time.elapsed() < progress_timeout,
+                create_progress_error(progress_timeout)
+            ),
+            Some(Err(error)) if error.error.get_code() == Some(ResponseError::OffsetOutOfRange) => {
+                tracing::warn!("{error}; continuing at the partition's start");
+            }
+            Some(Err(error)) if end_ranges.is_some() && is_end_of_stopped_fork(&error) => {}
+            Some(records) => {
+                let records = records?;
+                let result = printer.print_records(&records);
+                let printed_end =
+                    printer.next_offsets.get(&records.partition).filter(|_| result.is_ok());
+                consumer.limit_processing(*printed_end.unwrap_or(&records.start_offset));
+                result?;
+                progress_time = Instant::now();
             }
         }
     }
@@ -99,34 +133,26 @@ fn is_at_end(
     })
 }
 
+/// Only a member commits: after an eviction, the offsets belong to a reset or to other members.
 async fn commit_and_leave(
     client: &Client,
     group_id: &str,
-    topic: &TopicMetadata,
-    mut consumer: GroupConsumer,
+    consumer: GroupConsumer,
     printer: &RecordPrinter<'_>,
 ) -> anyhow::Result<()> {
-    let is_committed = !printer.has_unprinted_records && consumer.commit().await.is_ok();
-    // If leaving fails, the coordinator removes the member after its session timeout.
-    let _ = consumer.close().await;
-    if is_committed || printer.next_offsets.is_empty() {
+    let close_result = consumer.close().await;
+    if printer.next_offsets.is_empty() {
         return Ok(());
     }
-    // A member can commit only whole fetches, and a group without members accepts any offsets.
-    // Another member can have committed further meanwhile.
+    close_result?;
+    // A member that is rejoining has nothing to commit.
     let partitions = Vec::from_iter(printer.next_offsets.keys().cloned());
     let committed = client.fetch_group_offsets(group_id, Some(&partitions)).await?;
-    // The coordinator refuses the commit if the name is reused after that fetch.
-    client.invalidate_topic_metadata(&topic.name);
-    let current_id = client.get_topic_metadata(&topic.name).await?.topic_id;
-    ensure!(current_id == topic.topic_id, "{} was dropped and created again", topic.name);
-    let mut offsets = printer.next_offsets.clone();
-    offsets.retain(|partition, offset| committed.get(partition) < Some(&*offset));
-    match client.commit_group_offsets(group_id, &offsets).await {
-        Err(error) if error.get_code() == Some(ResponseError::UnknownMemberId) => {
-            tracing::warn!("another member of {group_id} receives the last printed records again");
-            Ok(())
-        }
-        result => Ok(result?),
+    for (partition, offset) in &printer.next_offsets {
+        ensure!(
+            committed.get(partition) >= Some(offset),
+            "the membership ended, so the last printed records of {partition} will be delivered again"
+        );
     }
+    Ok(())
 }

@@ -6,14 +6,24 @@ mod printer;
 use std::collections::BTreeMap;
 use std::io::{self, IsTerminal};
 use std::ops::Range;
+use std::pin::pin;
+use std::time::Duration;
 
-use anyhow::{Context, ensure};
-use forklog_api::parse_fork_offsets;
-use forklog_client::{Assignment, Client, Consumer, ConsumerConfig, StartOffset, TopicPartition};
-use tokio::time::timeout;
+use anyhow::{anyhow, ensure};
+use forklog_api::{execute_admin, parse_fork_offsets};
+use forklog_client::{
+    Assignment, Client, Consumer, ConsumerConfig, ConsumerError, FetchedRecords, ResponseError,
+    StartOffset, TopicMetadata, TopicPartition,
+};
+use futures::stream::{self, LocalBoxStream, SelectAll};
+use futures::{Stream, StreamExt};
+use tokio::time::sleep;
 
 use crate::output::Output;
-use crate::partitions::{check_offset_range, fetch_offset_ranges, select_partitions};
+use crate::partitions::{
+    METADATA_INTERVAL, check_offset_range, confirm_partitions, fetch_offset_ranges,
+    select_partitions,
+};
 use crate::progress::Progress;
 use crate::values::{parse_start_offset, parse_time_ms};
 use printer::{PrintOptions, RecordPrinter};
@@ -68,6 +78,10 @@ pub async fn run_consume(
     client: &Client,
     output: &mut Output,
 ) -> anyhow::Result<()> {
+    // A command that follows the log finds added partitions later, and needs no controller.
+    if arguments.until_end && arguments.partitions.is_none() {
+        confirm_partitions(client, &arguments.name).await?;
+    }
     let partitions =
         select_partitions(client, &arguments.name, arguments.partitions.as_deref()).await?;
     let ranges = fetch_offset_ranges(client, &arguments.name, &partitions).await?;
@@ -90,24 +104,91 @@ async fn consume_partitions(
     // Records on a terminal show the progress themselves.
     let progress = (arguments.until_end && !io::stdout().is_terminal())
         .then(|| Progress::start("records read", count_records(&assignments, ranges)));
-    let mut consumer = Consumer::new(client, ConsumerConfig::default(), assignments);
-    let progress_timeout = client.get_config().operation_timeout;
+    let topic = client.get_topic_metadata(&arguments.name).await?;
+    let mut consumers = SelectAll::from_iter([start_consumer(client, assignments)]);
+    let mut added_partitions = pin!(watch_added_partitions(client, &topic));
+    let follows_all_partitions = !arguments.until_end && arguments.partitions.is_none();
+    let (progress_timeout, mut stop_error) = (client.get_config().operation_timeout, None);
     while !printer.is_complete() {
-        // The consumer retries without limit, which only suits a command that follows the log.
-        let records = match arguments.until_end {
-            true => {
-                timeout(progress_timeout, consumer.receive()).await.ok().with_context(|| {
-                    format!(
-                        "no record arrived within {progress_timeout:?}, before the end was reached"
-                    )
-                })?
+        let records = tokio::select! {
+            biased;
+            Some(indexes) = added_partitions.next(), if follows_all_partitions => {
+                let start = arguments.start_time_ms.map_or(StartOffset::Earliest, StartOffset::Timestamp);
+                let assign = |index| Assignment::new(TopicPartition::new(&topic.name, index), start);
+                consumers.push(start_consumer(client, indexes.map(assign).collect()));
+                continue;
             }
-            false => consumer.receive().await,
+            records = consumers.next() => records,
+            // The consumer retries without limit, which only suits a command that follows the log.
+            () = sleep(progress_timeout), if arguments.until_end => {
+                return Err(create_progress_error(progress_timeout));
+            }
         };
-        let Some(records) = records else { break };
-        let printed_count = printer.print_records(&records?)?;
-        progress.iter().for_each(|progress| progress.add_items(printed_count));
+        match records {
+            None => return stop_error.map_or(Ok(()), Err),
+            // The other partitions of a stopped fork still have records.
+            Some(Err(error)) if is_end_of_stopped_fork(&error) => stop_error = Some(error.into()),
+            Some(Err(error)) => skip_deleted_records(client, &topic, error).await?,
+            Some(Ok(records)) => {
+                let printed_count = printer.print_records(&records)?;
+                progress.iter().for_each(|progress| progress.add_items(printed_count));
+            }
+        }
     }
+    Ok(())
+}
+
+fn start_consumer(
+    client: &Client,
+    assignments: Vec<Assignment>,
+) -> LocalBoxStream<'static, Result<FetchedRecords, ConsumerError>> {
+    let config =
+        ConsumerConfig { out_of_range_reset: Some(StartOffset::Earliest), ..Default::default() };
+    let consumer = Consumer::new(client, config, assignments);
+    stream::unfold(consumer, async |mut consumer| Some((consumer.receive().await?, consumer)))
+        .boxed_local()
+}
+
+/// Yields the indexes of the partitions that `topic` gains.
+fn watch_added_partitions(
+    client: &Client,
+    topic: &TopicMetadata,
+) -> impl Stream<Item = Range<i32>> {
+    stream::unfold(topic.partitions.len() as i32, async |known_count| {
+        loop {
+            sleep(METADATA_INTERVAL).await;
+            if let Ok(current) = client.refresh_topic_metadata(&topic.name).await
+                && current.topic_id == topic.topic_id
+                && let count = current.partitions.len() as i32
+                && count > known_count
+            {
+                return Some((known_count..count, count));
+            }
+        }
+    })
+}
+
+fn create_progress_error(timeout: Duration) -> anyhow::Error {
+    anyhow!("no record arrived within {timeout:?}, before the end was reached")
+}
+
+fn is_end_of_stopped_fork(error: &ConsumerError) -> bool {
+    error.partition.is_some() && error.error.get_code() == Some(ResponseError::PolicyViolation)
+}
+
+/// Returns `error` unless it means that retention has passed the position.
+async fn skip_deleted_records(
+    client: &Client,
+    topic: &TopicMetadata,
+    error: ConsumerError,
+) -> anyhow::Result<()> {
+    ensure!(error.error.get_code() == Some(ResponseError::OffsetOutOfRange), error);
+    // Unlike Metadata, a description is confirmed.
+    let description = execute_admin!(client, DescribeTopic { name: topic.name.clone() });
+    let is_same_log =
+        description.is_ok_and(|current| current.topic_id == topic.topic_id.as_u64_pair().1);
+    ensure!(is_same_log, error);
+    tracing::warn!("{error}; continuing at the partition's start");
     Ok(())
 }
 

@@ -28,8 +28,6 @@ pub struct RecordPrinter<'a> {
     remaining_count: u64,
     /// For each partition, the offset after the last record that reached standard output.
     pub next_offsets: BTreeMap<TopicPartition, i64>,
-    /// Whether a record was received but not printed.
-    pub has_unprinted_records: bool,
 }
 
 impl<'a> RecordPrinter<'a> {
@@ -39,7 +37,6 @@ impl<'a> RecordPrinter<'a> {
             output,
             remaining_count: options.count.unwrap_or(u64::MAX),
             next_offsets: BTreeMap::new(),
-            has_unprinted_records: false,
         }
     }
 
@@ -50,7 +47,6 @@ impl<'a> RecordPrinter<'a> {
     /// Prints `records`, up to `--count`, and returns how many.
     pub fn print_records(&mut self, records: &FetchedRecords) -> anyhow::Result<usize> {
         let initial_count = self.remaining_count;
-        self.has_unprinted_records = true;
         let (partition, is_json) = (records.partition.partition, self.output.is_json);
         let mut next_offset = records.next_offset;
         let mut decode_result = Ok(());
@@ -71,7 +67,6 @@ impl<'a> RecordPrinter<'a> {
         })?;
         decode_result?;
         self.next_offsets.insert(records.partition.clone(), next_offset);
-        self.has_unprinted_records = next_offset < records.next_offset;
         Ok((initial_count - self.remaining_count) as usize)
     }
 }

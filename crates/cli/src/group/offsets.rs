@@ -9,7 +9,9 @@ use serde_json::json;
 
 use super::explain_error;
 use crate::output::{Output, format_optional, format_table};
-use crate::partitions::{check_offset_range, fetch_offset_ranges, select_partitions};
+use crate::partitions::{
+    check_offset_range, confirm_partitions, fetch_offset_ranges, select_partitions,
+};
 use crate::values::{parse_start_offset, parse_time_ms};
 
 #[derive(clap::Args)]
@@ -65,6 +67,9 @@ pub async fn reset_offsets(
 ) -> anyhow::Result<()> {
     let ResetArguments { selection, position, dry_run } = arguments;
     let PartitionSelection { group_id, topic, .. } = selection;
+    if position.offsets.is_none() && selection.partitions.is_none() {
+        confirm_partitions(client, topic).await?;
+    }
     let indexes = match &position.offsets {
         Some(offsets) => offsets.keys().copied().collect(),
         None => select_partitions(client, topic, selection.partitions.as_deref()).await?,
@@ -128,6 +133,9 @@ pub async fn delete_offsets(
     output: &mut Output,
 ) -> anyhow::Result<()> {
     let PartitionSelection { group_id, topic, partitions } = selection;
+    if partitions.is_none() {
+        confirm_partitions(client, topic).await?;
+    }
     let indexes = select_partitions(client, topic, partitions.as_deref()).await?;
     let partitions = selection.create_partitions(&indexes);
     client.delete_group_offsets(group_id, &partitions).await.map_err(explain_error)?;

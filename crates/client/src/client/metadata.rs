@@ -151,6 +151,12 @@ impl Client {
         result
     }
 
+    /// Asks a node, with one attempt. No error tells a client that partitions were added.
+    pub async fn refresh_topic_metadata(&self, topic: &str) -> Result<Arc<TopicMetadata>> {
+        self.invalidate_topic_metadata(topic);
+        self.try_get_topic_metadata(topic).await
+    }
+
     /// Returns the leader of a partition if that takes no request.
     pub(super) fn find_cached_leader(&self, topic: &str, partition: i32) -> Option<i32> {
         let entry = self.0.topics.lock().entries.get(topic)?.clone();

@@ -88,12 +88,17 @@ impl Fetcher {
     /// Resolves the cursors' start offsets on this fetcher's connection, which avoids a second
     /// connection to each leader.
     async fn accept_cursors(&mut self, mut cursors: Vec<Cursor>) {
+        // A record that arrives during a search by time must not be skipped, so the end comes first.
+        let mut ends = HashMap::default();
         loop {
             let (mut unresolved, mut queries) = (Vec::new(), Vec::new());
             for cursor in cursors.drain(..) {
                 let query = match cursor.position {
                     StartOffset::Earliest => OffsetQuery::Earliest,
                     StartOffset::Latest => OffsetQuery::Latest,
+                    StartOffset::Timestamp(_) if !ends.contains_key(&cursor.index) => {
+                        OffsetQuery::Latest
+                    }
                     StartOffset::Timestamp(timestamp) => OffsetQuery::Timestamp(timestamp),
                     StartOffset::Offset(offset) => {
                         self.add_cursor(cursor, offset);
@@ -110,10 +115,15 @@ impl Fetcher {
             let results = results.await.unwrap_or_else(|error| vec![Err(error); queries.len()]);
             for (mut cursor, result) in unresolved.into_iter().zip(results) {
                 cursor.position = match (result, cursor.position) {
-                    (Ok(listed), StartOffset::Timestamp(_)) if listed.offset < 0 => {
-                        StartOffset::Latest
+                    (Ok(end), StartOffset::Timestamp(_)) if !ends.contains_key(&cursor.index) => {
+                        ends.insert(cursor.index, end);
+                        cursor.position
                     }
                     (Ok(listed), _) => {
+                        let listed = *ends
+                            .get(&cursor.index)
+                            .filter(|_| listed.offset < 0)
+                            .unwrap_or(&listed);
                         cursor.log_epoch = Some(listed.leader_epoch)
                             .filter(|&epoch| LogEpoch::identifies_log(epoch));
                         StartOffset::Offset(listed.offset)

@@ -217,6 +217,13 @@ impl Receiver {
         }))
     }
 
+    /// Of the records last returned, only those below `end_offset` will count as processed.
+    pub fn limit_processing(&mut self, end_offset: i64) {
+        if let Some((_, next_offset)) = &mut self.unconfirmed {
+            *next_offset = end_offset.min(*next_offset);
+        }
+    }
+
     /// Advances the position past the records last returned.
     pub fn confirm_processing(&mut self) {
         if let Some((index, next_offset)) = self.unconfirmed.take() {

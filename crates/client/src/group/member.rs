@@ -13,7 +13,7 @@ use forklog_kafka::protocol::messages::{
 use forklog_kafka::protocol::protocol::StrBytes;
 use futures::future::RemoteHandle;
 use tokio::sync::mpsc;
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::{Command, Event, GroupConfig, assignor};
 use crate::client::{Membership, Retry, commit_offsets, fetch_offsets};
@@ -32,6 +32,9 @@ pub(super) struct Member {
     /// Not shared, because a JoinGroup blocks its connection.
     coordinator: Option<Connection>,
     generation: Option<Generation>,
+    /// Those that this member assigned, if it leads the generation.
+    partition_counts: BTreeMap<StrBytes, usize>,
+    metadata_time: Instant,
     failure_count: u32,
 }
 
@@ -54,6 +57,8 @@ impl Member {
             membership,
             coordinator: None,
             generation: None,
+            partition_counts: BTreeMap::new(),
+            metadata_time: Instant::now(),
             failure_count: 0,
         }
     }
@@ -75,7 +80,17 @@ impl Member {
                 self.coordinator = None;
             }
             match command {
-                Some(Command::Commit(result)) => _ = result.send(self.commit_positions().await),
+                Some(Command::Commit(result)) => {
+                    _ = result.send(self.commit_positions().await);
+                    // Otherwise frequent commits would cancel every heartbeat.
+                    let is_due = |state: &Generation| state.heartbeat_time <= Instant::now();
+                    if self.generation.as_ref().is_some_and(is_due)
+                        && let Err(error) = self.run_step().await
+                    {
+                        _ = self.events.send(Event::Failed(error));
+                        return;
+                    }
+                }
                 Some(Command::Close(result)) => {
                     _ = result.send(self.leave_group().await);
                     return;
@@ -187,7 +202,7 @@ impl Member {
     }
 
     async fn send_sync(
-        &self,
+        &mut self,
         coordinator: &Connection,
         joined: JoinGroupResponse,
     ) -> Result<Vec<TopicPartition>> {
@@ -210,9 +225,11 @@ impl Member {
 
     /// Only the group leader is given `members`.
     async fn assign_partitions(
-        &self,
+        &mut self,
         members: Vec<JoinGroupResponseMember>,
     ) -> Result<Vec<SyncGroupRequestAssignment>> {
+        self.partition_counts.clear();
+        self.metadata_time = Instant::now() + self.config.metadata_interval;
         let mut subscriptions = BTreeMap::new();
         for member in members {
             subscriptions.insert(member.member_id, assignor::decode_subscription(member.metadata)?);
@@ -221,10 +238,12 @@ impl Member {
         let mut partitions_by_topic = BTreeMap::new();
         for topic in topics {
             let is_subscribed = self.config.topics.iter().any(|name| topic == **name);
+            self.client.invalidate_topic_metadata(&topic);
             let partition_count = match self.client.get_topic_metadata(&topic).await {
                 Err(error) if error.is_unknown_topic() && !is_subscribed => continue,
                 metadata => metadata?.partitions.len() as i32,
             };
+            self.partition_counts.insert(topic.clone(), partition_count as usize);
             let filter = self.config.partitions.as_ref();
             let partitions = (0..partition_count)
                 .filter(|partition| filter.is_none_or(|allowed| allowed.contains(partition)));
@@ -262,6 +281,24 @@ impl Member {
         if let Some(generation) = &mut self.generation {
             generation.heartbeat_time = Instant::now() + self.config.heartbeat_interval;
         }
+        self.check_partition_counts().await
+    }
+
+    /// Starts a rebalance if a topic has more partitions than this member assigned.
+    async fn check_partition_counts(&mut self) -> Result<()> {
+        if Instant::now() < self.metadata_time {
+            return Ok(());
+        }
+        self.metadata_time = Instant::now() + self.config.metadata_interval;
+        for (topic, &partition_count) in &self.partition_counts {
+            let refresh = self.client.refresh_topic_metadata(topic);
+            if let Ok(Ok(metadata)) = timeout(self.config.heartbeat_interval, refresh).await
+                && metadata.partitions.len() > partition_count
+            {
+                let message = format!("partitions were added to {topic}");
+                return Err(ClientError::from_code(ResponseError::RebalanceInProgress, message));
+            }
+        }
         Ok(())
     }
 
@@ -294,16 +331,23 @@ impl Member {
             let Err(error) = self.commit_positions().await else { break };
             result = retry.back_off(error).await;
         }
-        if !self.membership.member_id.is_empty()
-            && let Ok(coordinator) = self.get_coordinator().await
+        // If this fails, the session timeout removes the member.
+        while !self.membership.member_id.is_empty()
+            && let Err(error) = self.send_leave().await
         {
-            let request = LeaveGroupRequest::default()
-                .with_group_id(self.membership.group_id.clone())
-                .with_member_id(self.membership.member_id.clone());
-            // If this fails, the session timeout removes the member.
-            _ = coordinator.send(&request).await;
+            self.forget_coordinator(&error);
+            if retry.back_off(error).await.is_err() {
+                break;
+            }
         }
         result
+    }
+
+    async fn send_leave(&mut self) -> Result<()> {
+        let request = LeaveGroupRequest::default()
+            .with_group_id(self.membership.group_id.clone())
+            .with_member_id(self.membership.member_id.clone());
+        check_error_code(self.get_coordinator().await?.send(&request).await?.error_code, None)
     }
 }
 

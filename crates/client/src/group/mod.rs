@@ -35,6 +35,8 @@ pub struct GroupConfig {
     /// Positions are also committed before a rebalance and on close. With `None`, only
     /// [`GroupConsumer::commit`] commits. Default: 5 s.
     pub commit_interval: Option<Duration>,
+    /// How often the group's leader looks for added partitions. Default: 5 minutes.
+    pub metadata_interval: Duration,
     pub consumer: ConsumerConfig,
 }
 
@@ -49,6 +51,7 @@ impl GroupConfig {
             rebalance_timeout: Duration::from_secs(60),
             heartbeat_interval: Duration::from_secs(3),
             commit_interval: Some(Duration::from_secs(5)),
+            metadata_interval: Duration::from_secs(300),
             consumer: ConsumerConfig::default(),
         }
     }
@@ -127,6 +130,19 @@ impl GroupConsumer {
     /// changes, offsets can repeat.
     pub fn get_assignment_count(&self) -> u64 {
         self.assignment_count
+    }
+
+    /// The partitions of the last assignment, also those that have failed and have no position.
+    pub fn get_assigned_partitions(&self) -> &[TopicPartition] {
+        self.receiver.as_ref().map_or(&[], |receiver| &receiver.progress.partitions)
+    }
+
+    /// Of the records last received, only those below `end_offset` count as processed. Receive no
+    /// further records afterwards.
+    pub fn limit_processing(&mut self, end_offset: i64) {
+        if let Some(receiver) = &mut self.receiver {
+            receiver.limit_processing(end_offset);
+        }
     }
 
     /// Commits the positions of the current assignment, with one attempt. While the member joins,

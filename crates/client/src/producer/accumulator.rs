@@ -93,12 +93,13 @@ impl Accumulator {
     }
 
     pub fn add_topic(&mut self, topic: &str, partition_count: usize, sticky_partition: usize) {
-        self.topics.entry(topic.into()).or_insert_with(|| TopicState {
+        let state = self.topics.entry(topic.into()).or_insert_with(|| TopicState {
             name: copy_string(topic),
-            queue_indexes: vec![None; partition_count],
+            queue_indexes: Vec::new(),
             sticky_partition,
             sticky_batch_id: None,
         });
+        state.queue_indexes.resize(partition_count.max(state.queue_indexes.len()), None);
     }
 
     /// Returns the record's delivery and whether the sender must wake, or `None` if the topic has

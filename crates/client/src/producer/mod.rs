@@ -44,8 +44,12 @@ pub struct ProducerConfig {
     pub max_in_flight: usize,
     /// [`Producer::send`] waits while unacknowledged records hold this many bytes. Default: 64 MiB.
     pub buffer_memory: usize,
-    /// A batch of this age is not retried again. Default: 120 s.
+    /// A batch of this age is not retried again, unless its partition has had an acknowledgement
+    /// within this time. Default: 120 s.
     pub delivery_timeout: Duration,
+    /// After a batch has failed, all later ones of its partition fail, so that the partition has a
+    /// prefix of the records. Default: false.
+    pub stops_at_failure: bool,
     /// Called on the producer's task for each completed batch, in send order for each partition.
     /// It must not block.
     pub on_delivery: Option<DeliveryCallback>,
@@ -63,6 +67,7 @@ impl Default for ProducerConfig {
             max_in_flight: 5,
             buffer_memory: 64 << 20,
             delivery_timeout: Duration::from_secs(120),
+            stops_at_failure: false,
             on_delivery: None,
         }
     }
@@ -144,7 +149,8 @@ impl Future for Delivery {
 ///
 /// The records of a partition are appended in the order of the `send` calls, once each, across
 /// retries and leader changes. When a batch fails with a final error or reaches
-/// `delivery_timeout`, the batches sent after it fail too, and later ones continue in a new epoch.
+/// `delivery_timeout`, the batches sent after it fail too, and later ones continue in a new epoch,
+/// except with `stops_at_failure`.
 ///
 /// Clones share the producer. Dropping the last one abandons its undelivered records, so call
 /// [`flush`](Self::flush) first. It keeps state for each partition that it has written to.
@@ -189,7 +195,8 @@ impl Producer {
     }
 
     /// Obtains the producer ID and the partition count of `topic`, and returns that count.
-    /// [`send`](Self::send) does this on first use.
+    /// [`send`](Self::send) does this on first use. A later call adopts the partitions that the
+    /// client's metadata has gained.
     pub async fn prepare_topic(&self, topic: &str) -> Result<usize> {
         let client = &self.shared.client;
         let identity = self.shared.identity.get_or_try_init(|| client.init_producer_id());

@@ -33,6 +33,9 @@ struct PartitionState {
     partition: TopicPartition,
     route: Route,
     window: Window,
+    acknowledgement_time: Option<Instant>,
+    /// With `stops_at_failure`, the error of the first batch that failed.
+    final_error: Option<ClientError>,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -111,6 +114,8 @@ impl Sender {
             partition: partition.clone(),
             route: Route::Unknown,
             window: Window::default(),
+            acknowledgement_time: None,
+            final_error: None,
         }));
         accumulator.get_linger_deadline()
     }
@@ -150,6 +155,11 @@ impl Sender {
     /// Fails the batches that have reached `max_age`, and looks up the leader for the others. The
     /// partition has no request in flight.
     fn retry_partition(&mut self, index: usize, error: &ClientError, max_age: Duration) {
+        // A batch that has waited behind others on a slow link has not been failing for that long.
+        let has_progress = self.partitions[index]
+            .acknowledgement_time
+            .is_some_and(|time| time.elapsed() < max_age);
+        let max_age = if has_progress { Duration::MAX } else { max_age };
         if self.partitions[index].window.has_batch_older_than(max_age) {
             self.abandon_window(index, error);
         }
@@ -173,7 +183,15 @@ impl Sender {
         }
     }
 
-    fn complete_batch(&self, index: usize, completion: Completion, result: Result<i64>) {
+    fn complete_batch(&mut self, index: usize, completion: Completion, result: Result<i64>) {
+        let state = &mut self.partitions[index];
+        match &result {
+            Ok(_) => state.acknowledgement_time = Some(Instant::now()),
+            Err(error) if self.shared.config.stops_at_failure => {
+                state.final_error.get_or_insert_with(|| error.clone());
+            }
+            Err(_) => {}
+        }
         if let Some(on_delivery) = &self.shared.config.on_delivery {
             on_delivery(&BatchReport {
                 partition: &self.partitions[index].partition,
@@ -272,6 +290,10 @@ impl Sender {
 
     /// Returns the partition's next batch to send or resend.
     fn take_batch(&mut self, index: usize) -> Option<(u64, Bytes)> {
+        if let Some(error) = self.partitions[index].final_error.clone() {
+            self.retry_partition(index, &error, Duration::ZERO);
+            return None;
+        }
         let identity = self.shared.get_identity();
         let window = &mut self.partitions[index].window;
         if window.has_failed() {

@@ -117,3 +117,15 @@ async fn out_of_range_is_reported_before_reset() {
     assert!(consumer.receive().await.unwrap().is_err());
     assert_eq!(consumer.receive().await.unwrap().unwrap().start_offset, 0);
 }
+
+#[tokio::test(start_paused = true)]
+async fn record_that_arrives_during_a_search_by_time_is_received() {
+    let (cluster, delay) = (FakeCluster::new(0), std::time::Duration::from_secs(2));
+    cluster.inject_fault(ApiKey::ListOffsets, Fault::Delay(std::time::Duration::ZERO));
+    cluster.inject_fault(ApiKey::ListOffsets, Fault::Delay(delay));
+    let assignments = assign_all(StartOffset::Timestamp(0)).collect();
+    let consumer = Consumer::new(&cluster.create_client(), ConsumerConfig::default(), assignments);
+    tokio::time::sleep(delay / 2).await;
+    cluster.append_batch(1, 5);
+    assert_eq!(Vec::from_iter(consumer.wait_for_positions().await.into_values()), [0; 4]);
+}

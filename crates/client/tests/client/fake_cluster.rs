@@ -31,6 +31,8 @@ pub enum Fault {
     Refuse(ResponseError),
     /// Applies the request and closes the connection.
     LoseResponse,
+    /// Applies the request after this time.
+    Delay(Duration),
     /// Never reads from the connection again.
     Hang,
 }
@@ -123,6 +125,10 @@ impl FakeCluster {
             let error_code = match fault {
                 Some(Fault::Refuse(error)) => error.code(),
                 Some(Fault::Hang) => std::future::pending().await,
+                Some(Fault::Delay(delay)) => {
+                    tokio::time::sleep(delay).await;
+                    0
+                }
                 _ => 0,
             };
             let exchange = Exchange { header, body };
@@ -377,9 +383,9 @@ impl State {
             }),
             ApiKey::Heartbeat => exchange
                 .respond(|_: HeartbeatRequest| HeartbeatResponse::default().with_error_code(code)),
-            ApiKey::LeaveGroup => {
-                exchange.respond(|_: LeaveGroupRequest| LeaveGroupResponse::default())
-            }
+            ApiKey::LeaveGroup => exchange.respond(|_: LeaveGroupRequest| {
+                LeaveGroupResponse::default().with_error_code(code)
+            }),
             ApiKey::OffsetCommit => exchange.respond(|request: OffsetCommitRequest| {
                 assert_eq!(request.generation_id_or_member_epoch, self.generation_id);
                 let entries = request.topics[0].partitions.iter();

@@ -90,3 +90,29 @@ async fn unknown_topic_stops_consumer() {
     assert!(consumer.wait_for_assignment().await.unwrap_err().is_unknown_topic());
     assert_eq!(consumer.receive().await.unwrap_err().partition, None);
 }
+
+#[tokio::test(start_paused = true)]
+async fn frequent_commits_do_not_cancel_every_heartbeat() {
+    let cluster = FakeCluster::new(0);
+    let mut consumer = join_group(&cluster).await;
+    for _ in 0..1000 {
+        cluster.inject_fault(ApiKey::Heartbeat, Fault::Delay(Duration::from_millis(10)));
+    }
+    // Each commit arrives before the response to a heartbeat.
+    let deadline = tokio::time::Instant::now() + HEARTBEAT_WAIT;
+    while tokio::time::Instant::now() < deadline {
+        consumer.commit().await.unwrap();
+        sleep(Duration::from_millis(5)).await;
+    }
+    // A heartbeat whose response was not read is sent again at once.
+    assert!((1..=2).contains(&cluster.count_requests(ApiKey::Heartbeat)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn leaves_through_the_new_coordinator() {
+    let cluster = FakeCluster::new(0);
+    let consumer = join_group(&cluster).await;
+    cluster.inject_fault(ApiKey::LeaveGroup, Fault::Refuse(ResponseError::NotCoordinator));
+    consumer.close().await.unwrap();
+    assert_eq!(cluster.count_requests(ApiKey::LeaveGroup), 2);
+}

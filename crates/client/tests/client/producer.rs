@@ -177,3 +177,20 @@ async fn drop_fails_deliveries_and_closes_connections() {
     sleep(Duration::from_millis(10)).await;
     assert_eq!(cluster.lock().connection_count, 0);
 }
+
+#[tokio::test(start_paused = true)]
+async fn batch_that_has_waited_behind_others_is_still_retried() {
+    let (cluster, delivery_timeout) = (FakeCluster::new(0), Duration::from_secs(3));
+    for _ in 0..10 {
+        cluster.inject_fault(ApiKey::Produce, Fault::Delay(delivery_timeout / 3));
+    }
+    cluster.inject_fault(ApiKey::Produce, Fault::LoseResponse);
+    let config = ProducerConfig { batch_size: 1, delivery_timeout, ..ProducerConfig::default() };
+    let producer = Producer::new(&cluster.create_client(), config);
+    let values = Vec::from_iter((0..20).map(|value| vec![value]));
+    for value in &values {
+        send_value(&producer, 0, value).await;
+    }
+    producer.flush().await.unwrap();
+    assert_eq!(cluster.read_values(0), values);
+}
