@@ -1,6 +1,7 @@
 //! One node's knowledge of the cluster, and its connections to the other nodes.
 
 use std::io;
+use std::sync::atomic::AtomicU64;
 use std::sync::{Arc, OnceLock, Weak};
 
 use arc_swap::ArcSwap;
@@ -10,13 +11,14 @@ use forklog_api::{
 };
 use forklog_core::catalog::{ClusterMap, User};
 use forklog_env::Environment;
-use forklog_replication::{Dialer, RpcHandler, VersionRange};
+use forklog_replication::{Dialer, LocalProcess, ProcessIdentity, RpcHandler, VersionRange};
 use forklog_security::NodeTls;
 use prometheus_client::metrics::counter::Counter;
 
 use crate::error::{RequestError, Result};
 use crate::gossip::Gossip;
-use crate::node_files::load_map;
+use crate::map::bind_to_map;
+use crate::node_files::{load_cluster_uid, load_map};
 use crate::peers::Peers;
 use crate::view::NodeReport;
 
@@ -35,6 +37,8 @@ pub struct Cluster {
     /// The user of `admin_password_hash`, who is not in the catalog.
     pub(crate) config_admin: Option<Arc<User>>,
     pub(crate) gained_leaderships: Counter,
+    /// See [`Self::get_claiming_cluster_uid`]. It is 0 for none.
+    pub(crate) claiming_cluster_uid: AtomicU64,
     /// Weak, because the services own the `Cluster`.
     local_node: OnceLock<Weak<dyn LocalNode>>,
 }
@@ -56,26 +60,37 @@ impl Cluster {
         config: NodeConfig,
         tls: Option<NodeTls>,
     ) -> io::Result<Arc<Self>> {
+        let map = load_map(&environment, &config).await?;
+        map.check_node_role(config.node_id, config.role).map_err(io::Error::other)?;
+        // The storage nodes can have been restored to an older state, whose IDs have other meanings.
+        let map = if config.is_replay_node() { ClusterMap::default() } else { map };
+        let process = LocalProcess::new(ProcessIdentity {
+            node_id: config.node_id,
+            boot_id: environment.generate_random_u64(),
+            cluster_uid: load_cluster_uid(&environment, &config, &map).await?,
+        });
+        if map.cluster_uid != 0 && !bind_to_map(&process, &map) {
+            let message = "its files cluster-uid and cluster-map are of different clusters";
+            return Err(io::Error::other(message));
+        }
         let dialer = Dialer {
             tls,
             environment: environment.clone(),
             cluster_id: config.cluster_id.clone(),
             node_id: config.node_id,
+            process: Arc::new(process),
             versions: VersionRange {
                 min: *PROTOCOL_VERSION_RANGE.start(),
                 max: config.get_max_protocol_version(),
             },
         };
-        let map = load_map(&environment, &config).await?;
-        map.check_node_role(config.node_id, config.role).map_err(io::Error::other)?;
-        // The storage nodes can have been restored to an older state, whose IDs have other meanings.
-        let map = if config.is_replay_node() { ClusterMap::default() } else { map };
         Ok(Arc::new(Self {
             peers: Peers::new(dialer, &config, &map),
             map: ArcSwap::from_pointee(map),
             gossip: Gossip::new(&environment),
             config_admin: config.admin_password_hash.clone().map(create_config_admin),
             gained_leaderships: Counter::default(),
+            claiming_cluster_uid: AtomicU64::new(0),
             local_node: OnceLock::new(),
             environment,
             config,

@@ -14,6 +14,7 @@ mod liveness;
 mod map;
 mod metrics;
 mod node_files;
+mod peer_verification;
 mod peers;
 mod probes;
 pub mod protocol;
@@ -36,7 +37,8 @@ pub use self::map::{
     publish_map, wait_for_map, wait_for_map_everywhere, wait_for_map_on_replay_nodes,
 };
 pub use self::metrics::{Label, escape_label_value, register_cluster_metrics, register_constants};
-pub use self::node_files::{check_directory_owner, read_stored_map, store_map};
+pub use self::node_files::{check_directory_owner, read_stored_map, store_cluster_uid, store_map};
+pub use self::peer_verification::{PeerVerification, describe_duplicate};
 pub use self::peers::get_pool;
 pub use self::reports::create_node_report;
 pub use self::routes::{BrokerEntry, ClientRoutes};

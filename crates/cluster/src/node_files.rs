@@ -15,6 +15,8 @@ use serde::de::DeserializeOwned;
 
 use crate::protocol::{RELEASE_0_2_VERSION, RELEASE_0_3_VERSION};
 
+const CLUSTER_UID_FILE_NAME: &str = "cluster-uid";
+
 fn get_map_path(config: &NodeConfig) -> PathBuf {
     config.data_dir.join(CLUSTER_MAP_FILE_NAME)
 }
@@ -60,6 +62,30 @@ pub async fn check_directory_owner(
     };
     retry_while_full(|| raise_checked_file_version(environment, &path, file_version)).await?;
     Ok(())
+}
+
+/// Returns the UID of the cluster that a storage node's replicas belong to, or 0 for none. It has a
+/// file of its own, since `map` is stored only after the replicas exist, and can be lost.
+pub(crate) async fn load_cluster_uid(
+    environment: &Environment,
+    config: &NodeConfig,
+    map: &ClusterMap,
+) -> io::Result<u64> {
+    let path = config.data_dir.join(CLUSTER_UID_FILE_NAME);
+    Ok(read_replaceable_file(environment, &path).await?.unwrap_or(map.cluster_uid))
+}
+
+/// Call it before a replica of that cluster is created.
+pub async fn store_cluster_uid(
+    environment: &Environment,
+    config: &NodeConfig,
+    cluster_uid: u64,
+) -> io::Result<()> {
+    let path = config.data_dir.join(CLUSTER_UID_FILE_NAME);
+    if read_replaceable_file(environment, &path).await? == Some(cluster_uid) {
+        return Ok(());
+    }
+    write_checked_file(environment, &path, &encode(&cluster_uid)).await
 }
 
 pub(crate) async fn load_map(

@@ -11,9 +11,12 @@ use forklog_api::{NodeConfig, NodeRole};
 use forklog_core::catalog::ClusterMap;
 use forklog_core::{NodeId, encode};
 use forklog_env::Pool;
-use forklog_replication::{ANY_NODE, Channel, Dialer, RpcClient};
+use forklog_replication::{
+    ANY_NODE, Channel, Dialer, HANDSHAKE_TIMEOUT, ProcessIdentity, RpcClient,
+};
 
 use crate::error::{RequestError, Result};
+use crate::peer_verification::PeerVerification;
 use crate::protocol::{PeerRequest, Relay, Request, decode_response, encode_request};
 use crate::topology::list_peer_addresses;
 
@@ -42,6 +45,8 @@ struct PeerClient {
     client: RpcClient,
     /// On the control channel, the node that relayed the last probe, or [`ANY_NODE`] for none.
     relay: AtomicU32,
+    /// On the control channel, the process that last answered at `address`. Locked during a probe.
+    boot_id: tokio::sync::Mutex<Option<u64>>,
 }
 
 /// Clients for each other node and each RPC channel.
@@ -80,6 +85,7 @@ impl Peers {
                         },
                         client: self.create_client(peer, address, channel),
                         relay: ANY_NODE.into(),
+                        boot_id: None.into(),
                     })
                 };
                 clients.insert((channel, peer), known.cloned().unwrap_or_else(create));
@@ -90,6 +96,42 @@ impl Peers {
 
     pub fn has_address(&self, peer: NodeId) -> bool {
         self.clients.load().contains_key(&(Channel::ControlRpc, peer))
+    }
+
+    /// Compares the process with `identity`, which names the ID `peer`, with the one at that ID's
+    /// address. Processes of releases without identities cannot be told apart.
+    pub async fn verify_process(
+        &self,
+        peer: NodeId,
+        identity: Option<ProcessIdentity>,
+    ) -> PeerVerification {
+        let own_identity = self.dialer.process.get_identity();
+        let boot_id = identity.map(|identity| identity.boot_id);
+        if peer == own_identity.node_id && boot_id != Some(own_identity.boot_id) {
+            return PeerVerification::Duplicate("the contacted address".into());
+        }
+        let Some(known) = self.clients.load().get(&(Channel::ControlRpc, peer)).cloned() else {
+            return PeerVerification::UnknownAddress;
+        };
+        let verify = async {
+            let mut known_boot_id = known.boot_id.lock().await;
+            if boot_id.is_some() && *known_boot_id == boot_id {
+                return Some(PeerVerification::Verified);
+            }
+            let listener = self.dialer.probe_address(&known.address).await.ok()?;
+            *known_boot_id = listener.map(|listener| listener.boot_id);
+            if *known_boot_id == boot_id {
+                return Some(PeerVerification::Verified);
+            }
+            let ProcessIdentity { node_id, cluster_uid, .. } = listener?;
+            (node_id == peer && cluster_uid != 0 && cluster_uid == own_identity.cluster_uid)
+                .then(|| PeerVerification::Duplicate(known.address.clone()))
+        };
+        let result = tokio::time::timeout(HANDSHAKE_TIMEOUT, verify).await;
+        result
+            .ok()
+            .flatten()
+            .unwrap_or_else(|| PeerVerification::Unconfirmed(known.address.clone()))
     }
 
     /// Reports use the control channel, so it always has a recent result.

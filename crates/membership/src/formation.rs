@@ -19,27 +19,31 @@ use tokio::time::{Instant, sleep, timeout};
 use crate::membership::Membership;
 
 /// The members of an existing cluster contact a started node within three report intervals.
-const DISCOVERY_DURATION: Duration = Duration::from_secs(3);
+pub(crate) const DISCOVERY_DURATION: Duration = Duration::from_secs(3);
 const PEER_TIMEOUT: Duration = Duration::from_secs(2);
 const FORMATION_TIMEOUT: Duration = Duration::from_secs(8);
 
-fn list_initial_node_ids(config: &NodeConfig) -> Vec<NodeId> {
+pub(crate) fn list_initial_node_ids(config: &NodeConfig) -> Vec<NodeId> {
     config.get_initial_nodes().iter().map(|initial| initial.node_id).collect()
 }
 
-pub(crate) fn get_formation_state(membership: &Membership) -> FormationState {
-    FormationState {
-        is_cluster_known: membership.cluster.map.load().version > 0
-            || membership.cluster.gossip.get_view().highest_catalog_index > 0,
+pub(crate) fn get_formation_state(membership: &Membership) -> Result<FormationState> {
+    let is_cluster_known = membership.cluster.get_process_identity().cluster_uid != 0
+        || membership.cluster.gossip.get_view().highest_catalog_index > 0;
+    if !is_cluster_known {
+        membership.formation.declined_offers.lock().check_formation()?;
+    }
+    Ok(FormationState {
+        is_cluster_known,
         initial_node_ids: list_initial_node_ids(&membership.cluster.config),
         uptime: membership.formation.start_time.elapsed(),
         boot_id: membership.formation.boot_id,
-    }
+    })
 }
 
 /// `boot_id` keeps a delayed request from reaching a node that was erased since.
 pub(crate) fn start_formation(membership: &Membership, boot_id: u64) -> Result<()> {
-    let state = get_formation_state(membership);
+    let state = get_formation_state(membership)?;
     if state.boot_id != boot_id {
         return Err(RequestError::not_leader("it has restarted; retry"));
     }
@@ -65,9 +69,10 @@ pub async fn load_formation_request(membership: &Membership) -> io::Result<()> {
     } else if membership.cluster.config.is_standalone()
         && map.topology.iter_members().nth(1).is_some()
     {
-        tracing::warn!(
-            "set seed_addresses, or this node forms a new cluster if its disk is erased"
-        );
+        return Err(io::Error::other(
+            "its cluster has other nodes: set seed_addresses, since without them this node would \
+             form a second cluster after an erasure of its disk",
+        ));
     }
     Ok(())
 }

@@ -3,18 +3,27 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use forklog_cluster::protocol::{GetMap, JoinCluster};
+use forklog_cluster::protocol::JoinCluster;
 use forklog_cluster::{
-    Cluster, RequestError, Result, TrafficClass, change_topology, list_peer_addresses, publish_map,
-    wait_for_map_everywhere,
+    Cluster, PeerVerification, RequestError, Result, change_topology, describe_duplicate,
+    list_peer_addresses, publish_map, wait_for_map_everywhere,
 };
 use forklog_core::NodeId;
 use forklog_core::catalog::{CatalogError, ClusterMap};
 use forklog_core::membership::{NodeState, Topology, TopologyCommand};
-use tokio::time::{sleep, timeout};
+use forklog_replication::ProcessIdentity;
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::contacts::{
+    are_contacts_in_different_clusters, detect_foreign_directory, is_own_address_taken,
+};
+use crate::formation::DISCOVERY_DURATION;
+use crate::membership::Membership;
+use crate::offers::consider_offer;
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(500);
 const CONTACT_TIMEOUT: Duration = Duration::from_secs(2);
+const FOREIGN_CONTACT_MESSAGE: &str = "the contacted node has no map of this cluster";
 /// A failure is logged at every so many attempts.
 const ATTEMPTS_PER_WARNING: usize = 20;
 
@@ -30,29 +39,64 @@ fn is_registered(
     })
 }
 
-/// Adopts the map of the node at `address`, if it lists this node.
-async fn fetch_first_map(cluster: &Cluster, address: &str) -> Result<()> {
-    let map: Arc<ClusterMap> = cluster.peers.call_address(address, GetMap).await?;
-    if map.topology.nodes.contains_key(&cluster.config.node_id) {
-        publish_map(cluster, map);
+/// Refuses the `request` of a process that is not the node `node_id` of this cluster.
+pub(crate) async fn check_guest(
+    cluster: &Cluster,
+    node_id: NodeId,
+    identity: Option<ProcessIdentity>,
+    request: &JoinCluster,
+) -> Result<()> {
+    let (map, own_identity) = (cluster.map.load_full(), cluster.get_process_identity());
+    let cluster_uid = identity.map_or(request.cluster_uid, |identity| identity.cluster_uid);
+    if own_identity.is_foreign_to(&ProcessIdentity { cluster_uid, ..own_identity }) {
+        return Err(RequestError::not_leader(FOREIGN_CONTACT_MESSAGE));
     }
-    Ok(())
+    cluster.peers.dialer.process.check_release(identity).map_err(RequestError::refused)?;
+    if map.version == 0 || request.is_new && cluster_uid == 0 && !cluster.peers.has_address(node_id)
+    {
+        return Ok(());
+    }
+    let entry = map.topology.nodes.get(&node_id);
+    match cluster.peers.verify_process(node_id, identity).await {
+        PeerVerification::Verified => Ok(()),
+        PeerVerification::Duplicate(address) => {
+            Err(RequestError::refused(describe_duplicate(node_id, &address)))
+        }
+        // Only a node with its data may change its address. `admit_node` checks that of a new node.
+        _ if cluster_uid != 0 || request.is_new => Ok(()),
+        _ if entry.is_some_and(|entry| entry.peer_address == request.peer_address) => Ok(()),
+        _ => Err(RequestError::not_leader(format!(
+            "the contacted node's cluster has no node {node_id} at {}",
+            request.peer_address
+        ))),
+    }
+}
+
+/// Returns this node's map if it is newer than the sender's.
+pub(crate) async fn answer_join(
+    membership: &Membership,
+    node_id: NodeId,
+    request: JoinCluster,
+) -> Result<Option<Arc<ClusterMap>>> {
+    if request.map_version > 0 && membership.cluster.map.load().version == 0 {
+        consider_offer(membership, &request.peer_address, request.cluster_uid).await?;
+        // `check_guest` needs a map, so the sender is not verified.
+        return Err(RequestError::not_leader(FOREIGN_CONTACT_MESSAGE));
+    }
+    admit_node(&membership.cluster, node_id, request).await
 }
 
 /// Returns this node's map if it is newer. A node that is registered already needs no controller.
-pub(crate) async fn admit_node(
+async fn admit_node(
     cluster: &Cluster,
     node_id: NodeId,
     request: JoinCluster,
 ) -> Result<Option<Arc<ClusterMap>>> {
     let JoinCluster { peer_address, rack, is_new, cluster_uid, map_version } = request;
-    if map_version > 0 && cluster.map.load().version == 0 {
-        fetch_first_map(cluster, &peer_address).await?;
-    }
     let map = cluster.map.load_full();
     // Another cluster with the same `cluster_id` can have taken over a former peer's address.
     if map.version == 0 || ![0, map.cluster_uid].contains(&cluster_uid) {
-        return Err(RequestError::not_leader("the contacted node has no map of this cluster"));
+        return Err(RequestError::not_leader(FOREIGN_CONTACT_MESSAGE));
     }
     // With an erased disk, it would form a second cluster beside the nodes that it has admitted.
     if cluster.config.is_standalone() && !map.topology.nodes.contains_key(&node_id) {
@@ -95,10 +139,22 @@ async fn send_request(
     let Some(index) = turn.checked_rem(contacts.len()) else {
         return admit_node(cluster, cluster.config.node_id, request).await;
     };
+    if request.is_new && are_contacts_in_different_clusters(cluster).await {
+        return Err(RequestError::not_leader("seed_addresses has nodes of different clusters"));
+    }
     let contact = contacts[index];
     let result = cluster.peers.call_address(contact, request).await;
     result
         .map_err(|error| RequestError { message: format!("{contact}: {}", error.message), ..error })
+}
+
+/// Whether a refusal shows that this process is no member. It can also come from another cluster
+/// that has taken over a contact's address, or from a restored copy of this one.
+async fn is_refusal_final(cluster: &Cluster, is_outdated: bool) -> bool {
+    is_outdated
+        || is_own_address_taken(cluster).await
+        || (cluster.get_process_identity().cluster_uid == 0
+            && !are_contacts_in_different_clusters(cluster).await)
 }
 
 /// Sends a [`JoinCluster`] while this node's entry is missing or outdated, and
@@ -107,19 +163,25 @@ pub(crate) async fn maintain_registration(cluster: Arc<Cluster>) {
     let config = &cluster.config;
     let (peer_address, rack) = (config.get_advertised_peer_address(), &config.rack);
     let is_initial_node = !config.get_initial_nodes().is_empty();
-    let mut attempt_count = 0;
+    let (mut attempt_count, start_time) = (0, Instant::now());
     loop {
         let map = cluster.map.load_full();
         let is_outdated = !is_registered(&map.topology, config.node_id, peer_address, rack)
             && (map.version > 0 || !is_initial_node);
-        if is_outdated || is_possibly_cut_off(&cluster, &map) {
+        if let Some(reason) = detect_foreign_directory(&cluster).await {
+            // Until then, the members of the directory's cluster may not have reported.
+            if start_time.elapsed() >= DISCOVERY_DURATION {
+                return cluster.environment.stop_node(&reason).await;
+            }
+        } else if is_outdated || is_possibly_cut_off(&cluster, &map) {
             let request = JoinCluster::new(config, &map);
-            let is_new = request.is_new;
             let result = send_request(&cluster, &map, request, attempt_count).await;
             attempt_count += 1;
             match result {
                 Ok(Some(map)) => publish_map(&cluster, map),
-                Err(error) if is_new && !error.is_retriable() => {
+                Err(error)
+                    if !error.is_retriable() && is_refusal_final(&cluster, is_outdated).await =>
+                {
                     let reason = format!("cannot join the cluster: {}", error.message);
                     return cluster.environment.stop_node(&reason).await;
                 }
@@ -142,9 +204,10 @@ pub(crate) async fn contact_absent_members(cluster: Arc<Cluster>) {
         let member_ids = map.topology.iter_members().map(|(node_id, _)| node_id);
         let lacks_map = |id: &u32| view.live_nodes.get(id).is_none_or(|r| r.map_version == 0);
         let absent_ids = Vec::from_iter(member_ids.filter(lacks_map));
+        let addresses = list_peer_addresses(&cluster.config, &map.topology);
         if let Some(index) = turn.checked_rem(absent_ids.len()) {
             let request = JoinCluster::new(&cluster.config, &map);
-            let call = cluster.call(absent_ids[index], TrafficClass::Production, request);
+            let call = cluster.peers.call_address(&addresses[&absent_ids[index]], request);
             let _ = timeout(CONTACT_TIMEOUT, call).await;
         }
     }

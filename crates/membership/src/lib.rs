@@ -1,10 +1,12 @@
 //! Forms, joins and recovers the cluster, and keeps this node's replicas equal to the cluster map.
 
+mod contacts;
 mod forced_recovery;
 mod formation;
 mod join;
 mod load;
 mod membership;
+mod offers;
 mod readiness;
 mod replicas;
 mod requests;

@@ -13,16 +13,24 @@ use forklog_storage::SyncMonitor;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
+use crate::offers::DeclinedOffers;
+
 pub(crate) struct Formation {
     pub(crate) start_time: Instant,
     /// Random, so that no two processes of a node share it.
     pub(crate) boot_id: u64,
     pub(crate) is_requested: AtomicBool,
+    pub(crate) declined_offers: Mutex<DeclinedOffers>,
 }
 
 impl Formation {
     pub fn new(boot_id: u64) -> Self {
-        Self { start_time: Instant::now(), boot_id, is_requested: AtomicBool::new(false) }
+        Self {
+            start_time: Instant::now(),
+            boot_id,
+            is_requested: AtomicBool::new(false),
+            declined_offers: Mutex::default(),
+        }
     }
 
     pub fn is_requested(&self) -> bool {
@@ -46,7 +54,7 @@ impl Membership {
         controller: Arc<ControllerService>,
         sync_monitor: Arc<SyncMonitor>,
     ) -> Self {
-        let formation = Formation::new(cluster.environment.generate_random_u64());
+        let formation = Formation::new(cluster.get_process_identity().boot_id);
         Self { cluster, shards, controller, sync_monitor, load: Mutex::default(), formation }
     }
 }

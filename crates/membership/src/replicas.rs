@@ -5,7 +5,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use forklog_cluster::{change_topology, list_peer_addresses, store_map};
+use forklog_cluster::{change_topology, list_peer_addresses, store_cluster_uid, store_map};
 use forklog_controller::CONTROLLER_GROUP_ID;
 use forklog_core::catalog::ClusterMap;
 use forklog_core::membership::{Assignment, Group, TopologyCommand};
@@ -65,6 +65,10 @@ impl Reconciler {
     }
 
     async fn reconcile(&mut self, membership: &Membership, map: &ClusterMap) -> io::Result<()> {
+        if self.stored_version == 0 {
+            let cluster = &membership.cluster;
+            store_cluster_uid(&cluster.environment, &cluster.config, map.cluster_uid).await?;
+        }
         self.removals.retain(|_, removal| removal.now_or_never().is_none());
         let is_sweep_due = self.last_sweep_time.is_none_or(|time| time.elapsed() >= SWEEP_INTERVAL);
         let mut stored_shards = BTreeSet::new();

@@ -1,24 +1,46 @@
 //! Answers other nodes' requests about this node's membership and replicas.
 
 use bytes::Bytes;
+use forklog_cluster::RequestError;
 use forklog_cluster::protocol::{
     ForceSoleVoter, GetForcedEndOffsets, GetFormationState, GetLoad, GetReplicaSummaries,
-    ListDivergedGroups, MembershipRequest, StartFormation, respond, respond_now,
+    ListDivergedGroups, MembershipRequest, StartFormation, encode_error, respond, respond_now,
 };
 use forklog_core::NodeId;
 use forklog_core::membership::Group;
+use forklog_replication::ProcessIdentity;
 
 use crate::forced_recovery::{force_sole_voter, list_end_offsets, summarize_replicas};
 use crate::formation::{get_formation_state, start_formation};
-use crate::join::admit_node;
+use crate::join::{answer_join, check_guest};
 use crate::load::create_load_report;
 use crate::membership::{Membership, list_replica_statuses};
 
 impl Membership {
+    /// Answers a process that is not known to be a member.
+    pub async fn handle_guest_request(
+        &self,
+        sender: NodeId,
+        identity: Option<ProcessIdentity>,
+        request: MembershipRequest,
+    ) -> Bytes {
+        let result = match &request {
+            MembershipRequest::JoinCluster(join) => {
+                check_guest(&self.cluster, sender, identity, join).await
+            }
+            MembershipRequest::GetFormationState(_) => Ok(()),
+            _ => Err(RequestError::refused("only a member may send this request")),
+        };
+        match result {
+            Ok(()) => self.handle_request(sender, request).await,
+            Err(error) => encode_error(error),
+        }
+    }
+
     pub async fn handle_request(&self, sender: NodeId, request: MembershipRequest) -> Bytes {
         match request {
             MembershipRequest::JoinCluster(request) => {
-                respond(request, |request| admit_node(&self.cluster, sender, request)).await
+                respond(request, |request| answer_join(self, sender, request)).await
             }
             MembershipRequest::ListDivergedGroups(request) => {
                 respond_now(request, |ListDivergedGroups| Ok(list_local_diverged_groups(self)))
@@ -43,7 +65,7 @@ impl Membership {
                 .await
             }
             MembershipRequest::GetFormationState(request) => {
-                respond_now(request, |GetFormationState| Ok(get_formation_state(self)))
+                respond_now(request, |GetFormationState| get_formation_state(self))
             }
             MembershipRequest::StartFormation(request) => {
                 respond_now(request, |StartFormation { boot_id }| start_formation(self, boot_id))

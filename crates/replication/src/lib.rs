@@ -18,6 +18,6 @@ pub use host::{GroupStatus, Host, HostOptions, HostStatistics, Priority, Replica
 pub use machine::{GroupFiles, GroupId, NodeId, ReplicaError, StateMachine};
 pub use replica::{Lease, Replica, ReplicaSummary};
 pub use transport::{
-    ANY_NODE, Channel, Dialer, PeerConnection, RpcClient, RpcError, RpcHandler, VersionRange,
-    accept_peer, serve_rpc,
+    ANY_NODE, Channel, Dialer, HANDSHAKE_TIMEOUT, LocalProcess, PeerConnection, ProcessIdentity,
+    RpcClient, RpcError, RpcHandler, VersionRange, accept_peer, serve_rpc,
 };

@@ -1,5 +1,7 @@
 //! Passes each peer request to the layer that answers it.
 
+mod guests;
+
 use std::io;
 use std::sync::Arc;
 
@@ -19,11 +21,12 @@ use forklog_cluster::{
 use forklog_core::{NodeId, decode};
 use forklog_env::{Pool, Stream};
 use forklog_operations::handle_record_request;
-use forklog_replication::{Channel, RpcHandler, accept_peer, serve_rpc};
+use forklog_replication::{Channel, RpcHandler, serve_rpc};
 use forklog_shards::answer_promotion_query;
 use futures::FutureExt;
 use futures::future::OptionFuture;
 
+use self::guests::serve_guest;
 use crate::services::{Services, StorageServices};
 
 #[async_trait]
@@ -191,7 +194,10 @@ impl LocalNode for Services {
 pub(crate) fn serve_peer(services: &Arc<Services>, stream: Box<dyn Stream>) {
     let services = services.clone();
     services.cluster.environment.clone().spawn(Pool::Background, async move {
-        let connection = match accept_peer(&services.cluster.peers.dialer, stream).await {
+        let connection = match services.cluster.accept_peer(stream).await {
+            Ok(connection) if connection.is_guest => {
+                return serve_guest(services, connection).await;
+            }
             Ok(connection) => connection,
             Err(error) => return tracing::warn!(%error, "refused a peer connection"),
         };

@@ -57,6 +57,7 @@ async fn create_context(environment: Environment) -> Context {
         environment: environment.clone(),
         cluster_id: String::new(),
         node_id: 1,
+        process: crate::LocalProcess::new(crate::ProcessIdentity::default()).into(),
         versions: VersionRange { min: 1, max: 1 },
         tls: None,
     };

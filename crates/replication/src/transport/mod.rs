@@ -3,11 +3,14 @@
 //! byte is its kind.
 
 mod link;
+mod process;
 mod raft_frame;
 mod rpc;
 mod version;
 
+use std::fmt::Display;
 use std::io;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::{BufMut, Bytes};
@@ -17,13 +20,14 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 pub(crate) use link::{LinkEvent, Outbox, serve_inbound_link};
+pub use process::{LocalProcess, ProcessIdentity};
 pub(crate) use raft_frame::{GroupMessage, RaftFrame};
 pub use rpc::{RpcClient, RpcError, RpcHandler, serve_rpc};
 pub use version::VersionRange;
 
 use crate::NodeId;
 
-const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(2);
+pub const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_HANDSHAKE_SIZE: usize = 4096;
 /// Above the largest snapshot, which is that of a catalog with 300,000 forks.
 const MAX_FRAME_SIZE: usize = 1 << 30;
@@ -51,7 +55,8 @@ pub enum Channel {
 }
 
 /// The first frame of a connection. Its encoding is the same in every protocol version, and a later
-/// version may append to it. The answer is `Result<(negotiated version, greeting), String>`.
+/// version may append to it. The answer is `Result<(negotiated version, greeting), String>`. The
+/// sender's [`ProcessIdentity`] follows this frame's fields, and those of an `Ok` answer.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Hello {
     versions: VersionRange,
@@ -92,9 +97,12 @@ async fn write_frame(stream: &mut Box<dyn Stream>, header: &impl Serialize) -> i
 }
 
 /// Neither side sends more until it has the other's handshake frame, so no later frame is read.
-async fn read_handshake<T: DeserializeOwned>(stream: &mut Box<dyn Stream>) -> io::Result<T> {
+async fn read_handshake<T: DeserializeOwned>(
+    stream: &mut Box<dyn Stream>,
+) -> io::Result<(T, Option<ProcessIdentity>)> {
     let frame = FrameReader::new(MAX_HANDSHAKE_SIZE).read_frame(stream).await?;
-    Ok(decode_frame(frame)?.0)
+    let (header, rest) = decode_frame(frame)?;
+    Ok((header, postcard::from_bytes(&rest).ok()))
 }
 
 /// This node's side of peer connections.
@@ -103,6 +111,7 @@ pub struct Dialer {
     pub environment: Environment,
     pub cluster_id: String,
     pub node_id: NodeId,
+    pub process: Arc<LocalProcess>,
     /// The protocol versions that this node speaks.
     pub versions: VersionRange,
     pub tls: Option<forklog_security::NodeTls>,
@@ -122,6 +131,31 @@ impl Dialer {
             .move_to_current_pool()
     }
 
+    async fn exchange_handshake<T: DeserializeOwned>(
+        &self,
+        to: NodeId,
+        address: &str,
+        channel: Channel,
+    ) -> io::Result<(Box<dyn Stream>, T, Option<ProcessIdentity>)> {
+        let cluster_id = self.cluster_id.clone();
+        let hello = Hello { versions: self.versions, cluster_id, from: self.node_id, to, channel };
+        let handshake = async {
+            let mut stream = self.open_stream(address).await?;
+            let own_identity = self.process.get_identity();
+            write_frame(&mut stream, &(hello, own_identity)).await?;
+            let (answer, identity) =
+                read_handshake::<Result<(u32, T), String>>(&mut stream).await?;
+            let (version, greeting) = answer.map_err(io::Error::other)?;
+            self.versions.negotiate(VersionRange { min: version, max: version })?;
+            self.process.check_release(identity)?;
+            if to != ANY_NODE {
+                stream = self.process.guard_stream(stream, own_identity);
+            }
+            Ok((stream, greeting, identity))
+        };
+        tokio::time::timeout(HANDSHAKE_TIMEOUT, handshake).await?
+    }
+
     /// Returns the stream and the greeting with which the peer accepted it.
     async fn connect<T: DeserializeOwned>(
         &self,
@@ -129,17 +163,13 @@ impl Dialer {
         address: &str,
         channel: Channel,
     ) -> io::Result<(Box<dyn Stream>, T)> {
-        let cluster_id = self.cluster_id.clone();
-        let hello = Hello { versions: self.versions, cluster_id, from: self.node_id, to, channel };
-        let handshake = async {
-            let mut stream = self.open_stream(address).await?;
-            write_frame(&mut stream, &hello).await?;
-            let answer: Result<(u32, T), String> = read_handshake(&mut stream).await?;
-            let (version, greeting) = answer.map_err(io::Error::other)?;
-            self.versions.negotiate(VersionRange { min: version, max: version })?;
-            Ok((stream, greeting))
-        };
-        tokio::time::timeout(HANDSHAKE_TIMEOUT, handshake).await?
+        let (stream, greeting, _) = self.exchange_handshake(to, address, channel).await?;
+        Ok((stream, greeting))
+    }
+
+    /// Returns the identity of the process that listens on `address`, unless its release sends none.
+    pub async fn probe_address(&self, address: &str) -> io::Result<Option<ProcessIdentity>> {
+        Ok(self.exchange_handshake::<()>(ANY_NODE, address, Channel::RepairRpc).await?.2)
     }
 }
 
@@ -149,6 +179,11 @@ pub struct PeerConnection {
     pub channel: Channel,
     /// The highest protocol version that both nodes speak.
     pub version: u32,
+    /// The peer has dialed [`ANY_NODE`]. It can be of any cluster, and may only ask how to join.
+    pub is_guest: bool,
+    pub identity: Option<ProcessIdentity>,
+    /// This process's identity at the time of the handshake.
+    pub own_identity: ProcessIdentity,
     stream: Box<dyn Stream>,
 }
 
@@ -156,9 +191,29 @@ impl PeerConnection {
     /// Binds the stream to the calling task's pool and accepts the peer.
     async fn greet(self, greeting: impl Serialize) -> io::Result<Box<dyn Stream>> {
         let mut stream = self.stream.move_to_current_pool()?;
-        write_frame(&mut stream, &Ok::<_, String>((self.version, greeting))).await?;
+        let answer = Ok::<_, String>((self.version, greeting));
+        match self.identity {
+            Some(_) => write_frame(&mut stream, &(answer, self.own_identity)).await?,
+            None => write_frame(&mut stream, &answer).await?,
+        }
         Ok(stream)
     }
+
+    /// Sends `reason` to the peer, and returns it as an error.
+    pub async fn refuse(self, reason: impl Display) -> io::Error {
+        send_refusal(self.stream, self.own_identity.node_id, self.peer, reason).await
+    }
+}
+
+async fn send_refusal(
+    mut stream: Box<dyn Stream>,
+    node_id: NodeId,
+    peer: NodeId,
+    reason: impl Display,
+) -> io::Error {
+    let message = format!("node {node_id} refuses node {peer}: {reason}");
+    let _ = write_frame(&mut stream, &Err::<(), _>(&message)).await;
+    io::Error::other(message)
 }
 
 /// Returns the protocol version of the connection.
@@ -174,7 +229,7 @@ fn check_hello(dialer: &Dialer, hello: &Hello) -> io::Result<u32> {
 }
 
 /// Reads the handshake of an inbound connection. Refuses one that is meant for another node, or that
-/// has no protocol version in common with this one.
+/// has no protocol version in common with this one. The caller checks the peer's identity.
 pub async fn accept_peer(
     dialer: &Dialer,
     mut stream: Box<dyn Stream>,
@@ -182,16 +237,16 @@ pub async fn accept_peer(
     if let Some(tls) = &dialer.tls {
         stream = tokio::time::timeout(HANDSHAKE_TIMEOUT, tls.accept_peer(stream)).await??;
     }
-    let hello: Hello =
-        tokio::time::timeout(HANDSHAKE_TIMEOUT, read_handshake(&mut stream)).await??;
-    match check_hello(dialer, &hello) {
-        Ok(version) => {
-            Ok(PeerConnection { peer: hello.from, channel: hello.channel, version, stream })
-        }
-        Err(error) => {
-            let message = format!("node {} refuses node {}: {error}", dialer.node_id, hello.from);
-            write_frame(&mut stream, &Err::<(), _>(&message)).await?;
-            Err(io::Error::other(message))
-        }
+    let (hello, identity) =
+        tokio::time::timeout(HANDSHAKE_TIMEOUT, read_handshake::<Hello>(&mut stream)).await??;
+    let version = match check_hello(dialer, &hello) {
+        Ok(version) => version,
+        Err(error) => return Err(send_refusal(stream, dialer.node_id, hello.from, error).await),
+    };
+    let (is_guest, own_identity) = (hello.to == ANY_NODE, dialer.process.get_identity());
+    if !is_guest {
+        stream = dialer.process.guard_stream(stream, own_identity);
     }
+    let Hello { from: peer, channel, .. } = hello;
+    Ok(PeerConnection { peer, channel, version, is_guest, identity, own_identity, stream })
 }

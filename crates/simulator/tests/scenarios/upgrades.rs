@@ -66,7 +66,7 @@ fn version_rises_with_the_last_node_and_then_excludes_older_nodes() {
 fn handshake_selects_the_highest_common_version_or_names_both_ranges() {
     run_scenario(async |scenario| {
         let exchange_handshake = async |min: u8, max: u8| {
-            let (from, to, fork_channel, later_field) = (2, 1, 3, 99);
+            let (from, to, fork_channel, later_field) = (2, 0, 3, 99);
             let hello = [&[0, min, max, 7][..], b"forklog", &[from, to, fork_channel, later_field]];
             let hello = hello.concat();
             let network = &scenario.client.get_environment().network;

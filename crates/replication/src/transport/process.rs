@@ -1,0 +1,141 @@
+//! Which process, and which cluster, is at each end of a peer connection. A `cluster_id` and a
+//! `node_id` are settings, which two clusters or two processes can share.
+
+use std::io;
+use std::pin::Pin;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::task::{Context, Poll};
+
+use forklog_env::Stream;
+use futures::FutureExt;
+use futures::future::{BoxFuture, Fuse, FusedFuture};
+use serde::{Deserialize, Serialize};
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::sync::watch;
+
+use crate::NodeId;
+
+/// Follows each handshake frame. Releases 0.1 and 0.2 send none, and ignore it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ProcessIdentity {
+    pub node_id: NodeId,
+    /// Random, so that no two processes of a node share it.
+    pub boot_id: u64,
+    /// 0 until the process belongs to a cluster. It never changes after that.
+    pub cluster_uid: u64,
+}
+
+impl ProcessIdentity {
+    /// Whether both processes belong to a cluster, and not to the same one.
+    pub fn is_foreign_to(&self, other: &Self) -> bool {
+        self.cluster_uid != other.cluster_uid && self.cluster_uid != 0 && other.cluster_uid != 0
+    }
+}
+
+/// This process's identity, which all of its connections share.
+pub struct LocalProcess {
+    identity: watch::Sender<ProcessIdentity>,
+    is_identity_required: AtomicBool,
+}
+
+impl LocalProcess {
+    pub fn new(identity: ProcessIdentity) -> Self {
+        Self { identity: watch::Sender::new(identity), is_identity_required: false.into() }
+    }
+
+    pub fn get_identity(&self) -> ProcessIdentity {
+        *self.identity.borrow()
+    }
+
+    /// Sets `cluster_uid` unless the process has one. Returns false if it has a different one.
+    pub fn bind_to_cluster(&self, cluster_uid: u64) -> bool {
+        self.identity.send_if_modified(|identity| {
+            let is_unbound = identity.cluster_uid == 0;
+            if is_unbound {
+                identity.cluster_uid = cluster_uid;
+            }
+            is_unbound
+        });
+        self.get_identity().cluster_uid == cluster_uid
+    }
+
+    /// Call it once every member of the cluster sends a [`ProcessIdentity`].
+    pub fn require_identities(&self) {
+        self.is_identity_required.store(true, Ordering::Relaxed);
+    }
+
+    /// Refuses a `peer` whose release is older than that of every member.
+    pub fn check_release(&self, peer: Option<ProcessIdentity>) -> io::Result<()> {
+        if peer.is_none() && self.is_identity_required.load(Ordering::Relaxed) {
+            return Err(io::Error::other(
+                "the cluster uses protocol version 5 or later, but the other node runs release 0.2 \
+                 or earlier: upgrade it",
+            ));
+        }
+        Ok(())
+    }
+
+    /// Makes `stream` fail once this process's `cluster_uid` is not the one in `sent_identity`, since
+    /// the handshake has then not compared it.
+    pub(super) fn guard_stream(
+        &self,
+        stream: Box<dyn Stream>,
+        sent_identity: ProcessIdentity,
+    ) -> Box<dyn Stream> {
+        if sent_identity.cluster_uid != 0 {
+            return stream;
+        }
+        let mut identity = self.identity.subscribe();
+        let binding = async move { drop(identity.wait_for(|own| own.cluster_uid != 0).await) };
+        Box::new(UnboundStream { stream, binding: binding.boxed().fuse() })
+    }
+}
+
+/// A connection of a process that belongs to no cluster yet.
+struct UnboundStream {
+    stream: Box<dyn Stream>,
+    binding: Fuse<BoxFuture<'static, ()>>,
+}
+
+impl UnboundStream {
+    fn get_stream(&mut self, context: &mut Context<'_>) -> io::Result<Pin<&mut Box<dyn Stream>>> {
+        if self.binding.is_terminated() || self.binding.poll_unpin(context).is_ready() {
+            return Err(io::Error::other("this node has joined a cluster since the handshake"));
+        }
+        Ok(Pin::new(&mut self.stream))
+    }
+}
+
+impl AsyncRead for UnboundStream {
+    fn poll_read(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        buffer: &mut ReadBuf<'_>,
+    ) -> Poll<io::Result<()>> {
+        self.get_stream(context)?.poll_read(context, buffer)
+    }
+}
+
+impl AsyncWrite for UnboundStream {
+    fn poll_write(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        bytes: &[u8],
+    ) -> Poll<io::Result<usize>> {
+        self.get_stream(context)?.poll_write(context, bytes)
+    }
+
+    fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        self.get_stream(context)?.poll_flush(context)
+    }
+
+    fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        self.get_stream(context)?.poll_shutdown(context)
+    }
+}
+
+impl Stream for UnboundStream {
+    fn move_to_current_pool(self: Box<Self>) -> io::Result<Box<dyn Stream>> {
+        Ok(Box::new(Self { stream: self.stream.move_to_current_pool()?, binding: self.binding }))
+    }
+}
