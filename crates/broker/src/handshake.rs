@@ -48,7 +48,7 @@ impl Connection {
         let access = self.client.access.clone();
         let mut time_limit =
             Duration::from_millis(access.cluster.config.connection_idle_timeout_ms);
-        if access.cluster.config.is_authentication_required() {
+        if access.cluster.is_authentication_required() {
             time_limit = HANDSHAKE_TIMEOUT;
             self.frames.set_max_frame_size(MAX_HANDSHAKE_REQUEST_SIZE);
         }
@@ -133,7 +133,7 @@ impl Connection {
                         )
                         .await;
                 }
-                _ if self.client.access.cluster.config.is_authentication_required() => {
+                _ if self.client.access.cluster.is_authentication_required() => {
                     return Err(self.refuse_login(RequestError::new(
                         ResponseError::SaslAuthenticationFailed,
                         "the client sent a request without SASL",

@@ -68,6 +68,7 @@ impl Cluster {
             node_id: config.node_id,
             boot_id: environment.generate_random_u64(),
             cluster_uid: load_cluster_uid(&environment, &config, &map).await?,
+            requires_authentication: config.is_authentication_required(),
         });
         if map.cluster_uid != 0 && !bind_to_map(&process, &map) {
             let message = "its files cluster-uid and cluster-map are of different clusters";

@@ -16,6 +16,7 @@ use serde::de::DeserializeOwned;
 use crate::protocol::{RELEASE_0_2_VERSION, RELEASE_0_3_VERSION};
 
 const CLUSTER_UID_FILE_NAME: &str = "cluster-uid";
+const AUTHENTICATION_FILE_NAME: &str = "authentication-required";
 
 fn get_map_path(config: &NodeConfig) -> PathBuf {
     config.data_dir.join(CLUSTER_MAP_FILE_NAME)
@@ -61,6 +62,29 @@ pub async fn check_directory_owner(
         _ => 1,
     };
     retry_while_full(|| raise_checked_file_version(environment, &path, file_version)).await?;
+    check_authentication(environment, config).await
+}
+
+/// Refuses to open the replicas of a node that has had `admin_password_hash` to anonymous clients.
+async fn check_authentication(
+    environment: &Environment,
+    config: &NodeConfig,
+) -> anyhow::Result<()> {
+    if config.is_replay_node() {
+        return Ok(());
+    }
+    let path = config.data_dir.join(AUTHENTICATION_FILE_NAME);
+    let names = environment.disk.list_directory(&config.data_dir).await?;
+    if names.iter().any(|name| name == AUTHENTICATION_FILE_NAME) {
+        ensure!(
+            config.is_authentication_required(),
+            "admin_password_hash is not set, but this node has run with it: set it, or delete {} \
+             to serve clients without a credential",
+            path.display()
+        );
+    } else if config.is_authentication_required() {
+        retry_while_full(|| write_checked_file(environment, &path, &[])).await?;
+    }
     Ok(())
 }
 

@@ -66,10 +66,11 @@ impl Cluster {
     /// [guest's](PeerConnection::is_guest).
     pub async fn accept_peer(&self, stream: Box<dyn Stream>) -> io::Result<PeerConnection> {
         let mut connection = accept_peer(&self.peers.dialer, stream).await?;
-        if !connection.is_guest
-            && let Err(reason) = self.check_member(&mut connection).await
-        {
-            return Err(connection.refuse(reason).await);
+        if !connection.is_guest {
+            if let Err(reason) = self.check_member(&mut connection).await {
+                return Err(connection.refuse(reason).await);
+            }
+            self.peers.dialer.process.record_member(connection.identity);
         }
         Ok(connection)
     }

@@ -15,7 +15,7 @@ impl Identity {
     /// Whether the user has changed or ended since it was found. A branch ends with its owner.
     pub fn is_revoked(&self, cluster: &Cluster) -> bool {
         match self {
-            Self::Unauthenticated => false,
+            Self::Unauthenticated => cluster.is_authentication_required(),
             Self::User(user) => cluster
                 .find_user(&user.settings.name)
                 .is_none_or(|current| current.version != user.version),
@@ -31,6 +31,13 @@ pub fn get_role_of_client_id(client_id: &str) -> Role {
 }
 
 impl Cluster {
+    /// Whether this node or a peer has `admin_password_hash`. A node that lacks it would otherwise
+    /// pass its anonymous clients' requests to its peers as an administrator's.
+    pub fn is_authentication_required(&self) -> bool {
+        self.config.is_authentication_required()
+            || self.peers.dialer.process.has_authenticating_peer()
+    }
+
     /// A replay node without authentication would serve everyone as an administrator.
     pub fn check_replay_authentication(&self, requires_authentication: bool) -> Result<()> {
         if requires_authentication == self.config.is_authentication_required() {
@@ -55,7 +62,7 @@ impl Cluster {
         let (role, quotas) = match self.find_user(owner) {
             Some(user) => (user.settings.role, user.settings.quotas),
             // Its forks can still be shared with others.
-            None if self.config.is_authentication_required() => (Role::Agent, Quotas::default()),
+            None if self.is_authentication_required() => (Role::Agent, Quotas::default()),
             None => (get_role_of_client_id(owner), Quotas::default()),
         };
         if role == Role::Admin { quotas } else { quotas.or(self.config.get_default_quotas()) }

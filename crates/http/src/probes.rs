@@ -60,8 +60,11 @@ async fn check_readiness(State(node): State<SharedNode>) -> (StatusCode, String)
 async fn encode_metrics(
     State(node): State<SharedNode>,
     caller: Option<Extension<Caller>>,
-) -> impl IntoResponse {
-    // There is no caller where authentication is not required.
+) -> ApiResult<impl IntoResponse> {
+    // There is no caller on a node without `admin_password_hash`, but a peer can have the setting.
+    if let (None, Some(node)) = (&caller, node.get()) {
+        node.authenticate_http(None, "metrics").await?;
+    }
     let principal = caller.map_or_else(Principal::create_local_admin, |caller| caller.0.principal);
     // Counting thousands of file descriptors and encoding the text would delay other tasks.
     let encode_text = move || {
@@ -70,8 +73,8 @@ async fn encode_metrics(
             node.get().map_or_else(|| "# EOF\n".into(), |node| node.encode_metrics(&principal));
         process_metrics::encode_process_metrics() + &node_text
     };
-    match tokio::task::spawn_blocking(encode_text).await {
+    Ok(match tokio::task::spawn_blocking(encode_text).await {
         Ok(text) => Ok(([(header::CONTENT_TYPE, OPENMETRICS_CONTENT_TYPE)], text)),
         Err(error) => Err((StatusCode::INTERNAL_SERVER_ERROR, error.to_string())),
-    }
+    })
 }

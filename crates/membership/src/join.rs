@@ -52,6 +52,16 @@ pub(crate) async fn check_guest(
         return Err(RequestError::not_leader(FOREIGN_CONTACT_MESSAGE));
     }
     cluster.peers.dialer.process.check_release(identity).map_err(RequestError::refused)?;
+    let has_other_setting = identity.is_some_and(|identity| {
+        identity.requires_authentication != own_identity.requires_authentication
+    });
+    if map.version > 0 && request.is_new && has_other_setting {
+        return Err(RequestError::refused(format!(
+            "admin_password_hash must be set on all nodes or on none, but the new node and node {} \
+             differ",
+            own_identity.node_id
+        )));
+    }
     if map.version == 0 || request.is_new && cluster_uid == 0 && !cluster.peers.has_address(node_id)
     {
         return Ok(());

@@ -51,7 +51,7 @@ impl Security {
     /// in another version.
     pub fn adopt_identity(&self, identity: Identity, client_id: &str) -> Result<Principal> {
         match identity {
-            Identity::Unauthenticated if self.cluster.config.is_authentication_required() => {
+            Identity::Unauthenticated if self.cluster.is_authentication_required() => {
                 Err(RequestError::refused("the replay node lacks admin_password_hash"))
             }
             Identity::Unauthenticated => Ok(self.identify_client(client_id)),
@@ -148,7 +148,7 @@ impl Security {
         client_name: &str,
     ) -> Result<Principal> {
         let result = match token.map(|token| token.split_once(TOKEN_SEPARATOR)) {
-            None if !self.cluster.config.is_authentication_required() => {
+            None if !self.cluster.is_authentication_required() => {
                 return Ok(self.identify_client(client_name));
             }
             Some(Some((user_name, password))) => {

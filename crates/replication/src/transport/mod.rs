@@ -149,6 +149,7 @@ impl Dialer {
             self.versions.negotiate(VersionRange { min: version, max: version })?;
             self.process.check_release(identity)?;
             if to != ANY_NODE {
+                self.process.record_member(identity);
                 stream = self.process.guard_stream(stream, own_identity);
             }
             Ok((stream, greeting, identity))

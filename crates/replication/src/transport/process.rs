@@ -23,6 +23,8 @@ pub struct ProcessIdentity {
     pub boot_id: u64,
     /// 0 until the process belongs to a cluster. It never changes after that.
     pub cluster_uid: u64,
+    /// The process has `admin_password_hash`.
+    pub requires_authentication: bool,
 }
 
 impl ProcessIdentity {
@@ -36,11 +38,16 @@ impl ProcessIdentity {
 pub struct LocalProcess {
     identity: watch::Sender<ProcessIdentity>,
     is_identity_required: AtomicBool,
+    has_authenticating_peer: AtomicBool,
 }
 
 impl LocalProcess {
     pub fn new(identity: ProcessIdentity) -> Self {
-        Self { identity: watch::Sender::new(identity), is_identity_required: false.into() }
+        Self {
+            identity: watch::Sender::new(identity),
+            is_identity_required: false.into(),
+            has_authenticating_peer: false.into(),
+        }
     }
 
     pub fn get_identity(&self) -> ProcessIdentity {
@@ -73,6 +80,25 @@ impl LocalProcess {
             ));
         }
         Ok(())
+    }
+
+    /// Whether a member with `admin_password_hash` has had a connection with this process.
+    pub fn has_authenticating_peer(&self) -> bool {
+        self.has_authenticating_peer.load(Ordering::Relaxed)
+    }
+
+    /// Call it before the connection with the member `peer` carries a request.
+    pub fn record_member(&self, peer: Option<ProcessIdentity>) {
+        if let Some(peer) = peer.filter(|peer| peer.requires_authentication)
+            && !self.has_authenticating_peer.swap(true, Ordering::Relaxed)
+            && !self.get_identity().requires_authentication
+        {
+            tracing::error!(
+                "node {} has admin_password_hash, so this node refuses clients without a \
+                 credential; give it the same setting",
+                peer.node_id
+            );
+        }
     }
 
     /// Makes `stream` fail once this process's `cluster_uid` is not the one in `sent_identity`, since
