@@ -14,6 +14,7 @@ use forklog_env::Pool;
 use forklog_replication::{
     ANY_NODE, Channel, Dialer, HANDSHAKE_TIMEOUT, ProcessIdentity, RpcClient,
 };
+use parking_lot::Mutex;
 
 use crate::error::{RequestError, Result};
 use crate::peer_verification::PeerVerification;
@@ -53,11 +54,14 @@ struct PeerClient {
 pub struct Peers {
     pub dialer: Dialer,
     clients: ArcSwap<BTreeMap<(Channel, NodeId), Arc<PeerClient>>>,
+    /// Each node's address in the map, and the one that it has announced in its place.
+    announced_addresses: Mutex<BTreeMap<NodeId, (String, String)>>,
 }
 
 impl Peers {
     pub fn new(dialer: Dialer, config: &NodeConfig, map: &ClusterMap) -> Self {
-        let peers = Self { dialer, clients: ArcSwap::default() };
+        let peers =
+            Self { dialer, clients: ArcSwap::default(), announced_addresses: Mutex::default() };
         peers.set_addresses(config, map);
         peers
     }
@@ -66,9 +70,27 @@ impl Peers {
         RpcClient::new(self.dialer.clone(), peer, address.into(), channel, get_pool(channel))
     }
 
+    /// Returns each storage node's address, with the announced ones in place of outdated ones.
+    pub fn list_addresses(
+        &self,
+        config: &NodeConfig,
+        map: &ClusterMap,
+    ) -> BTreeMap<NodeId, String> {
+        let mut addresses = list_peer_addresses(config, &map.topology);
+        let mut announced = self.announced_addresses.lock();
+        announced.retain(|peer, (outdated, _)| addresses.get(peer) == Some(outdated));
+        addresses.extend(announced.iter().map(|(peer, (_, address))| (*peer, address.clone())));
+        addresses
+    }
+
+    /// `address` applies until the map has another than `outdated_address`, or it fails a probe.
+    pub fn record_announcement(&self, peer: NodeId, outdated_address: String, address: String) {
+        self.announced_addresses.lock().insert(peer, (outdated_address, address));
+    }
+
     /// Keeps the connections to peers whose address is unchanged. Calls must not overlap.
     pub fn set_addresses(&self, config: &NodeConfig, map: &ClusterMap) {
-        let mut addresses = list_peer_addresses(config, &map.topology);
+        let mut addresses = self.list_addresses(config, map);
         let replay_nodes = map.replay.iter_members();
         addresses.extend(replay_nodes.map(|(id, node)| (id, node.addresses.peer_address.clone())));
         let (previous, mut clients) = (self.clients.load(), BTreeMap::new());
@@ -128,10 +150,12 @@ impl Peers {
                 .then(|| PeerVerification::Duplicate(known.address.clone()))
         };
         let result = tokio::time::timeout(HANDSHAKE_TIMEOUT, verify).await;
-        result
-            .ok()
-            .flatten()
-            .unwrap_or_else(|| PeerVerification::Unconfirmed(known.address.clone()))
+        result.ok().flatten().unwrap_or_else(|| {
+            // The node can have returned to its address in the map.
+            let is_failed = |id: NodeId, address: &str| id == peer && address == known.address;
+            self.announced_addresses.lock().retain(|id, (_, address)| !is_failed(*id, address));
+            PeerVerification::Unconfirmed(known.address.clone())
+        })
     }
 
     /// Reports use the control channel, so it always has a recent result.

@@ -1,5 +1,6 @@
 //! How a node enters the cluster map, and finds the map again when no peer contacts it.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -14,6 +15,7 @@ use forklog_core::membership::{NodeState, Topology, TopologyCommand};
 use forklog_replication::ProcessIdentity;
 use tokio::time::{Instant, sleep, timeout};
 
+use crate::announcements::announce_address;
 use crate::contacts::{
     are_contacts_in_different_clusters, detect_foreign_directory, is_own_address_taken,
 };
@@ -143,7 +145,7 @@ async fn send_request(
     request: JoinCluster,
     turn: usize,
 ) -> Result<Option<Arc<ClusterMap>>> {
-    let peers = list_peer_addresses(&cluster.config, &map.topology);
+    let peers = cluster.peers.list_addresses(&cluster.config, map);
     let addresses = cluster.config.seed_addresses.iter().chain(peers.values());
     let contacts: Vec<_> = addresses.filter(|&address| *address != request.peer_address).collect();
     let Some(index) = turn.checked_rem(contacts.len()) else {
@@ -174,6 +176,7 @@ pub(crate) async fn maintain_registration(cluster: Arc<Cluster>) {
     let (peer_address, rack) = (config.get_advertised_peer_address(), &config.rack);
     let is_initial_node = !config.get_initial_nodes().is_empty();
     let (mut attempt_count, start_time) = (0, Instant::now());
+    let mut peer_addresses = BTreeSet::new();
     loop {
         let map = cluster.map.load_full();
         let is_outdated = !is_registered(&map.topology, config.node_id, peer_address, rack)
@@ -184,6 +187,9 @@ pub(crate) async fn maintain_registration(cluster: Arc<Cluster>) {
                 return cluster.environment.stop_node(&reason).await;
             }
         } else if is_outdated || is_possibly_cut_off(&cluster, &map) {
+            if is_outdated && map.version > 0 && start_time.elapsed() >= DISCOVERY_DURATION {
+                peer_addresses = announce_address(&cluster, peer_addresses).await;
+            }
             let request = JoinCluster::new(config, &map);
             let result = send_request(&cluster, &map, request, attempt_count).await;
             attempt_count += 1;

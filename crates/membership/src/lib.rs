@@ -1,5 +1,6 @@
 //! Forms, joins and recovers the cluster, and keeps this node's replicas equal to the cluster map.
 
+mod announcements;
 mod contacts;
 mod forced_recovery;
 mod formation;

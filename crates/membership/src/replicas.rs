@@ -5,7 +5,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use forklog_cluster::{change_topology, list_peer_addresses, store_cluster_uid, store_map};
+use forklog_cluster::{change_topology, store_cluster_uid, store_map};
 use forklog_controller::CONTROLLER_GROUP_ID;
 use forklog_core::catalog::ClusterMap;
 use forklog_core::membership::{Assignment, Group, TopologyCommand};
@@ -110,11 +110,13 @@ impl Reconciler {
 }
 
 pub(crate) async fn follow_maps(membership: Arc<Membership>) {
-    let (mut reconciler, mut addressed_version) = (Reconciler::default(), 0);
+    let (mut reconciler, mut applied_addresses) = (Reconciler::default(), None);
     loop {
         let map = membership.cluster.map.load_full();
-        if std::mem::replace(&mut addressed_version, map.version) < map.version {
-            let addresses = list_peer_addresses(&membership.cluster.config, &map.topology);
+        let addresses = membership.cluster.peers.list_addresses(&membership.cluster.config, &map);
+        let current_addresses = Some((map.version, addresses.clone()));
+        if map.version > 0 && applied_addresses != current_addresses {
+            applied_addresses = current_addresses;
             membership.cluster.peers.set_addresses(&membership.cluster.config, &map);
             if let Some(controller) = membership.controller.get_replica() {
                 controller.host.set_peer_addresses(addresses.clone());

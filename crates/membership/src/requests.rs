@@ -3,13 +3,15 @@
 use bytes::Bytes;
 use forklog_cluster::RequestError;
 use forklog_cluster::protocol::{
-    ForceSoleVoter, GetForcedEndOffsets, GetFormationState, GetLoad, GetReplicaSummaries,
-    ListDivergedGroups, MembershipRequest, StartFormation, encode_error, respond, respond_now,
+    AnnounceAddress, ForceSoleVoter, GetForcedEndOffsets, GetFormationState, GetLoad,
+    GetReplicaSummaries, ListDivergedGroups, MembershipRequest, StartFormation, encode_error,
+    respond, respond_now,
 };
 use forklog_core::NodeId;
 use forklog_core::membership::Group;
 use forklog_replication::ProcessIdentity;
 
+use crate::announcements::accept_announcement;
 use crate::forced_recovery::{force_sole_voter, list_end_offsets, summarize_replicas};
 use crate::formation::{get_formation_state, start_formation};
 use crate::join::{answer_join, check_guest};
@@ -24,8 +26,14 @@ impl Membership {
         identity: Option<ProcessIdentity>,
         request: MembershipRequest,
     ) -> Bytes {
-        let result = match &request {
-            MembershipRequest::JoinCluster(join) => {
+        let result = match request {
+            MembershipRequest::AnnounceAddress(request) => {
+                return respond(request, |AnnounceAddress { peer_address }| {
+                    accept_announcement(&self.cluster, sender, identity, peer_address)
+                })
+                .await;
+            }
+            MembershipRequest::JoinCluster(ref join) => {
                 check_guest(&self.cluster, sender, identity, join).await
             }
             MembershipRequest::GetFormationState(_) => Ok(()),
@@ -41,6 +49,9 @@ impl Membership {
         match request {
             MembershipRequest::JoinCluster(request) => {
                 respond(request, |request| answer_join(self, sender, request)).await
+            }
+            MembershipRequest::AnnounceAddress(_) => {
+                encode_error(RequestError::refused("only a guest may send this request"))
             }
             MembershipRequest::ListDivergedGroups(request) => {
                 respond_now(request, |ListDivergedGroups| Ok(list_local_diverged_groups(self)))

@@ -34,6 +34,9 @@ define_requests! {
         StartFormation { boot_id: u64 } -> ();
         /// Since protocol version 4.
         ListDivergedGroups -> Vec<Group>;
+        /// Tells the sender's new address without the controller, and returns the receiver's addresses
+        /// of the storage nodes. Only a guest sends it, to a process that has sent its identity.
+        AnnounceAddress { peer_address: String } -> Vec<String>;
     }
 }
 

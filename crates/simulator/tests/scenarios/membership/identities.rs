@@ -186,6 +186,41 @@ fn member_of_a_larger_cluster_does_not_start_without_the_address_of_a_peer() {
     });
 }
 
+/// Nodes 4 and 5 are the controller's majority, and no setting has their addresses.
+#[test]
+fn cluster_with_joined_voters_restarts_on_new_addresses() {
+    run_with_spare_hosts(async |scenario| {
+        for index in [3, 4] {
+            let seed_address = get_config(scenario, 0).peer_address.clone();
+            get_config(scenario, index).seed_addresses = vec![seed_address];
+            scenario.cluster.start_spare_node()?;
+            scenario.cluster.wait_until_healthy().await?;
+        }
+        for node_id in [2, 3] {
+            let request = AdminRequest::RemoveNode { node_id };
+            scenario.execute_until_accepted(&scenario.cluster.nodes[0], request).await?;
+            expect_stop_reason(scenario.cluster.get_node(node_id), "removed").await?;
+        }
+        scenario.cluster.wait_until_healthy().await?;
+
+        for index in [0, 3, 4] {
+            let host = &scenario.cluster.nodes[index].host;
+            host.kill_process();
+            host.restore_disk(&host.get_disk().take_snapshot());
+            let config = get_config(scenario, index);
+            let initial_addresses = config.initial_nodes.iter_mut().map(|n| &mut n.peer_address);
+            let addresses = initial_addresses.chain(&mut config.seed_addresses);
+            addresses
+                .chain([&mut config.peer_address])
+                .for_each(|address| *address = address.replace(":9", ":8"));
+        }
+        scenario.cluster.start_servers()?;
+        scenario.cluster.wait_until_healthy().await?;
+        scenario.append_records(TOPIC, 10..20).await?;
+        scenario.check_records(TOPIC, 0..20).await
+    });
+}
+
 impl Scenario {
     /// Returns a new client, which has no metadata and no producer ID.
     fn connect_only_to(&self, indexes: [usize; 2]) -> Self {
