@@ -5,6 +5,7 @@ use std::io;
 use std::sync::atomic::Ordering;
 
 use forklog_core::NodeId;
+use forklog_core::membership::TopologyError;
 use forklog_env::Stream;
 use forklog_replication::{Channel, PeerConnection, ProcessIdentity, accept_peer};
 
@@ -77,5 +78,5 @@ impl Cluster {
 }
 
 pub fn describe_duplicate(node_id: NodeId, address: &str) -> String {
-    format!("node_id {node_id} belongs to the running node at {address}; choose an unused node_id")
+    TopologyError::NodeIdInUse { node_id, peer_address: address.into() }.to_string()
 }

@@ -142,7 +142,7 @@ fn second_process_with_a_running_nodes_id_exits() {
                 }
                 Ok(())
             };
-            let exit = expect_stop_reason(&nodes[3], "node_id 3 belongs to the running node");
+            let exit = expect_stop_reason(&nodes[3], "node_id 3 belongs to the node at");
             try_join(exit, check_original).await?;
             nodes[1].host.kill_process();
             scenario.append_records(TOPIC, 10..20).await?;
