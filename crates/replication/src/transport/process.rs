@@ -3,7 +3,8 @@
 
 use std::io;
 use std::pin::Pin;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::task::{Context, Poll};
 
 use forklog_env::Stream;
@@ -11,7 +12,7 @@ use futures::FutureExt;
 use futures::future::{BoxFuture, Fuse, FusedFuture};
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
-use tokio::sync::watch;
+use tokio::sync::Notify;
 
 use crate::NodeId;
 
@@ -36,7 +37,10 @@ impl ProcessIdentity {
 
 /// This process's identity, which all of its connections share.
 pub struct LocalProcess {
-    identity: watch::Sender<ProcessIdentity>,
+    initial_identity: ProcessIdentity,
+    cluster_uid: AtomicU64,
+    /// A `watch` channel wakes its receivers in a random order, which a simulation cannot replay.
+    cluster_uid_set: Notify,
     is_identity_required: AtomicBool,
     has_authenticating_peer: AtomicBool,
 }
@@ -44,25 +48,27 @@ pub struct LocalProcess {
 impl LocalProcess {
     pub fn new(identity: ProcessIdentity) -> Self {
         Self {
-            identity: watch::Sender::new(identity),
+            initial_identity: identity,
+            cluster_uid: identity.cluster_uid.into(),
+            cluster_uid_set: Notify::new(),
             is_identity_required: false.into(),
             has_authenticating_peer: false.into(),
         }
     }
 
     pub fn get_identity(&self) -> ProcessIdentity {
-        *self.identity.borrow()
+        ProcessIdentity {
+            cluster_uid: self.cluster_uid.load(Ordering::SeqCst),
+            ..self.initial_identity
+        }
     }
 
     /// Sets `cluster_uid` unless the process has one. Returns false if it has a different one.
     pub fn bind_to_cluster(&self, cluster_uid: u64) -> bool {
-        self.identity.send_if_modified(|identity| {
-            let is_unbound = identity.cluster_uid == 0;
-            if is_unbound {
-                identity.cluster_uid = cluster_uid;
-            }
-            is_unbound
-        });
+        let ordering = Ordering::SeqCst;
+        if self.cluster_uid.compare_exchange(0, cluster_uid, ordering, ordering).is_ok() {
+            self.cluster_uid_set.notify_waiters();
+        }
         self.get_identity().cluster_uid == cluster_uid
     }
 
@@ -104,15 +110,20 @@ impl LocalProcess {
     /// Makes `stream` fail once this process's `cluster_uid` is not the one in `sent_identity`, since
     /// the handshake has then not compared it.
     pub(super) fn guard_stream(
-        &self,
+        self: &Arc<Self>,
         stream: Box<dyn Stream>,
         sent_identity: ProcessIdentity,
     ) -> Box<dyn Stream> {
         if sent_identity.cluster_uid != 0 {
             return stream;
         }
-        let mut identity = self.identity.subscribe();
-        let binding = async move { drop(identity.wait_for(|own| own.cluster_uid != 0).await) };
+        let process = self.clone();
+        let binding = async move {
+            let cluster_uid_set = process.cluster_uid_set.notified();
+            if process.get_identity().cluster_uid == 0 {
+                cluster_uid_set.await;
+            }
+        };
         Box::new(UnboundStream { stream, binding: binding.boxed().fuse() })
     }
 }
