@@ -61,6 +61,31 @@ fn version_rises_with_the_last_node_and_then_excludes_older_nodes() {
     result.unwrap();
 }
 
+#[test]
+fn version_waits_for_running_replay_nodes_and_not_for_failed_ones() {
+    let result = forklog_simenv::run_test(0, async |simulation| {
+        let mut settings = ClusterSettings { replay_node_count: 2, ..ClusterSettings::default() };
+        settings.node_config.max_protocol_version = Some(4);
+        let mut scenario = Scenario::new(Cluster::start(simulation, &settings)?);
+        scenario.cluster.wait_for_replay_nodes().await?;
+        scenario.cluster.replay_nodes[1].destroy();
+        for index in 0..3 {
+            restart_node(&mut scenario, index, 5).await?;
+            assert_eq!(get_cluster_version(&scenario).await?, 4);
+        }
+        scenario.cluster.wait_for_replay_nodes().await?;
+
+        let cluster = Rc::get_mut(&mut scenario.cluster).expect("the scenario has one client");
+        let node = &mut cluster.replay_nodes[0];
+        node.host.kill_process();
+        node.config.max_protocol_version = None;
+        node.start_server()?;
+        scenario.cluster.wait_for_replay_nodes().await?;
+        get_cluster_version(&scenario).await
+    });
+    assert_eq!(result.unwrap(), 5);
+}
+
 /// The bytes are spelled out, because every release must keep this encoding.
 #[test]
 fn handshake_selects_the_highest_common_version_or_names_both_ranges() {
