@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use forklog_api::NodeRole;
 use forklog_cluster::protocol::JoinCluster;
 use forklog_cluster::{
     Cluster, PeerVerification, RequestError, Result, change_topology, describe_duplicate,
@@ -68,6 +69,7 @@ pub(crate) async fn check_guest(
     {
         return Ok(());
     }
+    map.check_node_role(node_id, NodeRole::Storage).map_err(RequestError::refused)?;
     let entry = map.topology.nodes.get(&node_id);
     match cluster.peers.verify_process(node_id, identity).await {
         PeerVerification::Verified => Ok(()),
