@@ -274,3 +274,18 @@ def test_restored_cluster_deletes_nothing_until_it_claims_the_directory(
         assert list_objects() == objects
         cluster.run_command("cluster", "claim-objects")
         wait_until(lambda: list_objects() == ["owner"], "all objects to be deleted")
+
+
+def test_sweep_deletes_the_staged_file_of_a_killed_upload(tmp_path: Path, name: str) -> None:
+    with run_cluster(
+        tmp_path, [*SETTINGS, f"object_store_url=file://{tmp_path}/objects"]
+    ) as cluster:
+        client = ConfluentClient(cluster.bootstrap_servers)
+        client.create_topic(name, configs=EVICTED)
+        expected = produce_records(client, name, 3)
+        wait_until(lambda: list(tmp_path.glob("objects/*/*/*-*")), "an object")
+        path = next(tmp_path.glob("objects/*/*/*-*"))
+        staged_path = path.with_name(f"{path.name[:8]}-{'0' * 16}#1")
+        staged_path.write_bytes(b"partial content")
+        wait_until(lambda: not staged_path.exists(), "the staged file to be deleted")
+        assert client.read_topic(name) == expected

@@ -5,6 +5,7 @@ mod durable_write;
 mod network;
 mod object_store;
 mod runtime;
+mod staged_files;
 
 use std::io;
 use std::sync::Arc;

@@ -3,13 +3,14 @@
 
 use std::io;
 use std::ops::Range;
+use std::path::PathBuf;
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::stream::{self, BoxStream};
-use futures::{FutureExt, StreamExt, TryStreamExt};
+use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt};
 use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey};
 use object_store::local::LocalFileSystem;
 use object_store::path::Path;
@@ -18,6 +19,7 @@ use object_store::{Error, GetOptions, ObjectStoreExt, PutMode, PutPayload, Retry
 use tokio::runtime::Handle;
 
 use super::runtime::start_pool;
+use super::staged_files::{delete_staged_files, list_names_with_staged};
 use crate::{ObjectStore, ObjectStores};
 
 /// The crate's default of 10 retries in 3 minutes would hold a fetch. Callers retry too.
@@ -57,18 +59,19 @@ fn open_bucket(bucket: &str) -> io::Result<AmazonS3> {
 impl ObjectStores for SystemObjectStores {
     fn open_store(&self, url: &str) -> io::Result<Arc<dyn ObjectStore>> {
         let parse_prefix = |prefix| Path::parse(prefix).map_err(io::Error::other);
-        Ok(Arc::new(SystemObjectStore(match url.split_once("://") {
+        Ok(Arc::new(match url.split_once("://") {
             Some(("s3", location)) => {
                 let (bucket, prefix) = location.split_once('/').unwrap_or((location, ""));
                 let store = open_bucket(bucket)?;
-                Arc::new(PrefixStore::new(store, parse_prefix(prefix)?))
+                SystemObjectStore(Arc::new(PrefixStore::new(store, parse_prefix(prefix)?)), None)
             }
             Some(("file", directory)) => {
                 let store = LocalFileSystem::new().with_fsync(true);
-                Arc::new(PrefixStore::new(store, parse_prefix(directory)?))
+                let store = Arc::new(PrefixStore::new(store, parse_prefix(directory)?));
+                SystemObjectStore(store, Some(directory.into()))
             }
             _ => return Err(io::Error::other("expected an s3:// or a file:// URL")),
-        })))
+        }))
     }
 }
 
@@ -88,7 +91,8 @@ fn convert_error(error: Error) -> io::Error {
     io::Error::new(kind, (message + &cause.unwrap_or_default()).replace('\n', " "))
 }
 
-struct SystemObjectStore(Arc<dyn object_store::ObjectStore>);
+/// The path is the directory of a `file://` URL.
+struct SystemObjectStore(Arc<dyn object_store::ObjectStore>, Option<PathBuf>);
 
 impl SystemObjectStore {
     async fn put_payload(&self, key: &str, payload: PutPayload, mode: PutMode) -> io::Result<()> {
@@ -120,6 +124,9 @@ impl ObjectStore for SystemObjectStore {
     }
 
     async fn delete_objects(&self, keys: Vec<String>) -> io::Result<()> {
+        if let Some(root) = &self.1 {
+            delete_staged_files(root.clone(), keys.clone()).await?;
+        }
         let mut results =
             self.0.delete_stream(stream::iter(keys).map(|key| Ok(key.into())).boxed());
         while let Some(result) = results.next().await {
@@ -132,6 +139,10 @@ impl ObjectStore for SystemObjectStore {
     }
 
     fn list_names(&self, directory: &str) -> BoxStream<'static, io::Result<String>> {
+        if let Some(root) = &self.1 {
+            let names = list_names_with_staged(root.join(directory));
+            return names.map_ok(|names| stream::iter(names).map(Ok)).try_flatten_stream().boxed();
+        }
         let objects = self.0.list(Some(&directory.into())).map_err(convert_error);
         objects.map_ok(|object| object.location.filename().unwrap_or_default().to_owned()).boxed()
     }
