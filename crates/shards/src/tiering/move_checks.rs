@@ -8,6 +8,7 @@ use std::time::Duration;
 use forklog_cluster::Result;
 use forklog_core::shard::{Chunk, Shard};
 use forklog_core::{LogId, ShardId};
+use forklog_storage::SegmentError;
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
@@ -64,6 +65,21 @@ pub(crate) async fn request_move_check(service: &ShardService, shard_id: ShardId
     Ok(false)
 }
 
+/// A node for which the store fails must be able to leave, and so must one of a suspended cluster,
+/// where no node passes the check of ownership.
+async fn read_length_on_any_node(
+    tiering: &Tiering,
+    (shard_id, object_id): ObjectKey,
+) -> Result<u64> {
+    if let Ok(lengths) = tiering.read_object_lengths(shard_id, vec![object_id]).await {
+        return Ok(lengths[0]);
+    }
+    if let Ok(lengths) = tiering.read_peer_lengths(shard_id, &[object_id], |_| true).await {
+        return Ok(lengths[0]);
+    }
+    Ok(tiering.objects.client.read_length(shard_id, object_id).await.map_err(SegmentError::Io)?)
+}
+
 /// Returns whether the object holds `chunks`. Otherwise it replaces the object.
 async fn check_object(
     service: &ShardService,
@@ -71,11 +87,7 @@ async fn check_object(
     chunks: Vec<(LogId, Chunk)>,
 ) -> Result<bool> {
     let tiering = service.get_tiering()?;
-    // A node for which the store fails must still be able to leave.
-    let length = match tiering.read_object_lengths(shard_id, vec![object_id]).await {
-        Ok(lengths) => lengths[0],
-        Err(_) => tiering.read_peer_lengths(shard_id, &[object_id], |_| true).await?[0],
-    };
+    let length = read_length_on_any_node(tiering, (shard_id, object_id)).await?;
     let plan = move |shard: &Shard| plan_replacement((shard_id, shard), chunks, length);
     let Some(upload) = tiering.query_shard(shard_id, plan).await? else { return Ok(true) };
     replace_object(service, (object_id, length), upload).await.map(|()| false)

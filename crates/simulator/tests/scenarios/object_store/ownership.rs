@@ -274,3 +274,27 @@ fn a_claim_replaces_a_deleted_or_corrupt_owner_object() {
         scenario.append_evicted_records(0..300).await
     });
 }
+
+#[test]
+fn a_node_of_a_suspended_cluster_is_drained() {
+    let mut settings = create_settings(|config| config.local_retention_ms = 3_600_000);
+    settings.spare_node_count = 1;
+    run_scenario_with(&settings, async |scenario| {
+        let cluster = &scenario.cluster;
+        scenario.append_records(TOPIC, 0..300).await?;
+        scenario.wait_until_uploaded().await?;
+        let restore_volumes = scenario.take_volume_snapshots();
+        scenario.restart_cluster().await?;
+        scenario.wait_until_uploaded().await?;
+        restore_volumes();
+        cluster.start_servers()?;
+        cluster.start_spare_node()?;
+        scenario.wait_for_problem("forklog cluster claim-objects").await?;
+        let node = &cluster.nodes[0];
+        let drain = async || node.execute_admin(AdminRequest::DrainNode { node_id: 1 }).await;
+        wait_until(TIMEOUT, drain).await?;
+        sleep(TIMEOUT).await;
+        assert_eq!(node.get_segment_bytes(), 0);
+        scenario.check_records(TOPIC, 0..300).await
+    });
+}
