@@ -10,6 +10,9 @@ above `i64::MAX` milliseconds. A limit on the digits of each number was consider
 
 A Kafka response of 2 GiB panicked too, when its length was written. `encode_response` now returns an error before it allocates, which closes that connection.
 
+About 150,000 Kafka, HTTP and MCP requests with boundary values in their fields then ran against a build that checks overflow. They found one more panic, which a release build does not have:
+the leader hint for a refused append to a negative partition overflowed.
+
 **Tests.** `refuses_terms_that_add_up_to_the_limit_of_duration`, `parses_every_short_text_as_humantime_does`, `response_of_two_gibibytes_is_an_error`.
 
 **Cost.** One more pass over each response other than Fetch, to compute its size; not measured.

@@ -49,7 +49,7 @@ empty for 250 ms, new connections get the time at which it last did. `TCP_INFO` 
 | Requests | Check |
 | --- | --- |
 | Creations, drops, configs, partitions, leases, shares, acceptance, users, node states | At apply, by the effects of the command. The match has no default, so a new command must be classified. |
-| Produce, HTTP appends, DeleteRecords, OffsetCommit, OffsetDelete | The name is resolved to an ID. The catalog is asked only if that log is newer than the last response. `acks=0` is exempt, since a refusal would lose its records. |
+| Produce, HTTP appends, DeleteRecords, OffsetCommit, OffsetDelete | The name is resolved to an ID. The catalog is asked only if that log is newer than the last response. |
 | DeleteRecords up to the end | Also at apply. |
 | DeleteGroups, OffsetDelete and OffsetCommit after a retry | In the coordinator's memory, since groups must work without the controller. Two terms of the shard since the last response also refuse. |
 | Promotion | At its start in the catalog, and by a fence in the shard. |
@@ -69,6 +69,4 @@ Refusing at once also refused the second of two concurrent promotions of one for
 
 ## What remains
 
-- A request that got no answer, and that nothing has superseded, can still run. A promotion then takes the records that the fork has at that time, unless it has `expected_record_count`.
-- A request that is pipelined behind a refused one, and that arrives after the refusal was written, looks like its retry.
-- An append's refusal is not recorded, since appends must work without the controller.
+A request that got no answer, and that nothing has superseded, can still run. For the rest, see [the late requests that still ran](bug-late-requests-still-run.md).

@@ -2,21 +2,32 @@
 
 import contextlib
 import http.client
+import json
 import os
 import re
 import signal
 import threading
+import time
 from collections.abc import Iterator
 
 import confluent_kafka
 import kafka
 import pytest
+from kafka.protocol.admin import DeleteTopicsRequest
 
 from support.clients import ConfluentClient
 from support.cluster import Cluster, Node, run_cluster
-from support.http import HttpClient
+from support.http import HttpClient, get_records_path
 from support.proxy import run_proxy
-from support.raw import Connection, build_metadata
+from support.raw import (
+    Connection,
+    ErrorCode,
+    RawClient,
+    build_batch,
+    build_metadata,
+    build_produce,
+    is_retriable,
+)
 from support.waiting import TIMEOUT_S, wait_until
 
 DELETE_TOPICS_API_KEY = 20
@@ -131,10 +142,7 @@ def test_pipelined_http_request_is_as_old_as_the_one_before_it(
     cluster: Cluster, api: HttpClient, topic: str, fork: str
 ) -> None:
     api.create_fork(fork, topic)
-    connection = http.client.HTTPConnection(cluster.get_node().http_address, timeout=TIMEOUT_S)
-    with contextlib.closing(connection):
-        connection.request("GET", "/v1/principal")
-        connection.getresponse().read()
+    with contextlib.closing(open_idle_http_connection(cluster.get_node())) as connection:
         api.fetch_json("DELETE", f"/v1/forks/{fork}")
         api.create_fork(fork, topic)
         targets = ["GET /v1/forks", f"DELETE /v1/forks/{fork}", f"DELETE /v1/forks/{fork}"]
@@ -146,3 +154,91 @@ def test_pipelined_http_request_is_as_old_as_the_one_before_it(
     # The refusal ends the connection, so the third request does not run.
     assert re.findall(rb"HTTP/1.1 (\d+)", responses) == [b"200", b"503"]
     api.fetch_json("GET", f"/v1/forks/{fork}")
+
+
+def open_idle_http_connection(node: Node) -> http.client.HTTPConnection:
+    connection = http.client.HTTPConnection(node.http_address, timeout=TIMEOUT_S)
+    connection.request("GET", "/v1/principal")
+    connection.getresponse().read()
+    return connection
+
+
+def test_late_append_without_acks_does_not_reach_a_newer_fork(
+    api: HttpClient, raw: RawClient, topic: str, fork: str
+) -> None:
+    api.create_fork(fork, topic)
+    connection, producer_ids = raw.connect_leader(fork), [raw.allocate_producer_id() for _ in "ab"]
+    # The connection of a topic ends too.
+    assert connection.produce_batch(topic, build_batch([b"kept"], producer_ids[0])).error_code == 0
+    api.fetch_json("DELETE", f"/v1/forks/{fork}")
+    api.create_fork(fork, topic)
+    for producer_id in producer_ids:
+        connection.send_requests(build_produce(fork, build_batch([b"late"], producer_id), acks=0))
+        time.sleep(0.1)
+    assert api.read_values(fork) == ["kept"]
+    assert connection.receive_frame() is None
+    batch = build_batch([b"new"], producer_ids[0])
+    raw.connect_leader(fork).send_requests(build_produce(fork, batch, acks=0))
+    wait_until(lambda: api.read_values(fork) == ["kept", "new"], "the new connection's append")
+
+
+def test_deletion_behind_a_refused_one_spares_the_recreated_topic(
+    cluster: Cluster, confluent: ConfluentClient, api: HttpClient, topic: str
+) -> None:
+    with contextlib.closing(Connection(cluster.get_node().kafka_address)) as connection:
+        connection.call(build_metadata(topic))
+        confluent.delete_topic(topic)
+        confluent.create_topic(topic)
+        for _ in range(2):
+            request = DeleteTopicsRequest(version=3, topic_names=[topic], timeout_ms=5000)
+            connection.send_requests(request)
+            time.sleep(0.1)
+        for _ in range(2):
+            assert is_retriable(connection.receive_response().responses[0].error_code)
+    assert api.read_values(topic) == []
+
+
+def set_size_limit(cluster: Cluster, topic: str, byte_count: int) -> None:
+    cluster.run_command("topic", "alter", topic, "--config", f"max.message.bytes={byte_count}")
+
+
+def test_append_does_not_follow_the_final_refusal_of_its_retry(
+    cluster: Cluster, api: HttpClient, raw: RawClient, topic: str
+) -> None:
+    batch = build_batch([b"x" * 5000], raw.allocate_producer_id())
+    connection = raw.connect_leader(topic)
+    connection.call(build_metadata(topic))
+    path, body = get_records_path(topic), {"records": [{"value": "x" * 5000}]}
+    headers, node = {"Idempotency-Key": "1"}, cluster.get_node()
+    with contextlib.closing(open_idle_http_connection(node)) as http_connection:
+        set_size_limit(cluster, topic, 1000)
+        retry = raw.connect_leader(topic).produce_batch(topic, batch)
+        assert retry.error_code == ErrorCode.MESSAGE_TOO_LARGE
+        assert HttpClient(node.http_address).send_request("POST", path, body, headers).status == 413
+        set_size_limit(cluster, topic, 10_000)
+        assert is_retriable(connection.produce_batch(topic, batch).error_code)
+        http_connection.request("POST", path, json.dumps(body), headers)
+        assert http_connection.getresponse().status == 503
+    assert api.read_values(topic) == []
+    assert connection.produce_batch(topic, batch).base_offset == 0
+
+
+def test_old_promotion_takes_no_record_that_may_have_followed_it(
+    cluster: Cluster, confluent: ConfluentClient, api: HttpClient, name: str, fork: str
+) -> None:
+    confluent.create_topic(name, 1, {"fork.promote.enable": "true"})
+    forks = [f"{fork}-changed", f"{fork}-unchanged"]
+    for fork_name in forks:
+        api.create_fork(fork_name, name)
+        api.append_values(fork_name, [fork_name])
+    # The clock of append times runs ahead by up to a report's lag.
+    time.sleep(0.5)
+    connections = [open_idle_http_connection(cluster.get_node()) for _ in forks]
+    time.sleep(1.2)
+    api.append_values(forks[0], ["unreviewed"])
+    for connection, fork_name, expected_status in zip(connections, forks, [503, 200], strict=True):
+        with contextlib.closing(connection):
+            connection.request("POST", f"/v1/forks/{fork_name}/promote")
+            assert connection.getresponse().status == expected_status
+    assert api.read_values(name) == forks[1:]
+    assert api.fetch_json("POST", f"/v1/forks/{forks[0]}/promote")["promoted_record_count"] == 2

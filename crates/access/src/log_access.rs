@@ -44,7 +44,7 @@ impl LogAccess {
         Self {
             names: NameResolver { cluster: cluster.clone(), directory: directory.clone() },
             confirmer: MapConfirmer::start(cluster.clone()),
-            guards: RequestGuards { cluster: cluster.clone() },
+            guards: RequestGuards::new(cluster.clone()),
             metrics: TrafficMetrics::default(),
             cluster,
             admission,

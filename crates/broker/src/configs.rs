@@ -23,9 +23,10 @@ use forklog_kafka::protocol::messages::{
 use forklog_kafka::protocol::protocol::StrBytes;
 use forklog_logs::{Target, get_mode, list_inherited_partitions};
 use forklog_operations::{FIXED_CONFIGS, alter_topic, resolve_fork_points, summarize_fork};
+use tokio::time::Instant;
 
 use crate::client::Client;
-use crate::responses::{split_admin_error, split_error};
+use crate::responses::{delay_late_refusal, split_admin_error, split_error};
 
 /// A wide fork's `fork.offsets` has tens of kilobytes.
 const MAX_DESCRIBED_RESOURCES: usize = 2000;
@@ -254,7 +255,7 @@ impl Client {
         &self,
         request: AlterConfigsRequest,
     ) -> AlterConfigsResponse {
-        let mut response = AlterConfigsResponse::default();
+        let (mut response, start_time) = (AlterConfigsResponse::default(), Instant::now());
         for resource in request.resources {
             let alter = async {
                 check_topic_resource(resource.resource_type)?;
@@ -275,7 +276,8 @@ impl Client {
             };
             let mut entry = alter_configs_response::AlterConfigsResourceResponse::default()
                 .with_resource_type(resource.resource_type);
-            (entry.error_code, entry.error_message) = split_admin_error(&alter.await);
+            let result = delay_late_refusal(start_time, alter.await).await;
+            (entry.error_code, entry.error_message) = split_admin_error(&result);
             response.responses.push(entry.with_resource_name(resource.resource_name));
         }
         response
@@ -285,7 +287,8 @@ impl Client {
         &self,
         request: IncrementalAlterConfigsRequest,
     ) -> IncrementalAlterConfigsResponse {
-        let mut response = IncrementalAlterConfigsResponse::default();
+        let (mut response, start_time) =
+            (IncrementalAlterConfigsResponse::default(), Instant::now());
         for resource in request.resources {
             let alter = async {
                 check_topic_resource(resource.resource_type)?;
@@ -312,7 +315,8 @@ impl Client {
             let mut entry =
                 incremental_alter_configs_response::AlterConfigsResourceResponse::default()
                     .with_resource_type(resource.resource_type);
-            (entry.error_code, entry.error_message) = split_admin_error(&alter.await);
+            let result = delay_late_refusal(start_time, alter.await).await;
+            (entry.error_code, entry.error_message) = split_admin_error(&result);
             response.responses.push(entry.with_resource_name(resource.resource_name));
         }
         response

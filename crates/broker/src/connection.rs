@@ -148,13 +148,24 @@ impl Connection {
         Ok(())
     }
 
+    /// After a shutdown, the client receives no response.
+    pub(crate) fn record_response(&mut self) {
+        if self.shutdown_time.is_none() {
+            self.origin_tracker.record_response(&self.client.access.cluster);
+        }
+    }
+
     pub(crate) fn finish_request(&mut self, outcome: Outcome) -> io::Result<()> {
         self.pipelined_bytes -= self.request_sizes.pop_front().expect("each request has a size").0;
-        self.origin_tracker.record_response(&self.client.access.cluster);
+        let has_response = !matches!(&outcome, Outcome::Produce(o) if !o.is_response_expected);
         match outcome {
-            Outcome::Produce(outcome) => self.finish_produce(outcome),
-            Outcome::Topics(outcome) => self.finish_topic_request(outcome),
+            Outcome::Produce(outcome) => self.finish_produce(outcome)?,
+            Outcome::Topics(outcome) => self.finish_topic_request(outcome)?,
         }
+        if has_response {
+            self.record_response();
+        }
+        Ok(())
     }
 }
 

@@ -27,11 +27,12 @@ use forklog_kafka::protocol::messages::{
 use forklog_kafka::records::RecordPosition;
 use forklog_logs::{PartitionReader, Target};
 use futures::StreamExt;
+use tokio::time::Instant;
 use uuid::Uuid;
 
 use crate::client::Client;
 use crate::deadlines::finish_fork_work;
-use crate::responses::split_error;
+use crate::responses::{delay_late_refusal, split_error};
 
 const LATEST: i64 = -1;
 const EARLIEST: i64 = -2;
@@ -270,6 +271,7 @@ impl Client {
         &mut self,
         request: DeleteRecordsRequest,
     ) -> DeleteRecordsResponse {
+        let start_time = Instant::now();
         let topics = request
             .topics
             .iter()
@@ -286,7 +288,8 @@ impl Client {
             if let Ok(ConfirmedLog { target, .. }) = &log
                 && let Entry::Vacant(entry) = name_checks.entry(target.get_id())
             {
-                entry.insert(self.check_name_not_reused(target).await);
+                let result = self.check_name_not_reused(target).await;
+                entry.insert(delay_late_refusal(start_time, result).await);
             }
             is_relative |= partition.offset == LATEST;
             results.push(log.and_then(|log| {
@@ -313,6 +316,7 @@ impl Client {
         } else {
             self.access.appender.delete_records(guard, starts).await
         };
+        let commit = delay_late_refusal(start_time, commit).await;
         let commit = commit.map_err(|error| RequestError::timed_out(error.message));
         let mut results = results
             .into_iter()

@@ -7,9 +7,10 @@ use forklog_kafka::protocol::messages::create_partitions_request::CreatePartitio
 use forklog_kafka::protocol::messages::create_partitions_response::CreatePartitionsTopicResult;
 use forklog_kafka::protocol::messages::{CreatePartitionsRequest, CreatePartitionsResponse};
 use forklog_operations::add_partitions;
+use tokio::time::Instant;
 
 use crate::client::Client;
-use crate::responses::split_admin_error;
+use crate::responses::{delay_late_refusal, split_admin_error};
 
 impl Client {
     async fn grow_topic(&self, topic: &CreatePartitionsTopic, is_dry_run: bool) -> Result<()> {
@@ -30,9 +31,10 @@ impl Client {
         &self,
         request: CreatePartitionsRequest,
     ) -> CreatePartitionsResponse {
-        let mut response = CreatePartitionsResponse::default();
+        let (mut response, start_time) = (CreatePartitionsResponse::default(), Instant::now());
         for topic in request.topics {
             let result = self.grow_topic(&topic, request.validate_only).await;
+            let result = delay_late_refusal(start_time, result).await;
             let mut entry = CreatePartitionsTopicResult::default().with_name(topic.name);
             (entry.error_code, entry.error_message) = split_admin_error(&result);
             response.results.push(entry);

@@ -165,7 +165,7 @@ impl Connection {
                     let permit = self.request_permit.take().filter(|_| !is_long_poll(&header));
                     self.handle_request(header, body).await?;
                     drop(permit);
-                    self.origin_tracker.record_response(&self.client.access.cluster);
+                    self.record_response();
                     self.write_response(&mut writer, window, class).await?;
                 }
                 None if self.client.principal.is_agent()

@@ -1,10 +1,17 @@
 //! The parts that several responses share.
 
+use std::time::Duration;
+
 use forklog_cluster::{BrokerEntry, ClientRoutes, Cluster, Result};
 use forklog_core::TopicId;
+use forklog_core::catalog::CatalogError;
 use forklog_kafka::protocol::ResponseError;
 use forklog_kafka::protocol::protocol::StrBytes;
+use tokio::time::{Instant, sleep_until};
 use uuid::Uuid;
+
+/// Several retransmission timeouts of TCP.
+const LATE_REFUSAL_DELAY: Duration = Duration::from_secs(1);
 
 /// Each broker's ID, host, port and rack.
 pub(crate) fn list_brokers(routes: &ClientRoutes) -> Vec<(i32, StrBytes, i32, Option<StrBytes>)> {
@@ -51,4 +58,20 @@ pub(crate) fn split_admin_error<T>(result: &Result<T>) -> (i16, Option<StrBytes>
         },
         message,
     )
+}
+
+/// The error has no code of its own, since stock clients must know the code.
+pub(crate) fn is_refused_as_late<T>(result: &Result<T>) -> bool {
+    result.as_ref().is_err_and(|error| error.message == CatalogError::Superseded.to_string())
+}
+
+/// A copy of a late request that is further back in the link looks like its retry if it arrives after
+/// the refusal, and is refused too if it arrives before.
+///
+/// `start_time` is that of the whole request, so that its entries share one delay.
+pub(crate) async fn delay_late_refusal<T>(start_time: Instant, result: Result<T>) -> Result<T> {
+    if is_refused_as_late(&result) {
+        sleep_until(start_time + LATE_REFUSAL_DELAY).await;
+    }
+    result
 }

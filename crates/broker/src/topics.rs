@@ -18,11 +18,12 @@ use forklog_kafka::protocol::messages::{
 };
 use forklog_operations::{Operations, create_fork, create_topic, drop_topic_or_fork};
 use futures::StreamExt;
+use tokio::time::Instant;
 use uuid::Uuid;
 
 use crate::client::Client;
 use crate::configs::require_value;
-use crate::responses::split_admin_error;
+use crate::responses::{delay_late_refusal, split_admin_error};
 
 const CONCURRENT_OPERATIONS: usize = 256;
 
@@ -102,6 +103,7 @@ async fn create(
 
 impl Client {
     pub(crate) async fn create_topics(&self, request: CreateTopicsRequest) -> CreateTopicsResponse {
+        let start_time = Instant::now();
         let mut name_counts = BTreeMap::<_, usize>::new();
         for topic in &request.topics {
             *name_counts.entry(topic.name.clone()).or_default() += 1;
@@ -144,6 +146,7 @@ impl Client {
                 .environment
                 .spawn_with_handle(class.get_worker_pool(), creation)
                 .await;
+            let result = delay_late_refusal(start_time, result).await;
             (entry.error_code, entry.error_message) = split_admin_error(&result);
             if let Ok((topic_id, partition_count)) = result {
                 entry.topic_id =
@@ -161,6 +164,7 @@ impl Client {
     }
 
     pub(crate) async fn delete_topics(&self, request: DeleteTopicsRequest) -> DeleteTopicsResponse {
+        let start_time = Instant::now();
         let named = request.topic_names.into_iter().map(|name| (Some(name), Uuid::nil()));
         let topics: Vec<_> = request
             .topics
@@ -193,6 +197,7 @@ impl Client {
                 .spawn_with_handle(if is_topic { Pool::Background } else { Pool::Fork }, deletion)
                 .await;
             let mut entry = DeletableTopicResult::default().with_name(name).with_topic_id(uuid);
+            let result = delay_late_refusal(start_time, result).await;
             (entry.error_code, entry.error_message) = split_admin_error(&result);
             if let Ok(target) = result {
                 (entry.name, entry.topic_id) = (

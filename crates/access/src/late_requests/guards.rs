@@ -13,6 +13,7 @@ use forklog_core::catalog::{
 use forklog_logs::Target;
 use tokio::time::timeout;
 
+use super::refused_appends::RefusedAppends;
 use crate::principal::Principal;
 
 /// After this long without the controller, a request for a topic is refused. Its retry needs no check.
@@ -20,9 +21,14 @@ const TOPIC_CHECK_TIMEOUT: Duration = Duration::from_millis(200);
 
 pub struct RequestGuards {
     pub(crate) cluster: Arc<Cluster>,
+    pub(super) refused_appends: [RefusedAppends; 2],
 }
 
 impl RequestGuards {
+    pub(crate) fn new(cluster: Arc<Cluster>) -> Self {
+        Self { cluster, refused_appends: Default::default() }
+    }
+
     pub fn guards_requests(&self) -> bool {
         self.cluster.map.load().protocol_version >= RELEASE_0_2_VERSION
     }

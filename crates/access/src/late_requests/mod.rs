@@ -3,6 +3,7 @@
 mod audit;
 mod classification;
 mod guards;
+mod refused_appends;
 mod send_time;
 
 pub use self::audit::AuditedAction;

@@ -22,7 +22,10 @@ use uuid::Uuid;
 use super::sources::ResolvedSources;
 use crate::client::Client;
 use crate::connection::{Connection, Outcome};
+use crate::responses::is_refused_as_late;
 use crate::session::{PartitionAppend, ProduceOutcome, RetryHistory, TrackedBatch};
+
+const MAX_CHECKED_ID_COUNT: usize = 256;
 
 /// The batches of one request that one shard appends in one entry.
 #[derive(Default)]
@@ -64,15 +67,36 @@ impl Connection {
             (topic.name.clone(), target)
         });
         let mut targets: Vec<_> = targets.collect();
-        // Without a response, a refusal would lose the records.
-        for (_, result) in targets.iter_mut().filter(|_| request.acks != 0) {
-            if let Ok(target) = result
-                && let Err(error) = client.check_name_not_reused(target).await
-            {
+        for (_, result) in &mut targets {
+            let check = match result {
+                Ok(target) if request.acks == 0 => self.check_unanswered_append(target).await,
+                Ok(target) => self.client.check_name_not_reused(target).await,
+                Err(_) => continue,
+            };
+            if let Err(error) = check {
                 *result = Err(error);
             }
         }
         targets
+    }
+
+    /// With `acks=0` no response makes the connection's next request more recent. So a target is
+    /// checked once, and after a refusal the client needs a new connection.
+    async fn check_unanswered_append(&mut self, target: &Target) -> Result<()> {
+        let checked_ids = &mut self.produce_state.checked_ids;
+        if checked_ids.contains(&target.get_id()) {
+            return Ok(());
+        }
+        let result = self.client.check_name_not_reused(target).await;
+        if result.is_ok() {
+            if checked_ids.len() >= MAX_CHECKED_ID_COUNT {
+                checked_ids.clear();
+            }
+            checked_ids.insert(target.get_id());
+        } else if !target.is_fork() || is_refused_as_late(&result) {
+            self.produce_state.has_late_append = true;
+        }
+        result
     }
 
     /// Returns once the batches are queued in their shards, which fixes their order.
@@ -134,8 +158,15 @@ impl Connection {
                     check_request(request.acks, request.transactional_id.is_some())?;
                     route_check.clone().transpose()?;
                     // Only an idempotent producer keeps its order across a retry.
-                    if header.is_some_and(|header| header.producer_id >= 0) {
+                    if let Some(header) = header.filter(|header| header.producer_id >= 0) {
                         metadata_check.take().transpose()?;
+                        if request.acks != 0 {
+                            let source = (topic.name.as_str(), partition, header.producer_id);
+                            client
+                                .access
+                                .guards
+                                .check_append_not_refused(&client.principal, source)?;
+                        }
                     }
                     let target = &topics[topic_index].1;
                     let (key, item, batch, content) = client

@@ -18,13 +18,21 @@ use crate::session::{ProduceOutcome, TrackedBatch};
 
 /// A client that never reads does not notice a shutdown of the node's direction.
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(1);
+/// Final errors whose cause is a config, a quota or a grant, and can end.
+const TRANSIENT_REFUSALS: [ResponseError; 3] = [
+    ResponseError::MessageTooLarge,
+    ResponseError::PolicyViolation,
+    ResponseError::TopicAuthorizationFailed,
+];
 
 impl Connection {
     /// The end of its connection is the only signal that a client with `acks=0` gets. A fork's refusal
     /// must cost no topic a reconnection, so it ends only a connection that no topic has used. The node
     /// reads on, because records for other topics can be among those already sent.
     fn signal_refusal(&mut self, error: RequestError, is_of_topic: bool) -> io::Result<()> {
-        let is_closed = (is_of_topic || !self.client.has_production_traffic)
+        let is_closed = (is_of_topic
+            || self.produce_state.has_late_append
+            || !self.client.has_production_traffic)
             && self.shutdown_time.get_or_insert_with(Instant::now).elapsed() > SHUTDOWN_TIMEOUT;
         if is_closed { Err(io::Error::other(error.message)) } else { Ok(()) }
     }
@@ -67,14 +75,23 @@ impl Connection {
                 }
                 Err(error) => {
                     metrics.append_errors.record_error(&error);
+                    if let Some(header) = append.header.filter(|header| header.producer_id >= 0)
+                        && TRANSIENT_REFUSALS.iter().any(|&code| error.is(code))
+                    {
+                        let source = (name.as_str(), append.partition, header.producer_id);
+                        self.client
+                            .access
+                            .guards
+                            .record_refused_append(&self.client.principal, source);
+                    }
                     if error.is(ResponseError::RequestTimedOut) {
                         self.produce_state.session_id = None;
                     }
                     if let Ok(target) = target
                         && api_version >= 10
                         && error.is(ResponseError::NotLeaderOrFollower)
-                        && let shard_id =
-                            target.get_placement().get_shard_id(append.partition as u32)
+                        && let Ok(index) = target.check_partition(append.partition)
+                        && let shard_id = target.get_placement().get_shard_id(index)
                         && let Some((leader, epoch)) =
                             self.client.find_other_leader(target, shard_id)
                     {

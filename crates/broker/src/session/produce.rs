@@ -1,8 +1,9 @@
 //! The state of a connection's Produce requests.
 
 use forklog_cluster::Result;
+use forklog_core::TopicId;
 use forklog_core::shard::{Appended, SessionId};
-use forklog_env::HashMap;
+use forklog_env::{HashMap, HashSet};
 use forklog_kafka::protocol::messages::{RequestHeader, TopicName};
 use forklog_kafka::records::{BatchDigest, BatchHeader};
 use forklog_logs::Target;
@@ -34,6 +35,10 @@ pub(crate) struct ProduceOutcome {
 pub(crate) struct ProduceState {
     /// Forks that were validated after all buffered requests had arrived.
     pub targets: HashMap<String, Target>,
+    /// The targets of appends with `acks=0` that have passed the check for a reused name.
+    pub checked_ids: HashSet<TopicId>,
+    /// One has not, so its refusal ends the connection, also for a fork beside a topic.
+    pub has_late_append: bool,
     pub retries: RetryTracker,
     /// `None` after a response that leaves the outcome of a batch unknown.
     pub session_id: Option<SessionId>,

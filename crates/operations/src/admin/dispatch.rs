@@ -91,9 +91,23 @@ pub async fn execute_admin(
             .run_on_confirmed_map(principal, MapDependence::Refusal, check_role)
             .await?;
     }
+    let append_source = match &request {
+        AdminRequest::AppendRecords(append) => {
+            Some((&append.name, append.partition, &append.idempotency_key, append.expected_offset))
+        }
+        _ => None,
+    };
+    if let Some(source) = append_source {
+        access.guards.check_append_not_refused(principal, source)?;
+    }
     let guarded_request = classify_request(principal, &request);
     let attempt = || Box::pin(dispatch_request(operations, principal, request.clone()));
     let result = access.confirmer.run_on_confirmed_map(principal, dependence, attempt).await;
+    if let (Some(source), Err(error)) = (append_source, &result)
+        && !error.kind.is_retriable()
+    {
+        access.guards.record_refused_append(principal, source);
+    }
     let Some(GuardedRequest { class, name, .. }) = guarded_request else { return result };
     access.guards.commit_refusal(principal, class, name, result).await
 }

@@ -10,7 +10,7 @@ use forklog_api::{
 };
 use forklog_cluster::protocol::{
     Fencing, KeyList, KeySearch, PartitionAnswer, PartitionCounts, PartitionResult, PartitionTask,
-    Promote, PromoteWithFencing, PromotionQuery,
+    Promote, PromoteWithFencing, PromotionQuery, RELEASE_0_3_VERSION,
 };
 use forklog_cluster::{RequestError, Result, TrafficClass};
 use forklog_core::catalog::CatalogError;
@@ -32,6 +32,8 @@ const ANSWER_TIMEOUT: Duration = Duration::from_secs(2);
 const FINAL_STEPS_TIMEOUT: Duration = Duration::from_secs(1);
 /// A superseded request waits this long for the other one to promote the same records.
 const CONCURRENT_REQUEST_TIMEOUT: Duration = Duration::from_secs(1);
+/// A more recent request is not compared with its records, so a busy fork cannot refuse every retry.
+const MAX_RECENT_REQUEST_AGE_US: i64 = 1_000_000;
 const RETRY_DELAY: Duration = Duration::from_millis(25);
 
 /// The partitions to ask about. With an own offset, the records below it are promoted.
@@ -141,9 +143,21 @@ pub(crate) async fn promote_fork(
 }
 
 impl Coordinator<'_> {
+    /// Without `expected_record_count`, a delayed request would take records that its sender never saw.
+    fn create_age_check(&self) -> Option<Fencing> {
+        let cluster = &self.access.cluster;
+        let send_time_us = self.principal.attempt.origin?.min_send_time.time_us;
+        let is_checked = !self.request.is_dry_run
+            && self.request.expected_record_count.is_none()
+            && cluster.get_catalog_time().time_us - send_time_us > MAX_RECENT_REQUEST_AGE_US
+            && cluster.map.load().protocol_version >= RELEASE_0_3_VERSION;
+        is_checked.then_some(Fencing::RefuseLaterRecords { send_time_ms: send_time_us / 1000 })
+    }
+
     /// Returns what forbids the promotion although no single partition does.
     async fn check_partitions(&mut self) -> Result<Option<String>> {
         self.results.clear();
+        self.fencing = self.create_age_check();
         let partitions = 0..self.fork.get_placement().partition_count;
         self.query_with_retries(partitions.map(|partition| (partition, None)).collect()).await?;
         let refusal = find_refusal(self.request, &self.results);
@@ -272,7 +286,12 @@ impl Coordinator<'_> {
     }
 
     async fn prepare_retry(&mut self, error: RequestError) -> Result<()> {
-        if !error.is_retriable() || error.is_not_found() || Instant::now() >= self.deadline {
+        let is_outdated = error.is(ResponseError::NotController);
+        if !error.is_retriable()
+            || error.is_not_found()
+            || is_outdated
+            || Instant::now() >= self.deadline
+        {
             return Err(error);
         }
         sleep(RETRY_DELAY).await;
