@@ -58,10 +58,17 @@ pub fn format_fork_offsets(offsets: &BTreeMap<u32, i64>) -> String {
 /// Parses partitions and inclusive ranges such as `0-9,42`. The result is sorted and unique, and
 /// every partition is below `partition_count`.
 pub fn parse_partitions(text: &str, partition_count: u32) -> Result<Vec<u32>, String> {
+    Ok(parse_partition_ranges(text, partition_count)?.into_iter().flatten().collect())
+}
+
+/// The partitions of [`parse_partitions`], as sorted and disjoint ranges.
+pub fn parse_partition_ranges(
+    text: &str,
+    partition_count: u32,
+) -> Result<Vec<std::ops::Range<u32>>, String> {
     if text.trim().is_empty() {
         return Err("expected partitions, such as 0-9,42, but got an empty value".into());
     }
-    // Ranges are expanded last, so that overlapping ranges cost no more than `partition_count`.
     let mut last_by_first = BTreeMap::new();
     for item in text.split(',') {
         let (first, last) = item.split_once('-').unwrap_or((item, item));
@@ -82,12 +89,14 @@ pub fn parse_partitions(text: &str, partition_count: u32) -> Result<Vec<u32>, St
         let longest = last_by_first.entry(first).or_insert(last);
         *longest = last.max(*longest);
     }
-    let mut partitions: Vec<u32> = Vec::new();
+    let (mut ranges, mut next) = (Vec::new(), 0);
     for (first, last) in last_by_first {
-        let next = partitions.last().map_or(0, |previous| previous + 1);
-        partitions.extend(first.max(next)..=last);
+        if next <= last {
+            ranges.push(first.max(next)..last + 1);
+            next = last + 1;
+        }
     }
-    Ok(partitions)
+    Ok(ranges)
 }
 
 /// The inverse of [`parse_partitions`], for sorted and unique `partitions`.

@@ -4,7 +4,7 @@ use either::Either;
 use forklog_api::{ForkPage, ForkSummary};
 use forklog_core::TopicId;
 use forklog_core::catalog::{Catalog, ForkEntry, ForkScope};
-use forklog_logs::{get_mode, list_inherited_partitions};
+use forklog_logs::get_mode;
 
 const MAX_PAGE_SIZE: usize = 10_000;
 
@@ -18,11 +18,11 @@ pub(crate) fn summarize_fork(catalog: &Catalog, entry: &ForkEntry, now_ms: i64) 
         root_topic: fork.root_name.clone(),
         owner: fork.owner.clone(),
         mode: get_mode(fork),
-        is_stopped: catalog.is_stopped(fork),
+        is_stopped: catalog.is_stopped(entry),
         shared_with: fork.shared_with.iter().map(|user| user.name.clone()).collect(),
         depth: fork.depth,
         partition_count: fork.placement.partition_count,
-        inherited_partition_count: list_inherited_partitions(fork).len() as u32,
+        inherited_partition_count: entry.inherited_partition_count,
         created_at_ms: fork.created_at_ms,
         lease_ms: catalog.get_lease_ms(fork.id),
         expires_at_ms: catalog

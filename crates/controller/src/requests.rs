@@ -117,9 +117,8 @@ impl Controller {
             ControllerRequest::FindStoppedForks(request) => {
                 respond(request, |FindStoppedForks { mut fork_ids }| {
                     replica.read_confirmed(move |catalog| {
-                        let get_descriptor = |id| Some(&catalog.get_fork_by_id(id)?.descriptor);
                         fork_ids.retain(|&id| {
-                            get_descriptor(id).is_some_and(|fork| catalog.is_stopped(fork))
+                            catalog.get_fork_by_id(id).is_some_and(|fork| catalog.is_stopped(fork))
                         });
                         fork_ids
                     })

@@ -1,6 +1,7 @@
 //! Which shard holds each partition of a topic, and the tails of all its forks.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
@@ -59,6 +60,27 @@ impl Placement {
         BTreeSet::from_iter(partitions.map(|partition| self.get_shard_id(partition))).into_iter()
     }
 
+    /// Those of `partitions` that `shard_id` holds, ascending, without a visit of the others.
+    pub fn iter_shard_partitions(
+        self,
+        shard_id: ShardId,
+        partitions: Range<u32>,
+    ) -> impl Iterator<Item = u32> + Clone {
+        let used_count = self.get_used_ranges().len();
+        (0..used_count).flat_map(move |index| {
+            let PartitionRange { first_partition, shard_count } = self.ranges[index];
+            let next_range = self.get_used_ranges().get(index + 1);
+            let end = next_range.map_or(self.partition_count, |next| next.first_partition);
+            let (start, end) = (first_partition.max(partitions.start), end.min(partitions.end));
+            let first = if start < end && shard_id < shard_count {
+                start + (shard_id + shard_count - self.get_shard_id(start)) % shard_count
+            } else {
+                end
+            };
+            (first..end).step_by(shard_count as usize)
+        })
+    }
+
     /// Adds partitions up to `partition_count`, in a cluster that now has `shard_count` shards. Once
     /// all ranges are used, they go to the shards of the last one.
     pub(crate) fn grow(&mut self, partition_count: u32, shard_count: u32) {
@@ -97,6 +119,11 @@ mod tests {
             placement.grow(placement.partition_count + 1 + 2 * step, 5 + 3 * step);
             let current = list_shard_ids(&placement);
             assert_eq!(current[..previous.len()], previous);
+            for (shard_id, partitions) in (0..30).flat_map(|id| [(id, 0..u32::MAX), (id, 4..11)]) {
+                let expected = (0..placement.partition_count)
+                    .filter(|p| partitions.contains(p) && current[*p as usize] == shard_id);
+                assert!(placement.iter_shard_partitions(shard_id, partitions.clone()).eq(expected));
+            }
             assert!(placement.iter_shard_ids().eq(BTreeSet::from_iter(current)));
         }
     }

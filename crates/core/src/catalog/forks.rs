@@ -3,7 +3,7 @@
 use std::ops::Bound;
 use std::sync::Arc;
 
-use forklog_api::AuditEvent;
+use forklog_api::{AuditEvent, FORK_PARTITIONS, parse_partition_ranges};
 use serde::{Deserialize, Serialize};
 
 use super::checkpoint::Key;
@@ -51,6 +51,10 @@ pub struct ForkEntry {
     pub(super) tail_usage: TailUsage,
     /// The index of the last command that replaced `descriptor`, or 0.
     pub(super) change_index: u64,
+    /// The continuous child of the root topic through which this fork receives the topic's records.
+    /// This and the next field are derived once, since a list or a tick handles thousands of forks.
+    pub(super) follower_id: Option<TopicId>,
+    pub inherited_partition_count: u32,
 }
 
 /// What a new fork takes from its parent.
@@ -249,7 +253,6 @@ impl Catalog {
 
     pub(super) fn insert_fork(&mut self, descriptor: ForkDescriptor, lease: Lease) {
         self.retain_baselines(&descriptor);
-        self.fork_counts.change_count(&descriptor, 1);
         self.fork_bytes += descriptor.estimate_memory_bytes();
         self.expirations.extend(lease.get_expiry_ms().map(|expiry_ms| (expiry_ms, descriptor.id)));
         self.add_to_user_index(&descriptor);
@@ -258,15 +261,16 @@ impl Catalog {
             branch.fork_ids.insert(descriptor.id);
         }
         self.fork_ids.insert(descriptor.name.clone(), descriptor.id);
-        self.forks.insert(
-            descriptor.id,
-            ForkEntry {
-                descriptor: Arc::new(descriptor),
-                lease,
-                tail_usage: TailUsage::default(),
-                change_index: 0,
-            },
-        );
+        let entry = ForkEntry {
+            follower_id: descriptor.prefixes.find_follower_id(descriptor.id),
+            inherited_partition_count: count_inherited_partitions(&descriptor),
+            descriptor: Arc::new(descriptor),
+            lease,
+            tail_usage: TailUsage::default(),
+            change_index: 0,
+        };
+        self.fork_counts.change_count(&entry, 1);
+        self.forks.insert(entry.descriptor.id, entry);
     }
 
     /// `id` is that of a fork or a branch.
@@ -289,13 +293,13 @@ impl Catalog {
     }
 
     pub(super) fn drop_fork(&mut self, fork_id: TopicId) -> String {
-        let ForkEntry { descriptor, lease, tail_usage, .. } =
-            self.forks.remove(&fork_id).expect("the fork exists");
+        let entry = self.forks.remove(&fork_id).expect("the fork exists");
+        self.fork_counts.change_count(&entry, -1);
+        let ForkEntry { descriptor, lease, tail_usage, .. } = entry;
         if let Some(expiry_ms) = lease.get_expiry_ms() {
             self.expirations.remove(&(expiry_ms, fork_id));
         }
         self.release_baselines(&descriptor);
-        self.fork_counts.change_count(&descriptor, -1);
         self.fork_bytes -= descriptor.estimate_memory_bytes();
         self.remove_from_user_index(&descriptor);
         self.release_fork(fork_id, &descriptor.owner, tail_usage);
@@ -350,6 +354,13 @@ impl Catalog {
         }
         names
     }
+}
+
+fn count_inherited_partitions(fork: &ForkDescriptor) -> u32 {
+    let partition_count = fork.placement.partition_count;
+    let selection = fork.configs.iter().find(|(name, _)| name == FORK_PARTITIONS);
+    let ranges = selection.and_then(|(_, text)| parse_partition_ranges(text, partition_count).ok());
+    ranges.map_or(partition_count, |ranges| ranges.iter().map(|r| r.end - r.start).sum())
 }
 
 /// Raises each prefix's start to the topic's committed start, below which data may be deleted.

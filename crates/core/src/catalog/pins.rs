@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
-use forklog_env::HashSet;
+use forklog_env::{HashMap, HashSet};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
@@ -15,7 +15,7 @@ use super::Catalog;
 use super::stops::ForkStops;
 use crate::fork::{Extent, ForkDescriptor};
 use crate::shard::{PinnedRanges, StopTable};
-use crate::{LogId, ShardId, TopicId};
+use crate::{LogId, Placement, ShardId, TopicId};
 
 /// Sorted and disjoint. Most dropped logs have one range, which then takes no allocation.
 type RangeSet = SmallVec<[Range<i64>; 1]>;
@@ -52,10 +52,13 @@ pub struct PinTable {
     last_id: TopicId,
     fork_ids: HashSet<TopicId>,
     start_offsets: BTreeMap<TopicId, Vec<i64>>,
-    /// By root, then by partition, with the partition's shard.
-    root_pins: BTreeMap<TopicId, Vec<(ShardId, RangeSet)>>,
+    /// By root, then by pinned partition, with the partition's shard.
+    root_pins: BTreeMap<TopicId, HashMap<u32, (ShardId, RangeSet)>>,
     /// Of dropped forks.
     tail_pins: BTreeMap<(ShardId, LogId), RangeSet>,
+    /// By dropped fork: the partitions in which its tail is pinned whole. A continuous child pins
+    /// the tail in each of its partitions, written or not.
+    whole_tail_pins: BTreeMap<TopicId, (Placement, RangeSet)>,
     stops: ForkStops,
     /// By topic log and stop: the lowest offset that a fork of that stop reads.
     stopped_pins: BTreeMap<ShardId, BTreeMap<(LogId, TopicId), i64>>,
@@ -107,7 +110,7 @@ impl PinTable {
     pub fn new(snapshot: CatalogSnapshot) -> (Self, Vec<Arc<ForkDescriptor>>) {
         let CatalogSnapshot { catalog_index, last_id, start_offsets, stops, forks } = snapshot;
         let fork_ids = forks.iter().map(|fork| fork.id).collect();
-        let (root_pins, tail_pins, stopped_pins) = Default::default();
+        let (root_pins, tail_pins, whole_tail_pins, stopped_pins) = Default::default();
         (
             Self {
                 catalog_index,
@@ -116,6 +119,7 @@ impl PinTable {
                 start_offsets,
                 root_pins,
                 tail_pins,
+                whole_tail_pins,
                 stops,
                 stopped_pins,
             },
@@ -123,14 +127,14 @@ impl PinTable {
         )
     }
 
+    /// Takes time in proportion to the fork's rows, and no memory for a partition that pins nothing.
     pub fn add_fork(&mut self, fork: &ForkDescriptor) {
-        let (placement, root_id) = (fork.placement, fork.placement.root_id);
+        let (placement, root_id, prefixes) =
+            (fork.placement, fork.placement.root_id, &fork.prefixes);
+        let stop_id = prefixes.find_follower_id(fork.id).and_then(|id| self.stops.find_stop_id(id));
         let start_offsets = self.start_offsets.get(&root_id);
         let root_pins = self.root_pins.entry(root_id).or_default();
-        let new_partitions = root_pins.len() as u32..placement.partition_count;
-        root_pins.extend(new_partitions.map(|p| (placement.get_shard_id(p), RangeSet::new())));
-        let stop_id = fork.find_follower_id().and_then(|id| self.stops.find_stop_id(id));
-        fork.prefixes.visit_extents(root_id, |partition, Extent { owner_id, offsets }| {
+        let mut add_extent = |partition: u32, Extent { owner_id, offsets }| {
             if let Some(stop_id) = stop_id
                 && (owner_id, offsets.end) == (root_id, i64::MAX)
             {
@@ -143,21 +147,45 @@ impl PinTable {
                 let end =
                     start_offsets.map_or(offsets.end, |starts| offsets.end.min(starts[index]));
                 if offsets.start < end {
-                    add_range(&mut root_pins[index].1, offsets.start..end);
+                    let create_entry = || (placement.get_shard_id(partition), RangeSet::new());
+                    let (_, ranges) = root_pins.entry(partition).or_insert_with(create_entry);
+                    add_range(ranges, offsets.start..end);
                 }
-            } else if !self.fork_ids.contains(&owner_id) {
+            } else if self.fork_ids.contains(&owner_id) {
+                // A live fork keeps its whole tail.
+            } else if offsets == (0..i64::MAX) {
+                let entry = self.whole_tail_pins.entry(owner_id);
+                let (_, partitions) = entry.or_insert_with(|| (placement, RangeSet::new()));
+                add_range(partitions, partition.into()..i64::from(partition) + 1);
+            } else {
                 let key = (placement.get_shard_id(partition), LogId { owner_id, partition });
                 add_range(self.tail_pins.entry(key).or_default(), offsets);
+            }
+        };
+        if !(prefixes.has_merges() || prefixes.is_continuous() && prefixes.has_tails()) {
+            return prefixes.visit_extents(root_id, add_extent);
+        }
+        prefixes.visit_rows(|partition, prefix| {
+            for Extent { owner_id, mut offsets } in prefix.list_pinned_extents(root_id) {
+                // A tail has no records below its first offset.
+                if offsets.end == i64::MAX
+                    && prefix.tails.last() == Some(&(offsets.start, owner_id))
+                {
+                    offsets.start = 0;
+                }
+                add_extent(partition, Extent { owner_id, offsets });
             }
         });
     }
 
     pub fn estimate_memory_bytes(&self) -> u64 {
-        let root_count: usize = self.root_pins.values().map(Vec::len).sum();
-        // A B-tree's nodes are about two thirds full.
-        let tail_bytes = self.tail_pins.len() * size_of::<((ShardId, LogId), RangeSet)>() * 3 / 2;
+        let root_count: usize = self.root_pins.values().map(HashMap::capacity).sum();
+        let root_bytes = root_count * size_of::<(u32, (ShardId, RangeSet))>();
+        let tail_bytes = self.tail_pins.len() * size_of::<((ShardId, LogId), RangeSet)>()
+            + self.whole_tail_pins.len() * size_of::<(TopicId, (Placement, RangeSet))>();
         let id_bytes = self.fork_ids.capacity() * size_of::<TopicId>();
-        (root_count * size_of::<(ShardId, RangeSet)>() + tail_bytes + id_bytes) as u64
+        // A B-tree's nodes are about two thirds full.
+        (root_bytes + tail_bytes * 3 / 2 + id_bytes) as u64
     }
 
     /// An ID that this table has never seen is of a newer topic or fork, not of a dropped one.
@@ -177,10 +205,8 @@ impl PinTable {
     pub fn get_topic_pins(&self, log_id: LogId) -> Option<(i64, PinnedRanges)> {
         let start_offset =
             *self.start_offsets.get(&log_id.owner_id)?.get(log_id.partition as usize)?;
-        let pins = self
-            .root_pins
-            .get(&log_id.owner_id)
-            .and_then(|pins| pins.get(log_id.partition as usize));
+        let pins =
+            self.root_pins.get(&log_id.owner_id).and_then(|pins| pins.get(&log_id.partition));
         Some((start_offset, pins.map_or_else(Vec::new, |(_, ranges)| ranges.to_vec())))
     }
 
@@ -191,10 +217,9 @@ impl PinTable {
         shard_id: ShardId,
         owner_id: TopicId,
     ) -> Vec<(u32, PinnedRanges)> {
-        let root_pins = (0..).zip(self.root_pins.get(&owner_id).into_iter().flatten());
-        let root_pins = root_pins
-            .filter(|(_, (other_id, ranges))| *other_id == shard_id && !ranges.is_empty())
-            .map(|(partition, (_, ranges))| (partition, ranges.to_vec()));
+        let root_pins = (self.root_pins.get(&owner_id).into_iter().flatten())
+            .filter(|(_, (other_id, _))| *other_id == shard_id)
+            .map(|(partition, (_, ranges))| (*partition, ranges.to_vec()));
         let get_key = |partition| (shard_id, LogId { owner_id, partition });
         let tail_pins = self.tail_pins.range(get_key(0)..=get_key(u32::MAX));
         let tail_pins = tail_pins.map(|((_, log_id), ranges)| (log_id.partition, ranges.to_vec()));
@@ -202,6 +227,13 @@ impl PinTable {
         let stopped_pins = self.stopped_pins.get(&shard_id).into_iter();
         let stopped_pins = stopped_pins.flat_map(|pins| pins.range(get_key(0)..get_key(u32::MAX)));
         let stopped_pins = stopped_pins.map(|((log_id, _), _)| (log_id.partition, Vec::new()));
-        Vec::from_iter(BTreeMap::from_iter(stopped_pins.chain(root_pins).chain(tail_pins)))
+        let mut pins = BTreeMap::from_iter(stopped_pins.chain(root_pins).chain(tail_pins));
+        if let Some((placement, partitions)) = self.whole_tail_pins.get(&owner_id) {
+            let partitions = partitions.iter().flat_map(|range| {
+                placement.iter_shard_partitions(shard_id, range.start as u32..range.end as u32)
+            });
+            pins.extend(partitions.map(|partition| (partition, Vec::from_iter(Some(0..i64::MAX)))));
+        }
+        Vec::from_iter(pins)
     }
 }

@@ -5,9 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
-use super::Catalog;
 use super::checkpoint::Key;
-use crate::fork::ForkDescriptor;
+use super::{Catalog, ForkEntry};
 use crate::{Placement, TopicId};
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -30,8 +29,8 @@ impl ForkStops {
 pub(super) struct ForkCounts(BTreeMap<(TopicId, Option<TopicId>), u32>);
 
 impl ForkCounts {
-    pub fn change_count(&mut self, fork: &ForkDescriptor, change: i32) {
-        let key = (fork.placement.root_id, fork.find_follower_id());
+    pub fn change_count(&mut self, fork: &ForkEntry, change: i32) {
+        let key = (fork.descriptor.placement.root_id, fork.follower_id);
         let count = self.0.entry(key).or_default();
         *count = count.checked_add_signed(change).expect("a dropped fork was counted");
         if *count == 0 {
@@ -42,15 +41,6 @@ impl ForkCounts {
     /// Ascending.
     fn iter_followers(&self, root_id: TopicId) -> impl DoubleEndedIterator<Item = Option<TopicId>> {
         self.0.range((root_id, None)..(root_id + 1, None)).map(|((_, follower_id), _)| *follower_id)
-    }
-}
-
-impl ForkDescriptor {
-    /// The continuous child of the root topic through which this fork receives the topic's records.
-    pub fn find_follower_id(&self) -> Option<TopicId> {
-        let mut partitions =
-            self.prefixes.is_continuous().then_some(0..self.placement.partition_count)?;
-        partitions.find_map(|partition| self.prefixes.get(partition).get_follower_id(self.id))
     }
 }
 
@@ -70,8 +60,8 @@ impl Catalog {
     }
 
     /// It is true before any shard commits the stop, so a fork that lacks records never counts as running.
-    pub fn is_stopped(&self, fork: &ForkDescriptor) -> bool {
-        fork.find_follower_id().and_then(|id| self.stops.find_stop_id(id)).is_some()
+    pub fn is_stopped(&self, fork: &ForkEntry) -> bool {
+        fork.follower_id.and_then(|id| self.stops.find_stop_id(id)).is_some()
     }
 
     /// Returns the last stop if it is unfinished, and for each topic the stops of its live forks.

@@ -81,14 +81,7 @@ impl<'a> UsageTable<'a> {
         }
         let logs = holdings.held_chunks.into_iter();
         let logs = logs.map(|(log_id, chunks)| (log_id, HeldLog::new(chunks))).collect();
-        ShardPass {
-            table: self,
-            shard_id,
-            logs,
-            stops: holdings.stops,
-            partitions: HashMap::default(),
-            fork_index: 0,
-        }
+        ShardPass { table: self, shard_id, logs, stops: holdings.stops, fork_index: 0 }
     }
 
     /// Returns the usage of each fork, in bytes of one replica.
@@ -109,8 +102,6 @@ pub struct ShardPass<'t, 'a> {
     shard_id: ShardId,
     logs: HashMap<LogId, HeldLog>,
     stops: StopTable,
-    /// The shard's partitions, by root and partition count.
-    partitions: HashMap<(TopicId, u32), Vec<u32>>,
     fork_index: usize,
 }
 
@@ -132,15 +123,10 @@ impl ShardPass<'_, '_> {
         true
     }
 
-    /// Returns the number of extents that the fork has in the shard.
+    /// Returns the number of rows or extents that it visited.
     fn add_pins(&mut self, fork: &ForkDescriptor) -> usize {
         let (placement, root_id, mut extent_count) = (fork.placement, fork.placement.root_id, 0);
-        let is_in_shard = |partition: &u32| placement.get_shard_id(*partition) == self.shard_id;
-        let list_partitions = || (0..placement.partition_count).filter(is_in_shard).collect();
-        let partitions = self
-            .partitions
-            .entry((root_id, placement.partition_count))
-            .or_insert_with(list_partitions);
+        let shard_id = self.shard_id;
         let add_extent = |partition, Extent { owner_id, mut offsets }| {
             extent_count += 1;
             if owner_id != root_id {
@@ -158,8 +144,8 @@ impl ShardPass<'_, '_> {
                     log.add_pin(self.fork_index, offsets);
             }
         };
-        fork.prefixes.visit_partition_extents(root_id, partitions, add_extent);
-        extent_count
+        let examined_count = fork.prefixes.visit_shard_extents(placement, shard_id, add_extent);
+        examined_count.max(extent_count)
     }
 
     fn add_exclusive_bytes(&mut self) {

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use super::merges::MergeColumns;
 use super::{Column, Merge};
-use crate::TopicId;
+use crate::{Placement, ShardId, TopicId};
 
 /// Offsets that one log holds.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -156,6 +156,14 @@ impl PrefixTable {
         self.merges.as_ref().is_some_and(|merges| merges.is_continuous)
     }
 
+    pub(crate) fn has_tails(&self) -> bool {
+        self.tail_count > 0
+    }
+
+    pub(crate) fn has_merges(&self) -> bool {
+        self.merges.as_ref().is_some_and(|merges| merges.merge_count > 0)
+    }
+
     /// Whether any start is still to be looked up by its timestamp.
     pub(crate) fn has_start_timestamps(&self) -> bool {
         self.start_timestamps.get_width() > 0 || self.start_timestamps.get(0) != NO_TIMESTAMP
@@ -251,25 +259,42 @@ impl PrefixTable {
         self.visit_row_extents(root_id, 0..self.row_count as usize, visit);
     }
 
-    /// The same for the ascending `partitions`, in a time that grows with the shorter of the two lists.
-    pub(crate) fn visit_partition_extents(
+    /// The same for the rows in one shard. Returns the number of rows or partitions that it examined.
+    pub(crate) fn visit_shard_extents(
         &self,
-        root_id: TopicId,
-        partitions: &[u32],
+        placement: Placement,
+        shard_id: ShardId,
         visit: impl FnMut(u32, Extent),
-    ) {
-        if partitions.len() < self.row_count as usize {
-            let rows = partitions.iter().filter_map(|&partition| self.find_row(partition));
-            self.visit_row_extents(root_id, rows, visit);
-        } else {
-            let is_selected =
-                |row: &usize| partitions.binary_search(&self.get_partition(*row)).is_ok();
-            self.visit_row_extents(
-                root_id,
-                (0..self.row_count as usize).filter(is_selected),
-                visit,
-            );
-        }
+    ) -> usize {
+        let (rows, examined_count) = self.iter_shard_rows(placement, shard_id);
+        self.visit_row_extents(placement.root_id, rows, visit);
+        examined_count
+    }
+
+    /// Scans the shorter list of the table's rows and the shard's partitions, and returns its length.
+    fn iter_shard_rows(
+        &self,
+        placement: Placement,
+        shard_id: ShardId,
+    ) -> (impl Iterator<Item = usize>, usize) {
+        let partitions = placement.iter_shard_partitions(shard_id, 0..u32::MAX);
+        let row_count = self.row_count as usize;
+        let examined_count = partitions.clone().take(row_count).count();
+        let (partition_count, row_count) =
+            if examined_count < row_count { (examined_count, 0) } else { (0, row_count) };
+        let found_rows = partitions.take(partition_count).filter_map(|index| self.find_row(index));
+        let is_in_shard =
+            move |row: &usize| placement.get_shard_id(self.get_partition(*row)) == shard_id;
+        (found_rows.chain((0..row_count).filter(is_in_shard)), examined_count)
+    }
+
+    /// The first result of [`Prefix::get_follower_id`] among the rows.
+    pub(crate) fn find_follower_id(&self, fork_id: TopicId) -> Option<TopicId> {
+        let mut rows = self.is_continuous().then_some(0..self.row_count as usize)?;
+        let row = rows.find(|&row| {
+            self.get_tail_end(row) == row.checked_sub(1).map_or(0, |row| self.get_tail_end(row))
+        })?;
+        self.get(self.get_partition(row)).get_follower_id(fork_id)
     }
 
     fn visit_row_extents(
@@ -278,7 +303,7 @@ impl PrefixTable {
         rows: impl Iterator<Item = usize>,
         mut visit: impl FnMut(u32, Extent),
     ) {
-        if self.merges.as_ref().is_some_and(|merges| merges.merge_count > 0) {
+        if self.has_merges() {
             let mut prefix = Prefix::default();
             return rows.for_each(|row| {
                 self.read_row(row, &mut prefix);

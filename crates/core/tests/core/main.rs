@@ -21,3 +21,4 @@ mod replay_nodes;
 mod replica;
 mod retention;
 mod usage;
+mod wide_forks;
