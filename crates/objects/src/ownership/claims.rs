@@ -206,7 +206,7 @@ impl Ownership {
             timer.retry_delay = RETRY_DELAYS[0];
         }
         let claim_interval = get_claim_interval(&self.client.cluster.config);
-        let is_due = self.confirmation.lock().start_generation == Some(binding.claim.generation)
+        let is_due = self.confirmation.lock().start_generation >= Some(binding.claim.generation)
             || timer.is_renewal_due(claim_interval, self.get_rank());
         if is_due && Instant::now() >= timer.retry_time {
             let result = self.renew_claim(incarnation, &binding).await;
