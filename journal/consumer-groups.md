@@ -27,9 +27,8 @@ assignment of partitions in that scope and rebalances, which moves the members.
 
 Refusing every subscription with an unconfirmed name would make a production group with one deleted
 topic depend on the controller. So names that the primary scope already subscribes to are accepted,
-and a primary member with an unchanged subscription is never resolved again. The remaining gap: while
-the controller is down and the primary scope is empty, a subscription that mixes production topics
-and a fork is admitted to it.
+and a primary member with an unchanged subscription is never resolved again. An empty primary scope
+once accepted them too; see `bug-unconfirmed-fork-in-production-group.md`.
 
 ## Loading after a failover
 

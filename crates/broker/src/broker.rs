@@ -1,6 +1,6 @@
 //! The state that all Kafka connections of a node share.
 
-use std::sync::{Arc, Mutex};
+use std::sync::Arc;
 
 use forklog_core::LogId;
 use forklog_core::replay::ReadLoad;
@@ -8,7 +8,6 @@ use forklog_logs::Target;
 use forklog_operations::Operations;
 
 use crate::group_backend::Coordinators;
-use crate::group_history::GroupRequestHistory;
 use crate::lost_positions::LostPositions;
 use crate::metrics::BrokerMetrics;
 use crate::replicas::{GroupStorage, LocalReplicas};
@@ -19,8 +18,6 @@ pub struct Broker {
     pub(crate) operations: Arc<Operations>,
     pub(crate) replicas: Arc<dyn LocalReplicas>,
     pub(crate) coordinators: Coordinators,
-    /// Production's and the agents'.
-    pub(crate) group_histories: [Mutex<GroupRequestHistory>; 2],
     /// Only a replay node records it.
     read_load: parking_lot::Mutex<ReadLoad>,
 }
@@ -31,7 +28,6 @@ impl Broker {
             lost_positions: Arc::default(),
             metrics: BrokerMetrics::default(),
             coordinators: Coordinators::new(&operations.access, &storage),
-            group_histories: Default::default(),
             read_load: Default::default(),
             operations,
             replicas: storage,

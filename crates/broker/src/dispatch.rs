@@ -182,7 +182,7 @@ impl Connection {
             origin: self.origin_tracker.get_origin(),
             min_send_instant: self.origin_tracker.get_min_send_instant(),
             connection_logs: &self.group_logs,
-            is_forwarded: false,
+            is_forklog_client: client.is_forklog_client,
             version,
         }
     }

@@ -67,7 +67,7 @@ impl Broker {
             min_send_instant: convert_to_instant(cluster, client.origin.min_send_time)?,
             connection_logs: &connection_logs,
             version,
-            is_forwarded: true,
+            is_forklog_client: false,
         };
         let mut response = BytesMut::new();
         macro_rules! respond {

@@ -7,7 +7,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use forklog_access::{LogAccess, Permission, Principal};
 use forklog_admission::ForkWork;
-use forklog_cluster::protocol::TopicKey;
+use forklog_cluster::protocol::{GetCopiedOffsets, TopicKey};
 use forklog_cluster::{RequestError, TrafficClass, find_group_shard};
 use forklog_core::catalog::ForkScope;
 use forklog_core::shard::{Shard, ShardCommand};
@@ -18,9 +18,10 @@ use forklog_groups::{
 };
 use forklog_kafka::protocol::ResponseError;
 use forklog_logs::Target;
-use forklog_operations::get_initial_offsets;
+use forklog_operations::clamp_copied_offsets;
 use futures::future::BoxFuture;
 use tokio::sync::oneshot;
+use tokio::time::Instant;
 use uuid::Uuid;
 
 use crate::replicas::{GroupRead, GroupStorage};
@@ -121,6 +122,12 @@ impl GroupBackend for Backend {
     fn get_leader_term(&self, shard_id: u32) -> Option<u64> {
         self.access.cluster.check_cluster_time().ok()?;
         self.storage.get_leader_term(shard_id)
+    }
+
+    fn get_term_start(&self, shard_id: u32, term: u64) -> Option<Instant> {
+        let view = self.access.cluster.gossip.get_view();
+        let shard = view.get_shard(shard_id);
+        shard.term_starts[0].filter(|_| shard.term == term)
     }
 
     fn list_led_shards(&self) -> Vec<u32> {
@@ -249,11 +256,18 @@ impl GroupBackend for Backend {
         &self,
         principal: &Principal,
         group_id: &str,
+        is_selected: &(dyn Fn(PartitionId) -> bool + Sync),
     ) -> Result<Vec<(PartitionId, i64)>, BackendError> {
         let Some(branch) = principal.get_branch() else { return Ok(Vec::new()) };
-        let groups =
-            get_initial_offsets(&self.access, principal, branch.id, Some(group_id.into())).await;
-        Ok(groups.map_err(|_| BackendError::Unavailable)?.into_values().flatten().collect())
+        let query = GetCopiedOffsets { branch_id: branch.id, group_id: Some(group_id.into()) };
+        let groups = self.access.cluster.query_catalog(query).await;
+        let mut groups = groups.map_err(|_| BackendError::Unavailable)?;
+        for offsets in groups.values_mut() {
+            offsets.retain(|(partition, _)| is_selected(*partition));
+        }
+        let result = clamp_copied_offsets(&self.access, principal, &mut groups).await;
+        result.map_err(|_| BackendError::Unavailable)?;
+        Ok(groups.into_values().flatten().collect())
     }
 
     fn encode_topic_id(&self, topic_id: u64) -> Uuid {

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use forklog_access::Principal;
 use forklog_core::catalog::RequestOrigin;
-use forklog_groups::{ConnectionLogs, RequestContext};
+use forklog_groups::{ConnectionLogs, RequestContext, SendOrigin};
 use tokio::time::Instant;
 
 use crate::broker::Broker;
@@ -19,23 +19,26 @@ pub(crate) struct GroupCaller<'request> {
     pub min_send_instant: Instant,
     pub connection_logs: &'request Arc<ConnectionLogs>,
     pub version: i16,
-    /// A replay node has passed the request on.
-    pub is_forwarded: bool,
+    /// See [`crate::client::Client::is_forklog_client`]. False for the client of a replay node.
+    pub is_forklog_client: bool,
 }
 
 impl GroupCaller<'_> {
-    /// `is_late` is `None` for a request that does no harm when it is late.
-    pub fn create_context(&self, is_late: Option<bool>) -> RequestContext<Principal> {
+    /// With `changes_offsets`, a name does not resolve if it may have been reused since the request was sent.
+    pub fn create_context(&self, changes_offsets: bool) -> RequestContext<Principal> {
         let host = self.remote_address.rsplit_once(':').map_or("", |(host, _)| host);
         let mut principal = self.principal.clone();
-        principal.attempt.origin = is_late.and(Some(self.origin));
+        principal.attempt.origin = changes_offsets.then_some(self.origin);
         RequestContext {
             namespace: principal.get_group_namespace(),
             client_id: self.client_id.to_owned(),
             client_host: format!("/{host}"),
             version: self.version,
             principal,
-            is_late: is_late.unwrap_or(false),
+            origin: SendOrigin {
+                connection_id: self.origin.connection_id,
+                min_send_instant: self.min_send_instant,
+            },
             connection_logs: self.connection_logs.clone(),
         }
     }

@@ -12,10 +12,10 @@ pub(crate) trait GroupRequest: Request {
 }
 
 macro_rules! implement_group_requests {
-    ($($request:ident => $method:ident $(if $admit:ident)?,)*) => {$(
+    (changes_offsets: $changes_offsets:literal, $($request:ident => $method:ident,)*) => {$(
         impl GroupRequest for messages::$request {
             fn coordinate<'a>(self, caller: &'a GroupCaller<'_>) -> BoxFuture<'a, Self::Response> {
-                let context = caller.create_context(None$(.or(Some(!caller.$admit(&self))))?);
+                let context = caller.create_context($changes_offsets);
                 let coordinator = caller.broker.coordinators.select(caller.principal);
                 Box::pin(async move { coordinator.$method(&context, self).await })
             }
@@ -24,16 +24,20 @@ macro_rules! implement_group_requests {
 }
 
 implement_group_requests! {
+    changes_offsets: true,
+    OffsetCommitRequest => commit_offsets,
+    OffsetDeleteRequest => delete_offsets,
+    DeleteGroupsRequest => delete_groups,
+}
+
+implement_group_requests! {
+    changes_offsets: false,
     JoinGroupRequest => join_group,
     SyncGroupRequest => sync_group,
     HeartbeatRequest => heartbeat,
     LeaveGroupRequest => leave_group,
     ConsumerGroupHeartbeatRequest => heartbeat_consumer,
-    OffsetCommitRequest => commit_offsets if admit_group_mutation,
-    OffsetDeleteRequest => delete_offsets if admit_group_mutation,
-    DeleteGroupsRequest => delete_groups if admit_group_mutation,
     OffsetFetchRequest => fetch_offsets,
-    ListGroupsRequest => list_groups,
     DescribeGroupsRequest => describe_groups,
     ConsumerGroupDescribeRequest => describe_consumer_groups,
 }

@@ -44,7 +44,7 @@ mod producer;
 mod topic_partition;
 
 pub use client::{
-    Client, ConfigEntry, ForkOptions, GroupDescription, GroupListing, GroupMember,
+    Client, ConfigEntry, ForkOptions, GroupDescription, GroupListing, GroupMember, OffsetSnapshot,
     PartitionMetadata, TopicMetadata,
 };
 pub use config::ClientConfig;

@@ -8,11 +8,13 @@ use async_trait::async_trait;
 use futures::future::BoxFuture;
 use kafka_protocol::ResponseError;
 use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
 use uuid::Uuid;
 
 use crate::limits::MAX_CLIENT_ID_BYTES;
 use crate::{
     ConnectionLogs, GroupCommand, GroupKey, GroupQuota, GroupStore, LogEpoch, PartitionId,
+    SendOrigin,
 };
 
 const LEADERSHIP_POLL_INTERVAL: Duration = Duration::from_millis(500);
@@ -52,7 +54,7 @@ impl From<BackendError> for ResponseError {
 }
 
 /// The sender and the API version of a request.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug)]
 pub struct RequestContext<P = ()> {
     pub principal: P,
     /// See [`GroupKey::namespace`].
@@ -61,8 +63,7 @@ pub struct RequestContext<P = ()> {
     pub client_host: String,
     pub version: i16,
     pub connection_logs: Arc<ConnectionLogs>,
-    /// The sender may have given up, so the request gets an error that a waiting one retries.
-    pub is_late: bool,
+    pub origin: SendOrigin,
 }
 
 impl<P> RequestContext<P> {
@@ -84,6 +85,11 @@ pub trait GroupBackend: Send + Sync + 'static {
 
     /// `Some` while this node's replica has the leader role. Called for every request.
     fn get_leader_term(&self, shard_id: u32) -> Option<u64>;
+
+    /// A time at which `term` of the shard had begun, if one before now is known.
+    fn get_term_start(&self, _shard_id: u32, _term: u64) -> Option<Instant> {
+        None
+    }
 
     fn list_led_shards(&self) -> Vec<u32>;
 
@@ -180,11 +186,13 @@ pub trait GroupBackend: Send + Sync + 'static {
         Ok(Vec::new())
     }
 
-    /// The offsets that the group has in partitions for which it has committed none.
+    /// The offsets that the group has in partitions for which it has committed none. Each can take
+    /// a query, so it returns only those that pass `is_selected`.
     async fn get_initial_offsets(
         &self,
         _principal: &Self::Principal,
         _group_id: &str,
+        _is_selected: &(dyn Fn(PartitionId) -> bool + Sync),
     ) -> Result<Vec<(PartitionId, i64)>, BackendError> {
         Ok(Vec::new())
     }

@@ -1,5 +1,7 @@
 //! One scope of a group, whose members all use the classic protocol or all the consumer protocol.
 
+use std::collections::BTreeSet;
+
 use tokio::time::Instant;
 
 use crate::classic::ClassicGroup;
@@ -51,19 +53,30 @@ impl Group {
             || self.is_subscribed_to(topic_name)
     }
 
-    /// Whether a member other than `excluded_member_id` consumes one of the sorted `fork_ids`.
-    pub fn is_consuming_any(&self, fork_ids: &[u64], excluded_member_id: &str) -> bool {
-        self.list_consumed_ids(excluded_member_id).any(|id| fork_ids.binary_search(&id).is_ok())
+    /// Whether a member other than `excluded_member_id` consumes one of the logs that have `names`
+    /// and `ids`. A classic member is assigned names, so it continues in the next log of a name.
+    pub fn is_consuming_any(
+        &self,
+        names: &BTreeSet<&str>,
+        ids: &BTreeSet<u64>,
+        excluded_member_id: &str,
+    ) -> bool {
+        let mut classic_names = (self.classic.list_members())
+            .filter(|member| member.record.member_id != excluded_member_id)
+            .flat_map(|member| member.subscription.iter().flatten());
+        let mut consumer_ids = (self.consumer.list_members())
+            .filter(|(member_id, _)| *member_id != excluded_member_id)
+            .flat_map(|(_, member)| member.record.list_topic_ids());
+        classic_names.any(|name| names.contains(name.as_str()))
+            || consumer_ids.any(|id| ids.contains(&id))
     }
 
-    /// The IDs of the forks that members other than `excluded_member_id` consume in a fork scope.
-    pub fn list_consumed_ids(&self, excluded_member_id: &str) -> impl Iterator<Item = u64> {
-        let classic_ids = (self.classic.list_members())
-            .filter(move |member| member.record.member_id != excluded_member_id)
-            .flat_map(|member| member.record.list_log_ids());
-        let consumer_ids = (self.consumer.list_members())
-            .filter(move |(member_id, _)| *member_id != excluded_member_id)
-            .flat_map(|(_, member)| member.record.list_topic_ids());
+    /// The IDs of the forks that the members consume in a fork scope.
+    pub fn list_consumed_ids(&self) -> impl Iterator<Item = u64> {
+        let classic_ids =
+            self.classic.list_members().flat_map(|member| member.record.list_log_ids());
+        let consumer_ids =
+            self.consumer.list_members().flat_map(|(_, member)| member.record.list_topic_ids());
         classic_ids.chain(consumer_ids)
     }
 

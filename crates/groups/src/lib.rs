@@ -16,6 +16,7 @@ mod group;
 mod limits;
 mod offset_table;
 mod quota;
+mod request_history;
 mod scope;
 mod shard;
 mod store;
@@ -34,6 +35,7 @@ pub use consumer::{
 pub use coordinator::Coordinator;
 pub use forklog_kafka::LogEpoch;
 pub use quota::GroupQuota;
+pub use request_history::SendOrigin;
 pub use store::{GroupStore, list_stored_groups};
 pub use stored_group::StoredGroup;
 

@@ -1,9 +1,12 @@
 //! Keeps consumers of forks out of the rebalances and the offsets of a production group that has
 //! the same group ID.
 
-use kafka_protocol::ResponseError;
+use std::collections::BTreeSet;
 
-use crate::table::GroupScopes;
+use kafka_protocol::ResponseError;
+use tokio::time::Instant;
+
+use crate::table::{GroupScopes, GroupTable};
 use crate::{BackendError, GroupKey, KafkaResult, Scope, TopicReference};
 
 const FORK_SUFFIX: &str = ".fork-";
@@ -52,15 +55,25 @@ pub fn select_scope(
     let has_production_topic = topics
         .iter()
         .any(|(_, resolution)| matches!(resolution, Ok(Some(topic)) if !topic.is_fork));
-    // An agent's namespace has no production group, so its subscriptions may mix both kinds.
     if has_production_topic && (key.is_production() || fork_ids.is_empty()) {
-        check_primary_subscription(scopes, topics).map(|()| Scope::Primary)
+        check_primary_subscription(scopes, topics)?;
+        if key.is_production() {
+            return Ok(Scope::Primary);
+        }
     } else if topics.iter().any(|(_, resolution)| resolution.is_err()) {
-        Err(ResponseError::CoordinatorLoadInProgress)
+        return Err(ResponseError::CoordinatorLoadInProgress);
     } else if fork_ids.is_empty() {
-        Ok(Scope::Unresolved)
-    } else {
-        select_fork_scope(scopes, member_id, current_scope, &fork_ids)
+        return Ok(Scope::Unresolved);
+    }
+    // Members that share a log must share a scope, or its partitions would have two owners. An
+    // agent's namespace has no production group, so its scopes may mix topics and forks.
+    let mut overlapping_scopes = find_consumers(key, scopes, topics, member_id);
+    match (overlapping_scopes.next(), overlapping_scopes.next(), current_scope) {
+        (Some(_), Some(_), _) => Err(ResponseError::InconsistentGroupProtocol),
+        (Some(scope), None, _) => Ok(scope),
+        (None, _, Some(scope @ Scope::Fork(_))) if !fork_ids.is_empty() => Ok(scope),
+        (None, _, _) if has_production_topic => Ok(Scope::Primary),
+        (None, _, _) => Ok(Scope::Fork(fork_ids[0])),
     }
 }
 
@@ -74,7 +87,7 @@ fn check_primary_subscription(
     for (name, resolution) in topics {
         let error = match resolution {
             Ok(Some(topic)) if topic.is_fork => ResponseError::InconsistentGroupProtocol,
-            Err(_) if primary.is_some() => ResponseError::CoordinatorLoadInProgress,
+            Err(_) => ResponseError::CoordinatorLoadInProgress,
             _ => continue,
         };
         if !primary.is_some_and(|group| group.is_subscribed_to(name)) {
@@ -84,33 +97,49 @@ fn check_primary_subscription(
     Ok(())
 }
 
-/// Members that share a fork must share a scope, or its partitions would have two owners.
-fn select_fork_scope(
+/// The scopes in which a member other than `excluded_member_id` consumes one of `topics`, apart from
+/// production's primary scope.
+fn find_consumers(
+    key: &GroupKey,
     scopes: GroupScopes<'_>,
-    member_id: &str,
-    current_scope: Option<Scope>,
-    fork_ids: &[u64],
-) -> KafkaResult<Scope> {
-    let mut overlapping_scopes = find_fork_consumers(scopes, fork_ids, member_id);
-    match (overlapping_scopes.next(), overlapping_scopes.next(), current_scope) {
-        (Some(_), Some(_), _) => Err(ResponseError::InconsistentGroupProtocol),
-        (Some(scope), None, _) | (None, _, Some(scope @ Scope::Fork(_))) => Ok(scope),
-        (None, _, _) => Ok(Scope::Fork(fork_ids[0])),
-    }
-}
-
-/// The fork scopes in which a member other than `excluded_member_id` consumes one of the sorted
-/// `fork_ids`.
-fn find_fork_consumers(
-    scopes: GroupScopes<'_>,
-    fork_ids: &[u64],
+    topics: &[(&str, Resolution)],
     excluded_member_id: &str,
 ) -> impl Iterator<Item = Scope> {
+    let existing = topics.iter().filter(|(_, resolution)| *resolution != Ok(None));
+    let names = BTreeSet::from_iter(existing.clone().map(|(name, _)| *name));
+    let ids = BTreeSet::from_iter(existing.filter_map(|(_, topic)| Some(topic.ok()??.id)));
     scopes.list_active().filter_map(move |(scope, group)| {
         let is_overlapping =
-            scope != Scope::Primary && group.is_consuming_any(fork_ids, excluded_member_id);
+            key.is_fork_class(scope) && group.is_consuming_any(&names, &ids, excluded_member_id);
         is_overlapping.then_some(scope)
     })
+}
+
+/// Whether production's primary scope is assigned the fork `name`. A classic member keeps its
+/// assignment when a fork takes the name of its deleted topic.
+fn is_assigned_to_production(key: &GroupKey, scopes: GroupScopes<'_>, name: &str) -> bool {
+    let primary = scopes.get_active(Scope::Primary).filter(|_| key.is_production());
+    primary.is_some_and(|group| group.classic.is_assigned(name))
+}
+
+/// Fails while production's primary scope is assigned one of `topics`, which a member of `scope`
+/// is about to consume. It starts the rebalance that revokes them.
+pub fn revoke_production_forks(
+    table: &mut GroupTable,
+    key: &GroupKey,
+    scope: Scope,
+    topics: &[(&str, Resolution)],
+    now: Instant,
+) -> KafkaResult<()> {
+    let scopes = table.get_scopes(key);
+    let mut forks = topics.iter().filter(|(_, topic)| matches!(topic, Ok(Some(t)) if t.is_fork));
+    if scope == Scope::Primary
+        || !forks.any(|(name, _)| is_assigned_to_production(key, scopes, name))
+    {
+        return Ok(());
+    }
+    table.update_group(key, Scope::Primary, |group| group.classic.start_rebalance(now));
+    Err(ResponseError::CoordinatorLoadInProgress)
 }
 
 /// Checks that a sender whose member ID belongs to `scope` may commit offsets of `topic`. A simple
@@ -120,14 +149,19 @@ pub fn check_commit_topic(
     scopes: GroupScopes<'_>,
     scope: Scope,
     is_simple_commit: bool,
+    name: &str,
     topic: TopicReference,
 ) -> KafkaResult<()> {
     if key.is_production() && scope != Scope::Primary && !topic.is_fork {
         return Err(ResponseError::TopicAuthorizationFailed);
     }
+    let is_consumed =
+        || find_consumers(key, scopes, &[(name, Ok(Some(topic)))], "").next().is_some();
     let has_members = || match topic.is_fork {
-        true => find_fork_consumers(scopes, &[topic.id], "").next().is_some(),
-        false => scopes.get_active(Scope::Primary).is_some(),
+        true => is_consumed() || is_assigned_to_production(key, scopes, name),
+        false => {
+            scopes.get_active(Scope::Primary).is_some() || (!key.is_production() && is_consumed())
+        }
     };
     if is_simple_commit && has_members() {
         return Err(ResponseError::UnknownMemberId);

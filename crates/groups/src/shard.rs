@@ -14,11 +14,12 @@ use tokio::sync::{Notify, OnceCell};
 use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::classic::ClassicGroup;
+use crate::request_history::{RequestEffects, RequestHistory};
 use crate::stored_group::Header;
 use crate::table::{GroupTable, ScopeWrite};
 use crate::{
-    ConsumerSettings, GroupBackend, GroupCommand, GroupKey, GroupStore, KafkaResult, StoredGroup,
-    list_stored_groups,
+    ConsumerSettings, GroupBackend, GroupCommand, GroupKey, GroupStore, KafkaResult, SendOrigin,
+    StoredGroup, list_stored_groups,
 };
 
 const LOAD_RETRY_DELAY: Duration = Duration::from_millis(100);
@@ -31,12 +32,14 @@ pub struct Dependencies<B> {
     pub pool: Pool,
     pub settings: ConsumerSettings,
     pub backend: B,
+    pub history: RequestHistory,
 }
 
 pub struct Shard<B> {
     pub dependencies: Arc<Dependencies<B>>,
     id: u32,
     pub term: u64,
+    term_start: Instant,
     /// See [`Self::reserve_offsets`].
     pub reserved_bytes: AtomicUsize,
     loaded: OnceCell<()>,
@@ -49,6 +52,7 @@ pub struct Shard<B> {
 impl<B: GroupBackend> Shard<B> {
     pub fn new(dependencies: Arc<Dependencies<B>>, id: u32, term: u64) -> Arc<Self> {
         Arc::new(Self {
+            term_start: dependencies.backend.get_term_start(id, term).unwrap_or_else(Instant::now),
             dependencies,
             id,
             term,
@@ -125,6 +129,12 @@ impl<B: GroupBackend> Shard<B> {
             self.deadline_advanced.notify_one();
         }
         result
+    }
+
+    /// See [`RequestHistory::admit_request`]. Call it in the [`Self::lock_table`] that makes the change,
+    /// or a request that waits in between could follow its retry.
+    pub fn admit_request(&self, origin: SendOrigin, effects: &RequestEffects) -> KafkaResult<()> {
+        self.dependencies.history.admit_request(origin, effects, self.term_start)
     }
 
     /// See [`GroupBackend::read_store`].

@@ -14,7 +14,7 @@ mod topics;
 mod traffic;
 
 pub use self::admin::execute_admin;
-pub use self::branches::get_initial_offsets;
+pub use self::branches::{clamp_copied_offsets, get_initial_offsets};
 pub use self::forks::{create_fork, resolve_fork_points, summarize_fork};
 pub use self::operations::{ClusterControl, Operations};
 pub use self::records::handle_record_request;

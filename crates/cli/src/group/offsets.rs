@@ -78,7 +78,8 @@ pub async fn reset_offsets(
     let partitions = selection.create_partitions(&indexes);
     // A record that arrives during the search by time must not be skipped, so the ends come first.
     let ranges = fetch_offset_ranges(client, topic, &indexes).await?;
-    let previous_offsets = client.fetch_group_offsets(group_id, Some(&partitions)).await?;
+    let snapshot = client.fetch_offset_snapshot(group_id, Some(&partitions)).await?;
+    let previous_offsets = snapshot.list_committed();
     let time_queries = position.time_ms.into_iter().flat_map(|time_ms| {
         partitions.iter().map(move |p| (p.clone(), OffsetQuery::Timestamp(time_ms)))
     });
@@ -105,7 +106,7 @@ pub async fn reset_offsets(
         offsets.insert(partition, offset);
     }
     if !dry_run {
-        client.commit_group_offsets(group_id, &offsets).await.map_err(explain_error)?;
+        client.reset_group_offsets(group_id, &snapshot, &offsets).await.map_err(explain_error)?;
     }
 
     let changes = offsets.iter().map(|(p, offset)| (p.partition, previous_offsets.get(p), offset));

@@ -11,7 +11,7 @@ use forklog_kafka::protocol::messages::{
 };
 use forklog_kafka::protocol::protocol::StrBytes;
 
-use super::{Client, Retry, format_address};
+use super::{Client, OffsetSnapshot, Retry, format_address};
 use crate::topic_partition::{copy_string, group_by_topic};
 use crate::{ClientError, Connection, Result, TopicPartition, check_error_code};
 
@@ -99,6 +99,14 @@ pub(crate) async fn fetch_offsets(
     group_id: &str,
     partitions: Option<&[TopicPartition]>,
 ) -> Result<BTreeMap<TopicPartition, i64>> {
+    Ok(fetch_snapshot(connection, group_id, partitions).await?.list_committed())
+}
+
+pub(super) async fn fetch_snapshot(
+    connection: &Connection,
+    group_id: &str,
+    partitions: Option<&[TopicPartition]>,
+) -> Result<OffsetSnapshot> {
     let topics = partitions.map(|partitions| {
         let indexes = partitions.iter().map(|partition| (partition, partition.partition));
         group_by_topic(BTreeMap::from_iter(indexes), |name, indexes| {
@@ -114,13 +122,11 @@ pub(crate) async fn fetch_offsets(
     for topic in &response.topics {
         for entry in &topic.partitions {
             check_error_code(entry.error_code, None)?;
-            if entry.committed_offset >= 0 {
-                let partition = TopicPartition::from_name(&topic.name, entry.partition_index);
-                offsets.insert(partition, entry.committed_offset);
-            }
+            let partition = TopicPartition::from_name(&topic.name, entry.partition_index);
+            offsets.insert(partition, (entry.committed_offset, entry.committed_leader_epoch));
         }
     }
-    Ok(offsets)
+    Ok(OffsetSnapshot { offsets, is_whole_group: partitions.is_none() })
 }
 
 pub(crate) async fn commit_offsets(

@@ -8,7 +8,7 @@ use forklog_kafka::protocol::messages::offset_delete_request::{
 use forklog_kafka::protocol::messages::{
     DeleteGroupsRequest, DescribeGroupsRequest, GroupId, ListGroupsRequest, OffsetDeleteRequest,
 };
-use futures::future::try_join_all;
+use futures::future::{join_all, try_join_all};
 
 use super::{Client, Retry};
 use crate::group::decode_assignment;
@@ -41,16 +41,19 @@ pub struct GroupMember {
 }
 
 impl Client {
-    /// Returns the groups of this client's namespace, by group ID. Each node lists those that it
-    /// coordinates, so a group whose coordinator is being elected can be missing.
+    /// Returns the groups of this client's namespace, by group ID.
     pub async fn list_groups(&self) -> Result<BTreeMap<String, GroupListing>> {
-        let list_node_groups = |node_id| async move {
-            let connection = self.get_connection(node_id).await?;
+        let list_node_groups = |connection: Connection| async move {
             let response = connection.send(&ListGroupsRequest::default()).await?;
             check_error_code(response.error_code, None).map(|()| response.groups)
         };
+        // A node refuses the request if a coordinator has changed since the connection's last
+        // response. With all connections open first, no group moves unnoticed between two requests.
         let attempt = || async {
-            try_join_all(self.list_nodes().await?.into_keys().map(list_node_groups)).await
+            let node_ids = self.list_nodes().await?.into_keys();
+            let connections = try_join_all(node_ids.map(|id| self.get_connection(id))).await?;
+            let responses = join_all(connections.into_iter().map(list_node_groups)).await;
+            responses.into_iter().collect::<Result<Vec<_>>>()
         };
         let groups = Retry::new(self).run(attempt).await?.into_iter().flatten().map(|group| {
             let (state, protocol) = (group.group_state.to_string(), group.group_type.to_string());
@@ -96,7 +99,8 @@ impl Client {
             let result = result.ok_or_else(|| ClientError::from_missing_entry(group_id))?;
             check_error_code(result.error_code, None)
         };
-        self.retry_on_coordinator(group_id, attempt).await
+        let previous = self.fetch_offset_snapshot(group_id, None).await?;
+        self.change_offsets(group_id, &previous, &BTreeMap::new(), attempt).await
     }
 
     /// Deletes committed offsets of topics that no member of the group subscribes to.
@@ -122,6 +126,7 @@ impl Client {
             let mut entries = response.topics.iter().flat_map(|topic| &topic.partitions);
             entries.try_for_each(|entry| check_error_code(entry.error_code, None))
         };
-        self.retry_on_coordinator(group_id, attempt).await
+        let previous = self.fetch_offset_snapshot(group_id, Some(partitions)).await?;
+        self.change_offsets(group_id, &previous, &BTreeMap::new(), attempt).await
     }
 }

@@ -5,6 +5,7 @@ mod group_offsets;
 mod groups;
 mod liveness;
 mod metadata;
+mod offset_changes;
 mod offsets;
 mod retry;
 mod router;
@@ -22,6 +23,7 @@ pub use admin::{ConfigEntry, ForkOptions};
 pub(crate) use group_offsets::{Membership, commit_offsets, fetch_offsets};
 pub use groups::{GroupDescription, GroupListing, GroupMember};
 pub use metadata::{PartitionMetadata, TopicMetadata};
+pub use offset_changes::OffsetSnapshot;
 pub(crate) use retry::Retry;
 pub(crate) use router::Router;
 

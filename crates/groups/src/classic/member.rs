@@ -97,6 +97,11 @@ impl Member {
         Some(*log_id)
     }
 
+    /// Each subscribed name, with the ID of the log that it denotes for this member, or 0 for none.
+    pub fn list_bound_logs(&self) -> impl Iterator<Item = (&str, u64)> {
+        self.log_indexes.keys().map(String::as_str).zip(self.record.log_ids.iter().copied())
+    }
+
     /// Takes over the logs in which `previous` may have positions. Fails if one has a successor.
     pub(super) fn inherit_log_ids(&mut self, previous: &Self) -> KafkaResult<()> {
         for (name, &previous_id) in previous.log_indexes.keys().zip(&previous.record.log_ids) {

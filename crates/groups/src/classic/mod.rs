@@ -22,7 +22,7 @@ use tokio::time::Instant;
 pub use join::JoinParameters;
 pub use member::Member;
 
-use crate::consumer_protocol::parse_subscription;
+use crate::consumer_protocol::{Assignment, parse_subscription};
 use crate::limits::MEMBER_BYTES;
 use crate::{ConnectionLogs, KafkaResult, Membership};
 
@@ -152,6 +152,14 @@ impl ClassicGroup {
         let mut subscriptions =
             self.list_members().filter_map(|member| member.subscription.as_ref());
         subscriptions.any(|subscription| subscription.contains(topic_name))
+    }
+
+    /// Whether a member that subscribes to `topic_name` has a partition of it.
+    pub fn is_assigned(&self, topic_name: &str) -> bool {
+        (self.list_members())
+            .filter(|member| member.subscription.iter().any(|names| names.contains(topic_name)))
+            .filter_map(|member| Assignment::parse(&member.record.assignment))
+            .any(|assignment| assignment.into_names().any(|name| name == topic_name))
     }
 
     pub fn count_bytes(&self) -> usize {

@@ -19,7 +19,7 @@ const SESSION_WRITE_DELAY: Duration = Duration::from_millis(50);
 
 impl ClassicGroup {
     /// Does nothing if members are already being collected.
-    pub(super) fn start_rebalance(&mut self, now: Instant) {
+    pub fn start_rebalance(&mut self, now: Instant) {
         if matches!(self.state, State::PreparingRebalance { .. }) {
             return;
         }

@@ -12,6 +12,7 @@ use kafka_protocol::messages::{
 use kafka_protocol::protocol::StrBytes;
 
 use super::{Coordinator, get_error_code};
+use crate::request_history::RequestEffects;
 use crate::stored_group::Header;
 use crate::{GroupBackend, GroupCommand, KafkaResult, RequestContext};
 
@@ -85,6 +86,7 @@ impl<B: GroupBackend> Coordinator<B> {
         let (key, shard) = self.locate_group(context, group_id).await?;
         let is_stored = shard.read_header(&key).await?.is_some();
         let commit = shard.lock_table(|table, _| {
+            shard.admit_request(context.origin, &RequestEffects::for_group_deletion(&key))?;
             if table.get_scopes(&key).list_active().next().is_some() {
                 Err(ResponseError::NonEmptyGroup)
             } else if is_stored {

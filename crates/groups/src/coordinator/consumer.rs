@@ -17,12 +17,13 @@ use super::consumer_request::{
 use super::subscription::ResolvedSubscription;
 use super::{Coordinator, wait_for_reply};
 use crate::consumer::{Heartbeat, HeartbeatOutcome, SubscriptionUpdate};
-use crate::scope::select_scope;
+use crate::request_history::RequestEffects;
+use crate::scope::{revoke_production_forks, select_scope};
 use crate::shard::Shard;
 use crate::table::GroupTable;
 use crate::{
     ConsumerProfile, ConsumerRecord, GroupBackend, GroupKey, HeldReply, KafkaResult, Partitions,
-    RequestContext, Scope,
+    RequestContext, Scope, SendOrigin,
 };
 
 /// The heartbeat interval of a member that waits for other members to release its partitions.
@@ -73,7 +74,7 @@ impl<B: GroupBackend> Coordinator<B> {
         let response = ConsumerGroupHeartbeatResponse::default()
             .with_member_id(Some(member_id.clone().into()));
         if epoch < JOIN_EPOCH {
-            leave_group(&shard, &key, &member_id, epoch).await?;
+            leave_group(&shard, context.origin, &key, &member_id, epoch).await?;
             return Ok(response.with_member_epoch(epoch));
         }
 
@@ -82,6 +83,16 @@ impl<B: GroupBackend> Coordinator<B> {
         let subscription = self.refresh_subscription(context, &key, member, profile).await?;
         let owned_partitions = parse_owned_partitions(request);
         let settings = self.dependencies.settings;
+        let admit_request = |scope| {
+            let sent_id = request.member_id.as_str();
+            let instance = request.instance_id.as_deref().map(|id| (scope, id));
+            let client = (context.client_id.as_str(), context.client_host.as_str());
+            let effects = match epoch {
+                JOIN_EPOCH => RequestEffects::for_consumer_join(&key, sent_id, instance, client),
+                _ => RequestEffects::for_member(&key, sent_id, None),
+            };
+            shard.admit_request(context.origin, &effects)
+        };
         let (outcome, write) = shard.lock_table(|table, now| {
             let heartbeat = Heartbeat {
                 member_id: &member_id,
@@ -90,7 +101,7 @@ impl<B: GroupBackend> Coordinator<B> {
                 owned_partitions,
                 update: None,
             };
-            Ok(self.route_heartbeat(table, &key, heartbeat, subscription, now))
+            Ok(self.route_heartbeat(table, &key, heartbeat, subscription, admit_request, now))
         })??;
         OptionFuture::from(write.map(wait_for_reply)).await.transpose()?;
 
@@ -140,6 +151,7 @@ impl<B: GroupBackend> Coordinator<B> {
         key: &GroupKey,
         mut heartbeat: Heartbeat<'_>,
         subscription: Option<ResolvedSubscription>,
+        admit_request: impl FnOnce(Scope) -> KafkaResult<()>,
         now: Instant,
     ) -> Result<(HeartbeatOutcome, Option<HeldReply<()>>), Rejection> {
         let member_id = heartbeat.member_id;
@@ -173,11 +185,13 @@ impl<B: GroupBackend> Coordinator<B> {
                 _ => {
                     scope = selection.map_err(Rejection::from_scope_error)?;
                     heartbeat.is_joining |= previous_scope != Some(scope);
-                    subscription.into_update(scope)
+                    revoke_production_forks(table, key, scope, &topics, now)?;
+                    subscription.into_update(key, scope)
                 }
             });
         }
 
+        admit_request(scope)?;
         table.check_capacity(key, scope)?;
         table.check_quota(key, scope, &self.dependencies.backend, |group| {
             let change = heartbeat.update.as_ref().map(|update| (member_id, update));
@@ -244,11 +258,13 @@ fn find_member(
 
 async fn leave_group<B: GroupBackend>(
     shard: &Arc<Shard<B>>,
+    origin: SendOrigin,
     key: &GroupKey,
     member_id: &str,
     epoch: i32,
 ) -> KafkaResult<()> {
     let removal = shard.lock_table(|table, now| {
+        shard.admit_request(origin, &RequestEffects::for_member(key, member_id, None))?;
         let Some((scope, member)) = table.find_consumer(key, member_id) else { return Ok(None) };
         let is_static = member.record.profile.instance_id.is_some();
         Ok(table.update_group(key, scope, |group| {

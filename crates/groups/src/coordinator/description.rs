@@ -44,7 +44,7 @@ impl VisibleForks {
         let (Some(visible_ids), None) = (&self.0, scopes.get_active(Scope::Primary)) else {
             return false;
         };
-        let fork_ids = BTreeSet::from_iter(group.list_consumed_ids(""));
+        let fork_ids = BTreeSet::from_iter(group.list_consumed_ids());
         fork_ids.is_empty() || !fork_ids.is_subset(visible_ids)
     }
 }
@@ -102,7 +102,7 @@ impl<B: GroupBackend> Coordinator<B> {
         let fork_ids = shard.lock_table(|table, _| {
             let scopes = table.get_scopes(key);
             let groups = scopes.list_active().take_while(|(scope, _)| *scope != Scope::Primary);
-            Ok(BTreeSet::from_iter(groups.flat_map(|(_, group)| group.list_consumed_ids(""))))
+            Ok(BTreeSet::from_iter(groups.flat_map(|(_, group)| group.list_consumed_ids())))
         })?;
         let fork_ids = Vec::from_iter(fork_ids);
         let resolution = backend.resolve_topic_names(&context.principal, &fork_ids);

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use kafka_protocol::ResponseError;
@@ -10,7 +11,7 @@ use kafka_protocol::messages::{
     HeartbeatRequest, HeartbeatResponse, JoinGroupRequest, JoinGroupResponse, LeaveGroupRequest,
     LeaveGroupResponse, SyncGroupRequest, SyncGroupResponse,
 };
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 
 use super::{Coordinator, get_error_code, wait_for_reply};
 use crate::classic::{JoinParameters, MemberIdentity};
@@ -19,10 +20,14 @@ use crate::limits::{
     MAX_IDENTIFIER_BYTES, MAX_MEMBER_METADATA_BYTES, MAX_MEMBERS_PER_SCOPE,
     MAX_PROTOCOLS_PER_MEMBER, MAX_REBALANCE_TIMEOUT_MS, MEMBER_BYTES, SESSION_TIMEOUT_RANGE_MS,
 };
-use crate::scope::select_scope;
+use crate::request_history::RequestEffects;
+use crate::scope::{revoke_production_forks, select_scope};
 use crate::shard::Shard;
 use crate::table::GroupTable;
 use crate::{GroupBackend, GroupKey, KafkaResult, MemberRecord, Protocol, RequestContext, Scope};
+
+/// Half of the shortest session timeout.
+const HEARTBEAT_CATALOG_TIMEOUT: Duration = Duration::from_millis(500);
 
 impl<B: GroupBackend> Coordinator<B> {
     pub async fn join_group(
@@ -108,22 +113,65 @@ impl<B: GroupBackend> Coordinator<B> {
         let identity =
             MemberIdentity { member_id, instance_id: request.group_instance_id.as_deref() };
         let location = self.locate_joinable_group(context, &request.group_id).await;
-        let result = location.and_then(|(key, shard)| {
+        let mut result = location.clone().and_then(|(key, shard)| {
             shard.lock_table(|table, now| {
-                let scope = Scope::from_member_id(member_id);
+                let (scope, backend) =
+                    (Scope::from_member_id(member_id), &self.dependencies.backend);
                 table.update_group(&key, scope, |group| {
                     group.classic.handle_heartbeat(identity, request.generation_id, now)?;
                     let may_have_forks = scope != Scope::Primary || !key.is_production();
                     let member = group.classic.get_member(member_id).filter(|_| may_have_forks);
                     for name in member.iter().flat_map(|member| &member.subscription).flatten() {
-                        self.dependencies.backend.record_use(&context.principal, name);
+                        backend.record_use(&context.principal, name);
+                    }
+                    // The client would consume a topic that has taken its fork's name, and so share
+                    // its partitions with the primary scope.
+                    let is_topic_now = |(name, log_id)| backend.find_topic_id(name) > Some(log_id);
+                    if key.is_production()
+                        && matches!(scope, Scope::Fork(_))
+                        && member.is_some_and(|member| member.list_bound_logs().any(is_topic_now))
+                    {
+                        group.classic.evict_member(member_id, now);
+                        return Err(ResponseError::UnknownMemberId);
                     }
                     Ok(())
                 })
             })
         });
+        if let (Ok(()), Ok((key, shard)), Scope::Unresolved) =
+            (result, &location, Scope::from_member_id(member_id))
+        {
+            result = self.check_names_are_missing(context, key, shard, member_id).await;
+        }
         let result = self.confirm_fencing(context, &request.group_id, result).await;
         HeartbeatResponse::default().with_error_code(get_error_code(&result))
+    }
+
+    /// Evicts a member of the unresolved scope if one of its names exists, so that it joins again. Some
+    /// clients leave that to the scope's leader, which may be a user that cannot see the new fork.
+    async fn check_names_are_missing(
+        &self,
+        context: &RequestContext<B::Principal>,
+        key: &GroupKey,
+        shard: &Arc<Shard<B>>,
+        member_id: &str,
+    ) -> KafkaResult<()> {
+        let subscription = shard.lock_table(|table, _| {
+            let group = table.get_scopes(key).get_active(Scope::Unresolved);
+            Ok(group.and_then(|group| group.classic.get_member(member_id)?.subscription.clone()))
+        })?;
+        let names = Vec::from_iter(subscription.iter().flatten().map(String::as_str));
+        let logs = self.dependencies.backend.resolve_topics(&context.principal, &names);
+        let logs = timeout(HEARTBEAT_CATALOG_TIMEOUT, logs).await;
+        if !matches!(logs, Ok(Ok(logs)) if logs.iter().any(Option::is_some)) {
+            return Ok(());
+        }
+        shard.lock_table(|table, now| {
+            table.update_group(key, Scope::Unresolved, |group| {
+                group.classic.evict_member(member_id, now);
+            });
+            Err(ResponseError::UnknownMemberId)
+        })
     }
 
     pub async fn leave_group(
@@ -141,6 +189,18 @@ impl<B: GroupBackend> Coordinator<B> {
                     let identity =
                         MemberIdentity { member_id: &request.member_id, instance_id: None };
                     return remove_member(table, &key, identity, now).map(|()| Vec::new());
+                }
+                // A member ID is never used again after its removal, but an instance ID is.
+                for member in request.members.iter().filter(|member| member.member_id.is_empty()) {
+                    let instance_id = member.group_instance_id.as_deref().unwrap_or_default();
+                    let mut scopes = table.get_scopes(&key).list_active();
+                    let scope =
+                        scopes.find(|(_, group)| group.find_static_member(instance_id).is_some());
+                    let instance = scope.map(|(scope, _)| (scope, instance_id));
+                    shard.admit_request(
+                        context.origin,
+                        &RequestEffects::for_member(&key, "", instance),
+                    )?;
                 }
                 let responses = request.members.into_iter().map(|member| {
                     let instance_id = member.group_instance_id.as_deref();
@@ -207,7 +267,15 @@ impl<B: GroupBackend> Coordinator<B> {
                 let current_scope = Some(Scope::from_member_id(member_id));
                 scope =
                     select_scope(&key, table.get_scopes(&key), member_id, current_scope, topics)?;
+                revoke_production_forks(table, &key, scope, topics, now)?;
             }
+            let instance = request.group_instance_id.as_deref().map(|id| (scope, id));
+            // sarama 1.22 does not retry JoinGroup after COORDINATOR_LOAD_IN_PROGRESS.
+            (shard.admit_request(
+                context.origin,
+                &RequestEffects::for_member(&key, member_id, instance),
+            ))
+            .map_err(|_| ResponseError::NotCoordinator)?;
             if join.is_first_join {
                 table.check_capacity(&key, scope)?;
                 join.record.member_id = self.generate_member_id(&join.record, scope);

@@ -61,7 +61,8 @@ impl<B: GroupBackend> Coordinator<B> {
         settings: ConsumerSettings,
         backend: B,
     ) -> Arc<Self> {
-        let dependencies = Arc::new(Dependencies { environment, pool, settings, backend });
+        let history = Default::default();
+        let dependencies = Arc::new(Dependencies { environment, pool, settings, backend, history });
         let coordinator =
             Arc::new(Self { dependencies: dependencies.clone(), shards: RwLock::default() });
         let task = Self::follow_leadership(Arc::downgrade(&coordinator), dependencies.clone());
@@ -126,9 +127,6 @@ impl<B: GroupBackend> Coordinator<B> {
         let shard_id = self.dependencies.backend.get_shard_id(&key);
         let shard =
             self.load_shard(shard_id.ok_or(ResponseError::CoordinatorNotAvailable)?).await?;
-        if context.is_late {
-            return Err(ResponseError::CoordinatorLoadInProgress);
-        }
         Ok((key, shard))
     }
 

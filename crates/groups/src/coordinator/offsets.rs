@@ -25,11 +25,12 @@ use crate::classic::MemberIdentity;
 use crate::commit_fence::admit_offset;
 use crate::consumer_protocol::PROTOCOL_TYPE;
 use crate::limits::MAX_OFFSET_METADATA_BYTES;
+use crate::request_history::RequestEffects;
 use crate::scope::check_commit_topic;
 use crate::shard::Shard;
 use crate::{
     BackendError, CommittedOffset, GroupBackend, GroupCommand, GroupKey, KafkaResult, LogEpoch,
-    PartitionId, RequestContext, ResolvedLog, Scope, TopicReference,
+    PartitionId, RequestContext, ResolvedLog, Scope, StoredGroup, TopicReference,
 };
 
 /// Clients retry this error on the same connection, at the top level and for a partition.
@@ -132,8 +133,17 @@ impl<B: GroupBackend> Coordinator<B> {
             reservation = shard.reserve_offsets(&key, &fork_class_offsets).await.map(Some);
         }
 
+        let names = Vec::from_iter(request.topics.iter().map(|topic| topic.name.as_str()));
+        let partitions = request.topics.iter().flat_map(|topic| {
+            topic.partitions.iter().map(|entry| (topic.name.as_str(), entry.partition_index))
+        });
+        let effects = match generation {
+            ..0 => RequestEffects::for_standalone_change(&key, &names, partitions),
+            _ => RequestEffects::for_member_commit(&key, member_id, &names),
+        };
         let mut results = Vec::new();
         let commit = shard.lock_table(|table, now| {
+            shard.admit_request(context.origin, &effects)?;
             let consumer_scope = table.find_consumer(&key, member_id).map(|(scope, _)| scope);
             let scope = consumer_scope.unwrap_or_else(|| Scope::from_member_id(member_id));
             let group = table.get_scopes(&key).get_active(scope);
@@ -155,7 +165,7 @@ impl<B: GroupBackend> Coordinator<B> {
                 let (name, partitions) = (&requested_topic.name, &requested_topic.partitions);
                 let log = self.require_log(context, name, resolution).and_then(|log| {
                     let scopes = table.get_scopes(&key);
-                    check_commit_topic(&key, scopes, scope, is_simple_commit, log.topic)?;
+                    check_commit_topic(&key, scopes, scope, is_simple_commit, name, log.topic)?;
                     match reservation {
                         Err(error) if is_fork_class(&key, log) => Err(error),
                         _ => Ok(log),
@@ -231,10 +241,19 @@ impl<B: GroupBackend> Coordinator<B> {
             names.iter().zip(&logs).map(|(name, log)| self.check_grant(context, name, *log));
         let grants = Vec::from_iter(grants);
         let logs = logs.into_iter().map(|log| log.filter(|log| log.is_readable));
-        let topics = requested.clone().into_iter().zip(logs);
-        let initial_offsets = self.get_initial_offsets(context, group_id).await?;
+        let topics = requested.clone().into_iter().zip(logs.clone());
         let group = shard.read_store(move |store| store.get_group(&key).cloned()).await?;
         let group = group.as_deref();
+        let indexes_by_id = logs
+            .zip(requested.values())
+            .filter_map(|(log, indexes)| Some((log?.topic.id, indexes)));
+        let indexes_by_id = BTreeMap::from_iter(indexes_by_id);
+        let is_requested = |partition: PartitionId| {
+            (indexes_by_id.get(&partition.topic_id))
+                .is_some_and(|indexes| indexes.contains(&partition.index.cast_signed()))
+        };
+        let initial_offsets =
+            self.get_initial_offsets(context, group_id, group, is_requested).await?;
         let offsets = topics.zip(grants).map(|(((name, indexes), log), grant)| {
             // sarama commits the epoch that it gets here, not that of its batches.
             let leader_epoch = log.and_then(|log| log.epoch).map_or(-1, LogEpoch::get_value);
@@ -254,12 +273,23 @@ impl<B: GroupBackend> Coordinator<B> {
         Ok(offsets.collect())
     }
 
+    /// Of the partitions that pass `is_requested` and have no offset in `group`.
     async fn get_initial_offsets(
         &self,
         context: &RequestContext<B::Principal>,
         group_id: &str,
+        group: Option<&StoredGroup>,
+        is_requested: impl Fn(PartitionId) -> bool + Sync,
     ) -> KafkaResult<BTreeMap<PartitionId, CommittedOffset>> {
-        let offsets = self.dependencies.backend.get_initial_offsets(&context.principal, group_id);
+        let is_selected = |partition| {
+            is_requested(partition)
+                && group.is_none_or(|group| group.offsets.get_offset(partition).is_none())
+        };
+        let offsets = self.dependencies.backend.get_initial_offsets(
+            &context.principal,
+            group_id,
+            &is_selected,
+        );
         let Ok(Ok(offsets)) = timeout(CATALOG_TIMEOUT, offsets).await else {
             return Err(CATALOG_ERROR);
         };
@@ -275,8 +305,10 @@ impl<B: GroupBackend> Coordinator<B> {
         key: GroupKey,
         shard: &Shard<B>,
     ) -> KafkaResult<FetchedOffsets> {
-        let mut offsets = self.get_initial_offsets(context, &key.group_id).await?;
+        let group_id = key.group_id.clone();
         let committed = shard.read_store(move |store| store.get_group(&key).cloned()).await?;
+        let mut offsets =
+            self.get_initial_offsets(context, &group_id, committed.as_deref(), |_| true).await?;
         let committed = &committed.unwrap_or_default().offsets;
         offsets.extend(
             committed.iter_offsets().filter_map(|(id, _)| Some((id, committed.get_offset(id)?))),
@@ -315,7 +347,13 @@ impl<B: GroupBackend> Coordinator<B> {
             return Err(CATALOG_ERROR);
         }
         let is_stored = shard.read_header(&key).await?.is_some();
+        let names = Vec::from_iter(request.topics.iter().map(|topic| topic.name.as_str()));
+        let partitions = request.topics.iter().flat_map(|topic| {
+            topic.partitions.iter().map(|entry| (topic.name.as_str(), entry.partition_index))
+        });
+        let effects = RequestEffects::for_standalone_change(&key, &names, partitions);
         let (commit, topics) = shard.lock_table(|table, _| {
+            shard.admit_request(context.origin, &effects)?;
             let list_groups = || table.get_scopes(&key).list_active().map(|(_, group)| group);
             if !is_stored && list_groups().next().is_none() {
                 return Err(ResponseError::GroupIdNotFound);

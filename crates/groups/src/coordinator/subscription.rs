@@ -4,13 +4,16 @@ use std::collections::BTreeSet;
 
 use kafka_protocol::ResponseError;
 use regex_lite::{Regex, RegexBuilder};
+use tokio::time::timeout;
 
-use super::Coordinator;
 use super::consumer_request::Rejection;
+use super::{CATALOG_TIMEOUT, Coordinator};
 use crate::consumer::SubscriptionUpdate;
 use crate::limits::{MAX_COMPILED_PATTERN_BYTES, MAX_PATTERN_BYTES};
 use crate::scope::Resolution;
-use crate::{ConsumerProfile, GroupBackend, RequestContext, Scope, SubscribedTopic};
+use crate::{
+    BackendError, ConsumerProfile, GroupBackend, GroupKey, RequestContext, Scope, SubscribedTopic,
+};
 
 pub(super) struct ResolvedSubscription {
     pub profile: ConsumerProfile,
@@ -24,11 +27,11 @@ impl ResolvedSubscription {
         self.resolutions.iter().map(|(name, resolution)| (name.as_str(), *resolution)).collect()
     }
 
-    /// The primary scope is never assigned a fork.
-    pub fn into_update(self, scope: Scope) -> SubscriptionUpdate {
+    /// Production's primary scope is never assigned a fork.
+    pub fn into_update(self, key: &GroupKey, scope: Scope) -> SubscriptionUpdate {
         let topics = self.resolutions.into_iter().filter_map(|(name, resolution)| {
             let reference = resolution.ok()??;
-            (scope != Scope::Primary || !reference.is_fork)
+            (key.is_fork_class(scope) || !reference.is_fork)
                 .then_some(SubscribedTopic { name, reference })
         });
         let topics_version = Some(self.topics_version);
@@ -59,8 +62,12 @@ impl<B: GroupBackend> Coordinator<B> {
             }));
         }
         if let Some(pattern) = &pattern {
-            let forks = backend.list_fork_names(&context.principal).await;
-            let forks = forks.map_err(|_| ResponseError::CoordinatorLoadInProgress)?;
+            let forks = timeout(CATALOG_TIMEOUT, backend.list_fork_names(&context.principal));
+            let Ok(Ok(forks)) = forks.await else {
+                // As for any unconfirmed name, a member keeps its partitions and a join fails.
+                let resolutions = vec![(String::new(), Err(BackendError::Unavailable))];
+                return Ok(ResolvedSubscription { profile, topics_version, resolutions });
+            };
             names.extend(forks.into_iter().filter(|name| pattern.is_match(name)));
             // A match that the sender may not read is not part of its subscription.
             let matches = &names - &profile.topic_names;
@@ -68,7 +75,12 @@ impl<B: GroupBackend> Coordinator<B> {
             for (name, log) in
                 matches.iter().zip(self.resolve_logs(context, &borrowed_matches).await)
             {
-                if log.is_ok_and(|log| log.is_none_or(|log| !log.is_readable)) {
+                let is_unreadable = match log {
+                    Ok(log) => log.is_none_or(|log| !log.is_readable),
+                    // A new grant changes the version of the topics, so this needs no confirmation.
+                    Err(_) => backend.is_topic_forbidden(&context.principal, name),
+                };
+                if is_unreadable {
                     names.remove(name);
                 }
             }

@@ -8,7 +8,7 @@ use async_trait::async_trait;
 use forklog_env::{Pool, Runtime};
 use forklog_groups::{
     BackendError, GroupBackend, GroupCommand, GroupKey, GroupQuota, GroupStore, LogEpoch,
-    ResolvedLog, TopicReference,
+    PartitionId, ResolvedLog, TopicReference,
 };
 use futures::FutureExt;
 use futures::future::BoxFuture;
@@ -30,12 +30,19 @@ pub struct BackendState {
     /// Replaces `topics` when the controller confirms the cluster map.
     pub newer_topics: Option<BTreeMap<String, TopicReference>>,
     pub closed_topic_ids: BTreeSet<u64>,
+    /// A topic without a grant, whose refusal the controller must confirm.
+    pub forbidden_topic: Option<&'static str>,
+    /// Whether patterns match forks, as an agent's do.
+    pub lists_forks: bool,
     pub is_controller_down: bool,
     /// Fails reads and commands while this node still believes that it leads.
     pub is_quorum_lost: bool,
     pub is_replication_paused: bool,
     pub quota_bytes: Option<usize>,
     pub read_count: usize,
+    /// The offsets that the branch has copied, and the partitions whose initial offset was computed.
+    pub copied_offsets: Vec<(PartitionId, i64)>,
+    pub computed_partitions: Vec<PartitionId>,
     term: Option<u64>,
     pending_commands: Vec<(GroupCommand, CommitSender)>,
 }
@@ -216,6 +223,32 @@ impl GroupBackend for FakeBackend {
         topics.map(|(name, _)| name.clone()).collect()
     }
 
+    fn is_topic_forbidden(&self, (): &(), name: &str) -> bool {
+        self.state.lock().forbidden_topic == Some(name)
+    }
+
+    async fn list_fork_names(&self, (): &()) -> Result<Vec<String>, BackendError> {
+        let state = self.state.lock();
+        if state.lists_forks && state.is_controller_down {
+            return Err(BackendError::Unavailable);
+        }
+        let forks = state.topics.iter().filter(|(_, topic)| topic.is_fork && state.lists_forks);
+        Ok(forks.map(|(name, _)| name.clone()).collect())
+    }
+
+    async fn get_initial_offsets(
+        &self,
+        (): &(),
+        _group_id: &str,
+        is_selected: &(dyn Fn(PartitionId) -> bool + Sync),
+    ) -> Result<Vec<(PartitionId, i64)>, BackendError> {
+        let mut state = self.state.lock();
+        let mut offsets = state.copied_offsets.clone();
+        offsets.retain(|(partition, _)| is_selected(*partition));
+        state.computed_partitions.extend(offsets.iter().map(|(partition, _)| partition));
+        Ok(offsets)
+    }
+
     fn encode_topic_id(&self, topic_id: u64) -> Uuid {
         Uuid::from_u64_pair(1, topic_id)
     }
@@ -234,6 +267,9 @@ impl GroupBackend for FakeBackend {
         if is_controller_down && topics.iter().any(|topic| topic.is_none_or(|topic| topic.is_fork))
         {
             std::future::pending::<()>().await;
+        }
+        if is_controller_down && names.iter().any(|name| self.is_topic_forbidden(&(), name)) {
+            return Err(BackendError::Unavailable);
         }
         let to_log = |topic: TopicReference| ResolvedLog {
             topic,

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::{BufMut, Bytes, BytesMut};
 use forklog_env::{Environment, Pool};
-use forklog_groups::{ConnectionLogs, ConsumerSettings, Coordinator, RequestContext};
+use forklog_groups::{ConnectionLogs, ConsumerSettings, Coordinator, RequestContext, SendOrigin};
 use futures::future::join_all;
 use kafka_protocol::ResponseError;
 use kafka_protocol::error::ParseResponseErrorCode;
@@ -19,6 +19,7 @@ use kafka_protocol::messages::offset_fetch_request::OffsetFetchRequestTopic;
 use kafka_protocol::messages::sync_group_request::SyncGroupRequestAssignment;
 use kafka_protocol::messages::*;
 use kafka_protocol::protocol::{Encodable, StrBytes};
+use tokio::time::Instant;
 
 use crate::backend::FakeBackend;
 
@@ -56,6 +57,8 @@ pub struct Client {
     /// The latest successful response, which holds the member ID and the generation.
     pub joined: JoinGroupResponse,
     pub connection_logs: Arc<ConnectionLogs>,
+    /// Set if its requests are delayed.
+    pub delayed_origin: Option<SendOrigin>,
 }
 
 impl Client {
@@ -83,6 +86,7 @@ impl Client {
             instance_id: None,
             join_version: 9,
             joined: JoinGroupResponse::default(),
+            delayed_origin: None,
             connection_logs: Arc::default(),
         }
     }
@@ -114,7 +118,9 @@ impl Client {
             client_host: "/127.0.0.1".to_owned(),
             version,
             connection_logs: self.connection_logs.clone(),
-            is_late: false,
+            origin: self
+                .delayed_origin
+                .unwrap_or(SendOrigin { connection_id: 0, min_send_instant: Instant::now() }),
         }
     }
 

@@ -100,3 +100,51 @@ async fn production_member_may_subscribe_to_a_topic_that_is_created_later() {
     reconcile_consumers(&mut [&mut first, &mut second]).await;
     assert!(second.list_owned().contains(&(9, 0)));
 }
+
+#[tokio::test(start_paused = true)]
+async fn agents_members_divide_a_topic_when_only_one_also_consumes_a_fork() {
+    for is_mixed_first in [false, true] {
+        let client = Client::start_coordinator(Pool::Fork);
+        let mut plain = Consumer::new(&client, "plain", &["orders"]);
+        let mut mixed = Consumer::new(&client, "mixed", &["orders", "fork-a"]);
+        if is_mixed_first {
+            assert_eq!(mixed.send_heartbeat().await, Ok(8));
+            assert_eq!(client.commit_offset("orders", 0).await, Err(UnknownMemberId));
+        }
+        assert_eq!(reconcile_consumers(&mut [&mut plain, &mut mixed]).await, [4, 4]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn unconfirmed_name_does_not_enter_an_empty_production_group() {
+    let mut mixed = Consumer::new(&Client::start_production(), "mixed", &["orders", "fork-a"]);
+    mixed.client.backend.state.lock().is_controller_down = true;
+    assert_eq!(mixed.send_heartbeat().await, Err(CoordinatorLoadInProgress));
+}
+
+fn create_pattern_consumer(client: &Client, pattern: &'static str) -> Consumer {
+    let mut consumer = Consumer::new(client, "member", &[]);
+    consumer.request.subscribed_topic_regex = Some(pattern.into());
+    consumer
+}
+
+#[tokio::test(start_paused = true)]
+async fn pattern_that_matches_a_topic_without_a_grant_joins_without_the_controller() {
+    let client = Client::start_production();
+    client.backend.state.lock().forbidden_topic = Some("sensors");
+    client.backend.state.lock().is_controller_down = true;
+    assert_eq!(create_pattern_consumer(&client, "orders|sensors").send_heartbeat().await, Ok(4));
+}
+
+#[tokio::test(start_paused = true)]
+async fn agents_member_with_a_pattern_keeps_its_partitions_without_the_controller() {
+    let client = Client::start_coordinator(Pool::Fork);
+    client.backend.state.lock().lists_forks = true;
+    let mut member = create_pattern_consumer(&client, "fork-.*");
+    assert_eq!(member.send_heartbeat().await, Ok(8));
+    client.backend.state.lock().is_controller_down = true;
+    for _ in 0..4 {
+        sleep_ms(SESSION_TIMEOUT_MS / 2).await;
+        assert_eq!(member.send_heartbeat().await, Ok(8));
+    }
+}

@@ -168,3 +168,83 @@ async fn production_member_may_add_a_missing_name_and_is_not_assigned_a_fork_und
     }
     assert_eq!(production.send_sync(request).await, Ok(encode_assignment(&["orders"])));
 }
+
+#[tokio::test(start_paused = true)]
+async fn member_that_continues_on_a_recreated_fork_shares_its_scope() {
+    let mut first = Client::start_production().create_peer(&["fork-a"]);
+    rebalance_clients(&mut [&mut first]).await;
+    first.backend.create_topic("fork-a", 9, true);
+    assert_eq!(first.create_peer(&[]).commit_offset("fork-a", 1).await, Err(UnknownMemberId));
+    let mut second = first.create_peer(&["fork-a"]);
+    rebalance_clients(&mut [&mut second, &mut first]).await;
+    assert_eq!(first.joined.members.len(), 2);
+}
+
+#[tokio::test(start_paused = true)]
+async fn member_whose_fork_is_replaced_by_a_topic_moves_to_the_primary_scope() {
+    let mut first = Client::start_production().create_peer(&["fork-a"]);
+    rebalance_clients(&mut [&mut first]).await;
+    first.backend.create_topic("fork-a", 9, false);
+    assert_eq!(first.send_heartbeat().await, Err(UnknownMemberId));
+    let (mut first, mut second) = (first.create_peer(&["fork-a"]), first.create_peer(&["fork-a"]));
+    rebalance_clients(&mut [&mut first, &mut second]).await;
+    assert_eq!(first.send_heartbeat().await, Ok(()));
+}
+
+#[tokio::test(start_paused = true)]
+async fn fork_that_replaces_a_topic_is_revoked_from_production_before_another_scope_gets_it() {
+    let mut production = Client::start_production().create_peer(&["orders", "sensors"]);
+    let assign_both = async |production: &mut Client| {
+        production.join_group().await.unwrap();
+        let mut request = production.create_sync_request();
+        request.assignments[0].assignment = encode_assignment(&["orders", "sensors"]);
+        production.send_sync(request).await.unwrap()
+    };
+    assign_both(&mut production).await;
+    production.backend.create_topic("sensors", 9, true);
+    let mut other = production.create_peer(&["sensors"]);
+    assert_eq!(other.commit_offset("sensors", 1).await, Err(UnknownMemberId));
+    assert_eq!(other.join_group().await, Err(CoordinatorLoadInProgress));
+    assert_eq!(production.send_heartbeat().await, Err(RebalanceInProgress));
+    assert_eq!(assign_both(&mut production).await, encode_assignment(&["orders"]));
+    rebalance_clients(&mut [&mut other]).await;
+    assert_eq!(production.send_heartbeat().await, Ok(()));
+}
+
+#[tokio::test(start_paused = true)]
+async fn agents_members_that_share_a_topic_or_a_fork_share_a_scope() {
+    let subscriptions: [&[_]; 4] =
+        [&["orders"], &["orders", "fork-a"], &["orders", "fork-b"], &["fork-a"]];
+    for (first_index, second_index) in [(0, 1), (1, 0), (1, 2), (1, 3), (3, 1)] {
+        let mut first =
+            Client::start_coordinator(Pool::Fork).create_peer(subscriptions[first_index]);
+        rebalance_clients(&mut [&mut first]).await;
+        let mut second = first.create_peer(subscriptions[second_index]);
+        rebalance_clients(&mut [&mut second, &mut first]).await;
+        assert_eq!(first.joined.members.len(), 2, "subscriptions {first_index}, {second_index}");
+        for name in ["orders", "fork-a"] {
+            assert_eq!(first.create_peer(&[]).commit_offset(name, 0).await, Err(UnknownMemberId));
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn unconfirmed_name_does_not_enter_an_empty_production_group() {
+    let mut mixed = Client::start_production().create_peer(&["orders", "fork-a"]);
+    mixed.backend.state.lock().is_controller_down = true;
+    assert_eq!(mixed.join_group().await, Err(CoordinatorLoadInProgress));
+    rebalance_clients(&mut [&mut mixed.create_peer(&["orders"])]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn follower_without_an_existing_name_rejoins_when_its_fork_is_created() {
+    let mut leader = Client::start_production().create_peer(&["dropped"]);
+    let mut follower = leader.create_peer(&["later"]);
+    rebalance_clients(&mut [&mut leader, &mut follower]).await;
+    leader.backend.state.lock().is_controller_down = true;
+    assert_eq!(follower.send_heartbeat().await, Ok(()));
+    leader.backend.state.lock().is_controller_down = false;
+    leader.backend.create_topic("later", 9, true);
+    assert_eq!(leader.send_heartbeat().await, Ok(()));
+    assert_eq!(follower.send_heartbeat().await, Err(UnknownMemberId));
+}

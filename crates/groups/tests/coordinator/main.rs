@@ -7,6 +7,7 @@ mod consumer_reconciliation;
 mod consumer_scopes;
 mod failover;
 mod forks;
+mod late_requests;
 mod offsets;
 mod quota;
 mod rebalance;

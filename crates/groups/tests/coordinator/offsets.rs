@@ -1,4 +1,4 @@
-use forklog_groups::TopicReference;
+use forklog_groups::{PartitionId, TopicReference};
 use kafka_protocol::ResponseError::*;
 use kafka_protocol::messages::offset_delete_request::{
     OffsetDeleteRequestPartition, OffsetDeleteRequestTopic,
@@ -16,7 +16,7 @@ pub fn create_delete_request(topic: &'static str) -> OffsetDeleteRequest {
     OffsetDeleteRequest::default().with_group_id(GROUP_ID).with_topics(vec![topic])
 }
 
-async fn delete_offset(client: &Client, topic: &'static str) -> KafkaResult<()> {
+pub async fn delete_offset(client: &Client, topic: &'static str) -> KafkaResult<()> {
     let response = client
         .coordinator
         .delete_offsets(&client.create_context(0), create_delete_request(topic))
@@ -25,7 +25,7 @@ async fn delete_offset(client: &Client, topic: &'static str) -> KafkaResult<()> 
     check_code(response.topics[0].partitions[0].error_code)
 }
 
-async fn delete_group(client: &Client) -> KafkaResult<()> {
+pub async fn delete_group(client: &Client) -> KafkaResult<()> {
     let request = DeleteGroupsRequest::default().with_groups_names(vec![GROUP_ID]);
     let response = client.coordinator.delete_groups(&client.create_context(2), request).await;
     check_code(response.results[0].error_code)
@@ -154,4 +154,16 @@ async fn old_map_neither_hides_nor_refuses_the_offset_of_an_added_partition() {
 
     client.backend.state.lock().is_controller_down = false;
     assert_eq!(client.commit_offset("orders", 11).await, Ok(()));
+}
+
+#[tokio::test(start_paused = true)]
+async fn initial_offset_is_computed_only_for_a_requested_partition_without_a_commit() {
+    let client = Client::start_production();
+    let partitions =
+        [(1, 0), (1, 1), (2, 0)].map(|(topic_id, index)| PartitionId { topic_id, index });
+    client.backend.state.lock().copied_offsets = partitions.map(|id| (id, 5)).into();
+    assert_eq!(client.fetch_offset("orders").await, Ok(5));
+    client.commit_offset("orders", 7).await.unwrap();
+    assert_eq!(client.fetch_offset("orders").await, Ok(7));
+    assert_eq!(client.backend.state.lock().computed_partitions, partitions[..1]);
 }

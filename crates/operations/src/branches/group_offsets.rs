@@ -91,18 +91,34 @@ pub async fn get_initial_offsets(
 ) -> Result<GroupOffsets> {
     let mut groups: GroupOffsets =
         access.cluster.query_catalog(GetCopiedOffsets { branch_id, group_id }).await?;
-    let mut offsets_by_fork = BTreeMap::<_, Vec<(&PartitionId, &mut i64)>>::new();
-    for (partition, offset) in groups.values_mut().flatten() {
-        offsets_by_fork.entry(partition.topic_id).or_default().push((partition, offset));
-    }
-    for (fork_id, offsets) in offsets_by_fork {
-        let target = access.directory.revalidate(fork_id).await?;
-        let partitions = offsets.iter().map(|(partition, _)| partition.index).collect();
-        let ranges = resolve_inherited_offsets(access, principal, &target, partitions).await?;
-        for (partition, offset) in offsets {
-            let inherited = &ranges[&partition.index];
-            *offset = (*offset).clamp(inherited.start, inherited.end);
-        }
-    }
+    clamp_copied_offsets(access, principal, &mut groups).await?;
     Ok(groups)
+}
+
+/// Clamps the copied offsets of `groups` to the inherited offsets. That can take a query of each fork.
+pub async fn clamp_copied_offsets(
+    access: &LogAccess,
+    principal: &Principal,
+    groups: &mut GroupOffsets,
+) -> Result<()> {
+    let mut partitions_by_fork = BTreeMap::<_, Vec<_>>::new();
+    for (PartitionId { topic_id, index }, _) in groups.values().flatten() {
+        partitions_by_fork.entry(*topic_id).or_default().push(*index);
+    }
+    let query_fork = |(fork_id, partitions): (TopicId, Vec<u32>)| async move {
+        let target = access.directory.revalidate(fork_id).await?;
+        let partitions = partitions.into_iter().collect();
+        let ranges = resolve_inherited_offsets(access, principal, &target, partitions).await;
+        ranges.map(|ranges| (fork_id, ranges))
+    };
+    let ranges: BTreeMap<_, _> = futures::stream::iter(partitions_by_fork)
+        .map(query_fork)
+        .buffered(CONCURRENT_SHARD_QUERIES)
+        .try_collect()
+        .await?;
+    for (partition, offset) in groups.values_mut().flatten() {
+        let inherited = &ranges[&partition.topic_id][&partition.index];
+        *offset = (*offset).clamp(inherited.start, inherited.end);
+    }
+    Ok(())
 }

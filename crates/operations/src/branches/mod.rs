@@ -5,5 +5,5 @@ mod group_offsets;
 mod management;
 
 pub(crate) use self::creation::{create_branch, create_private_topic};
-pub use self::group_offsets::get_initial_offsets;
+pub use self::group_offsets::{clamp_copied_offsets, get_initial_offsets};
 pub(crate) use self::management::{describe_branch, drop_branch, list_branches, renew_branch};

@@ -1,4 +1,5 @@
 use std::collections::BTreeMap;
+use std::pin::pin;
 use std::time::Duration;
 
 use forklog_client::protocol::messages::offset_commit_request::{
@@ -6,13 +7,13 @@ use forklog_client::protocol::messages::offset_commit_request::{
 };
 use forklog_client::protocol::messages::{
     ConsumerGroupDescribeRequest, ConsumerGroupHeartbeatRequest, DescribeGroupsRequest, GroupId,
-    OffsetCommitRequest,
+    ListGroupsRequest, OffsetCommitRequest,
 };
 use forklog_client::{
     Client, ClientConfig, Connection, GroupConfig, GroupConsumer, StartOffset, check_error_code,
 };
 use serde_json::json;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use crate::scenario::*;
 
@@ -111,6 +112,87 @@ fn description_of_a_production_group_names_only_forks_that_the_sender_can_see() 
                 let text = sender.client.retry_on_coordinator(group_id, describe_group).await?;
                 assert_eq!(text.contains(name), expected, "{text}");
             }
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn change_whose_response_is_lost_does_not_undo_a_later_commit() {
+    run_scenario(async |scenario| {
+        let (coordinator, _) = scenario.get_roles().await?;
+        let (cluster, partitions) = (&scenario.cluster, [get_partition(TOPIC)]);
+        let create_offsets = |offset| BTreeMap::from([(get_partition(TOPIC), offset)]);
+        let host = cluster.simulation.add_host("operator");
+        let config = ClientConfig::new(&coordinator.config.kafka_address, "operator");
+        let operator = Client::new(host.start_process(), config);
+        for (kind, has_later_commit) in
+            ["drop", "delete", "reset"].into_iter().flat_map(|kind| [(kind, false), (kind, true)])
+        {
+            let change_offsets = async || match kind {
+                "drop" => operator.delete_group(GROUP).await,
+                "delete" => operator.delete_group_offsets(GROUP, &partitions).await,
+                _ => {
+                    let previous = operator.fetch_offset_snapshot(GROUP, Some(&partitions)).await?;
+                    operator.reset_group_offsets(GROUP, &previous, &create_offsets(0)).await
+                }
+            };
+            // Finds the first delay after which the link holds only the response to the change.
+            for delay_ms in 0.. {
+                assert!(delay_ms < 500, "no response to {kind} was lost");
+                scenario.client.commit_group_offsets(GROUP, &create_offsets(50)).await?;
+                let mut change = pin!(change_offsets());
+                if timeout(Duration::from_millis(delay_ms), &mut change).await.is_ok() {
+                    continue;
+                }
+                cluster.get_network().block_link(&coordinator.host, &host);
+                if timeout(Duration::from_millis(200), &mut change).await.is_ok() {
+                    cluster.get_network().heal_links(0.0);
+                    continue;
+                }
+                let mut expected = scenario.client.fetch_group_offsets(GROUP, None).await?;
+                let is_lost = expected != create_offsets(50);
+                if is_lost && has_later_commit {
+                    expected = create_offsets(100);
+                    scenario.client.commit_group_offsets(GROUP, &expected).await?;
+                }
+                cluster.get_network().reset_connections(&host, 1.0);
+                cluster.get_network().heal_links(0.0);
+                let result = change.await;
+                if is_lost {
+                    assert_eq!(scenario.client.fetch_group_offsets(GROUP, None).await?, expected);
+                    let outcome = result.map_err(|error| error.is_outcome_unknown());
+                    assert_eq!(
+                        outcome,
+                        if has_later_commit { Err(true) } else { Ok(()) },
+                        "{kind}"
+                    );
+                    break;
+                }
+            }
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn group_list_is_complete_while_its_coordinator_is_replaced() {
+    run_scenario(async |scenario| {
+        let offsets = BTreeMap::from([(get_partition(TOPIC), 5)]);
+        scenario.client.commit_group_offsets(GROUP, &offsets).await?;
+        let (coordinator, others) = scenario.get_roles().await?;
+        let connection = scenario.connect(others[0]).await?;
+        coordinator.host.kill_process();
+        // Without a majority there is no successor.
+        others[1].host.set_paused(true);
+        sleep(Duration::from_secs(3)).await;
+        let response = connection.send(&ListGroupsRequest::default()).await?;
+        assert!(check_error_code(response.error_code, None).is_err_and(|e| e.is_retriable()));
+
+        others[1].host.set_paused(false);
+        for _ in 0..100 {
+            assert_eq!(Vec::from_iter(scenario.client.list_groups().await?.into_keys()), [GROUP]);
+            sleep(Duration::from_millis(20)).await;
         }
         Ok(())
     });

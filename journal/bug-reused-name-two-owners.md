@@ -1,0 +1,18 @@
+# A reused name had two owners in one group
+
+**Found by** the independent test of stock clients.
+
+**Symptom.** A fork was dropped and created again under a classic member. A second member then got all partitions too, and each record was
+delivered twice. A reset of the offsets was accepted while the first member ran.
+
+**Cause.** Scopes were compared by fork ID, which a classic member renews only in JoinGroup. librdkafka continues on the new fork without one.
+
+**Fix.** A classic member counts as a consumer of its subscribed names. The same mistake crossed kinds. A member whose fork is replaced by a topic
+is now evicted at its next heartbeat, and rejoins in the primary scope. If a fork replaces a topic that production is still assigned, a join
+for that fork starts production's rebalance and waits for it. Evicting the first member in the plain case too was rejected: both would consume
+until its next heartbeat. That remains for a topic that replaces a fork, since production's join must not wait for a fork's member.
+
+**Tests.** `member_that_continues_on_a_recreated_fork_shares_its_scope`, `member_whose_fork_is_replaced_by_a_topic_moves_to_the_primary_scope` and
+`fork_that_replaces_a_topic_is_revoked_from_production_before_another_scope_gets_it`.
+
+**Cost.** A join compares names instead of IDs (not measured).
