@@ -67,6 +67,7 @@ fn retry_of_a_partition_increase_spares_a_newer_topic() {
     run_scenario(async |scenario| {
         let grow = async |client: &Client| client.create_partitions(TOPIC, 2).await.unwrap();
         recreate_topic_before_retry(scenario, grow).await?;
+        scenario.client.invalidate_topic_metadata(TOPIC);
         assert_eq!(scenario.client.get_topic_metadata(TOPIC).await?.partitions.len(), 1);
         Ok(())
     });
