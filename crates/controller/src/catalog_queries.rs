@@ -7,7 +7,7 @@ use forklog_api::{BRANCH_SEPARATOR, BranchPage, BranchSummary, ForkMode};
 use forklog_cluster::protocol::{
     CatalogQuery, CheckNameNotReused, DescribeBranch, FindBranch, FindDroppedBranches,
     GetCopiedOffsets, GetMapVersion, GetQuotaUsage, GetUserVersion, GroupOffsets, ListAuditEvents,
-    ListBranches, respond_now,
+    ListBranches, ListInexactSources, respond_now,
 };
 use forklog_core::catalog::{BranchEntry, Catalog, ForkScope};
 use forklog_core::{TopicId, decode};
@@ -49,6 +49,11 @@ pub(crate) fn answer_query(catalog: &Catalog, query: CatalogQuery, now_ms: i64) 
         CatalogQuery::CheckNameNotReused(request) => {
             respond_now(request, |CheckNameNotReused { origin, name }| {
                 Ok((catalog.check_name_not_reused(&origin, name), catalog.get_index()))
+            })
+        }
+        CatalogQuery::ListInexactSources(request) => {
+            respond_now(request, |ListInexactSources { shard_id, after_id }| {
+                Ok(catalog.list_inexact_sources(shard_id, after_id))
             })
         }
         CatalogQuery::GetMapVersion(request) => {

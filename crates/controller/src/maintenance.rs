@@ -5,7 +5,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use arc_swap::ArcSwapOption;
-use forklog_cluster::protocol::{CloseTopic, DESCRIPTOR_LEASE_TIMEOUT, RELEASE_0_2_VERSION};
+use forklog_cluster::protocol::{
+    CloseTopic, DESCRIPTOR_LEASE_TIMEOUT, RELEASE_0_2_VERSION, RELEASE_0_3_VERSION,
+};
 use forklog_cluster::{Cluster, Result, TrafficClass, publish_map, raise_protocol_version};
 use forklog_core::catalog::{Catalog, CatalogCommand, PinTable};
 use forklog_core::membership::{
@@ -115,7 +117,8 @@ pub(crate) async fn maintain_pin_table(
             continue;
         };
         let start_time = Instant::now();
-        let (mut table, forks) = PinTable::new(snapshot);
+        let has_merged_pins = replica.cluster.map.load().protocol_version >= RELEASE_0_3_VERSION;
+        let (mut table, forks) = PinTable::new(snapshot, has_merged_pins);
         let mut row_count = 0;
         for fork in forks {
             table.add_fork(&fork);

@@ -6,9 +6,9 @@ use bytes::Bytes;
 use forklog_admission::check_fork_memory;
 use forklog_cluster::protocol::{
     Commit, CommitGuarded, Committed, ControllerRequest, CountForks, FindStoppedForks,
-    GetCatalogSnapshot, GetForkSummary, GetPinTableIndex, GetPins, GetPinsAndStops, ListForks,
-    ListForksOf, LookUpDescriptors, MeasureForks, Pins, RELEASE_0_2_VERSION, RenewLeases,
-    ReportDisk, Resolve, encode_error, respond, respond_now,
+    GetCatalogSnapshot, GetExactPins, GetForkSummary, GetPinTableIndex, GetPins, GetPinsAndStops,
+    ListForks, ListForksOf, LookUpDescriptors, MeasureForks, Pins, RELEASE_0_2_VERSION,
+    RenewLeases, ReportDisk, Resolve, encode_error, respond, respond_now,
 };
 use forklog_cluster::{RequestError, Result};
 use forklog_core::catalog::{Catalog, CatalogCommand, PinTable};
@@ -39,6 +39,14 @@ fn collect_pins(
         dropped_owners: dropped_ids
             .map(|owner_id| (owner_id, table.get_dropped_pins(shard_id, owner_id)))
             .collect(),
+    }
+}
+
+/// `pins` are those that a request of an earlier protocol version cannot return.
+fn check_no_pins_omitted(mut pins: impl Iterator) -> Result<()> {
+    match pins.next() {
+        Some(_) => Err(RequestError::timed_out("the sender's cluster map is outdated")),
+        None => Ok(()),
     }
 }
 
@@ -75,11 +83,8 @@ impl Controller {
             ControllerRequest::GetPins(request) => {
                 respond(request, |GetPins { shard_id, topic_logs, owner_ids }| async move {
                     let table = self.get_pin_table().await?;
-                    if table.iter_stopped_pins(shard_id).next().is_some() {
-                        return Err(RequestError::timed_out(
-                            "the sender's cluster map is outdated",
-                        ));
-                    }
+                    check_no_pins_omitted(table.iter_stopped_pins(shard_id))?;
+                    check_no_pins_omitted(table.iter_merged_pins(shard_id))?;
                     Ok(collect_pins(&table, shard_id, topic_logs, owner_ids))
                 })
                 .await
@@ -87,8 +92,20 @@ impl Controller {
             ControllerRequest::GetPinsAndStops(request) => {
                 respond(request, |GetPinsAndStops { shard_id, topic_logs, owner_ids }| async move {
                     let table = self.get_pin_table().await?;
+                    check_no_pins_omitted(table.iter_merged_pins(shard_id))?;
                     let stopped_pins = table.iter_stopped_pins(shard_id).collect();
                     Ok((collect_pins(&table, shard_id, topic_logs, owner_ids), stopped_pins))
+                })
+                .await
+            }
+            ControllerRequest::GetExactPins(request) => {
+                respond(request, |GetExactPins { shard_id, topic_logs, owner_ids }| async move {
+                    let table = self.get_pin_table().await?;
+                    Ok((
+                        collect_pins(&table, shard_id, topic_logs, owner_ids),
+                        table.iter_stopped_pins(shard_id).collect(),
+                        table.iter_merged_pins(shard_id).cloned().collect(),
+                    ))
                 })
                 .await
             }

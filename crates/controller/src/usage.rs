@@ -4,7 +4,9 @@
 use std::sync::Arc;
 
 use forklog_api::ForkUsage;
-use forklog_cluster::protocol::{GetHoldings, GetStops, RELEASE_0_2_VERSION};
+use forklog_cluster::protocol::{
+    GetHoldings, GetStops, ListInheritedExtents, RELEASE_0_2_VERSION, RELEASE_0_3_VERSION,
+};
 use forklog_cluster::{Cluster, Result, TrafficClass};
 use forklog_core::catalog::{Catalog, ForkBytes, ForkScope, ShardHoldings, UsageTable};
 use forklog_core::fork::ForkDescriptor;
@@ -83,7 +85,16 @@ async fn measure_forks(
     let mut table = UsageTable::new(forks);
     while let Some((shard_id, holdings)) = shards.try_next().await? {
         let mut pass = table.start_shard(shard_id, holdings);
+        if cluster.map.load().protocol_version >= RELEASE_0_3_VERSION {
+            pass.defer_merged_sources();
+        }
         while pass.add_next_forks() {
+            let sources = pass.list_deferred_sources();
+            if !sources.is_empty() {
+                let request = ListInheritedExtents { shard_id, sources };
+                let extents = cluster.call_shard_leader(TrafficClass::Fork, shard_id, request);
+                pass.add_deferred_extents(extents.await?);
+            }
             tokio::task::yield_now().await;
         }
     }

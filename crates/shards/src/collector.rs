@@ -6,10 +6,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use forklog_cluster::protocol::{
-    GetPinTableIndex, GetPins, GetPinsAndStops, Pins, RELEASE_0_2_VERSION,
+    GetExactPins, GetPinTableIndex, GetPins, GetPinsAndStops, Pins, RELEASE_0_2_VERSION,
+    RELEASE_0_3_VERSION,
 };
 use forklog_cluster::{Result, TrafficClass};
-use forklog_core::catalog::StoppedPin;
+use forklog_core::catalog::{MergedPin, add_pinned_range};
 use forklog_core::shard::{PinnedRanges, Shard, ShardCommand, ShardOutput};
 use forklog_core::{LogId, ShardId, TopicId};
 use forklog_groups::GroupCommand;
@@ -186,23 +187,51 @@ async fn commit_deletion(
     Ok(())
 }
 
-/// The pins of stopped forks end where this shard has committed.
+/// The reads are confirmed, since an incomplete merge list would misplace the ranges.
+async fn resolve_merged_pins(
+    service: &ShardService,
+    shard_id: ShardId,
+    pins: Vec<MergedPin>,
+) -> Result<Vec<(LogId, std::ops::Range<i64>)>> {
+    let mut pins = pins.into_iter().flat_map(MergedPin::split_ranges).peekable();
+    let mut ranges = Vec::new();
+    while pins.peek().is_some() {
+        let page = Vec::from_iter(pins.by_ref().take(ITEMS_PER_ENTRY));
+        let read = service.host.read_confirmed(Priority::Low, shard_id, move |machine, _| {
+            Vec::from_iter(page.iter().flat_map(|pin| pin.list_ranges(&machine.shard)))
+        });
+        ranges.extend(read.await?);
+    }
+    ranges.sort_unstable_by_key(|(_, range)| range.start);
+    Ok(ranges)
+}
+
+/// The pins of stopped forks end where this shard has committed, and its merge lists place those
+/// below a continuous fork.
 async fn fetch_pins(
     service: &ShardService,
     shard_id: ShardId,
     topic_logs: Vec<LogId>,
     owner_ids: Vec<TopicId>,
 ) -> Result<Pins> {
-    if service.cluster.map.load().protocol_version < RELEASE_0_2_VERSION {
+    let protocol_version = service.cluster.map.load().protocol_version;
+    if protocol_version < RELEASE_0_2_VERSION {
         let request = GetPins { shard_id, topic_logs, owner_ids };
         return service.cluster.call_controller(TrafficClass::Production, request).await;
     }
-    let request = GetPinsAndStops { shard_id, topic_logs, owner_ids };
-    let (mut pins, stopped_pins): (Pins, Vec<StoppedPin>) =
-        service.cluster.call_controller(TrafficClass::Production, request).await?;
-    if stopped_pins.is_empty() {
+    let (mut pins, stopped_pins, merged_pins) = if protocol_version < RELEASE_0_3_VERSION {
+        let request = GetPinsAndStops { shard_id, topic_logs, owner_ids };
+        let (pins, stopped_pins) =
+            service.cluster.call_controller(TrafficClass::Production, request).await?;
+        (pins, stopped_pins, Vec::new())
+    } else {
+        let request = GetExactPins { shard_id, topic_logs, owner_ids };
+        service.cluster.call_controller(TrafficClass::Production, request).await?
+    };
+    if stopped_pins.is_empty() && merged_pins.is_empty() {
         return Ok(pins);
     }
+    let merged_ranges = resolve_merged_pins(service, shard_id, merged_pins).await?;
     let stops = get_stops(service, shard_id).await?;
     let topic_ranges = pins.topic_logs.iter_mut().map(|(log_id, _, ranges)| (*log_id, ranges));
     let mut log_ranges = BTreeMap::from_iter(topic_ranges);
@@ -210,6 +239,11 @@ async fn fetch_pins(
         let get_log_id = |partition| LogId { owner_id, partition };
         log_ranges
             .extend(partitions.iter_mut().map(|(index, ranges)| (get_log_id(*index), ranges)));
+    }
+    for (log_id, range) in merged_ranges {
+        if let Some(ranges) = log_ranges.get_mut(&log_id) {
+            add_pinned_range(ranges, range);
+        }
     }
     for pin in stopped_pins {
         if let Some(ranges) = log_ranges.get_mut(&pin.log_id) {

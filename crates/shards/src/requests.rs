@@ -5,8 +5,9 @@ use std::sync::atomic::Ordering;
 use bytes::Bytes;
 use forklog_cluster::protocol::{
     AllocateProducerId, CheckLocalCopies, CloseTopic, CountSegments, DescribeSegment,
-    GetGroupOffsets, GetHoldings, GetShardSnapshot, GetStops, ListGroupOffsets, Promote,
-    ReadObjectLengths, ReadSegment, ShardRequest, StopForks, encode_error, respond, respond_now,
+    GetGroupOffsets, GetHoldings, GetShardSnapshot, GetStops, ListGroupOffsets,
+    ListInheritedExtents, Promote, ReadObjectLengths, ReadSegment, ShardRequest, StopForks,
+    encode_error, respond, respond_now,
 };
 use forklog_cluster::{RequestError, Result};
 use forklog_core::shard::{ShardCommand, ShardOutput};
@@ -73,6 +74,18 @@ impl ShardService {
             ShardRequest::GetHoldings(request) => {
                 respond(request, |GetHoldings { shard_id, fork_id }| {
                     get_holdings(self, shard_id, fork_id)
+                })
+                .await
+            }
+            ShardRequest::ListInheritedExtents(request) => {
+                respond(request, |ListInheritedExtents { shard_id, sources }| async move {
+                    let read =
+                        self.host.read_confirmed(Priority::Low, shard_id, move |machine, _| {
+                            let list_extents =
+                                |source| machine.shard.list_inherited_extents(source);
+                            sources.iter().map(list_extents).collect()
+                        });
+                    Ok(read.await?)
                 })
                 .await
             }

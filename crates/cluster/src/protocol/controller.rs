@@ -8,9 +8,10 @@ use forklog_api::{
     AuditEvent, BranchPage, BranchSummary, ForkPage, ForkSummary, ForkUsage, QuotaUsage,
 };
 use forklog_core::catalog::{
-    Branch, CatalogCommand, CatalogError, CatalogResult, ForkScope, RequestOrigin, StoppedPin,
+    Branch, CatalogCommand, CatalogError, CatalogResult, ForkScope, MergedPin, RequestOrigin,
+    StoppedPin,
 };
-use forklog_core::shard::PinnedRanges;
+use forklog_core::shard::{LogSource, PinnedRanges};
 use forklog_core::{LogId, NodeId, ShardId, TopicId};
 use serde::{Deserialize, Serialize};
 
@@ -72,6 +73,12 @@ define_requests! {
             node_id: NodeId,
             backlog: ReplayBacklog,
         } -> BTreeMap<NodeId, ReplayBacklog>;
+        /// Since protocol version 5.
+        GetExactPins {
+            shard_id: ShardId,
+            topic_logs: Vec<LogId>,
+            owner_ids: Vec<TopicId>,
+        } -> (Pins, Vec<StoppedPin>, Vec<MergedPin>);
     }
 }
 
@@ -93,6 +100,12 @@ define_requests! {
             origin: RequestOrigin,
             name: String,
         } -> (Result<(), CatalogError>, u64);
+        /// One page of the partitions that the survivor of a forced recovery checks, and the ID of
+        /// the page's last fork. Since protocol version 5.
+        ListInexactSources {
+            shard_id: ShardId,
+            after_id: TopicId,
+        } -> (Vec<LogSource>, Option<TopicId>);
     }
 }
 

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use forklog_core::catalog::{PrefixClaim, ShardHoldings};
-use forklog_core::fork::Prefix;
+use forklog_core::fork::{Extent, Prefix};
 use forklog_core::shard::{
     AppendCondition, AppendResult, Chunk, LogSource, ObjectId, ObjectRange, StopTable,
 };
@@ -83,6 +83,8 @@ define_requests! {
         /// chunks. Otherwise it starts to look for them, and to replace lost ones.
         CheckLocalCopies { shard_id: ShardId } -> bool;
         ListObjectProblems -> Vec<String>;
+        /// What each of `sources` reads in its ancestors' logs. Since protocol version 5.
+        ListInheritedExtents { shard_id: ShardId, sources: Vec<LogSource> } -> Vec<Vec<Extent>>;
     }
 }
 

@@ -49,7 +49,7 @@ pub enum CatalogCommand {
         map: std::sync::Arc<ClusterMap>,
     },
     /// Prepares a shard's forced recovery from a replica whose logs have only these end offsets.
-    /// The result is the number of forks that it drops.
+    /// The result is the number of forks that it drops. Only below protocol version 5.
     RewindShard {
         shard_id: crate::ShardId,
         end_offsets: Vec<(LogId, i64)>,
@@ -180,6 +180,17 @@ pub enum CatalogCommand {
     Replay(ReplayCommand),
     /// Since protocol version 4.
     ObjectStore(StoreCommand),
+    /// Replaces `RewindShard`, and audits each fork that it drops. The result is the sequence that
+    /// precedes those events. Since protocol version 5.
+    RewindCheckedShard(Box<super::ShardRewind>),
+    /// `SkipLostEntries` after the controller itself has lost its majority. It also skips audit
+    /// sequences, and revokes all shares and branch credentials. Since protocol version 5.
+    RecoverController {
+        seen_index: u64,
+        map: std::sync::Arc<ClusterMap>,
+        /// The wall time, for the audit log.
+        time_ms: i64,
+    },
 }
 
 impl CatalogCommand {

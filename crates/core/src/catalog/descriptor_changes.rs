@@ -29,7 +29,10 @@ impl CatalogCommand {
                 [id] => ForkSelector::Id(id),
                 _ => ForkSelector::All,
             }),
-            Self::SkipLostEntries { .. } | Self::RewindShard { .. } => Some(ForkSelector::All),
+            Self::SkipLostEntries { .. }
+            | Self::RecoverController { .. }
+            | Self::RewindShard { .. }
+            | Self::RewindCheckedShard(_) => Some(ForkSelector::All),
             // A descriptor lease ends with `Catalog::get_covered_ms`, before its fork can expire.
             Self::Tick { .. } | Self::AdvanceClock { .. } => None,
             Self::RenewForks { lease_ms: None, .. }

@@ -134,6 +134,8 @@ impl Catalog {
             | Topology(_)
             | SkipLostEntries { .. }
             | RewindShard { .. }
+            | RewindCheckedShard(_)
+            | RecoverController { .. }
             | RaiseProtocolVersion { .. }
             | FinishTopicDeletion { .. }
             | Tick { .. }

@@ -1,14 +1,12 @@
 //! The catalog's commands that follow from changes of membership.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use forklog_api::{NodeRole, REPLAY_PROTOCOL_VERSION};
+use forklog_api::{AuditEvent, NodeRole, REPLAY_PROTOCOL_VERSION, Secret};
 
-use super::{Catalog, CatalogError, ClusterMap, ForkEntry, Key};
+use super::{Branch, BranchEntry, Catalog, CatalogError, ClusterMap, Key};
 use crate::membership::{TopologyCommand, TopologyError};
 use crate::replay::{ReplayCommand, ReplaySet};
-use crate::{LogId, ShardId};
 
 /// Far more than the entries by which one replica can lag, each of which takes one ID at most.
 const SKIPPED_ENTRY_COUNT: u64 = 1 << 28;
@@ -64,6 +62,47 @@ impl Catalog {
         Ok(())
     }
 
+    /// Lost entries can have withdrawn any share and dropped any branch. Only the catalog recorded
+    /// that, so none of them may give access any longer.
+    pub(super) fn recover_controller(
+        &mut self,
+        seen_index: u64,
+        map: Arc<ClusterMap>,
+        time_ms: i64,
+    ) {
+        self.skip_lost_entries(seen_index, map);
+        // A reader of the audit log can be past the survivor's last event.
+        self.counters.audit_sequence += SKIPPED_ENTRY_COUNT;
+        let create_event = |action: &str, resource, detail| AuditEvent {
+            time_ms,
+            action: action.into(),
+            resource,
+            detail,
+            ..AuditEvent::default()
+        };
+        let forks = self.forks.values().map(|entry| &entry.descriptor);
+        for fork in Vec::from_iter(forks.filter(|fork| !fork.shared_with.is_empty()).cloned()) {
+            let names = Vec::from_iter(fork.shared_with.iter().map(|user| user.name.clone()));
+            self.share_fork(fork.id, &[], &names).expect("the fork exists");
+            let detail = format!("the controller's recovery withdrew it from {}", names.join(","));
+            self.append_audit_event(create_event("fork.revoke", fork.name.clone(), detail));
+        }
+        let mut branch_names = Vec::new();
+        for BranchEntry { branch, .. } in self.branches.values_mut() {
+            if !branch.password_hash.0.is_empty() {
+                // No password matches an empty hash.
+                *branch =
+                    Arc::new(Branch { password_hash: Secret::default(), ..Branch::clone(branch) });
+                self.dirty_keys.insert(Key::Branch(branch.id));
+                branch_names.push(branch.name.clone());
+            }
+        }
+        for name in branch_names {
+            let detail = "the controller's recovery revoked its credential".into();
+            self.append_audit_event(create_event("branch.revoke", name, detail));
+        }
+    }
+
     /// Moves the index and the IDs past all that lost entries can have used. Topics and the
     /// topology come back from `map`. Forks that were created in lost entries count as dropped.
     pub(super) fn skip_lost_entries(&mut self, seen_index: u64, map: Arc<ClusterMap>) {
@@ -91,48 +130,5 @@ impl Catalog {
         }
         self.map = map;
         self.get_map_mut();
-    }
-
-    /// New records will take the offsets from `end_offsets` on. So retention must not count those as
-    /// passed, and no fork may show them as its prefix. Returns the number of dropped forks.
-    pub(super) fn rewind_shard(
-        &mut self,
-        shard_id: ShardId,
-        end_offsets: &BTreeMap<LogId, i64>,
-    ) -> u64 {
-        let get_end = |owner_id, partition| {
-            end_offsets.get(&LogId { owner_id, partition }).copied().unwrap_or(0)
-        };
-        for topic in self.map.iter_topics() {
-            let root_id = topic.placement.root_id;
-            let starts = self.start_offsets.get_mut(&root_id).into_iter().flatten();
-            for (partition, start) in (0..).zip(starts) {
-                if topic.placement.get_shard_id(partition) == shard_id {
-                    *start = get_end(root_id, partition).min(*start);
-                }
-            }
-            self.dirty_keys.insert(Key::StartOffsets(root_id));
-        }
-        let has_lost_records = |ForkEntry { descriptor: fork, .. }: &&ForkEntry| {
-            let mut has_lost_records = false;
-            fork.prefixes.visit_extents(fork.placement.root_id, |partition, extent| {
-                let is_followed = extent.offsets.end == i64::MAX && fork.prefixes.is_continuous();
-                has_lost_records |= fork.placement.get_shard_id(partition) == shard_id
-                    && !is_followed
-                    && extent.offsets.end > get_end(extent.owner_id, partition);
-            });
-            has_lost_records
-        };
-        let forks = self.forks.values().filter(has_lost_records);
-        let fork_ids: Vec<_> = forks.map(|fork| fork.descriptor.id).collect();
-        fork_ids.iter().for_each(|&fork_id| drop(self.drop_fork(fork_id)));
-        self.release_index = self.counters.index;
-        self.rewind_index = self.counters.index;
-        fork_ids.len() as u64
-    }
-
-    /// A pin table from before this index can have start offsets that would trim new records.
-    pub fn get_rewind_index(&self) -> u64 {
-        self.rewind_index
     }
 }

@@ -16,6 +16,7 @@ mod pins;
 mod quotas;
 mod request_history;
 mod requests;
+mod rewind;
 mod stops;
 mod topic_config;
 mod usage;
@@ -35,9 +36,10 @@ pub use self::descriptor_changes::ForkSelector;
 pub use self::forks::{ForkEntry, MAX_TICK_MS};
 pub use self::late_requests::RequestGuard;
 pub use self::object_store::{PrefixClaim, StoreBinding, StoreCommand};
-pub use self::pins::{CatalogSnapshot, PinTable, StoppedPin};
+pub use self::pins::{CatalogSnapshot, MergedPin, PinTable, StoppedPin, add_pinned_range};
 pub use self::quotas::TailUsage;
 pub use self::request_history::{CatalogTime, RequestOrigin, Subject};
+pub use self::rewind::{RECOVERY_DROP_ACTION, ShardRewind};
 pub use self::topic_config::{INHERITED_LOCAL_RETENTION, TopicConfig};
 pub use self::usage::{ForkBytes, ShardHoldings, ShardPass, UsageTable};
 pub use self::users::{ForkScope, MAX_SHARES_PER_FORK, User, UserReference};
@@ -121,6 +123,12 @@ impl Catalog {
             CatalogCommand::ObjectStore(command) => self.apply_store_command(command)?,
             CatalogCommand::RewindShard { shard_id, end_offsets } => {
                 return Ok(self.rewind_shard(shard_id, &end_offsets.into_iter().collect()));
+            }
+            CatalogCommand::RewindCheckedShard(rewind) => {
+                return Ok(self.rewind_checked_shard(*rewind));
+            }
+            CatalogCommand::RecoverController { seen_index, map, time_ms } => {
+                self.recover_controller(seen_index, map, time_ms)
             }
             CatalogCommand::SkipLostEntries { seen_index, map } => {
                 self.skip_lost_entries(seen_index, map)

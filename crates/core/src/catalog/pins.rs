@@ -13,12 +13,14 @@ use smallvec::SmallVec;
 
 use super::Catalog;
 use super::stops::ForkStops;
-use crate::fork::{Extent, ForkDescriptor};
-use crate::shard::{PinnedRanges, StopTable};
+use crate::fork::{Extent, ForkDescriptor, Prefix};
+use crate::shard::{PinnedRanges, Shard, StopTable};
 use crate::{LogId, Placement, ShardId, TopicId};
 
 /// Sorted and disjoint. Most dropped logs have one range, which then takes no allocation.
 type RangeSet = SmallVec<[Range<i64>; 1]>;
+/// Those of one continuous ancestor's log.
+type MergedPins = SmallVec<[MergedPin; 1]>;
 
 /// A consistent view of the catalog, for work that is too long for the controller's task.
 pub struct CatalogSnapshot {
@@ -62,6 +64,56 @@ pub struct PinTable {
     stops: ForkStops,
     /// By topic log and stop: the lowest offset that a fork of that stop reads.
     stopped_pins: BTreeMap<ShardId, BTreeMap<(LogId, TopicId), i64>>,
+    /// By the log of the continuous ancestor. `None` if the table has bounds for them instead.
+    merged_pins: Option<BTreeMap<(ShardId, LogId), MergedPins>>,
+}
+
+/// What forks read of a continuous ancestor that has own records. Only the shard knows which logs
+/// hold those offsets.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct MergedPin {
+    root_log_id: LogId,
+    stop_id: Option<TopicId>,
+    /// Names the logs, with the ancestor as its last merge. `ranges` replaces its offsets.
+    prefix: Prefix,
+    ranges: Vec<Range<i64>>,
+}
+
+impl MergedPin {
+    fn has_same_logs(&self, prefix: &Prefix) -> bool {
+        let merge_ids = prefix.merges.iter().map(|merge| merge.owner_id);
+        self.prefix.tails == prefix.tails
+            && self.prefix.merges.iter().map(|merge| merge.owner_id).eq(merge_ids)
+    }
+
+    /// Pins of one range each, whose resolution takes a bounded time.
+    pub fn split_ranges(mut self) -> impl Iterator<Item = Self> {
+        let ranges = std::mem::take(&mut self.ranges);
+        ranges.into_iter().map(move |range| Self { ranges: vec![range], ..self.clone() })
+    }
+
+    /// `shard` must have applied all that it had committed when the pin table was built.
+    pub fn list_ranges(&self, shard: &Shard) -> Vec<(LogId, Range<i64>)> {
+        let list_extents = |offsets: &Range<i64>| {
+            shard.list_exact_extents(self.root_log_id, &self.prefix, offsets.clone())
+        };
+        let stop_offset =
+            self.stop_id.and_then(|id| shard.get_stops().find_end_offset(self.root_log_id, id));
+        let to_range = |Extent { owner_id, mut offsets }| {
+            if (owner_id, offsets.end) == (self.root_log_id.owner_id, i64::MAX) {
+                offsets.end = stop_offset.unwrap_or(i64::MAX);
+            }
+            (!offsets.is_empty()).then_some((LogId { owner_id, ..self.root_log_id }, offsets))
+        };
+        self.ranges.iter().flat_map(list_extents).filter_map(to_range).collect()
+    }
+}
+
+/// `range` is not empty.
+pub fn add_pinned_range(pins: &mut PinnedRanges, range: Range<i64>) {
+    let mut ranges = RangeSet::from_vec(std::mem::take(pins));
+    add_range(&mut ranges, range);
+    *pins = ranges.into_vec();
 }
 
 /// What the forks of one stop pin in a topic's log. Only the shard knows where that ends.
@@ -77,9 +129,7 @@ impl StoppedPin {
     pub fn add_to(&self, pins: &mut PinnedRanges, stops: &StopTable) {
         let end_offset = stops.find_end_offset(self.log_id, self.stop_id).unwrap_or(i64::MAX);
         if self.start_offset < end_offset {
-            let mut ranges = RangeSet::from_vec(std::mem::take(pins));
-            insert_range(&mut ranges, self.start_offset..end_offset);
-            *pins = ranges.into_vec();
+            add_pinned_range(pins, self.start_offset..end_offset);
         }
     }
 }
@@ -105,9 +155,37 @@ fn insert_range(ranges: &mut RangeSet, range: Range<i64>) {
     ranges.insert(overlap.start, merged);
 }
 
+/// Forks that read the same logs share a pin, so there are few for each continuous ancestor's log.
+fn add_merged_pin(
+    pins: &mut MergedPins,
+    root_log_id: LogId,
+    stop_id: Option<TopicId>,
+    prefix: Prefix,
+) {
+    let range = prefix.start..if prefix.is_continuous { i64::MAX } else { prefix.end };
+    match pins.iter_mut().find(|pin| pin.stop_id == stop_id && pin.has_same_logs(&prefix)) {
+        Some(pin) => {
+            for (merge, other) in pin.prefix.merges.iter_mut().zip(&prefix.merges) {
+                merge.record_count = merge.record_count.max(other.record_count);
+            }
+            if !range.is_empty() {
+                add_pinned_range(&mut pin.ranges, range);
+            }
+        }
+        None => {
+            let ranges = Vec::from_iter(Some(range).filter(|range| !range.is_empty()));
+            pins.push(MergedPin { root_log_id, stop_id, prefix, ranges });
+        }
+    }
+}
+
 impl PinTable {
-    /// Returns a table without pins, and the forks that must all be added before it is used.
-    pub fn new(snapshot: CatalogSnapshot) -> (Self, Vec<Arc<ForkDescriptor>>) {
+    /// Returns a table without pins, and the forks that must all be added before it is used. With
+    /// `has_merged_pins`, its users must add [`Self::iter_merged_pins`].
+    pub fn new(
+        snapshot: CatalogSnapshot,
+        has_merged_pins: bool,
+    ) -> (Self, Vec<Arc<ForkDescriptor>>) {
         let CatalogSnapshot { catalog_index, last_id, start_offsets, stops, forks } = snapshot;
         let fork_ids = forks.iter().map(|fork| fork.id).collect();
         let (root_pins, tail_pins, whole_tail_pins, stopped_pins) = Default::default();
@@ -122,6 +200,7 @@ impl PinTable {
                 whole_tail_pins,
                 stops,
                 stopped_pins,
+                merged_pins: has_merged_pins.then(BTreeMap::new),
             },
             forks,
         )
@@ -134,6 +213,15 @@ impl PinTable {
         let stop_id = prefixes.find_follower_id(fork.id).and_then(|id| self.stops.find_stop_id(id));
         let start_offsets = self.start_offsets.get(&root_id);
         let root_pins = self.root_pins.entry(root_id).or_default();
+        let is_collectable = |partition: u32, Extent { owner_id, offsets }: &Extent| {
+            if *owner_id == root_id {
+                start_offsets.is_none_or(|starts| offsets.start < starts[partition as usize])
+            } else {
+                !self.fork_ids.contains(owner_id)
+            }
+        };
+        // The logs that must stay, although the table has no range for them.
+        let mut merged_log_ids = Vec::new();
         let mut add_extent = |partition: u32, Extent { owner_id, offsets }| {
             if let Some(stop_id) = stop_id
                 && (owner_id, offsets.end) == (root_id, i64::MAX)
@@ -166,7 +254,24 @@ impl PinTable {
             return prefixes.visit_extents(root_id, add_extent);
         }
         prefixes.visit_rows(|partition, prefix| {
-            for Extent { owner_id, mut offsets } in prefix.list_pinned_extents(root_id) {
+            let mut extents = prefix.list_pinned_extents(root_id);
+            if let Some(merged_pins) = &mut self.merged_pins
+                && extents.iter().any(|extent| is_collectable(partition, extent))
+                && let Some(part) = prefix.find_merged_part()
+            {
+                let owner_id = part.merges[part.merges.len() - 1].owner_id;
+                let get_log_id = |owner_id| LogId { owner_id, partition };
+                let lower_extents = extents.extract_if(.., |extent| extent.owner_id <= owner_id);
+                merged_log_ids.extend(lower_extents.map(|extent| get_log_id(extent.owner_id)));
+                let key = (placement.get_shard_id(partition), get_log_id(owner_id));
+                add_merged_pin(
+                    merged_pins.entry(key).or_default(),
+                    get_log_id(root_id),
+                    stop_id,
+                    part,
+                );
+            }
+            for Extent { owner_id, mut offsets } in extents {
                 // A tail has no records below its first offset.
                 if offsets.end == i64::MAX
                     && prefix.tails.last() == Some(&(offsets.start, owner_id))
@@ -176,6 +281,14 @@ impl PinTable {
                 add_extent(partition, Extent { owner_id, offsets });
             }
         });
+        for log_id in merged_log_ids {
+            let shard_id = placement.get_shard_id(log_id.partition);
+            if log_id.owner_id == root_id {
+                root_pins.entry(log_id.partition).or_insert((shard_id, RangeSet::new()));
+            } else if !self.fork_ids.contains(&log_id.owner_id) {
+                self.tail_pins.entry((shard_id, log_id)).or_default();
+            }
+        }
     }
 
     pub fn estimate_memory_bytes(&self) -> u64 {
@@ -184,8 +297,16 @@ impl PinTable {
         let tail_bytes = self.tail_pins.len() * size_of::<((ShardId, LogId), RangeSet)>()
             + self.whole_tail_pins.len() * size_of::<(TopicId, (Placement, RangeSet))>();
         let id_bytes = self.fork_ids.capacity() * size_of::<TopicId>();
+        let merged_pins = self.merged_pins.iter().flat_map(BTreeMap::values).flatten();
+        let measure_pin = |MergedPin { prefix, ranges, .. }: &MergedPin| {
+            size_of::<MergedPin>()
+                + size_of_val(&prefix.tails[..])
+                + size_of_val(&prefix.merges[..])
+                + size_of_val(&ranges[..])
+        };
+        let merged_bytes: usize = merged_pins.map(measure_pin).sum();
         // A B-tree's nodes are about two thirds full.
-        (root_bytes + tail_bytes * 3 / 2 + id_bytes) as u64
+        (root_bytes + (tail_bytes + merged_bytes) * 3 / 2 + id_bytes) as u64
     }
 
     /// An ID that this table has never seen is of a newer topic or fork, not of a dropped one.
@@ -201,6 +322,14 @@ impl PinTable {
         pins.map(|(&(log_id, stop_id), &start_offset)| StoppedPin { log_id, stop_id, start_offset })
     }
 
+    /// They are left out like [`Self::iter_stopped_pins`].
+    pub fn iter_merged_pins(&self, shard_id: ShardId) -> impl Iterator<Item = &MergedPin> {
+        let get_key = move |shard_id| (shard_id, LogId { owner_id: 0, partition: 0 });
+        let pins = self.merged_pins.iter();
+        let pins = pins.flat_map(move |pins| pins.range(get_key(shard_id)..get_key(shard_id + 1)));
+        pins.flat_map(|(_, pins)| pins)
+    }
+
     /// The committed start of a live topic's log, and the pins below it.
     pub fn get_topic_pins(&self, log_id: LogId) -> Option<(i64, PinnedRanges)> {
         let start_offset =
@@ -211,7 +340,7 @@ impl PinTable {
     }
 
     /// The pins of a dropped topic or fork in one shard, sorted by partition. A partition that only
-    /// stopped forks pin is listed without a range.
+    /// stopped or merged pins keep is listed without a range.
     pub fn get_dropped_pins(
         &self,
         shard_id: ShardId,

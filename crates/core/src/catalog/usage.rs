@@ -7,7 +7,7 @@ use forklog_env::{HashMap, HashSet};
 use serde::{Deserialize, Serialize};
 
 use crate::fork::{Extent, ForkDescriptor};
-use crate::shard::{HeldChunk, StopTable};
+use crate::shard::{HeldChunk, LogSource, StopTable};
 use crate::{LogId, ShardId, TopicId};
 
 /// What one shard stores only for forks.
@@ -81,7 +81,14 @@ impl<'a> UsageTable<'a> {
         }
         let logs = holdings.held_chunks.into_iter();
         let logs = logs.map(|(log_id, chunks)| (log_id, HeldLog::new(chunks))).collect();
-        ShardPass { table: self, shard_id, logs, stops: holdings.stops, fork_index: 0 }
+        ShardPass {
+            table: self,
+            shard_id,
+            logs,
+            stops: holdings.stops,
+            fork_index: 0,
+            deferred_rows: None,
+        }
     }
 
     /// Returns the usage of each fork, in bytes of one replica.
@@ -103,17 +110,51 @@ pub struct ShardPass<'t, 'a> {
     logs: HashMap<LogId, HeldLog>,
     stops: StopTable,
     fork_index: usize,
+    /// (fork index, partition) of the prefixes that the shard must translate. With `None`, their
+    /// bounds count instead.
+    deferred_rows: Option<Vec<(usize, u32)>>,
 }
 
 impl ShardPass<'_, '_> {
     /// Under a millisecond of work.
     const ROWS_PER_STEP: usize = 5000;
 
+    /// Each step must then be followed by [`Self::add_deferred_extents`].
+    pub fn defer_merged_sources(&mut self) {
+        self.deferred_rows = Some(Vec::new());
+    }
+
+    /// The last step's prefixes that have a continuous ancestor, and may read held chunks.
+    pub fn list_deferred_sources(&self) -> Vec<LogSource> {
+        let create_source = |&(fork_index, partition): &(usize, u32)| {
+            let fork = &self.table.forks[fork_index];
+            let (log_id, root_id) =
+                (LogId { owner_id: fork.id, partition }, fork.placement.root_id);
+            LogSource { log_id, root_id, prefix: fork.prefixes.get(partition) }
+        };
+        self.deferred_rows.iter().flatten().map(create_source).collect()
+    }
+
+    /// `extents` has what each of [`Self::list_deferred_sources`] reads.
+    pub fn add_deferred_extents(&mut self, extents: Vec<Vec<Extent>>) {
+        let rows = self.deferred_rows.iter_mut().flat_map(|rows| rows.drain(..));
+        for ((fork_index, partition), extents) in rows.zip(extents) {
+            for Extent { owner_id, offsets } in extents {
+                if let Some(log) = self.logs.get_mut(&LogId { owner_id, partition }) {
+                    self.table.usages[fork_index].pinned_bytes += log.add_pin(fork_index, offsets);
+                }
+            }
+        }
+    }
+
     /// Returns whether it must be called again.
     pub fn add_next_forks(&mut self) -> bool {
         let mut row_count = 0;
         while row_count < Self::ROWS_PER_STEP {
             let Some(fork) = self.table.forks.get(self.fork_index) else {
+                if self.deferred_rows.as_ref().is_some_and(|rows| !rows.is_empty()) {
+                    break;
+                }
                 self.add_exclusive_bytes();
                 return false;
             };
@@ -140,8 +181,12 @@ impl ShardPass<'_, '_> {
                 offsets.end = self.stops.find_end_offset(log_id, follower_id).unwrap_or(i64::MAX);
             }
             if let Some(log) = self.logs.get_mut(&log_id).filter(|_| !offsets.is_empty()) {
-                self.table.usages[self.fork_index].pinned_bytes +=
-                    log.add_pin(self.fork_index, offsets);
+                let row = (self.fork_index, partition);
+                match self.deferred_rows.as_mut().filter(|_| fork.prefixes.has_merges()) {
+                    Some(rows) if rows.last() == Some(&row) => {}
+                    Some(rows) => rows.push(row),
+                    None => self.table.usages[row.0].pinned_bytes += log.add_pin(row.0, offsets),
+                }
             }
         };
         let examined_count = fork.prefixes.visit_shard_extents(placement, shard_id, add_extent);

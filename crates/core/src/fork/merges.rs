@@ -4,6 +4,8 @@
 //! A prefix therefore names such a fork without offsets. A fork's ID is above its ancestors', so
 //! IDs order the tails and merges of a prefix from the root upward.
 
+use std::ops::Range;
+
 use serde::{Deserialize, Serialize};
 
 use super::prefix::estimate_tail_end;
@@ -37,6 +39,51 @@ impl Prefix {
     pub fn get_follower_id(&self, fork_id: TopicId) -> Option<TopicId> {
         (self.is_continuous && self.tails.is_empty())
             .then(|| self.merges.first().map_or(fork_id, |merge| merge.owner_id))
+    }
+
+    /// Whether only the shard's merge lists tell where the prefix's records are.
+    pub(crate) fn has_merged_records(&self) -> bool {
+        self.merges.iter().any(|merge| merge.record_count > 0)
+    }
+
+    /// What the prefix reads of its nearest continuous ancestor with own records, in the offsets of
+    /// that ancestor. [`Self::list_pinned_extents`] is exact for the logs above it.
+    pub(crate) fn find_merged_part(&self) -> Option<Prefix> {
+        let index = self.merges.iter().rposition(|merge| merge.record_count > 0)?;
+        let tail_count = self.tails.partition_point(|(_, id)| *id < self.merges[index].owner_id);
+        let next_offset = self.tails.get(tail_count).map(|(first_offset, _)| *first_offset);
+        Some(Prefix {
+            start: self.start,
+            end: next_offset.unwrap_or(self.end).min(self.end),
+            tails: self.tails[..tail_count].to_vec(),
+            merges: self.merges[..=index].to_vec(),
+            is_continuous: self.is_continuous && next_offset.is_none(),
+            ..Prefix::default()
+        })
+    }
+
+    /// The part of `offsets` in each of the prefix's logs, the root last. It can be empty. `split_merge` divides a
+    /// continuous ancestor's offsets into its own and its parent's. Without a result, both are bounds.
+    pub(crate) fn split_offsets(
+        &self,
+        root_id: TopicId,
+        mut offsets: Range<i64>,
+        split_merge: impl Fn(&Merge, Range<i64>) -> Option<(Range<i64>, Range<i64>)>,
+    ) -> Vec<Extent> {
+        let (mut extents, mut merges) = (Vec::new(), self.merges.iter().rev().peekable());
+        for &(first_offset, owner_id) in self.tails.iter().rev().chain(&[(0, root_id)]) {
+            while let Some(merge) = merges.next_if(|merge| merge.owner_id > owner_id) {
+                let bounds = (offsets.start - merge.record_count).max(0)..offsets.end;
+                let own_offsets;
+                (own_offsets, offsets) =
+                    split_merge(merge, offsets).unwrap_or((0..i64::MAX, bounds));
+                extents.push(Extent { owner_id: merge.owner_id, offsets: own_offsets });
+            }
+            extents
+                .push(Extent { owner_id, offsets: offsets.start.max(first_offset)..offsets.end });
+            offsets.end = offsets.end.min(first_offset);
+        }
+        extents
     }
 
     /// A lower bound on the offsets that the prefix reads at the level of the log `owner_id`.

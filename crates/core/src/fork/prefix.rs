@@ -9,7 +9,7 @@ use super::{Column, Merge};
 use crate::{Placement, ShardId, TopicId};
 
 /// Offsets that one log holds.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Extent {
     pub owner_id: TopicId,
     pub offsets: Range<i64>,
@@ -269,6 +269,19 @@ impl PrefixTable {
         let (rows, examined_count) = self.iter_shard_rows(placement, shard_id);
         self.visit_row_extents(placement.root_id, rows, visit);
         examined_count
+    }
+
+    pub(crate) fn visit_shard_rows(
+        &self,
+        placement: Placement,
+        shard_id: ShardId,
+        mut visit: impl FnMut(u32, &Prefix),
+    ) {
+        let mut prefix = Prefix::default();
+        for row in self.iter_shard_rows(placement, shard_id).0 {
+            self.read_row(row, &mut prefix);
+            visit(self.get_partition(row), &prefix);
+        }
     }
 
     /// Scans the shorter list of the table's rows and the shard's partitions, and returns its length.

@@ -77,6 +77,34 @@ impl MergeList {
         Origin::Parent(parent_offset..parent_offset.saturating_add(next_offset - fork_offset))
     }
 
+    /// The own offsets and the parent's offsets of `fork_offsets`. An end of `i64::MAX` stays.
+    pub fn split_offsets(
+        &self,
+        fork_offsets: Range<i64>,
+        own_end: i64,
+    ) -> (Range<i64>, Range<i64>) {
+        let translate = |fork_offset: i64, started_count: usize| {
+            let Some(index) = started_count.checked_sub(1) else {
+                return (self.runs.first().map_or(own_end, |run| run.own_offset), fork_offset);
+            };
+            let (run, own_offsets) = (self.runs[index], self.get_own_offsets(index, own_end));
+            let distance = fork_offset - run.fork_offset;
+            let own_count = distance.min(own_offsets.end - own_offsets.start);
+            (own_offsets.start + own_count, run.parent_offset + (distance - own_count))
+        };
+        let Range { start, end } = fork_offsets;
+        if start >= end {
+            return (0..0, 0..0);
+        }
+        let (own_start, parent_start) =
+            translate(start, self.runs.partition_point(|run| run.fork_offset <= start));
+        let (own_end, parent_end) = match end {
+            i64::MAX => (end, end),
+            _ => translate(end, self.runs.partition_point(|run| run.fork_offset < end)),
+        };
+        (own_start..own_end, parent_start..parent_end)
+    }
+
     /// The fork offsets of the first own records at or after `fork_offset`, as far as they are
     /// contiguous.
     pub fn find_own_records(&self, mut fork_offset: i64, own_end: i64) -> Option<Range<i64>> {

@@ -1,6 +1,8 @@
 //! Maps the offsets that a reader sees to the logs that hold the records, through severed and
 //! continuous ancestors in any order.
 
+mod extents;
+
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};

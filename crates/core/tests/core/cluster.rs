@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use forklog_core::catalog::{
-    Catalog, CatalogCommand, CatalogResult, NewFork, PinTable, TopicConfig,
+    Catalog, CatalogCommand, CatalogResult, NewFork, PinTable, TopicConfig, add_pinned_range,
 };
 use forklog_core::fork::{Prefix, PrefixTable};
 use forklog_core::membership::Topology;
@@ -288,7 +288,7 @@ impl Cluster {
     }
 
     pub fn build_pin_table(&self) -> PinTable {
-        let (mut table, forks) = PinTable::new(self.restarted_catalog.take_snapshot());
+        let (mut table, forks) = PinTable::new(self.restarted_catalog.take_snapshot(), true);
         forks.iter().for_each(|fork| table.add_fork(fork));
         table
     }
@@ -296,7 +296,12 @@ impl Cluster {
     /// The deletions that the collector would propose.
     pub fn plan_collection(&self, shard_index: usize, table: &PinTable) -> Vec<ShardCommand> {
         let (shard, mut commands) = (&self.shards[shard_index][0].shard, Vec::new());
+        let merged_pins = table.iter_merged_pins(shard_index as u32);
+        let merged_ranges = Vec::from_iter(merged_pins.flat_map(|pin| pin.list_ranges(shard)));
         let add_stopped_pins = |log_id, ranges: &mut _| {
+            for (_, range) in merged_ranges.iter().filter(|(id, _)| *id == log_id) {
+                add_pinned_range(ranges, range.clone());
+            }
             let pins = table.iter_stopped_pins(shard_index as u32);
             pins.filter(|pin| pin.log_id == log_id)
                 .for_each(|pin| pin.add_to(ranges, shard.get_stops()));

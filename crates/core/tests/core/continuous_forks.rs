@@ -6,7 +6,7 @@ use forklog_kafka::records::ProducerStamp;
 
 use crate::cluster::{Cluster, build_batch, describe_fork};
 
-fn create_continuous_fork(cluster: &mut Cluster, name: &str, parent_id: TopicId) -> TopicId {
+pub fn create_continuous_fork(cluster: &mut Cluster, name: &str, parent_id: TopicId) -> TopicId {
     let parent = cluster.get_target(parent_id);
     let shard = &cluster.get_replica(&parent, 0).shard;
     let prefix = shard.get_continuous_prefix(&parent.get_source(0), parent.catalog_index).unwrap();

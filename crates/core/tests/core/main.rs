@@ -5,6 +5,7 @@ mod conditional_appends;
 mod configurations;
 mod continuous_forks;
 mod encodings;
+mod exact_ranges;
 mod idempotency_keys;
 mod late_requests;
 mod leases;

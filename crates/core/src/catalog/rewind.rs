@@ -1,0 +1,152 @@
+//! The catalog's part in a shard's forced recovery. New records will take the offsets that the
+//! survivor lacks. So retention must not count those as passed, and no fork may show them as its
+//! prefix.
+
+use std::collections::BTreeMap;
+
+use forklog_api::AuditEvent;
+use serde::{Deserialize, Serialize};
+
+use super::{Catalog, ForkEntry, Key};
+use crate::fork::{ForkDescriptor, Prefix};
+use crate::shard::LogSource;
+use crate::{LogId, ShardId, TopicId};
+
+/// The audit action of a fork that a recovery drops.
+pub const RECOVERY_DROP_ACTION: &str = "fork.lose";
+/// Bounds the time and the size of one page of [`Catalog::list_inexact_sources`].
+const ROWS_PER_PAGE: usize = 10_000;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ShardRewind {
+    pub shard_id: ShardId,
+    /// Of the survivor's logs.
+    pub end_offsets: Vec<(LogId, i64)>,
+    /// The survivor has checked the inexact sources of the forks up to this ID.
+    pub last_checked_id: TopicId,
+    /// The forks in which it found lost records, ascending.
+    pub lost_fork_ids: Vec<TopicId>,
+    /// The wall time, for the audit log.
+    pub time_ms: i64,
+}
+
+type EndOffsets = BTreeMap<LogId, i64>;
+
+fn get_end_offset(end_offsets: &EndOffsets, owner_id: TopicId, partition: u32) -> i64 {
+    end_offsets.get(&LogId { owner_id, partition }).copied().unwrap_or(0)
+}
+
+/// Whether the prefix has only bounds on the offsets that it reads.
+fn is_inexact(prefix: &Prefix) -> bool {
+    prefix.end_timestamp.is_some() || prefix.has_merged_records()
+}
+
+/// Whether the fork point of `prefix` may lie past the end of one of its logs.
+fn may_exceed_ends(prefix: &Prefix, root_id: TopicId, get_end: impl Fn(TopicId) -> i64) -> bool {
+    // A continuous fork needs its parent's end at its fork point, even if it inherits nothing below.
+    let &(base_offset, base_id) = prefix.tails.last().unwrap_or(&(0, root_id));
+    let extents = prefix.split_offsets(root_id, prefix.start..prefix.end, |merge, offsets| {
+        (merge.record_count == 0).then_some((0..0, offsets))
+    });
+    (prefix.is_continuous && prefix.end > get_end(base_id).max(base_offset))
+        || extents.iter().any(|e| !e.offsets.is_empty() && e.offsets.end > get_end(e.owner_id))
+}
+
+impl Catalog {
+    /// The partitions in `shard_id` that only its survivor can check, of some forks after `after_id`.
+    /// Also returns the ID of the last of those forks, or `None` if there is none.
+    pub fn list_inexact_sources(
+        &self,
+        shard_id: ShardId,
+        after_id: TopicId,
+    ) -> (Vec<LogSource>, Option<TopicId>) {
+        let (mut sources, mut last_id, mut row_count) = (Vec::new(), None, 0);
+        for (&owner_id, ForkEntry { descriptor: fork, .. }) in self.forks.range(after_id + 1..) {
+            let root_id = fork.placement.root_id;
+            fork.prefixes.visit_shard_rows(fork.placement, shard_id, |partition, prefix| {
+                row_count += 1;
+                if is_inexact(prefix) {
+                    let log_id = LogId { owner_id, partition };
+                    sources.push(LogSource { log_id, root_id, prefix: prefix.clone() });
+                }
+            });
+            (last_id, row_count) = (Some(owner_id), row_count + 1);
+            if row_count >= ROWS_PER_PAGE {
+                break;
+            }
+        }
+        (sources, last_id)
+    }
+
+    /// Returns the audit sequence that precedes the events of the dropped forks.
+    pub(super) fn rewind_checked_shard(&mut self, rewind: ShardRewind) -> u64 {
+        let ShardRewind { shard_id, end_offsets, last_checked_id, lost_fork_ids, time_ms } = rewind;
+        let (end_offsets, sequence) =
+            (end_offsets.into_iter().collect(), self.counters.audit_sequence);
+        let has_lost_records = |fork: &ForkDescriptor| {
+            let mut has_lost_records = lost_fork_ids.binary_search(&fork.id).is_ok();
+            fork.prefixes.visit_shard_rows(fork.placement, shard_id, |partition, prefix| {
+                let is_checked = fork.id <= last_checked_id && is_inexact(prefix);
+                let get_end = |owner_id| get_end_offset(&end_offsets, owner_id, partition);
+                has_lost_records |=
+                    !is_checked && may_exceed_ends(prefix, fork.placement.root_id, get_end);
+            });
+            has_lost_records
+        };
+        for resource in self.rewind_logs(shard_id, &end_offsets, has_lost_records) {
+            self.append_audit_event(AuditEvent {
+                time_ms,
+                action: RECOVERY_DROP_ACTION.into(),
+                resource,
+                detail: format!("the recovery of shard {shard_id} lost records that it inherits"),
+                ..AuditEvent::default()
+            });
+        }
+        sequence
+    }
+
+    /// The apply of `RewindShard`, which takes bounds for exact ranges. Returns the number of
+    /// dropped forks.
+    pub(super) fn rewind_shard(&mut self, shard_id: ShardId, end_offsets: &EndOffsets) -> u64 {
+        let has_lost_records = |fork: &ForkDescriptor| {
+            let mut has_lost_records = false;
+            fork.prefixes.visit_extents(fork.placement.root_id, |partition, extent| {
+                let is_followed = extent.offsets.end == i64::MAX && fork.prefixes.is_continuous();
+                has_lost_records |= fork.placement.get_shard_id(partition) == shard_id
+                    && !is_followed
+                    && extent.offsets.end > get_end_offset(end_offsets, extent.owner_id, partition);
+            });
+            has_lost_records
+        };
+        self.rewind_logs(shard_id, end_offsets, has_lost_records).len() as u64
+    }
+
+    /// Returns the names of the dropped forks.
+    fn rewind_logs(
+        &mut self,
+        shard_id: ShardId,
+        end_offsets: &EndOffsets,
+        has_lost_records: impl Fn(&ForkDescriptor) -> bool,
+    ) -> Vec<String> {
+        for topic in self.map.iter_topics() {
+            let root_id = topic.placement.root_id;
+            let starts = self.start_offsets.get_mut(&root_id).into_iter().flatten();
+            for (partition, start) in (0..).zip(starts) {
+                if topic.placement.get_shard_id(partition) == shard_id {
+                    *start = get_end_offset(end_offsets, root_id, partition).min(*start);
+                }
+            }
+            self.dirty_keys.insert(Key::StartOffsets(root_id));
+        }
+        let forks = self.forks.values().filter(|fork| has_lost_records(&fork.descriptor));
+        let fork_ids: Vec<_> = forks.map(|fork| fork.descriptor.id).collect();
+        self.release_index = self.counters.index;
+        self.rewind_index = self.counters.index;
+        fork_ids.into_iter().map(|fork_id| self.drop_fork(fork_id)).collect()
+    }
+
+    /// A pin table from before this index can have start offsets that would trim new records.
+    pub fn get_rewind_index(&self) -> u64 {
+        self.rewind_index
+    }
+}

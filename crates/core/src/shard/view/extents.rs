@@ -1,0 +1,85 @@
+//! The exact offsets that a prefix reads in each log. Below a continuous ancestor, a descriptor gives
+//! only bounds on them.
+
+use std::ops::Range;
+
+use crate::LogId;
+use crate::fork::{Extent, Merge, Prefix};
+use crate::shard::{LogSource, Shard};
+
+impl Shard {
+    fn split_merge(&self, log_id: LogId, offsets: Range<i64>) -> Option<(Range<i64>, Range<i64>)> {
+        Some(self.merge_lists.get(log_id)?.split_offsets(offsets, self.get_log(log_id)?.end_offset))
+    }
+
+    fn has_all_records(&self, merge: &Merge, partition: u32) -> bool {
+        let log = self.get_log(LogId { owner_id: merge.owner_id, partition });
+        log.map_or(0, |log| log.end_offset - log.base_offset) >= merge.record_count
+    }
+
+    /// What `prefix` reads in `offsets`, in the partition of the topic's log `root_log_id`. The shard
+    /// must have applied all that it had committed when the prefix was taken.
+    pub(crate) fn list_exact_extents(
+        &self,
+        root_log_id: LogId,
+        prefix: &Prefix,
+        offsets: Range<i64>,
+    ) -> Vec<Extent> {
+        let LogId { owner_id: root_id, partition } = root_log_id;
+        prefix.split_offsets(root_id, offsets, |merge, offsets| {
+            let log_id = LogId { owner_id: merge.owner_id, partition };
+            self.split_merge(log_id, offsets).filter(|_| self.has_all_records(merge, partition))
+        })
+    }
+
+    /// What the fork `source` reads in its ancestors' logs, now or later. The shard must have applied
+    /// all that it had committed when the fork was created.
+    pub fn list_inherited_extents(&self, source: &LogSource) -> Vec<Extent> {
+        let (prefix, root_log_id) =
+            (&source.prefix, LogId { owner_id: source.root_id, ..source.log_id });
+        let end = if prefix.is_continuous { i64::MAX } else { prefix.end };
+        let mut extents = self.list_exact_extents(root_log_id, prefix, prefix.start..end);
+        if let Some((root_extent, stop_offset)) =
+            extents.last_mut().zip(self.find_stop_offset(source))
+        {
+            root_extent.offsets.end = stop_offset;
+        }
+        extents.retain(|extent| !extent.offsets.is_empty());
+        extents
+    }
+
+    /// Whether the fork point of `source` depends on records that this replica lacks. Its state is
+    /// that of some earlier point in the shard's log.
+    pub fn lacks_inherited_records(&self, source: &LogSource) -> bool {
+        let LogSource { log_id, root_id, prefix } = source;
+        let partition = log_id.partition;
+        if self.get_log(*log_id).is_some() {
+            // The tail was created after all that the fork inherits.
+            return false;
+        }
+        let followed = source.get_followed_logs();
+        let parent_end = followed.and_then(|logs| self.get_followed_end(&logs, *log_id, u64::MAX));
+        if parent_end.is_some_and(|end| end < prefix.end) {
+            return true;
+        }
+        let mut tightened = prefix.clone();
+        let is_tightened =
+            prefix.end_timestamp.is_some() && self.tighten_bounds(source, &mut tightened).is_ok();
+        let offsets = prefix.start..if is_tightened { tightened.end } else { prefix.end };
+        // Offsets past an ancestor's end here map past its parent's end, unless a stop ended it.
+        let may_be_stopped = prefix.tails.is_empty() && self.stops.get_last_stop_id(*root_id) > 0;
+        let extents = prefix.split_offsets(*root_id, offsets, |merge, offsets| {
+            let is_complete = self.has_all_records(merge, partition);
+            let log_id = LogId { owner_id: merge.owner_id, partition };
+            let is_known = is_complete
+                || !may_be_stopped
+                || self.find_own_records(log_id, offsets.end - 1).is_some();
+            let split = self.split_merge(log_id, offsets.clone());
+            split.or(is_complete.then_some((0..0, offsets))).filter(|_| is_known)
+        });
+        extents.into_iter().any(|Extent { owner_id, offsets }| {
+            let log = self.get_log(LogId { owner_id, partition });
+            !offsets.is_empty() && offsets.end > log.map_or(0, |log| log.end_offset)
+        })
+    }
+}

@@ -1,0 +1,176 @@
+//! Collection and forced recovery act on the records that a fork reads, not on bounds.
+
+use std::ops::Range;
+
+use forklog_core::catalog::{
+    CatalogCommand, RECOVERY_DROP_ACTION, ShardHoldings, ShardRewind, UsageTable,
+};
+use forklog_core::shard::{HeldChunk, Shard, ShardCommand};
+use forklog_core::{LogId, TopicId};
+
+use crate::cluster::{Cluster, describe_fork};
+use crate::continuous_forks::create_continuous_fork;
+
+/// Each record is a chunk, and `owner_ids` get the timestamps in turn.
+fn append_chunks(cluster: &mut Cluster, owner_ids: &[TopicId], timestamps: Range<i64>) {
+    for (timestamp, &owner_id) in timestamps.zip(owner_ids.iter().cycle()) {
+        cluster.append_timestamps(owner_id, &[timestamp]);
+        cluster.flush();
+    }
+}
+
+#[test]
+fn severed_descendant_of_continuous_forks_pins_only_what_it_reads() {
+    for offsets in [0..30, 0..1, 1..2, 7..20, 29..30] {
+        let (mut cluster, topic_id) = Cluster::with_chunks(0);
+        let parent_id = create_continuous_fork(&mut cluster, "parent", topic_id);
+        let child_id = create_continuous_fork(&mut cluster, "child", parent_id);
+        append_chunks(&mut cluster, &[topic_id, parent_id, child_id], 0..30);
+        let fork_id = cluster.create_fork("snapshot", child_id, offsets.clone());
+        append_chunks(&mut cluster, &[topic_id, parent_id, child_id], 30..90);
+        cluster.drop_name("parent");
+        cluster.drop_name("child");
+        cluster.advance_start(topic_id, 0, 30);
+        cluster.collect_garbage();
+        cluster.restart();
+        assert_eq!(cluster.read_timestamps(fork_id), Vec::from_iter(offsets.clone()));
+        assert_eq!(cluster.count_chunks(), offsets.count());
+    }
+}
+
+#[test]
+fn continuous_descendant_pins_nothing_below_its_start() {
+    let (mut cluster, topic_id) = Cluster::with_chunks(0);
+    let parent_id = create_continuous_fork(&mut cluster, "parent", topic_id);
+    append_chunks(&mut cluster, &[parent_id], 0..10);
+    append_chunks(&mut cluster, &[topic_id, parent_id], 10..30);
+    let parent = cluster.get_target(parent_id);
+    let shard = &cluster.get_replica(&parent, 0).shard;
+    let mut prefix =
+        shard.get_continuous_prefix(&parent.get_source(0), parent.catalog_index).unwrap();
+    prefix.restrict(25..30);
+    let fork_id = cluster.commit_fork(describe_fork("recent", parent_id, &[(0, prefix)])).unwrap();
+    append_chunks(&mut cluster, &[topic_id, parent_id], 30..34);
+    cluster.drop_name("parent");
+    cluster.advance_start(topic_id, 0, 12);
+    cluster.collect_garbage();
+    assert_eq!(cluster.read_timestamps(fork_id), Vec::from_iter(25..34));
+    assert_eq!(cluster.count_chunks(), 9);
+}
+
+#[test]
+fn usage_counts_no_chunk_that_only_another_fork_reads() {
+    let (mut cluster, topic_id) = Cluster::with_chunks(0);
+    let parent_id = create_continuous_fork(&mut cluster, "parent", topic_id);
+    append_chunks(&mut cluster, &[topic_id, parent_id], 0..10);
+    cluster.create_fork("early", parent_id, 0..4);
+    cluster.create_fork("late", parent_id, 3..10);
+    cluster.drop_name("parent");
+    let list_chunks = |owner_id| {
+        let create_chunk = |offset| HeldChunk { offsets: offset..offset + 1, byte_count: 1 };
+        (LogId { owner_id, partition: 0 }, (0..5).map(create_chunk).collect())
+    };
+    let held_chunks = [topic_id, parent_id].map(list_chunks).into();
+    let (forks, shard) = (cluster.catalog.take_snapshot().forks, &cluster.shards[0][0].shard);
+    let mut table = UsageTable::new(&forks);
+    let mut pass = table.start_shard(0, ShardHoldings { held_chunks, ..Default::default() });
+    pass.defer_merged_sources();
+    while pass.add_next_forks() {
+        let sources = pass.list_deferred_sources();
+        pass.add_deferred_extents(
+            sources.iter().map(|s| shard.list_inherited_extents(s)).collect(),
+        );
+    }
+    let usages = table.into_usages().into_iter().map(|u| (u.pinned_bytes, u.exclusive_bytes));
+    assert_eq!(Vec::from_iter(usages), [(4, 3), (7, 6)]);
+}
+
+/// The state of shard 0 now.
+fn copy_survivor(cluster: &mut Cluster) -> Shard {
+    cluster.flush();
+    Shard::restore(0, cluster.shards[0][0].entries.clone()).unwrap()
+}
+
+/// Returns the dropped forks' names from the audit log.
+fn recover_shard(cluster: &mut Cluster, survivor: &Shard) -> Vec<String> {
+    let list_ends = |(owner_id, _)| {
+        let logs = survivor.get_logs(owner_id).iter();
+        logs.map(move |&(partition, ref log)| (LogId { owner_id, partition }, log.get_end_offset()))
+    };
+    let (sources, last_id) = cluster.catalog.list_inexact_sources(0, 0);
+    let lost_sources = sources.iter().filter(|source| survivor.lacks_inherited_records(source));
+    let rewind = ShardRewind {
+        shard_id: 0,
+        end_offsets: survivor.iter_owners(0).flat_map(list_ends).collect(),
+        last_checked_id: last_id.unwrap(),
+        lost_fork_ids: lost_sources.map(|source| source.log_id.owner_id).collect(),
+        time_ms: 0,
+    };
+    let sequence = cluster.commit(CatalogCommand::RewindCheckedShard(Box::new(rewind))).unwrap();
+    let events = cluster.catalog.list_audit_events(sequence, usize::MAX);
+    for event in &events {
+        assert_eq!(event.action, RECOVERY_DROP_ACTION);
+        assert!(cluster.catalog.get_fork(&event.resource).is_none());
+    }
+    events.into_iter().map(|event| event.resource).collect()
+}
+
+#[test]
+fn recovery_drops_exactly_the_forks_whose_point_is_past_the_survivor() {
+    for lost_owner_index in 0..3 {
+        let (mut cluster, topic_id) = Cluster::with_chunks(0);
+        let parent_id = create_continuous_fork(&mut cluster, "parent", topic_id);
+        let child_id = create_continuous_fork(&mut cluster, "child", parent_id);
+        let owner_ids = [topic_id, parent_id, child_id];
+        append_chunks(&mut cluster, &owner_ids, 0..12);
+        let survivor = copy_survivor(&mut cluster);
+        let snapshot_id = cluster.create_fork("snapshot", child_id, 0..12);
+        cluster.create_fork("variant", snapshot_id, 3..12);
+        create_continuous_fork(&mut cluster, "follower-of-snapshot", snapshot_id);
+        create_continuous_fork(&mut cluster, "follower-of-child", child_id);
+        append_chunks(&mut cluster, &[owner_ids[lost_owner_index]], 12..14);
+        cluster.create_fork("earlier-point", child_id, 0..12);
+        cluster.create_fork("lost", child_id, 0..13);
+        create_continuous_fork(&mut cluster, "lost-follower", child_id);
+        assert_eq!(recover_shard(&mut cluster, &survivor), ["lost", "lost-follower"]);
+    }
+}
+
+#[test]
+fn recovery_drops_a_continuous_fork_whose_point_is_above_the_end() {
+    let (mut cluster, topic_id) = Cluster::with_chunks(2);
+    let survivor = copy_survivor(&mut cluster);
+    create_continuous_fork(&mut cluster, "kept", topic_id);
+    append_chunks(&mut cluster, &[topic_id], 20..25);
+    create_continuous_fork(&mut cluster, "whole", topic_id);
+    cluster.advance_start(topic_id, 0, 25);
+    create_continuous_fork(&mut cluster, "empty", topic_id);
+    assert_eq!(recover_shard(&mut cluster, &survivor), ["whole", "empty"]);
+}
+
+#[test]
+fn recovery_takes_no_record_after_a_stop_for_a_lost_own_record() {
+    let (mut cluster, topic_id) = Cluster::with_chunks(0);
+    let parent_id = create_continuous_fork(&mut cluster, "parent", topic_id);
+    append_chunks(&mut cluster, &[topic_id, parent_id], 0..4);
+    cluster.commit_to_shard(0, &ShardCommand::StopForks { topic_id, stop_ids: vec![parent_id] });
+    append_chunks(&mut cluster, &[topic_id], 4..10);
+    let survivor = copy_survivor(&mut cluster);
+    append_chunks(&mut cluster, &[parent_id], 10..12);
+    cluster.create_fork("kept", parent_id, 0..4);
+    cluster.create_fork("lost", parent_id, 0..5);
+    assert_eq!(recover_shard(&mut cluster, &survivor), ["lost"]);
+}
+
+#[test]
+fn recovery_keeps_a_fork_whose_timestamp_resolves_on_the_survivor() {
+    let (mut cluster, topic_id) = Cluster::with_chunks(2);
+    let survivor = copy_survivor(&mut cluster);
+    append_chunks(&mut cluster, &[topic_id], 20..25);
+    for (name, timestamp) in [("kept", 15), ("lost", 22)] {
+        let mut prefix = cluster.get_contents(&cluster.get_target(topic_id), 0).unwrap();
+        prefix.end_at_timestamp(timestamp);
+        cluster.commit_fork(describe_fork(name, topic_id, &[(0, prefix)])).unwrap();
+    }
+    assert_eq!(recover_shard(&mut cluster, &survivor), ["lost"]);
+}
