@@ -7,6 +7,7 @@ from collections.abc import Callable, Iterator
 from pathlib import Path
 
 import confluent_kafka
+import forklog
 import pytest
 
 from support.clients import ConfluentClient
@@ -107,3 +108,28 @@ def test_stream_of_severed_forks_fails_no_production_append(
     assert refusals
     assert [refusal for refusal in refusals if "pin budget" not in refusal] == []
     print(f"{len(refusals)} forks were refused")
+
+
+def test_python_package_replays_every_partition_of_a_stopped_fork(
+    cluster: Cluster, confluent: ConfluentClient, api: HttpClient, name: str
+) -> None:
+    confluent.create_topic(name, 2, {"retention.ms": str(RETENTION_MS)})
+    with forklog.Client(cluster.bootstrap_servers, client_id="service") as client:
+        fork, topic = client.fork(name, mode="continuous"), client.get_topic(name)
+        topic.append_record("short", partition=1)
+
+        def append_until_stopped() -> bool:
+            for _ in range(RECORDS_PER_S // STEPS_PER_S):
+                topic.append_record(bytes(RECORD_BYTES), partition=0)
+            topic.flush()
+            return fork.get_summary().is_stopped
+
+        wait_until(append_until_stopped, "the fork to stop")
+        # One fetch at a time reaches the end of partition 1 long before that of partition 0.
+        config = {"queued.max.messages.kbytes": 100, "max.partition.fetch.bytes": 100_000}
+        with forklog.Client(cluster.bootstrap_servers, kafka_config=config) as reader:
+            followed: list[forklog.Record] = []
+            with pytest.raises(forklog.ForklogError, match="Policy violation"):
+                followed.extend(reader.get_fork(fork.name).replay_records(follow=True))
+            replayed = list(reader.get_fork(fork.name).replay_records())
+        assert len(followed) == len(replayed) == sum(map(len, fork.get_offsets().values()))

@@ -122,3 +122,11 @@ def test_fork_outlives_each_node(
             fork.append_record(expected[-1])
             assert list_values(fork) == expected
             cluster.restart_nodes([node_id])
+
+
+def test_service_replays_without_a_grant_for_any_group(
+    cluster: Cluster, topic: forklog.Topic, name: str
+) -> None:
+    token = cluster.run_command("user", "create", name, "--role=service", f"--read={name}")["token"]
+    with forklog.Client(cluster.bootstrap_servers, token=token, ca_file=cluster.ca_file) as client:
+        assert list_values(client.get_topic(name)) == [b"loaded"]

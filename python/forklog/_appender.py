@@ -1,26 +1,42 @@
 """Appends records to one topic or fork through an idempotent Kafka producer."""
 
+import functools
+import threading
 from typing import Any
 
 from confluent_kafka import KafkaError, KafkaException, Message, Producer
 
+from forklog._failures import FailureTracker, ThreadFailures
 from forklog._settings import Settings
-from forklog.errors import DeliveryError, ForklogError, convert_kafka_error
+from forklog.errors import NotFoundError, convert_kafka_error
 
 _QUEUE_POLL_TIMEOUT_S = 0.01
+
+
+def _record_failure(
+    tracker: FailureTracker, owner: ThreadFailures, name: str, error: KafkaError, _message: Message
+) -> None:
+    tracker.record_failure(owner, convert_kafka_error(error, name))
+
+
+def _bind_to_fork(fork_id: int | None) -> dict[str, str]:
+    """A Produce request has only a name. With these properties, no other log accepts it."""
+    if fork_id is None:
+        return {}
+    return {"client.software.name": "forklog-python", "client.software.version": f"fork-{fork_id}"}
 
 
 class Appender:
     """It lives no longer than its fork, because librdkafka never forgets a topic."""
 
-    def __init__(self, settings: Settings, name: str) -> None:
+    def __init__(
+        self, settings: Settings, name: str, fork_id: int | None, failures: FailureTracker
+    ) -> None:
         self._name = name
-        self._errors: list[ForklogError] = []
-        errors = self._errors
-
-        def record_failure(error: KafkaError, _message: Message) -> None:
-            errors.append(convert_kafka_error(error, name))
-
+        self._failures = failures
+        # No record is queued after `discard_records` has purged the queue.
+        self._queue_lock = threading.Lock()
+        self._is_closed = False
         self._producer = Producer(
             {
                 # The default of the Java client, the `forklog` command and the HTTP API.
@@ -30,7 +46,7 @@ class Appender:
                 **settings.kafka_config,
                 "enable.idempotence": True,
                 "delivery.report.only.error": True,
-                "on_delivery": record_failure,
+                **_bind_to_fork(fork_id),
             }
         )
         # librdkafka asks for its producer ID after 500 ms, or at the first Metadata response that
@@ -40,24 +56,31 @@ class Appender:
 
     def append_record(self, value: bytes | str | None, **fields: Any) -> None:
         """Blocks while the queue is full."""
+        owner = self._failures.get_thread_failures()
+        on_delivery = functools.partial(_record_failure, self._failures, owner, self._name)
         while True:
             try:
-                return self._producer.produce(self._name, value, **fields)
+                with self._queue_lock:
+                    if self._is_closed:
+                        raise NotFoundError(f"{self._name} was dropped")
+                    self._producer.produce(self._name, value, on_delivery=on_delivery, **fields)
+                    return
             except BufferError:
                 self._producer.poll(_QUEUE_POLL_TIMEOUT_S)
-                self._raise_failures()
+                self._failures.raise_failures()
             except KafkaException as error:
                 raise convert_kafka_error(error.args[0], self._name) from error
 
-    def flush(self) -> None:
+    def wait_for_deliveries(self) -> None:
         # `message.timeout.ms` bounds this.
         self._producer.flush()
-        self._raise_failures()
 
     def discard_records(self) -> None:
+        """The queued records count as failed."""
+        with self._queue_lock:
+            self._is_closed = True
         self._producer.purge()
-        self._producer.poll(0)
-        self._errors.clear()
+        self.wait_for_deliveries()
 
     def _check_existence(self, timeout_s: float) -> None:
         try:
@@ -66,9 +89,3 @@ class Appender:
             raise convert_kafka_error(failure.args[0], self._name) from failure
         if error and error.code() != KafkaError.LEADER_NOT_AVAILABLE:
             raise convert_kafka_error(error, self._name)
-
-    def _raise_failures(self) -> None:
-        if errors := self._errors.copy():
-            del self._errors[: len(errors)]
-            message = f"{len(errors)} records were not acknowledged; the first: {errors[0]}"
-            raise DeliveryError(message) from errors[0]

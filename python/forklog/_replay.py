@@ -8,7 +8,7 @@ from typing import Any
 from confluent_kafka import Consumer, KafkaError, TopicPartition
 
 from forklog._settings import Settings
-from forklog.errors import UnavailableError, convert_kafka_error
+from forklog.errors import ForklogError, UnavailableError, convert_kafka_error
 from forklog.models import Record
 
 _BATCH_RECORD_COUNT = 2000
@@ -41,10 +41,12 @@ def replay_ranges(
     ranges: Mapping[int, range],
     is_following: bool,
     check_existence: Callable[[], object],
+    read_record: Callable[[int, int], Record],
 ) -> Generator[Record, None, None]:
     """With `is_following`, the ranges have no end.
 
-    `check_existence` raises if the log that `ranges` belong to is gone.
+    `check_existence` raises if the log that `ranges` belong to is gone. `read_record` takes a
+    partition and an offset, and reads a record that confluent-kafka cannot decode.
     """
     end_offsets = {
         index: math.inf if is_following else offsets.stop
@@ -56,6 +58,7 @@ def replay_ranges(
     with contextlib.closing(Consumer({**_CONSUMER_CONFIG, **settings.kafka_config})) as consumer:
         consumer.assign([TopicPartition(name, index, ranges[index].start) for index in end_offsets])
         idle_time_s = 0
+        stop_error: ForklogError | None = None
         checked_epochs: set[int | None] = set()
         while end_offsets:
             messages: list[Any] = consumer.consume(_BATCH_RECORD_COUNT, 0)
@@ -67,7 +70,21 @@ def replay_ranges(
             if idle_time_s >= settings.timeout_s and not is_following:
                 raise UnavailableError(f"{name}: no record arrived for {idle_time_s} s")
             for message in messages:
-                if error := message.error():
+                index, offset, error = message.partition(), message.offset(), message.error()
+                if (
+                    error
+                    and error.code() == KafkaError.POLICY_VIOLATION
+                    and (is_following or index not in end_offsets)
+                ):
+                    # A stopped fork refuses a fetch at the end of a partition.
+                    consumer.pause([TopicPartition(name, index)])
+                    if end_offsets.pop(index, None) is not None:
+                        stop_error = convert_kafka_error(error, name)
+                    continue
+                if error and error.code() == KafkaError.GROUP_AUTHORIZATION_FAILED:
+                    # librdkafka looks for the group's coordinator, although fetching needs none.
+                    continue
+                if error:
                     if error.code() in _MISSING_TOPIC_CODES:
                         check_existence()
                     raise convert_kafka_error(error, name)
@@ -75,7 +92,6 @@ def replay_ranges(
                     # The epoch identifies a log, so this happens once unless `name` is reused.
                     check_existence()
                     checked_epochs.add(message.leader_epoch())
-                index, offset = message.partition(), message.offset()
                 if (end_offset := end_offsets.get(index)) is None:
                     if offset == ranges[index].stop:
                         consumer.pause([TopicPartition(name, index)])
@@ -83,5 +99,16 @@ def replay_ranges(
                 # Offsets are dense, so the record before the end always arrives.
                 if offset + 1 == end_offset:
                     del end_offsets[index]
-                timestamp_ms, headers = message.timestamp()[1], message.headers() or []
-                yield Record(index, offset, timestamp_ms, message.key(), message.value(), headers)
+                yield _convert_message(message) or read_record(index, offset)
+        if stop_error:
+            raise stop_error
+
+
+def _convert_message(message: Any) -> Record | None:
+    """Returns `None` if a header's name is not UTF-8."""
+    try:
+        headers = message.headers() or []
+    except (SystemError, UnicodeDecodeError):
+        return None
+    index, offset, timestamp_ms = message.partition(), message.offset(), message.timestamp()[1]
+    return Record(index, offset, timestamp_ms, message.key(), message.value(), headers)

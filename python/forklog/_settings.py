@@ -8,6 +8,7 @@ from typing import Any
 
 from forklog.errors import InvalidArgumentError
 
+_BRANCH_USER_PREFIX = "branch/"
 _DEFAULT_CONFIG = {
     "client.id": "agent-python",
     "socket.nagle.disable": True,
@@ -29,6 +30,13 @@ class Settings:
     @property
     def uses_tls(self) -> bool:
         return "ssl" in self.kafka_config.get("security.protocol", "").lower()
+
+    @property
+    def branch_name(self) -> str | None:
+        """The branch whose credential this is."""
+        user_name: str = self.kafka_config.get("sasl.username", "")
+        is_branch = user_name.startswith(_BRANCH_USER_PREFIX)
+        return user_name.removeprefix(_BRANCH_USER_PREFIX) if is_branch else None
 
     @property
     def token(self) -> str | None:

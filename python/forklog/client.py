@@ -97,9 +97,10 @@ class Client:
             lease: The fork is dropped after this long without use. The default is an hour.
             mode: A `"continuous"` fork keeps receiving its parent's records.
         """
+        parent_id = None
         if isinstance(parent, Topic):
             parent.flush()
-            parent = parent.name
+            parent_id, parent = parent._id, parent._get_name_for(self._settings)
         body = {
             "name": generate_name(parent.replace(":", ".")) if name is None else name,
             "parent": parent,
@@ -110,7 +111,7 @@ class Client:
             "lease_ms": encode_duration_ms(lease),
             "mode": mode,
         }
-        created = self._api.send_request("POST", "/v1/forks", body)
+        created = self._api.send_request("POST", "/v1/forks", body, expected_id=parent_id)
         return Fork(self._settings, self._api, created["name"], created["id"])
 
     def branch(

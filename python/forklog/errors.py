@@ -18,7 +18,7 @@ class NotFoundError(ForklogError):
 
 
 class AlreadyExistsError(ForklogError):
-    """A topic, a branch, or a fork with other options has the name."""
+    """A topic, a branch or a fork has the name."""
 
 
 class PermissionDeniedError(ForklogError):

@@ -2,9 +2,10 @@
 
 import threading
 from collections.abc import Generator, Iterable, Iterator, Mapping
-from typing import Literal
+from typing import Any, Literal
 
 from forklog._appender import Appender
+from forklog._failures import FailureTracker
 from forklog._http import HttpApi, build_path
 from forklog._replay import replay_ranges
 from forklog._resource import Resource
@@ -27,6 +28,12 @@ def _list_headers(headers: Headers) -> list[tuple[str, bytes | str | None]]:
     return list(headers.items() if isinstance(headers, Mapping) else headers)
 
 
+def _has_header(record: Record, name: str, value: bytes | str | None) -> bool:
+    if value is None:
+        return any(header_name == name for header_name, _ in record.headers)
+    return (name, encode_bytes(value)) in record.headers
+
+
 class Topic(Resource):
     """A topic or fork. Every read first waits for this object's appends, and so includes them.
 
@@ -35,6 +42,9 @@ class Topic(Resource):
 
     def __init__(self, settings: Settings, api: HttpApi, name: str) -> None:
         self.name = name
+        # With an ID, the handle never reaches a newer log of its name.
+        self._id: int | None = None
+        self._failures = FailureTracker()
         self._settings = settings
         self._api = api
         self._appender: Appender | None = None
@@ -73,12 +83,22 @@ class Topic(Resource):
             ranges[index] = range(offset, end)
         ranges = {index: ranges[index] for index in selected}
 
+        def read_page(index: int, **query: Any) -> Any:
+            path = build_path("topics", self.name, f"/partitions/{index}/records")
+            return self._api.send_request("GET", path, topic_id=topic_id, **query)
+
         def check_existence() -> None:
             # Unlike a description, an empty read needs only one partition's leader.
-            path = build_path("topics", self.name, f"/partitions/{selected[0]}/records")
-            self._api.send_request("GET", path, end_offset=0, topic_id=topic_id)
+            read_page(selected[0], end_offset=0)
 
-        return replay_ranges(self._settings, self.name, ranges, follow, check_existence)
+        def read_record(index: int, offset: int) -> Record:
+            return decode_record(
+                read_page(index, offset=offset, end_offset=offset + 1)["records"][0]
+            )
+
+        return replay_ranges(
+            self._settings, self.name, ranges, follow, check_existence, read_record
+        )
 
     def search_records(
         self,
@@ -99,13 +119,18 @@ class Topic(Resource):
             partitioner: The producers' partitioner, to search only the partition of `key`.
         """
         self.flush()
+        conditions = _list_headers(headers)
+        # A filter's name ends at its first "=", so the nodes cannot evaluate these.
+        local_conditions = [(name, value) for name, value in conditions if "=" in name]
         header_filters = [
             name.encode() + (b"" if value is None else b"=" + encode_bytes(value))
-            for name, value in _list_headers(headers)
+            for name, value in conditions
+            if "=" not in name
         ]
         items = self._api.list_items(
             build_path("topics", self.name, "/search"),
             "records",
+            expected_id=self._id,
             key=key,
             header=header_filters or None,
             since=encode_time(since),
@@ -113,7 +138,11 @@ class Topic(Resource):
             partitions=encode_partitions(partitions),
             partitioner=partitioner,
         )
-        return map(decode_record, items)
+        return (
+            record
+            for record in map(decode_record, items)
+            if all(_has_header(record, name, value) for name, value in local_conditions)
+        )
 
     def append_record(
         self,
@@ -144,28 +173,40 @@ class Topic(Resource):
     def flush(self) -> None:
         """Waits until every queued record is acknowledged, or raises `DeliveryError`."""
         if appender := self._appender:
-            appender.flush()
+            appender.wait_for_deliveries()
+        self._failures.raise_failures()
 
     def _describe_log(self) -> tuple[int | None, dict[int, range]]:
         """Returns the ID, which a node of release 0.1 omits, and the readable offsets."""
         self.flush()
-        description = self._api.send_request("GET", build_path("topics", self.name))
+        description = self._api.send_request(
+            "GET", build_path("topics", self.name), expected_id=self._id
+        )
         entries = description["partitions"]
         ranges = {e["partition"]: range(e["start_offset"], e["end_offset"]) for e in entries}
         return description.get("topic_id"), ranges
 
     def _start_appender(self) -> Appender:
         with self._appender_lock:
-            self._appender = self._appender or Appender(self._settings, self.name)
+            self._appender = self._appender or Appender(
+                self._settings, self.name, self._id, self._failures
+            )
             return self._appender
 
     def _stop_appender(self) -> None:
-        appender, self._appender = self._appender, None
-        if appender:
-            appender.discard_records()
+        """Only the other threads are told about the records that this discards."""
+        with self._appender_lock:
+            if self._appender:
+                self._appender.discard_records()
+            self._appender = None
+        self._failures.take_error()
+
+    def _get_name_for(self, settings: Settings) -> str:
+        """Returns the name that denotes this log for the credential of `settings`."""
+        own_branch_name, branch_name = self._settings.branch_name, settings.branch_name
+        if branch_name is not None and branch_name != own_branch_name:
+            raise InvalidArgumentError(f"{self!r} is not in the branch {branch_name}")
+        return self.name if branch_name == own_branch_name else f"{own_branch_name}:{self.name}"
 
     def _exit_block(self, has_failed: bool) -> None:
-        try:
-            self.flush()
-        finally:
-            self._stop_appender()
+        self.flush()

@@ -1,0 +1,185 @@
+"""What a handle of the `forklog` package confirms, and which log it reaches."""
+
+from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
+
+import forklog
+import pytest
+
+from support.clients import ConfluentClient
+from support.cluster import Cluster
+from support.http import HttpClient
+
+OVERSIZED_VALUE = bytes(5000)
+
+
+@pytest.fixture
+def service(cluster: Cluster) -> Iterator[forklog.Client]:
+    with forklog.Client(cluster.bootstrap_servers, client_id="service") as client:
+        yield client
+
+
+@pytest.fixture
+def lingering_service(cluster: Cluster) -> Iterator[forklog.Client]:
+    """Its records stay queued until a flush."""
+    config = {"linger.ms": 20_000}
+    with forklog.Client(
+        cluster.bootstrap_servers, client_id="service", kafka_config=config
+    ) as client:
+        yield client
+
+
+@pytest.fixture
+def other_thread() -> Iterator[ThreadPoolExecutor]:
+    with ThreadPoolExecutor(1) as executor:
+        yield executor
+
+
+@pytest.fixture
+def limited_topic(service: forklog.Client, confluent: ConfluentClient, name: str) -> forklog.Topic:
+    """It refuses `OVERSIZED_VALUE`."""
+    confluent.create_topic(name, 1, {"max.message.bytes": "2000"})
+    return service.get_topic(name)
+
+
+def list_values(topic: forklog.Topic) -> list[bytes | None]:
+    return [record.value for record in topic.replay_records()]
+
+
+def test_failure_reaches_the_thread_that_queued_the_record_although_another_flushed_first(
+    limited_topic: forklog.Topic, other_thread: ThreadPoolExecutor
+) -> None:
+    other_thread.submit(limited_topic.append_record, OVERSIZED_VALUE).result()
+    with pytest.raises(forklog.DeliveryError, match="1 records"):
+        limited_topic.flush()
+    limited_topic.flush()
+    with pytest.raises(forklog.DeliveryError, match="1 records"):
+        other_thread.submit(limited_topic.flush).result()
+    other_thread.submit(limited_topic.flush).result()
+
+
+def test_failure_that_its_own_thread_has_seen_is_not_raised_in_another(
+    limited_topic: forklog.Topic, other_thread: ThreadPoolExecutor
+) -> None:
+    other_thread.submit(limited_topic.append_record, OVERSIZED_VALUE).result()
+    with pytest.raises(forklog.DeliveryError):
+        other_thread.submit(limited_topic.flush).result()
+    limited_topic.append_record("small")
+    assert list_values(limited_topic) == [b"small"]
+
+
+def test_leaving_a_block_keeps_the_record_that_another_thread_queues_after_its_flush(
+    lingering_service: forklog.Client,
+    topic: str,
+    other_thread: ThreadPoolExecutor,
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    handle = lingering_service.get_topic(topic)
+    flush = handle.flush
+
+    def flush_and_queue_record() -> None:
+        flush()
+        other_thread.submit(handle.append_record, "other").result()
+
+    with monkeypatch.context() as patch:
+        patch.setattr(handle, "flush", flush_and_queue_record)
+        with handle:
+            handle.append_record("own")
+    other_thread.submit(handle.flush).result()
+    assert list_values(handle) == [b"own", b"other"]
+
+
+def test_drop_fails_the_flush_of_another_thread_whose_record_it_discarded(
+    lingering_service: forklog.Client, topic: str, other_thread: ThreadPoolExecutor
+) -> None:
+    fork = lingering_service.fork(topic)
+    other_thread.submit(fork.append_record, "queued").result()
+    fork.drop()
+    fork.flush()
+    with pytest.raises(forklog.DeliveryError):
+        other_thread.submit(fork.flush).result()
+
+
+def test_second_fork_of_a_name_is_refused(service: forklog.Client, topic: str, fork: str) -> None:
+    service.fork(topic, name=fork)
+    with pytest.raises(forklog.AlreadyExistsError):
+        service.fork(topic, name=fork)
+
+
+@pytest.mark.parametrize(
+    "operation",
+    [
+        lambda client, handle: handle.get_offsets(),
+        lambda client, handle: list(handle.replay_records()),
+        lambda client, handle: list(handle.search_records()),
+        lambda client, handle: client.fork(handle),
+    ],
+    ids=["offsets", "replay", "search", "fork"],
+)
+def test_handle_does_not_read_a_newer_fork_of_its_name(
+    service: forklog.Client,
+    confluent: ConfluentClient,
+    topic: str,
+    fork: str,
+    operation: Callable[[forklog.Client, forklog.Fork], object],
+) -> None:
+    handle = service.fork(topic, name=fork)
+    confluent.delete_topic(fork)
+    confluent.create_fork(fork, topic)
+    with pytest.raises(forklog.NotFoundError):
+        operation(service, handle)
+
+
+@pytest.mark.parametrize("has_producer", [False, True])
+def test_handle_does_not_append_to_a_newer_fork_of_its_name(
+    service: forklog.Client, confluent: ConfluentClient, name: str, fork: str, has_producer: bool
+) -> None:
+    confluent.create_topic(name, 2)
+    handle = service.fork(name, name=fork)
+    if has_producer:
+        handle.append_record("old", partition=0)
+        handle.flush()
+    confluent.delete_topic(fork)
+    confluent.create_fork(fork, name)
+    handle.append_record("late", partition=1)
+    with pytest.raises(forklog.DeliveryError):
+        handle.flush()
+    assert list_values(service.get_fork(fork)) == []
+
+
+def test_fork_of_a_topic_of_a_branch_has_the_records_of_the_branch(
+    cluster: Cluster, service: forklog.Client, api: HttpClient, topic: str
+) -> None:
+    with service.branch([topic]) as branch:
+        branch.get_topic(topic).append_record("what-if")
+        api.append_values(topic, ["production"])
+        assert list_values(service.fork(branch.get_topic(topic))) == [b"what-if"]
+        with forklog.Client(cluster.bootstrap_servers, token=branch.token) as member:
+            assert list_values(member.fork(branch.get_topic(topic))) == [b"what-if"]
+            with pytest.raises(forklog.InvalidArgumentError, match="not in the branch"):
+                member.fork(service.get_topic(topic))
+
+
+def test_search_finds_a_header_whose_name_has_an_equals_sign(
+    service: forklog.Client, topic: str
+) -> None:
+    handle = service.get_topic(topic)
+    handle.append_record("expected", headers={"a=b": "c"})
+    handle.append_record("other", headers={"a": "b=c"})
+    for value in "c", None:
+        assert [record.value for record in handle.search_records(headers={"a=b": value})] == [
+            b"expected"
+        ]
+
+
+def test_replay_replaces_invalid_bytes_in_a_header_name(
+    service: forklog.Client, api: HttpClient, topic: str
+) -> None:
+    header = {"key": {"base64": "/w=="}, "value": "x"}
+    records = [{"value": "first", "headers": [header]}, {"value": "second"}]
+    api.append_records(topic, records)
+    replayed = service.get_topic(topic).replay_records()
+    assert [(record.value, record.headers) for record in replayed] == [
+        (b"first", [("\ufffd", b"x")]),
+        (b"second", []),
+    ]
