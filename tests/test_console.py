@@ -1,5 +1,6 @@
 """The console in Chromium. With CONSOLE_SCREENSHOTS=DIR, each test saves its last screen there."""
 
+import itertools
 import json
 import os
 import re
@@ -10,7 +11,7 @@ from pathlib import Path
 
 import confluent_kafka.admin
 import pytest
-from playwright.sync_api import Browser, Page, expect, sync_playwright
+from playwright.sync_api import Browser, Locator, Page, Route, expect, sync_playwright
 
 from support.clients import ConfluentClient, make_values
 from support.cluster import Cluster, run_cluster
@@ -186,6 +187,139 @@ def test_dialog_does_not_act_on_a_recreated_fork(
     assert (api.read_values(name), api.read_values(fork)) == ([], ["unreviewed"])
 
 
+def open_fork(page: Page, fork: str, expected_text: str) -> tuple[Locator, Locator]:
+    """Returns the dialog and the details."""
+    page.goto(f"/#/forks?name={fork}")
+    expect(page.locator("aside")).to_contain_text(expected_text)
+    return page.get_by_role("dialog"), page.locator("aside")
+
+
+def test_does_not_promote_a_record_that_the_changes_did_not_show(
+    page: Page, confluent: ConfluentClient, api: HttpClient, name: str, fork: str
+) -> None:
+    confluent.create_topic(name, 1, {"fork.promote.enable": "true"})
+    api.create_fork(fork, name)
+    api.append_values(fork, ["reviewed"])
+    dialog, details = open_fork(page, fork, "reviewed")
+    api.append_values(fork, ["second"])
+    page.get_by_role("button", name="Refresh").click()
+    expect(details).to_contain_text("second")
+    api.append_values(fork, ["third"])
+    details.get_by_role("button", name="Promote").click()
+    expect(dialog).to_contain_text("has 3 own records, but the changes showed 2")
+    expect(dialog.get_by_role("button", name="Promote")).to_be_disabled()
+    expect(details).to_contain_text("third")
+
+
+def test_dialog_stays_open_until_its_request_has_ended(
+    page: Page, api: HttpClient, topic: str, fork: str
+) -> None:
+    api.create_fork(fork, topic)
+    dialog, details = open_fork(page, fork, "0 own records")
+    details.get_by_role("button", name="Drop").click()
+    routes: list[Route] = []
+    page.route("**/v1/forks/*", lambda route: routes.append(route))
+    dialog.get_by_role("button", name="Drop fork").click()
+    expect(dialog.get_by_role("button", name="Cancel")).to_be_disabled()
+    page.keyboard.press("Escape")
+    expect(dialog).to_be_visible()
+    wait_until(lambda: page.wait_for_timeout(10) or routes, "the request")[0].abort()
+    expect(dialog.get_by_role("alert")).to_be_visible()
+
+
+def test_creation_neither_adopts_an_existing_fork_nor_forks_a_newer_parent(
+    page: Page, api: HttpClient, topic: str, fork: str
+) -> None:
+    api.create_fork(fork, topic)
+    dialog, details = open_fork(page, fork, "0 own records")
+
+    def create_child(child_name: str) -> None:
+        details.get_by_role("button", name="Fork", exact=True).click()
+        dialog.get_by_label("Name").fill(child_name)
+        dialog.get_by_role("button", name="Create").click()
+
+    create_child(f"{fork}-child")
+    expect(details).to_contain_text(f"{fork} (severed)")
+    page.get_by_role("row").filter(has=page.get_by_title(fork, exact=True)).click()
+    expect(details).to_contain_text(f"{topic} (severed)")
+    create_child(f"{fork}-child")
+    expect(dialog.get_by_role("alert")).to_contain_text("exists")
+    dialog.get_by_role("button", name="Cancel").click()
+    api.fetch_json("DELETE", f"/v1/forks/{fork}")
+    api.create_fork(fork, topic)
+    create_child(f"{fork}-other")
+    expect(dialog.get_by_role("alert")).to_contain_text("the name now has the ID")
+
+
+def test_pages_of_large_records_leave_no_gap(page: Page, api: HttpClient, topic: str) -> None:
+    for index in range(60):
+        headers = [{"key": "padding", "value": "x" * 100_000}]
+        api.append_records(topic, [{"value": f"value-{index}", "headers": headers}])
+    page.goto(f"/#/records?name={topic}")
+    expect(page.locator(".record")).to_contain_text([f"value-{index}" for index in range(10, 60)])
+    expect(page.get_by_role("status")).to_contain_text("offsets 0 to 59")
+
+
+def test_follow_marks_skipped_records_and_outlasts_a_failed_request(
+    page: Page, api: HttpClient, topic: str
+) -> None:
+    api.append_values(topic, ["first"])
+    page.goto(f"/#/records?name={topic}&live=1")
+    rows = page.locator(".record")
+    expect(rows.first).to_contain_text("first")
+    page.route("**/records?*", lambda route: route.abort())
+    api.append_values(topic, ["second"])
+    expect(page.get_by_role("alert")).to_be_visible()
+    page.unroute("**/records?*")
+    api.append_values(topic, [f"value-{index}" for index in range(500)])
+    expect(rows.first).to_contain_text("value-499")
+    expect(page.locator(".fork-point")).to_have_text(re.compile(r"^(399|400|401) records skipped$"))
+    expect(page.get_by_role("alert")).to_have_count(0)
+
+
+def test_shows_and_finds_unusual_records_exactly(page: Page, api: HttpClient, topic: str) -> None:
+    timestamp_ms = 2**53 + 1
+    record = {"key": {"base64": "/wA="}, "value": "\x01\u202eab", "timestamp_ms": timestamp_ms}
+    api.append_records(topic, [record])
+    page.goto(f"/#/records?name={topic}")
+    row = page.locator(".record")
+    expect(row).to_contain_text(f"{timestamp_ms}binaryff 00\\u0001\\u202eab")
+    row.locator("summary").click()
+    expect(row.locator("pre").last).to_contain_text("01 e2 80 ae 61 62")
+    page.get_by_label("Or its bytes").fill("ff 00")
+    page.get_by_role("button", name="Show").click()
+    expect(page.get_by_role("status")).to_contain_text(re.compile("^1 record .*complete"))
+
+
+def test_tree_names_the_parent_where_its_position_does_not(
+    page: Page, confluent: ConfluentClient, api: HttpClient, topic: str
+) -> None:
+    names = [topic, *(f"{topic}-{depth}" for depth in range(1, 14))]
+    for parent, child in itertools.pairwise(names):
+        api.create_fork(child, parent, lease_ms=150 * 60_000)
+    confluent.delete_topic(topic)
+    confluent.create_topic(topic)
+    open_fork(page, names[1], "2 h 30 min")
+    page.get_by_label("Filter").fill(topic)
+    rows = page.locator(".rows .row")
+    expect(rows.nth(1)).to_contain_text("of a dropped or hidden topic")
+    expect(rows.last).to_contain_text(f"{names[13]}of {names[12]}")
+
+
+def test_promotion_lists_the_conflicts_of_each_partition(
+    page: Page, confluent: ConfluentClient, api: HttpClient, name: str, fork: str
+) -> None:
+    confluent.create_topic(name, 2, {"fork.promote.enable": "true"})
+    api.create_fork(fork, name)
+    for log_name, partition in itertools.product([name, fork], [0, 1]):
+        records = [{"key": f"key-{partition}-{index}"} for index in range(10)]
+        api.append_records(log_name, records, partition)
+    dialog, details = open_fork(page, fork, "20 own records")
+    expect(details).not_to_contain_text("\N{MINUS SIGN}")
+    details.get_by_role("button", name="Promote").click()
+    expect(dialog).to_contain_text(re.compile("key-0-.*partition 0.*key-1-.*partition 1.*12 more"))
+
+
 def test_keeps_few_elements_for_many_forks(
     page: Page, cluster: Cluster, api: HttpClient, topic: str
 ) -> None:
@@ -292,3 +426,4 @@ def test_lists_replay_nodes(page: Page, tmp_path: Path) -> None:
         cluster.kill_nodes([5])
         expect(rows.last).to_contain_text("down")
         expect(page.locator(".notice")).to_contain_text("replay node 5 is down")
+        expect(page.locator("main")).to_contain_text("4 of 5 nodes up")

@@ -18,19 +18,42 @@ export function setToken(token) {
   else sessionStorage.removeItem(TOKEN_KEY);
 }
 
-/**
- * `path` is a list of segments under /v1. Empty values of `query` are left out. With
- * `expectedId`, the request does not reach a newer fork of the same name.
- */
-export async function callApi(path, { method = "GET", query = {}, body, signal, expectedId } = {}) {
+/** A Uint8Array is sent as its bytes. Empty values are left out. */
+function encodeQuery(query) {
+  const encodeByte = (byte) => `%${byte.toString(16).padStart(2, "0")}`;
+  const encodeValue = (value) =>
+    value instanceof Uint8Array
+      ? Array.from(value, encodeByte).join("")
+      : encodeURIComponent(value);
   const pairs = Object.entries(query).filter(([, value]) => value != null && value !== "");
-  const url = `v1/${path.map(encodeURIComponent).join("/")}?${new URLSearchParams(pairs)}`;
+  return pairs.map(([name, value]) => `${name}=${encodeValue(value)}`).join("&");
+}
+
+/** A timestamp that a number would round stays text. */
+function keepLargeTimestamp(key, value, context) {
+  return key === "timestamp_ms" && !Number.isSafeInteger(value)
+    ? (context?.source ?? value)
+    : value;
+}
+
+export function generateRequestId() {
+  return crypto.getRandomValues(new Uint32Array(4)).join("-");
+}
+
+/**
+ * `path` is a list of segments under /v1. With `expectedId`, the request does not reach a newer
+ * fork of the same name. With `requestId`, a creation fails if another one has taken the name.
+ */
+export async function callApi(path, options = {}) {
+  const { method = "GET", query = {}, body, signal, expectedId, requestId } = options;
+  const url = `v1/${path.map(encodeURIComponent).join("/")}?${encodeQuery(query)}`;
   const headers = { "X-Client-Id": "console" };
   if (getToken()) headers.Authorization = `Bearer ${getToken()}`;
   if (expectedId !== undefined) headers["Forklog-Expected-Id"] = expectedId;
+  if (requestId !== undefined) headers["Forklog-Request-Id"] = requestId;
   const response = await fetch(url, { method, headers, body: JSON.stringify(body), signal });
   if (response.status === 204) return null;
-  const content = await response.json();
+  const content = JSON.parse(await response.text(), keepLargeTimestamp);
   if (!content.error) return content;
   if (response.status === 401) dispatchEvent(new Event("unauthenticated"));
   throw new ApiError(content.error);

@@ -8,9 +8,21 @@ const BYTES_PER_LINE = 16;
 const MAX_FORMATTED_LENGTH = 50_000;
 const MAX_INDENT_LEVEL = 20;
 const JSON_TOKEN = /"(?:[^"\\]|\\.)*"|\{\s*\}|\[\s*\]|[{}[\],:]|[^\s{}[\],:"]+/g;
+/** These have no glyph, or reorder the text around them. */
+const INVISIBLE_CHARACTER = /(?![\t\n\r])[\p{Cc}\p{Bidi_Control}]/u;
 
-function decodeBytes({ base64 }) {
-  return Uint8Array.from(atob(base64), (character) => character.charCodeAt(0));
+function isPlainText(blob) {
+  return typeof blob === "string" && !INVISIBLE_CHARACTER.test(blob);
+}
+
+function decodeBytes(blob) {
+  if (typeof blob === "string") return new TextEncoder().encode(blob);
+  return Uint8Array.from(atob(blob.base64), (character) => character.charCodeAt(0));
+}
+
+/** Parses pairs of hexadecimal digits, as a preview shows them. */
+export function parseHex(text) {
+  return Uint8Array.from(text.match(/[0-9a-f]{2}/gi) ?? [], (pair) => parseInt(pair, 16));
 }
 
 function formatHex(bytes) {
@@ -53,13 +65,17 @@ function isJsonDocument(text) {
 /** One line. */
 export function createPreview(blob) {
   if (blob === null) return html("span.muted", {}, "null");
-  if (typeof blob === "string") return html("code.text", {}, blob.slice(0, PREVIEW_LENGTH));
+  if (typeof blob === "string") {
+    const escapeCharacter = (text) => `\\u${text.charCodeAt(0).toString(16).padStart(4, "0")}`;
+    const pattern = new RegExp(INVISIBLE_CHARACTER, "gu");
+    return html("code.text", {}, blob.slice(0, PREVIEW_LENGTH).replace(pattern, escapeCharacter));
+  }
   const hex = formatHex(decodeBytes(blob).subarray(0, PREVIEW_LENGTH / 3));
   return html("code.text", {}, html("span.badge", {}, "binary"), hex);
 }
 
 export function createFullView(blob) {
   if (blob === null) return createPreview(blob);
-  if (typeof blob !== "string") return html("pre", {}, formatHexDump(decodeBytes(blob)));
+  if (!isPlainText(blob)) return html("pre", {}, formatHexDump(decodeBytes(blob)));
   return html("pre", {}, isJsonDocument(blob) ? formatJson(blob) : blob);
 }

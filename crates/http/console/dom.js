@@ -64,20 +64,25 @@ export function createErrorNotice(error) {
   return html("div.notice.bad", { role: "alert" }, html("strong", {}, error.message), hint);
 }
 
-/** `submit` gets the values of the form, which stays open if it throws or returns false. */
+/**
+ * `submit` gets the values of the form, which stays open if it throws or returns false. A request
+ * cannot be called back, so the dialog does not close while `submit` runs.
+ */
 export function showDialog(title, content, button, submit) {
   const notice = html("div");
   const handleSubmit = async (event) => {
     event.preventDefault();
-    button.disabled = true;
+    button.disabled = cancel.disabled = true;
+    let isDone = false;
     try {
-      const values = Object.fromEntries(new FormData(event.target));
-      if ((await submit(values)) !== false) dialog.close();
+      isDone = (await submit(Object.fromEntries(new FormData(event.target)))) !== false;
     } catch (error) {
       setChildren(notice, createErrorNotice(error));
     }
-    button.disabled = false;
+    button.disabled = cancel.disabled = false;
+    if (isDone) dialog.close();
   };
+  const handleClose = () => (cancel.disabled ? dialog.showModal() : dialog.remove());
   const cancel = html("button", { type: "button", onclick: () => dialog.close() }, "Cancel");
   const actions = html("div.actions", {}, cancel, button);
   const form = html(
@@ -88,7 +93,7 @@ export function showDialog(title, content, button, submit) {
     notice,
     actions,
   );
-  const dialog = html("dialog", { "aria-label": title, onclose: () => dialog.remove() }, form);
+  const dialog = html("dialog", { "aria-label": title, onclose: handleClose }, form);
   document.body.append(dialog);
   dialog.showModal();
 }

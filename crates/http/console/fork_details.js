@@ -12,7 +12,7 @@ function createProperties(fork) {
   const lease =
     fork.expires_at_ms === null
       ? "No expiry"
-      : `${formatDuration(fork.lease_ms)}; ends in ${formatDuration(fork.expires_at_ms - Date.now())} without use`;
+      : `${formatDuration(fork.lease_ms)} after each use, such as showing these changes`;
   const facts = {
     Parent: `${fork.parent_name} (${fork.mode})`,
     Owner: fork.owner,
@@ -74,7 +74,7 @@ function createDiff(diff) {
       {},
       heading,
       createDiffLines(fork, "fork", "+"),
-      parent && createDiffLines(parent, "production", "−"),
+      parent && createDiffLines(parent, "production", "parent"),
     );
   };
   const parentText = diff.is_parent_readable
@@ -92,13 +92,14 @@ function createDiff(diff) {
   ];
 }
 
-/** `actions` has the callbacks `close()`, `createChild()` and `reload(selectedName)`. */
+/** `actions` has the callbacks `close()`, `createChild(parentIdPromise)` and `reload(selectedName)`. */
 export function showForkDetails(container, name, signal, actions) {
   const [facts, diff] = [html("div.stack"), html("div.stack")];
   const description = callApi(["forks", name], { signal });
   // Each request means the fork that is shown, even if its name is reused meanwhile.
   const callFork = async (path, options) =>
     callApi(["forks", name, ...path], { ...options, expectedId: (await description).id });
+  const shownDiff = callFork(["diff"], { query: DIFF_QUERY, signal });
   const fillWith = (element, promise) =>
     promise.catch(createErrorNotice).then((content) => setChildren(element, content));
   const renewFork = () =>
@@ -106,11 +107,14 @@ export function showForkDetails(container, name, signal, actions) {
       facts,
       callFork(["renew"], { method: "POST" }).then(() => actions.reload(name)),
     );
+  const createChild = () => actions.createChild(description.then(({ id }) => id));
+  const promoteFork = () =>
+    showPromotionDialog(name, callFork, shownDiff, () => actions.reload(name));
   const confirmDrop = () => {
     const text = html(
       "p",
       {},
-      "Its own records are deleted permanently. Its parent and its children stay whole.",
+      "This cannot be undone. Its parent and its children stay whole, so those of its own records that a child inherits stay too.",
     );
     showDialog(`Drop ${name}?`, text, html("button.danger", {}, "Drop fork"), async () => {
       await callFork([], { method: "DELETE" });
@@ -129,13 +133,9 @@ export function showForkDetails(container, name, signal, actions) {
       "div.actions",
       {},
       html("a.button", { href: createViewUrl("records", { name }) }, "Browse"),
-      html("button", { onclick: actions.createChild }, "Fork"),
+      html("button", { onclick: createChild }, "Fork"),
       html("button", { onclick: renewFork }, "Renew"),
-      html(
-        "button",
-        { onclick: () => showPromotionDialog(name, callFork, () => actions.reload(name)) },
-        "Promote",
-      ),
+      html("button", { onclick: promoteFork }, "Promote"),
       html("button.danger", { onclick: confirmDrop }, "Drop"),
     ),
     facts,
@@ -143,5 +143,5 @@ export function showForkDetails(container, name, signal, actions) {
     diff,
   );
   fillWith(facts, description.then(createProperties));
-  fillWith(diff, callFork(["diff"], { query: DIFF_QUERY, signal }).then(createDiff));
+  fillWith(diff, shownDiff.then(createDiff));
 }

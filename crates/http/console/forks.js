@@ -1,6 +1,6 @@
 // The fork tree. Only the visible rows exist as elements.
 
-import { addTimeout, callApi } from "./api.js";
+import { addTimeout, callApi, generateRequestId } from "./api.js";
 import {
   createErrorNotice,
   createField,
@@ -12,7 +12,13 @@ import {
 } from "./dom.js";
 import { showForkDetails } from "./fork_details.js";
 import { SORT_ORDERS, listRows } from "./fork_tree.js";
-import { formatBytes, formatCount, formatDuration, formatQuantity } from "./format.js";
+import {
+  formatBytes,
+  formatClockTime,
+  formatCount,
+  formatDuration,
+  formatQuantity,
+} from "./format.js";
 
 /** The same as in views.css. */
 const ROW_HEIGHT = 36;
@@ -23,9 +29,10 @@ const USAGE_LIMIT = 100_000;
 const REQUEST_TIMEOUT_MS = 30_000;
 const COLUMNS = ["Name", "Owner", "Partitions", "Lease", "Pinned", "Own data"];
 
-function createLease({ lease_ms, expires_at_ms }) {
+/** As of the listing, since any use after it renews the lease. */
+function createLease({ lease_ms, expires_at_ms, listed_at_ms }) {
   if (expires_at_ms === null) return "No expiry";
-  const remainingMs = expires_at_ms - Date.now();
+  const remainingMs = expires_at_ms - listed_at_ms;
   return [formatDuration(remainingMs), createMeter(remainingMs / lease_ms, "Use renews the lease")];
 }
 
@@ -39,7 +46,9 @@ function createForkCells({ fork, level }) {
     html("span.text", { title: fork.name }, fork.name),
     fork.mode === "continuous" && html("span.badge.production", {}, "continuous"),
     fork.is_stopped && html("span.badge.warning", {}, "stopped"),
-    level <= 1 && fork.depth > level && html("span.badge", {}, `of ${fork.parent_name}`),
+    ((level <= 1 && fork.depth > level) || level > MAX_INDENT_LEVEL) &&
+      html("span.badge", {}, `of ${fork.parent_name}`),
+    fork.is_topic_dropped && html("span.badge", {}, "of a dropped or hidden topic"),
   ];
   const partitions =
     inheritedCount === partitionCount
@@ -56,6 +65,17 @@ function createForkCells({ fork, level }) {
   ];
 }
 
+/** The tree lists a fork under its topic's name, which can be another topic's by now. */
+async function markDroppedTopics(forks, signal) {
+  const topicForks = forks.filter((fork) => fork.depth === 1);
+  for (const [topicId, children] of Map.groupBy(topicForks, (fork) => fork.parent_id)) {
+    const path = ["topics", children[0].parent_name, "partitions", 0, "records"];
+    const query = { topic_id: topicId, end_offset: 0, low_priority: true };
+    const error = await callApi(path, { query, signal }).catch((error) => error);
+    children.forEach((fork) => (fork.is_topic_dropped = error.code === "not_found"));
+  }
+}
+
 class ForkView {
   forks = [];
   rows = [];
@@ -63,6 +83,7 @@ class ForkView {
   emptyText = "Loading…";
   options = { filterText: "", sortOrder: "Name", collapsedKeys: new Set() };
   summary = html("span.muted", { role: "status" });
+  listingTime = html("span.muted");
   notice = html("div");
   rowList = html("div.rows", { role: "rowgroup" });
   details = html("aside.card.stack", { hidden: "", "aria-label": "Fork details" });
@@ -107,9 +128,10 @@ class ForkView {
       {},
       html("h1", {}, "Forks"),
       this.summary,
+      this.listingTime,
       html("input.filter", { ...filter, oninput: setOption("filterText") }),
       html("select", { "aria-label": "Order", onchange: setOption("sortOrder") }, orders),
-      html("button", { onclick: () => this.loadForks() }, "Refresh"),
+      html("button", { onclick: () => this.reloadForks(this.selectedName) }, "Refresh"),
       html("button.primary", { onclick: () => this.showCreationDialog() }, "New fork"),
     );
   }
@@ -128,7 +150,8 @@ class ForkView {
       do {
         const page = await fetchList("forks", { cursor, limit: PAGE_SIZE });
         this.emptyText = "No forks yet. A new fork takes milliseconds and copies nothing.";
-        forks.push(...page.forks);
+        forks.push(...page.forks.map((fork) => ({ ...fork, listed_at_ms: Date.now() })));
+        setChildren(this.listingTime, `as of ${formatClockTime(Date.now())} UTC`);
         cursor = page.next_cursor;
         setChildren(this.summary, formatQuantity(forks.length, "fork"), cursor && " so far");
         if (!cursor) this.forks = forks;
@@ -138,6 +161,8 @@ class ForkView {
       const usageByName = new Map(usage.forks.map((entry) => [entry.name, entry]));
       forks.forEach((fork) => (fork.usage = usageByName.get(fork.name)));
       this.updateRows();
+      await markDroppedTopics(forks, signal);
+      this.drawRows();
     } catch (error) {
       if (signal.aborted) return;
       setChildren(this.notice, createErrorNotice(error));
@@ -232,7 +257,7 @@ class ForkView {
       AbortSignal.any([this.signal, this.detailsController.signal]),
       {
         close: () => this.selectFork(null),
-        createChild: () => this.showCreationDialog(name),
+        createChild: (parentId) => this.showCreationDialog(name, parentId),
         reload: (selectedName) => this.reloadForks(selectedName),
       },
     );
@@ -243,7 +268,8 @@ class ForkView {
     this.loadForks();
   }
 
-  showCreationDialog(parent) {
+  /** `parentId` is a promise of the ID of the fork that is shown as `parent`. */
+  showCreationDialog(parent, parentId) {
     const fields = [
       createField("Name", "name", { required: "", placeholder: "what-if" }),
       createField("Parent topic or fork", "parent", { required: "", value: parent }),
@@ -263,7 +289,9 @@ class ForkView {
     ];
     showDialog("New fork", fields, html("button.primary", {}, "Create"), async (values) => {
       const body = Object.fromEntries(Object.entries(values).filter(([, value]) => value));
-      this.reloadForks((await callApi(["forks"], { method: "POST", body })).name);
+      const expectedId = body.parent === parent ? await parentId : undefined;
+      const options = { method: "POST", body, expectedId, requestId: generateRequestId() };
+      this.reloadForks((await callApi(["forks"], options)).name);
     });
   }
 }

@@ -31,14 +31,18 @@ export function formatLatency(microseconds) {
   return `${SHORT_FORMAT.format(microseconds / 1000)} ms`;
 }
 
+/** In its two largest units, rounded down. */
 export function formatDuration(durationMs) {
-  const [unit, unitMs] = TIME_UNITS.find(([, ms]) => durationMs >= 2 * ms) ?? TIME_UNITS.at(-1);
-  return `${Math.max(Math.round(durationMs / unitMs), 0)} ${unit}`;
+  const index = TIME_UNITS.findIndex(([, ms]) => durationMs >= ms);
+  if (index < 0) return "0 s";
+  const [[unit, unitMs], [minorUnit, minorMs] = []] = TIME_UNITS.slice(index);
+  const minorCount = Math.floor((durationMs % unitMs) / minorMs);
+  return `${Math.floor(durationMs / unitMs)} ${unit}${minorCount ? ` ${minorCount} ${minorUnit}` : ""}`;
 }
 
 /** In UTC. A record can have a timestamp that is not a date. */
 export function formatTime(timeMs) {
-  const date = new Date(timeMs);
+  const date = new Date(Number(timeMs));
   if (timeMs < 0 || Number.isNaN(date.getTime())) return String(timeMs);
   return date.toISOString().replace("T", " ").replace("Z", "");
 }

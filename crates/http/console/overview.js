@@ -37,10 +37,17 @@ const FORK_CHART = {
   ],
 };
 
+/** A sample that is fetched again lacks the traffic of a node that has died since. */
+function selectFullerSample(sample, known) {
+  const isLower = (field) => field.endsWith("_bytes") && sample[field] < known?.[field];
+  return Object.keys(sample).some(isLower) ? known : sample;
+}
+
 function createHeading(status) {
-  const liveCount = status.nodes.filter((node) => node.is_alive).length;
+  const nodes = [...status.nodes, ...status.replay_nodes];
+  const liveCount = nodes.filter((node) => node.is_alive).length;
   const facts = [
-    `${liveCount} of ${formatQuantity(status.nodes.length, "node")} up`,
+    `${liveCount} of ${formatQuantity(nodes.length, "node")} up`,
     formatQuantity(status.shards.length, "shard"),
     formatQuantity(status.topic_count, "topic"),
   ];
@@ -55,6 +62,8 @@ function createHeading(status) {
       html("span.muted", {}, facts.join(" · ")),
     ),
     status.problems.map((problem) => html(`div.notice.${tone}`, {}, problem)),
+    liveCount < nodes.length &&
+      html("p.muted", {}, "The charts can lack the past traffic of the nodes that are down."),
   ];
 }
 
@@ -196,8 +205,9 @@ export function showOverview(main, _parameters, viewSignal) {
         callApi(["cluster"], { signal }),
         callApi(["cluster", "traffic"], { query: { after_ms: afterMs }, signal }),
       ]);
+      const knownSamples = new Map(samples.map((sample) => [sample.time_ms, sample]));
       const added = traffic.samples.map((sample) => ({
-        ...sample,
+        ...selectFullerSample(sample, knownSamples.get(sample.time_ms)),
         interval_ms: traffic.interval_ms,
       }));
       const startMs = (added.at(-1)?.time_ms ?? afterMs) - HISTORY_MS;

@@ -1,7 +1,7 @@
 // The record browser: pages of one partition, its live end, or the results of a search.
 
-import { callApi } from "./api.js";
-import { createFullView, createPreview } from "./blob.js";
+import { ApiError, callApi } from "./api.js";
+import { createFullView, createPreview, parseHex } from "./blob.js";
 import { createErrorNotice, createField, createViewUrl, html, setChildren } from "./dom.js";
 import { formatBytes, formatCount, formatQuantity, formatTime } from "./format.js";
 
@@ -9,6 +9,8 @@ const PAGE_SIZE = 50;
 const MAX_VALUE_BYTES = 64_000;
 const MAX_LIVE_ROW_COUNT = 200;
 const LIVE_INTERVAL_MS = 250;
+const MAX_LISTED_TOPICS = 20;
+const RETRIABLE_CODES = ["unavailable", "throttled"];
 /** The console's reads are fork work, whoever is signed in. */
 const READ_QUERY = {
   limit: PAGE_SIZE,
@@ -59,6 +61,11 @@ function createRecordRow(record) {
   return html("details.record", { ontoggle: addDetails }, summary);
 }
 
+function formatOffsets(startOffset, endOffset) {
+  if (startOffset === endOffset) return `empty at offset ${formatCount(endOffset)}`;
+  return `offsets ${formatCount(startOffset)} to ${formatCount(endOffset - 1)}`;
+}
+
 function createForm(parameters, topicList) {
   const handleSubmit = (event) => {
     event.preventDefault();
@@ -74,6 +81,10 @@ function createForm(parameters, topicList) {
     createInput("Topic or fork", "name", { required: "", list: topicList.id }),
     createInput("Partition", "partition", { type: "number", min: 0, placeholder: "Any" }),
     createInput("Key", "key"),
+    createInput("Or its bytes", "bytes", {
+      placeholder: "ff 00",
+      pattern: "( *[0-9a-fA-F]{2})+ *",
+    }),
     createInput("Header", "header", { placeholder: "name=value" }),
     createInput("Since", "since", { placeholder: "-2h" }),
     createInput("Until", "until", { placeholder: "Now" }),
@@ -105,11 +116,9 @@ class RecordView {
       html("section.card.list", {}, header, this.list),
     );
     this.reportErrors(this.loadTopics(topicList));
-    const { name, key, header: headerFilter, since, until } = parameters;
-    if (name)
-      this.reportErrors(
-        key || headerFilter || since || until ? this.searchRecords() : this.browsePartition(),
-      );
+    const isSearch = ["key", "bytes", "header", "since", "until"].some((name) => parameters[name]);
+    if (parameters.name)
+      this.reportErrors(isSearch ? this.searchRecords() : this.browsePartition());
   }
 
   reportErrors(promise) {
@@ -125,7 +134,7 @@ class RecordView {
   }
 
   async loadTopics(topicList) {
-    const { topics } = await this.call(["topics"]);
+    const { topics, next_cursor: cursor } = await this.call(["topics"]);
     setChildren(
       topicList,
       topics.map(({ name }) => html("option", { value: name })),
@@ -135,15 +144,18 @@ class RecordView {
     if (this.parameters.name) return;
     this.showEmptyText(
       topics.length ? "Choose a topic, or type the name of a fork." : "No topics yet.",
-      html("span.actions", {}, topics.slice(0, 20).map(createLink)),
+      html("span.actions", {}, topics.slice(0, MAX_LISTED_TOPICS).map(createLink)),
+      topics.length > MAX_LISTED_TOPICS &&
+        `${formatCount(topics.length - MAX_LISTED_TOPICS)}${cursor ? "+" : ""} more: type a name above.`,
     );
   }
 
   async searchRecords(cursor = null, scannedBytes = 0) {
-    const { name, partition: partitions, key, header, since, until } = this.parameters;
+    const { name, partition: partitions, key, bytes, header, since, until } = this.parameters;
+    if (key && bytes) throw new ApiError({ message: "Give the key or its bytes, not both" });
     const query = {
       partitions,
-      key,
+      key: bytes ? parseHex(bytes) : key,
       header,
       since,
       until,
@@ -169,6 +181,18 @@ class RecordView {
     else if (!this.list.childElementCount) this.showEmptyText("No record matches.");
   }
 
+  /** A response ends at its byte limit, but "Older" steps back by `PAGE_SIZE` records. */
+  async readWholePage(path, query) {
+    let page = await this.call(path, { ...READ_QUERY, ...query });
+    while (page.records.length < PAGE_SIZE && page.next_offset < page.end_offset) {
+      const { records, topic_id, next_offset: offset } = page;
+      const limit = PAGE_SIZE - records.length;
+      page = await this.call(path, { ...READ_QUERY, topic_id, offset, limit });
+      page.records.unshift(...records);
+    }
+    return page;
+  }
+
   /** Without a partition it takes the largest, and without an offset its last page. */
   async browsePartition() {
     const { name, offset, live } = this.parameters;
@@ -180,7 +204,7 @@ class RecordView {
     );
     const path = ["topics", name, "partitions", partition, "records"];
     const [page, diff] = await Promise.all([
-      this.call(path, { ...READ_QUERY, offset: offset ?? -PAGE_SIZE }),
+      this.readWholePage(path, { offset: offset ?? -PAGE_SIZE }),
       topic.is_fork &&
         this.call(["forks", name, "diff"], {
           first_partition: partition,
@@ -191,7 +215,7 @@ class RecordView {
     const showRange = ({ start_offset, end_offset }) =>
       setChildren(
         this.summary,
-        `Partition ${partition} of ${formatCount(topic.partition_count)} · offsets ${formatCount(start_offset)} to ${formatCount(end_offset)}`,
+        `Partition ${partition} of ${formatCount(topic.partition_count)} · ${formatOffsets(start_offset, end_offset)}`,
       );
     showRange(page);
     this.showControls(partition, page);
@@ -234,16 +258,37 @@ class RecordView {
     );
   }
 
-  /** Newest first. It skips ahead when records arrive faster than anyone could read them. */
+  /** Newest first. It skips ahead, with a mark, when records arrive faster than anyone could read. */
   async followPartition(path, page, showRange) {
     const query = { ...READ_QUERY, topic_id: page.topic_id, wait_ms: 20_000 };
     for (;;) {
       this.list.prepend(...page.records.toReversed().map(createRecordRow));
       while (this.list.childElementCount > MAX_LIVE_ROW_COUNT) this.list.lastChild.remove();
       showRange(page);
+      const shownEnd = page.next_offset;
+      const offset = Math.max(shownEnd, page.end_offset - PAGE_SIZE);
+      page = await this.readUntilAnswered(path, { ...query, offset });
+      const skippedCount = page.next_offset - page.records.length - shownEnd;
+      if (skippedCount > 0)
+        this.list.prepend(
+          html("div.fork-point", {}, `${formatQuantity(skippedCount, "record")} skipped`),
+        );
+    }
+  }
+
+  /** Shows an error that can pass, and repeats the read. */
+  async readUntilAnswered(path, query) {
+    for (;;) {
       await new Promise((resolve) => setTimeout(resolve, LIVE_INTERVAL_MS));
-      const offset = Math.max(page.next_offset, page.end_offset - PAGE_SIZE);
-      page = await this.call(path, { ...query, offset });
+      try {
+        const page = await this.call(path, query);
+        setChildren(this.notice);
+        return page;
+      } catch (error) {
+        const isFinal = error instanceof ApiError && !RETRIABLE_CODES.includes(error.code);
+        if (isFinal || this.signal.aborted) throw error;
+        setChildren(this.notice, createErrorNotice(error));
+      }
     }
   }
 }
