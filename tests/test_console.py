@@ -128,6 +128,8 @@ def test_creates_promotes_and_drops_a_fork(
     expect(page.get_by_role("row").filter(has_text=fork)).to_contain_text("continuous")
 
     api.append_values(fork, ["reviewed"])
+    page.get_by_role("button", name="Refresh").click()
+    expect(details).to_contain_text("reviewed")
     details.get_by_role("button", name="Promote").click()
     expect(dialog).to_contain_text(f"Appends 1 record to {name}")
     dialog.get_by_role("button", name="Promote").click()

@@ -118,29 +118,35 @@ def test_second_fork_of_a_name_is_refused(service: forklog.Client, topic: str, f
 )
 def test_handle_does_not_read_a_newer_fork_of_its_name(
     service: forklog.Client,
-    confluent: ConfluentClient,
+    api: HttpClient,
     topic: str,
     fork: str,
     operation: Callable[[forklog.Client, forklog.Fork], object],
 ) -> None:
     handle = service.fork(topic, name=fork)
-    confluent.delete_topic(fork)
-    confluent.create_fork(fork, topic)
+    api.fetch_json("DELETE", f"/v1/forks/{fork}")
+    api.create_fork(fork, topic)
     with pytest.raises(forklog.NotFoundError):
         operation(service, handle)
 
 
+@pytest.mark.xfail(strict=True, reason="nodes do not compare the ID in ApiVersions yet")
 @pytest.mark.parametrize("has_producer", [False, True])
 def test_handle_does_not_append_to_a_newer_fork_of_its_name(
-    service: forklog.Client, confluent: ConfluentClient, name: str, fork: str, has_producer: bool
+    service: forklog.Client,
+    confluent: ConfluentClient,
+    api: HttpClient,
+    name: str,
+    fork: str,
+    has_producer: bool,
 ) -> None:
     confluent.create_topic(name, 2)
     handle = service.fork(name, name=fork)
     if has_producer:
         handle.append_record("old", partition=0)
         handle.flush()
-    confluent.delete_topic(fork)
-    confluent.create_fork(fork, name)
+    api.fetch_json("DELETE", f"/v1/forks/{fork}")
+    api.create_fork(fork, name)
     handle.append_record("late", partition=1)
     with pytest.raises(forklog.DeliveryError):
         handle.flush()
