@@ -88,11 +88,15 @@ fn parse_topic_offsets(text: &str) -> Result<(String, BTreeMap<u32, i64>), Strin
 
 impl From<CreateArguments> for BranchOptions {
     fn from(arguments: CreateArguments) -> Self {
+        let mut offsets = BTreeMap::<_, BTreeMap<_, _>>::new();
+        for (topic, topic_offsets) in arguments.offsets {
+            offsets.entry(topic).or_default().extend(topic_offsets);
+        }
         Self {
             name: arguments.name,
             topics: arguments.topics,
             parent: arguments.parent,
-            offsets: arguments.offsets.into_iter().collect(),
+            offsets,
             timestamp: arguments.timestamp,
             history_ms: arguments.history_ms,
             mode: arguments.mode,

@@ -9,7 +9,7 @@ use forklog_access::{
 use forklog_api::{
     BRANCH_SEPARATOR, BRANCH_USER_PREFIX, BranchOptions, BranchSummary, CreatedBranch, Credential,
     FORK_HISTORY_MS, FORK_LEASE_MS, FORK_MODE, FORK_OFFSETS, FORK_PROMOTE_ENABLE, FORK_TIMESTAMP,
-    MAX_MESSAGE_BYTES, Role, Secret, format_fork_offsets,
+    MAX_MESSAGE_BYTES, Role, Secret, format_fork_offsets, parse_time,
 };
 use forklog_cluster::protocol::{FindBranch, TopicKey};
 use forklog_cluster::{Cluster, RequestError, Result, TrafficClass, commit_command};
@@ -32,10 +32,14 @@ const CONCURRENT_POINT_QUERIES: usize = 16;
 /// The fork descriptors of a branch are one Raft entry.
 const MAX_BRANCH_BYTES: usize = 2 << 20;
 
-fn list_fork_configs(options: &BranchOptions, topic: &str) -> BTreeMap<String, String> {
+fn list_fork_configs(
+    options: &BranchOptions,
+    topic: &str,
+    timestamp: Option<i64>,
+) -> BTreeMap<String, String> {
     let configs = [
         (FORK_OFFSETS, options.offsets.get(topic).map(format_fork_offsets)),
-        (FORK_TIMESTAMP, options.timestamp.clone().map(|time| time.0)),
+        (FORK_TIMESTAMP, timestamp.map(|timestamp| timestamp.to_string())),
         (FORK_HISTORY_MS, options.history_ms.map(|history_ms| history_ms.to_string())),
         (FORK_LEASE_MS, options.lease_ms.map(|lease_ms| lease_ms.to_string())),
         (FORK_MODE, options.mode.clone()),
@@ -120,10 +124,21 @@ async fn prepare_forks(
     options: &BranchOptions,
     parents: &[(&String, Target)],
 ) -> Result<Vec<NewFork>> {
+    // A relative time means one instant for all topics.
+    let now_ms = access.cluster.gossip.get_view().clock.get_time_ms();
+    let timestamp = options.timestamp.as_ref().map(|time| parse_time(&time.0, now_ms)).transpose();
+    let timestamp = timestamp
+        .map_err(|error| RequestError::invalid_config(format!("{FORK_TIMESTAMP}: {error}")))?;
     let preparations = parents.iter().map(|(topic, parent)| async move {
         let name = format!("{}{BRANCH_SEPARATOR}{topic}", options.name);
-        let result =
-            prepare_fork(access, principal, name, parent, &list_fork_configs(options, topic)).await;
+        let result = prepare_fork(
+            access,
+            principal,
+            name,
+            parent,
+            &list_fork_configs(options, topic, timestamp),
+        )
+        .await;
         result.map_err(|error| RequestError {
             message: format!("{topic}: {}", error.message),
             ..error
