@@ -1,21 +1,83 @@
 //! A continuous fork receives new records, so it is readable only while their sources are.
 
+use std::sync::Arc;
+
 use forklog_api::CONFIG_ADMIN_NAME;
+use forklog_cluster::protocol::{Lookup, Resolve, TopicKey};
 use forklog_cluster::{Identity, RequestError, Result};
+use forklog_core::TopicId;
 use forklog_core::catalog::{ClusterMap, ForkScope, UserReference};
-use forklog_core::fork::FollowedSource;
+use forklog_core::fork::ForkDescriptor;
 use forklog_kafka::protocol::ResponseError;
 use forklog_logs::{LogDirectory, Target};
 
 use crate::authorization::Permission;
 use crate::principal::Principal;
 
-fn can_read(map: &ClusterMap, reader: &UserReference, source: &Target) -> bool {
+fn is_permitted(
+    map: &ClusterMap,
+    reader: &UserReference,
+    authorize: impl FnOnce(&Principal) -> Result<()>,
+) -> bool {
     let Some(user) = map.users.get(&reader.name).filter(|user| user.id == reader.id) else {
         return reader.name == CONFIG_ADMIN_NAME;
     };
-    let principal = Principal::new(&reader.name, user.settings.role, Identity::User(user.clone()));
-    principal.authorize(Permission::Use, source).is_ok()
+    authorize(&Principal::new(&reader.name, user.settings.role, Identity::User(user.clone())))
+        .is_ok()
+}
+
+/// Asks the controller, because a drop changes the dropped fork's followers without revoking their
+/// descriptor leases.
+async fn read_descriptor(
+    directory: &LogDirectory,
+    fork_id: TopicId,
+) -> Result<Arc<ForkDescriptor>> {
+    let request = Resolve { validated_index: u64::MAX, keys: vec![(TopicKey::Id(fork_id), false)] };
+    match directory.cluster.query_catalog(request).await?.lookups.pop() {
+        Some(Lookup::Fork { descriptor, .. }) => Ok(descriptor),
+        _ => Err(TopicKey::Id(fork_id).create_missing_error()),
+    }
+}
+
+/// Returns the name of a user who may no longer read a source of `fork`.
+async fn find_revoked_reader(
+    directory: &LogDirectory,
+    fork: &ForkDescriptor,
+) -> Result<Option<String>> {
+    // The reader of a fork that was dropped below protocol version 5 needs its own permission for
+    // what that fork followed.
+    let mut reader_of_dropped_fork = None;
+    for source in fork.followed_sources.iter().rev() {
+        if source.is_revoked() {
+            return Ok(Some(source.reader.name.clone()));
+        }
+        let reader = reader_of_dropped_fork.take().unwrap_or(&source.reader);
+        let lookup = directory.revalidate(source.source_id).await;
+        let map = directory.cluster.map.load_full();
+        let can_read = match lookup {
+            Ok(target) => {
+                is_permitted(&map, reader, |user| user.authorize(Permission::Use, &target))
+            }
+            Err(error) if !error.is_not_found() => return Err(error),
+            Err(_) if source.source_id == fork.placement.root_id => {
+                is_permitted(&map, reader, |user| {
+                    user.authorize_topic(Permission::Use, &fork.root_name)
+                })
+            }
+            Err(_) => {
+                let current = read_descriptor(directory, fork.id).await?;
+                if current.followed_sources != fork.followed_sources {
+                    return Box::pin(find_revoked_reader(directory, &current)).await;
+                }
+                reader_of_dropped_fork = Some(reader);
+                true
+            }
+        };
+        if !can_read {
+            return Ok(Some(reader.name.clone()));
+        }
+    }
+    Ok(None)
 }
 
 impl Principal {
@@ -29,27 +91,13 @@ impl Principal {
         {
             return Ok(());
         }
-        // The reader of a dropped fork needs its own permission for what that fork followed.
-        let mut reader_of_dropped_fork = None;
-        for FollowedSource { source_id, reader } in descriptor.followed_sources.iter().rev() {
-            let reader = reader_of_dropped_fork.take().unwrap_or(reader);
-            match directory.revalidate(*source_id).await {
-                Err(error) if error.is_not_found() => reader_of_dropped_fork = Some(reader),
-                Err(error) => return Err(error),
-                Ok(source) if can_read(&directory.cluster.map.load(), reader, &source) => {}
-                Ok(_) => {
-                    let message = format!(
-                        "the continuous fork {} follows a topic or fork that the user {} may no longer read",
-                        self.get_visible_name(target),
-                        reader.name
-                    );
-                    return Err(RequestError::new(
-                        ResponseError::TopicAuthorizationFailed,
-                        message,
-                    ));
-                }
-            }
-        }
-        Ok(())
+        let Some(reader_name) = find_revoked_reader(directory, descriptor).await? else {
+            return Ok(());
+        };
+        let message = format!(
+            "the continuous fork {} follows a topic or fork that the user {reader_name} may no longer read",
+            self.get_visible_name(target)
+        );
+        Err(RequestError::new(ResponseError::TopicAuthorizationFailed, message))
     }
 }

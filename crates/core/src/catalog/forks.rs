@@ -302,6 +302,7 @@ impl Catalog {
         self.release_baselines(&descriptor);
         self.fork_bytes -= descriptor.estimate_memory_bytes();
         self.remove_from_user_index(&descriptor);
+        self.update_followers(&descriptor);
         self.release_fork(fork_id, &descriptor.owner, tail_usage);
         if let Some(branch) = descriptor.branch_id.and_then(|id| self.branches.get_mut(&id)) {
             branch.fork_ids.remove(&fork_id);

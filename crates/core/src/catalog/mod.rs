@@ -8,6 +8,7 @@ mod checkpoint;
 mod cluster_map;
 mod command;
 mod descriptor_changes;
+mod followers;
 mod forks;
 mod late_requests;
 mod membership;
@@ -74,6 +75,8 @@ pub struct Catalog {
     stops: stops::ForkStops,
     /// (its owner or a user that it is shared with, fork)
     user_forks: BTreeSet<(String, TopicId)>,
+    /// (one of its followed sources, fork)
+    followers: BTreeSet<(TopicId, TopicId)>,
     /// By owner.
     quota_usages: BTreeMap<String, forklog_api::QuotaUsage>,
     branches: BTreeMap<TopicId, BranchEntry>,

@@ -152,7 +152,7 @@ impl Catalog {
         })
     }
 
-    fn replace_descriptor(&mut self, descriptor: ForkDescriptor) -> CatalogResult {
+    pub(super) fn replace_descriptor(&mut self, descriptor: ForkDescriptor) -> CatalogResult {
         let fork_id = descriptor.id;
         let (descriptor, entry) =
             (Arc::new(descriptor), self.forks.get_mut(&fork_id).expect("the fork exists"));
@@ -167,11 +167,16 @@ impl Catalog {
 
     pub(super) fn add_to_user_index(&mut self, fork: &ForkDescriptor) {
         self.user_forks.extend(list_index_keys(fork));
+        self.followers
+            .extend(fork.followed_sources.iter().map(|source| (source.source_id, fork.id)));
     }
 
     pub(super) fn remove_from_user_index(&mut self, fork: &ForkDescriptor) {
         for key in list_index_keys(fork) {
             self.user_forks.remove(&key);
+        }
+        for source in &fork.followed_sources {
+            self.followers.remove(&(source.source_id, fork.id));
         }
     }
 }

@@ -22,13 +22,28 @@ pub fn is_postdated(timestamp: i64, append_time_ms: i64) -> bool {
 }
 
 /// A topic, or another owner's fork, of which `reader` has created a continuous fork.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FollowedSource {
     pub source_id: TopicId,
     pub reader: UserReference,
 }
 
-/// A fork, apart from its lease. Only `shared_with` and `accepting_user_ids` ever change.
+impl FollowedSource {
+    /// No user has this ID.
+    const REVOKED_READER_ID: u64 = u64::MAX;
+
+    /// For a fork that was dropped while the user `name` could not read it.
+    pub(crate) fn create_revoked(source_id: TopicId, name: String) -> Self {
+        Self { source_id, reader: UserReference { name, id: Self::REVOKED_READER_ID } }
+    }
+
+    pub fn is_revoked(&self) -> bool {
+        self.reader.id == Self::REVOKED_READER_ID
+    }
+}
+
+/// A fork, apart from its lease. Only `shared_with`, `accepting_user_ids` and `followed_sources`
+/// ever change.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ForkDescriptor {
     pub id: TopicId,

@@ -481,6 +481,55 @@ fn continuous_fork_is_readable_only_while_its_owner_may_read_what_it_follows() {
 }
 
 #[test]
+fn drop_of_its_source_does_not_reopen_a_continuous_fork() {
+    run_scenario(async |scenario| {
+        let owner = create_agent(scenario, "planner", json!({})).await?;
+        let reader = create_agent(scenario, "reviewer", json!({})).await?;
+        let follow = |name, parent| json!({"create_fork": {"name": name, "parent": parent, "mode": "continuous"}});
+        let share = |name, added: &[&str], removed: &[&str]| json!({"share_fork": {"name": name, "added_users": added, "removed_users": removed}});
+        for name in ["unshared", "shared", "private"] {
+            owner.create_fork(name, TOPIC).await?;
+        }
+        owner.execute_json(follow("view", "private")).await?;
+        for (name, parent) in
+            [("of-unshared", "unshared"), ("of-shared", "shared"), ("of-view", "view")]
+        {
+            owner.execute_json(share(parent, &["reviewer"], &[])).await?;
+            reader.execute_json(follow(name, parent)).await?;
+        }
+        reader.execute_json(follow("grandchild", "of-unshared")).await?;
+        reader.execute_json(follow("of-topic", TOPIC)).await?;
+        owner.execute_json(share("unshared", &[], &["reviewer"])).await?;
+        let expect_refusals = async |names: &[&str]| {
+            for name in names {
+                check_message(search_records(&reader, name).await, "reviewer may no longer read");
+            }
+        };
+        expect_refusals(&["of-unshared", "grandchild"]).await;
+        search_records(&reader, "of-view").await?;
+
+        for name in ["unshared", "shared", "view"] {
+            owner.client.delete_topic(name).await?;
+        }
+        expect_refusals(&["of-unshared", "grandchild", "of-view"]).await;
+        search_records(&reader, "of-shared").await?;
+        owner.execute_json(share("private", &["reviewer"], &[])).await?;
+        search_records(&reader, "of-view").await?;
+
+        scenario.client.delete_topic(TOPIC).await?;
+        search_records(&reader, "of-topic").await?;
+        scenario
+            .execute_json(
+                json!({"alter_user": {"settings": {"name": "reviewer", "role": "agent"}}}),
+            )
+            .await?;
+        scenario.restart_cluster().await?;
+        expect_refusals(&["of-topic", "of-unshared"]).await;
+        Ok(())
+    });
+}
+
+#[test]
 fn promotion_does_not_check_the_keys_of_a_parent_that_follows_a_revoked_topic() {
     run_scenario(async |scenario| {
         let owner = create_agent(scenario, "planner", json!({})).await?;
