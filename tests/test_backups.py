@@ -65,6 +65,28 @@ def test_linked_copy_needs_no_recovery_and_keeps_its_content(
     assert hash_files(backup_dir) == expected_hashes
 
 
+@pytest.mark.parametrize("stop_signal", [signal.SIGKILL, signal.SIGTERM])
+def test_links_do_not_hide_a_restore_from_the_last_run(
+    cluster: Cluster,
+    confluent: ConfluentClient,
+    topic: str,
+    tmp_path: Path,
+    stop_signal: signal.Signals,
+) -> None:
+    data_dir, copy_dir = Path(cluster.nodes[1].data_dir), tmp_path / "copy"
+    shutil.copytree(data_dir / "shards/wal", copy_dir)
+    time.sleep(CHANGE_DELAY_S)
+    confluent.produce_values(topic, {0: make_values("a", 10)})
+    cluster.kill_nodes([1], stop_signal)
+    for path in copy_dir.glob("*.wal"):
+        shutil.copy2(path, data_dir / "shards/wal")
+    subprocess.run(["cp", "-al", data_dir, tmp_path / "backup"], check=True)
+
+    cluster.restart_nodes([1])
+    log = (cluster.directory / "restarted-node-1.log").read_text()
+    assert "replicas will recover from peers" in log
+
+
 def test_links_do_not_hide_a_restore_in_place(
     cluster: Cluster, confluent: ConfluentClient, topic: str, tmp_path: Path
 ) -> None:

@@ -64,16 +64,12 @@ Example:
     #[command(after_help = format!("{DATA_LOSS_WARNING}
 
 Examples:
+  forklog cluster recover
   forklog cluster recover --lost-nodes 2,3
   forklog cluster recover --lost-nodes 2,3 --accept-data-loss"))]
     Recover {
-        /// The nodes that will never return
-        #[arg(
-            long = "lost-nodes",
-            value_name = "NODE_ID,...",
-            value_delimiter = ',',
-            required = true
-        )]
+        /// The nodes that will never return. Omit those that run with an empty disk
+        #[arg(long = "lost-nodes", value_name = "NODE_ID,...", value_delimiter = ',')]
         lost_node_ids: Vec<u32>,
         /// Recover the groups. Without this flag, they are only listed
         #[arg(long = "accept-data-loss")]
@@ -109,10 +105,10 @@ pub async fn run_membership(
             output.print_result(&progress, || progress.format_text())
         }
         MembershipCommand::Recover { lost_node_ids, accepts_data_loss } => {
-            let node_list = format_list(&lost_node_ids);
+            let lost_ids = lost_node_ids.clone();
             let groups =
                 execute_admin!(client, RecoverCluster { lost_node_ids, accepts_data_loss })?;
-            output.print_result(&groups, || format_recovery(&groups, &node_list, accepts_data_loss))
+            output.print_result(&groups, || format_recovery(&groups, &lost_ids, accepts_data_loss))
         }
     }
 }
@@ -247,7 +243,10 @@ impl NodeProgress {
     }
 }
 
-fn format_recovery(groups: &[RecoveredGroup], node_list: &str, is_done: bool) -> String {
+fn format_recovery(groups: &[RecoveredGroup], lost_ids: &[u32], is_done: bool) -> String {
+    if groups.is_empty() && lost_ids.is_empty() {
+        return "No group has lost the data of its majority, so nothing was changed.".into();
+    }
     if groups.is_empty() && !is_done {
         return "Every group has a majority without these nodes, so `forklog cluster remove` \
                 replaces them without loss."
@@ -269,8 +268,13 @@ fn format_recovery(groups: &[RecoveredGroup], node_list: &str, is_done: bool) ->
     let table = format_table(["GROUP", "SURVIVOR", "LAST INDEX", "MAY BE LOST"], rows);
     let conclusion = if is_done {
         let fork_count: u64 = groups.iter().map(|group| group.dropped_fork_count).sum();
+        let removed = if lost_ids.is_empty() {
+            "no node"
+        } else {
+            &format!("the nodes {}", format_list(lost_ids))
+        };
         format!(
-            "Recovered {} groups, dropped {fork_count} forks, and removed the nodes {node_list}.",
+            "Recovered {} groups, dropped {fork_count} forks, and removed {removed}.",
             groups.len()
         )
     } else {

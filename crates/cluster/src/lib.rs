@@ -42,7 +42,7 @@ pub use self::peer_verification::{PeerVerification, describe_duplicate};
 pub use self::peers::get_pool;
 pub use self::reports::create_node_report;
 pub use self::routes::{BrokerEntry, ClientRoutes};
-pub use self::status::describe_cluster;
+pub use self::status::{describe_cluster, query_replica_health};
 pub use self::topology::{find_group_shard, is_only_node, list_peer_addresses};
 pub use self::traffic_class::TrafficClass;
 pub use self::upgrade::{check_protocol_version, raise_protocol_version};

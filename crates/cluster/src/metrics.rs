@@ -19,8 +19,10 @@ pub fn register_cluster_metrics(registry: &mut Registry, cluster: &Cluster) {
     let active_shards =
         status.shards.iter().take(cluster.map.load().topology.active_shard_count as usize);
     let leaderless_shards = active_shards.filter(|shard| shard.leader.is_none());
+    let required_count = cluster.map.load().topology.get_required_replica_count();
     let under_replicated_shards = status.shards.iter().filter(|shard| {
-        shard.leader == Some(cluster.config.node_id) && shard.is_under_replicated()
+        shard.leader == Some(cluster.config.node_id)
+            && (shard.is_under_replicated() || shard.replicas.len() < required_count)
     });
     let active_replay_nodes =
         status.replay_nodes.iter().filter(|node| node.state == NodeState::Active);
@@ -46,7 +48,7 @@ pub fn register_cluster_metrics(registry: &mut Registry, cluster: &Cluster) {
             ),
             (
                 "under_replicated_shards",
-                "Shards that this node leads and that have a replica out of sync",
+                "Shards that this node leads and that lack a replica, or have one out of sync",
                 under_replicated_shards.count() as u64,
             ),
             (

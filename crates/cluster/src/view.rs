@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use forklog_core::{NodeId, ShardId};
 use serde::{Deserialize, Serialize};
@@ -9,6 +10,9 @@ use tokio::time::Instant;
 
 use crate::clock::ClusterClock;
 use crate::error::{RequestError, Result};
+
+/// A new leader reports its followers within this time.
+const IN_SYNC_REPORT_DELAY: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct DiskReport {
@@ -36,7 +40,7 @@ pub struct NodeReport {
     pub kafka_address: String,
     pub rack: Option<String>,
     /// Its next report follows within this time.
-    pub interval: std::time::Duration,
+    pub interval: Duration,
     /// The version of its binary.
     pub release: String,
     pub max_protocol_version: u32,
@@ -62,6 +66,15 @@ pub struct ShardView {
     pub leaderless_since: Option<Instant>,
     /// When this node learned of `term`, and of the term before it.
     pub term_starts: [Option<Instant>; 2],
+}
+
+impl ShardView {
+    /// Whether it has a leader that cannot commit, since no majority of `replica_count` is in sync.
+    pub fn lacks_quorum(&self, replica_count: usize) -> bool {
+        self.leader.is_some()
+            && 2 * self.in_sync_replicas.len() <= replica_count
+            && self.term_starts[0].is_some_and(|time| time.elapsed() >= IN_SYNC_REPORT_DELAY)
+    }
 }
 
 /// Why a peer does not count as alive.

@@ -22,6 +22,14 @@ pub struct OpenMode {
     pub direct: bool,
 }
 
+#[derive(Clone, Copy, Debug, Default)]
+pub struct ChangeTime {
+    /// A new hard link counts as a change.
+    pub with_links_ms: i64,
+    /// The creation time of a file that has several links, and otherwise the same.
+    pub without_links_ms: i64,
+}
+
 #[derive(Clone, Copy, Debug)]
 pub struct DiskSpace {
     pub total_bytes: u64,
@@ -42,8 +50,8 @@ pub trait Disk: Send + Sync {
     /// Returns a value that a copy of the file or directory does not share with the original.
     async fn get_file_identity(&self, path: &Path) -> io::Result<u64>;
     /// Returns the wall time of a file's or directory's last change, which a tool that restores it
-    /// cannot set. A new hard link overwrites that time, so a file with several has its creation time.
-    async fn get_change_time_ms(&self, path: &Path) -> io::Result<i64>;
+    /// cannot set.
+    async fn get_change_time(&self, path: &Path) -> io::Result<ChangeTime>;
     async fn get_space(&self, path: &Path) -> io::Result<DiskSpace>;
     /// Returns the allocated bytes of all files below a directory. It visits each of them.
     async fn measure_directory(&self, path: &Path) -> io::Result<u64>;

@@ -6,7 +6,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use forklog_api::RecoveredGroup;
 use forklog_cluster::protocol::{ForceSoleVoter, GetForcedEndOffsets, GetReplicaSummaries};
-use forklog_cluster::{Cluster, RequestError, Result, TrafficClass, commit_command};
+use forklog_cluster::{
+    Cluster, RequestError, Result, TrafficClass, commit_command, query_replica_health,
+};
 use forklog_controller::CONTROLLER_GROUP_ID;
 use forklog_core::catalog::{CatalogCommand, CatalogError, ClusterMap};
 use forklog_core::membership::{Assignment, Group, TopologyError};
@@ -107,11 +109,37 @@ async fn list_survivors(
     Ok(survivors)
 }
 
+/// Returns the replicas that cannot recover by themselves. Below protocol version 5 a node cannot
+/// tell, so each of its recovering replicas counts while its group has no leader.
+async fn list_stalled_replicas(
+    cluster: &Cluster,
+    survivors: &BTreeMap<Group, Survivors>,
+) -> Result<BTreeSet<(Group, NodeId)>> {
+    let view = cluster.gossip.get_view().clone();
+    let mut recovering_groups = BTreeMap::<NodeId, Vec<Group>>::new();
+    for (&group, survivors) in survivors {
+        let leader =
+            group.get_shard_id().map_or(view.controller_leader, |id| view.get_shard(id).leader);
+        for (node_id, _) in survivors.iter().filter(|(_, s)| s.is_recovering && leader.is_none()) {
+            recovering_groups.entry(*node_id).or_default().push(group);
+        }
+    }
+    let mut replicas = BTreeSet::new();
+    for (node_id, groups) in recovering_groups {
+        let health = query_replica_health(cluster, node_id).await?;
+        let groups = health.map_or(groups, |health| health.stalled_groups);
+        replicas.extend(groups.into_iter().map(|group| (group, node_id)));
+    }
+    Ok(replicas)
+}
+
 /// Returns the replica to continue from, or `None` if the group can recover by itself.
 fn choose_survivor<'a>(
     assignment: &Assignment,
     survivors: &'a Survivors,
+    lost_ids: &BTreeSet<NodeId>,
     is_lost: impl Fn(NodeId) -> bool,
+    is_stalled: impl Fn(NodeId) -> bool,
 ) -> Option<&'a (NodeId, ReplicaSummary)> {
     let best = survivors.iter().max_by_key(|(_, summary)| {
         (summary.last_position, summary.configuration.version, !summary.is_recovering)
@@ -119,11 +147,18 @@ fn choose_survivor<'a>(
     let configuration = &best.1.configuration;
     let is_intact = |id| survivors.iter().any(|(other, s)| *other == id && !s.is_recovering);
     let mut members = configuration.iter_members().chain(assignment.configuration.iter_members());
-    (members.any(is_lost) && !configuration.has_quorum(is_intact)).then_some(best)
+    // A recovering sole voter waits for every node.
+    let is_sole_voter = configuration.has_quorum(|id| id == best.0);
+    let awaits_lost_node = members.any(&is_lost)
+        || is_sole_voter
+            && (!lost_ids.is_empty() || assignment.target.voters.iter().any(|&id| is_lost(id)));
+    let is_stopped = awaits_lost_node && !configuration.has_quorum(is_intact)
+        || !configuration.has_quorum(|id| !is_stalled(id));
+    is_stopped.then_some(best)
 }
 
-/// Returns the groups that cannot continue without `lost_ids`. With `accepts_data_loss`, it forces
-/// them to. It can be repeated after a failure.
+/// Returns the groups that cannot continue without `lost_ids`, or whose majority has lost data. With
+/// `accepts_data_loss`, it forces them to. It can be repeated after a failure.
 pub async fn recover_groups(
     cluster: &Cluster,
     lost_ids: &BTreeSet<NodeId>,
@@ -135,6 +170,7 @@ pub async fn recover_groups(
     }
     let is_lost = |node_id| lost_ids.contains(&node_id) || map.topology.is_removed(node_id);
     let mut survivors = list_survivors(cluster, &map, lost_ids).await?;
+    let stalled_replicas = list_stalled_replicas(cluster, &survivors).await?;
     let (mut groups, mut requests) = (Vec::new(), Vec::new());
     for (group, assignment) in map.topology.iter_groups() {
         let survivors = survivors.remove(&group).unwrap_or_default();
@@ -145,7 +181,10 @@ pub async fn recover_groups(
                  empty data directory if its disk is lost"
             )));
         }
-        let Some((survivor_id, summary)) = choose_survivor(assignment, &survivors, is_lost) else {
+        let is_stalled = |node_id| stalled_replicas.contains(&(group, node_id));
+        let Some((survivor_id, summary)) =
+            choose_survivor(assignment, &survivors, lost_ids, is_lost, is_stalled)
+        else {
             continue;
         };
         let shard_id = group.get_shard_id();
@@ -162,7 +201,7 @@ pub async fn recover_groups(
         let (version, term) = (version + TERM_AND_VERSION_STEP, term + TERM_AND_VERSION_STEP);
         requests.push(ForceSoleVoter { group, version, term });
     }
-    if !accepts_data_loss {
+    if !accepts_data_loss || groups.is_empty() && lost_ids.is_empty() {
         return Ok(groups);
     }
     // The controller is first, since each shard's recovery needs it.

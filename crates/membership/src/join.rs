@@ -92,7 +92,10 @@ pub(crate) async fn answer_join(
     node_id: NodeId,
     request: JoinCluster,
 ) -> Result<Option<Arc<ClusterMap>>> {
-    if request.map_version > 0 && membership.cluster.map.load().version == 0 {
+    let map = membership.cluster.map.load_full();
+    // A map without another member can be from an old copy of this node, and has no address to ask.
+    let has_no_peer = map.topology.iter_members().nth(1).is_none();
+    if request.map_version > map.version && has_no_peer {
         consider_offer(membership, &request.peer_address, request.cluster_uid).await?;
         // `check_guest` needs a map, so the sender is not verified.
         return Err(RequestError::not_leader(FOREIGN_CONTACT_MESSAGE));
@@ -213,14 +216,15 @@ pub(crate) async fn maintain_registration(cluster: Arc<Cluster>) {
     }
 }
 
-/// Sends a [`JoinCluster`] to the members that report no map, in turn. An erased one may know no
-/// address of a node that has the map, and learns this node's.
+/// Sends a [`JoinCluster`] to the members that lack this map, in turn. An erased or restored one may
+/// know no address of a node that has it, and learns this node's.
 pub(crate) async fn contact_absent_members(cluster: Arc<Cluster>) {
     for turn in cluster.config.node_id as usize.. {
         sleep(CHECK_INTERVAL).await;
         let (map, view) = (cluster.map.load_full(), cluster.gossip.get_view().clone());
         let member_ids = map.topology.iter_members().map(|(node_id, _)| node_id);
-        let lacks_map = |id: &u32| view.live_nodes.get(id).is_none_or(|r| r.map_version == 0);
+        let lacks_map =
+            |id: &u32| view.live_nodes.get(id).is_none_or(|r| r.map_version < map.version);
         let absent_ids = Vec::from_iter(member_ids.filter(lacks_map));
         let addresses = list_peer_addresses(&cluster.config, &map.topology);
         if let Some(index) = turn.checked_rem(absent_ids.len()) {

@@ -15,6 +15,7 @@ use futures::FutureExt;
 use futures::future::RemoteHandle;
 use tokio::time::{Instant, sleep, timeout};
 
+use crate::formation::DISCOVERY_DURATION;
 use crate::membership::{Membership, list_replica_statuses};
 
 const RETRY_DELAY: Duration = Duration::from_secs(1);
@@ -109,6 +110,15 @@ impl Reconciler {
     }
 }
 
+/// Whether all members report, other nodes have had the time to, and none has a later map.
+fn is_latest_map(membership: &Membership, map: &ClusterMap) -> bool {
+    let view = membership.cluster.gossip.get_view();
+    membership.formation.start_time.elapsed() >= DISCOVERY_DURATION
+        && map.topology.iter_members().all(|(node_id, _)| view.live_nodes.contains_key(&node_id))
+        && view.live_nodes.values().all(|report| report.map_version <= map.version)
+        && membership.cluster.map.load().version == map.version
+}
+
 pub(crate) async fn follow_maps(membership: Arc<Membership>) {
     let (mut reconciler, mut applied_addresses) = (Reconciler::default(), None);
     loop {
@@ -130,6 +140,9 @@ pub(crate) async fn follow_maps(membership: Arc<Membership>) {
         };
         if let Err(error) = result {
             tracing::error!(%error, "cannot act on the cluster map; retrying");
+        } else if is_latest_map(&membership, &map) {
+            membership.shards.host.confirm_map();
+            membership.controller.get_replica().inspect(|replica| replica.host.confirm_map());
         }
         let _ = timeout(RETRY_DELAY, membership.cluster.gossip.map_changed.notified()).await;
     }

@@ -4,8 +4,8 @@ use bytes::Bytes;
 use forklog_cluster::RequestError;
 use forklog_cluster::protocol::{
     AnnounceAddress, ForceSoleVoter, GetForcedEndOffsets, GetFormationState, GetLoad,
-    GetReplicaSummaries, ListDivergedGroups, MembershipRequest, StartFormation, encode_error,
-    respond, respond_now,
+    GetReplicaHealth, GetReplicaSummaries, ListDivergedGroups, MembershipRequest, ReplicaHealth,
+    StartFormation, encode_error, respond, respond_now,
 };
 use forklog_core::NodeId;
 use forklog_core::membership::Group;
@@ -56,6 +56,9 @@ impl Membership {
             MembershipRequest::ListDivergedGroups(request) => {
                 respond_now(request, |ListDivergedGroups| Ok(list_local_diverged_groups(self)))
             }
+            MembershipRequest::GetReplicaHealth(request) => {
+                respond_now(request, |GetReplicaHealth| Ok(get_replica_health(self)))
+            }
             MembershipRequest::GetLoad(request) => {
                 respond(request, |GetLoad| async { Ok(create_load_report(self).await) }).await
             }
@@ -82,6 +85,16 @@ impl Membership {
                 respond_now(request, |StartFormation { boot_id }| start_formation(self, boot_id))
             }
         }
+    }
+}
+
+fn get_replica_health(membership: &Membership) -> ReplicaHealth {
+    let statuses = list_replica_statuses(membership).into_iter();
+    let controller = membership.controller.get_status();
+    let leader = controller.values().find(|status| status.is_established_leader);
+    ReplicaHealth {
+        stalled_groups: statuses.filter(|(_, s)| s.is_stalled).map(|(group, _)| group).collect(),
+        in_sync_controllers: leader.map(|status| status.in_sync_replicas.clone()),
     }
 }
 

@@ -1,5 +1,6 @@
 //! The background task that owns one replica's checkpoint file. It runs jobs in order.
 
+use std::collections::VecDeque;
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
@@ -25,6 +26,7 @@ const CHANGES_PER_YIELD: usize = 4096;
 pub(crate) struct CheckpointWrite<M: StateMachine> {
     pub position: LogPosition,
     pub configuration: Configuration,
+    pub term_starts: VecDeque<LogPosition>,
     pub changes: LazyChanges,
     pub files: M::Files,
     pub blobs: Vec<Blob>,
@@ -45,20 +47,24 @@ pub(crate) enum Job<M: StateMachine> {
 pub(crate) struct RestoredMachine<M> {
     pub position: LogPosition,
     pub configuration: Configuration,
+    pub term_starts: VecDeque<LogPosition>,
     pub machine: M,
 }
 
 impl<M: StateMachine> RestoredMachine<M> {
     pub fn from_checkpoint(group_id: GroupId, checkpoint: Option<Checkpoint>) -> io::Result<Self> {
-        let ((position, configuration), entries) = match checkpoint {
+        let ((position, configuration), term_starts, entries) = match checkpoint {
             Some(Checkpoint { metadata, entries }) => {
-                (postcard::from_bytes(&metadata).map_err(io::Error::other)?, entries)
+                let (head, tail) =
+                    postcard::take_from_bytes(&metadata).map_err(io::Error::other)?;
+                // Releases 0.1 and 0.2 write no `term_starts`, and ignore them.
+                (head, postcard::from_bytes(tail).unwrap_or_default(), entries)
             }
             None => Default::default(),
         };
         let (position, mut machine): (LogPosition, _) = (position, M::restore(group_id, entries)?);
         machine.handle_durable_checkpoint(position.index);
-        Ok(Self { position, configuration, machine })
+        Ok(Self { position, configuration, term_starts, machine })
     }
 }
 
@@ -143,7 +149,8 @@ impl<M: StateMachine> Checkpointer<M> {
         futures::future::join_all(file_writes).await;
         let positions: Vec<_> = writes.iter().map(|write| write.position).collect();
         let last = &writes[writes.len() - 1];
-        let metadata = forklog_core::encode(&(last.position, &last.configuration));
+        let metadata =
+            forklog_core::encode(&(last.position, &last.configuration, &last.term_starts));
         let mut changes = Vec::new();
         for write in writes {
             for change in write.changes {

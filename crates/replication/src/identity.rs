@@ -7,24 +7,49 @@
 use std::io;
 use std::path::{Path, PathBuf};
 
-use forklog_env::Environment;
+use forklog_env::{ChangeTime, Environment};
 use forklog_storage::{read_checked_file, retry_while_full, write_checked_file};
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+
+use crate::wal_record::SUSPECT_INCARNATION;
 
 /// A peer that remembers an older boot causes a needless, but safe, recovery.
 const MAX_REMEMBERED_BOOTS: usize = 256;
 /// A running node writes the time to its WAL every second.
 const MAX_UNRECORDED_MS: i64 = 2000;
 const FILE_NAME: &str = "identity";
+const STOP_FILE_NAME: &str = "stop";
+
+/// Records where the WAL ended at a clean stop.
+pub(crate) async fn write_stop_file(
+    environment: &Environment,
+    directory: &Path,
+    position: DiskPosition,
+) -> io::Result<()> {
+    let payload = forklog_core::encode(&position);
+    write_checked_file(environment, &directory.join(STOP_FILE_NAME), &payload).await
+}
+
+/// Returns `None` if the file is missing or corrupt.
+async fn read_state_file<T: DeserializeOwned>(
+    environment: &Environment,
+    path: &Path,
+) -> io::Result<Option<T>> {
+    match read_checked_file(environment, path).await {
+        Err(error) if error.kind() == io::ErrorKind::InvalidData => Ok(None),
+        result => Ok(result?.and_then(|bytes| postcard::from_bytes(&bytes).ok())),
+    }
+}
 
 /// Returns when the WAL or the identity file beside it last changed. A restore in place keeps the
 /// files' identities, but changes them long after the last record that they then hold.
 pub(crate) async fn find_last_change_time(
     environment: &Environment,
     directory: &Path,
-) -> io::Result<i64> {
+) -> io::Result<ChangeTime> {
     environment.disk.create_directory(directory).await?;
-    let mut time_ms = 0;
+    let mut last = ChangeTime::default();
     let paths = environment
         .disk
         .list_directory(directory)
@@ -33,16 +58,18 @@ pub(crate) async fn find_last_change_time(
         .map(|name| directory.join(name));
     // Where hard links hide the files' times, these two still show a replaced file or a later start.
     for path in paths.chain([directory.to_owned(), directory.with_file_name(FILE_NAME)]) {
-        let change_time_ms = match environment.disk.get_change_time_ms(&path).await {
+        let change_time = match environment.disk.get_change_time(&path).await {
             Err(error) if error.kind() == io::ErrorKind::NotFound => continue,
             result => result?,
         };
         // A time in the future is of a clock that was wrong, and proves nothing.
-        if change_time_ms <= environment.get_wall_time_ms() {
-            time_ms = time_ms.max(change_time_ms);
-        }
+        let select_past =
+            |time_ms| if time_ms <= environment.get_wall_time_ms() { time_ms } else { 0 };
+        last.with_links_ms = last.with_links_ms.max(select_past(change_time.with_links_ms));
+        last.without_links_ms =
+            last.without_links_ms.max(select_past(change_time.without_links_ms));
     }
-    Ok(time_ms)
+    Ok(last)
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -96,20 +123,25 @@ pub(crate) struct DiskIdentity {
 }
 
 impl DiskIdentity {
-    /// Records this boot. `change_time_ms` is when the WAL's files had last changed before it.
+    /// Records this boot. `change_time` is when the WAL's files had last changed before it.
     pub async fn open(
         environment: &Environment,
         directory: &Path,
         wal: &forklog_storage::WalRecovery,
         contents: &crate::wal_record::WalContents,
-        change_time_ms: i64,
+        change_time: ChangeTime,
     ) -> io::Result<Self> {
         let incarnations = contents.groups.values().map(|group| group.state.trusted_incarnation);
         let highest_incarnation = incarnations.max().unwrap_or(0);
         let path = directory.join(FILE_NAME);
-        let stored = match read_checked_file(environment, &path).await {
-            Err(error) if error.kind() == io::ErrorKind::InvalidData => None,
-            result => result?.and_then(|bytes| postcard::from_bytes::<BootHistory>(&bytes).ok()),
+        let stored: Option<BootHistory> = read_state_file(environment, &path).await?;
+        let last_boot_id = stored.as_ref().and_then(|history| Some(history.boots.last()?.id));
+        let stop: Option<DiskPosition> =
+            read_state_file(environment, &directory.join(STOP_FILE_NAME)).await?;
+        // A new link hides a restore, unless the WAL is known to reach the end of the last run.
+        let change_time_ms = match stop.filter(|stop| Some(stop.boot_id) == last_boot_id) {
+            Some(stop) if stop.wal_sequence <= wal.last_sequence => change_time.without_links_ms,
+            _ => change_time.with_links_ms,
         };
         let directory_identity = environment.disk.get_file_identity(directory).await?;
         let mismatch = match &stored {
@@ -170,7 +202,8 @@ impl DiskIdentity {
     pub async fn renew(&mut self, floor: u64) -> io::Result<()> {
         let history = &mut self.history;
         let wall_time_ms = self.environment.get_wall_time_ms().max(0) as u64;
-        history.incarnation = wall_time_ms.max(history.incarnation.max(floor) + 1);
+        history.incarnation =
+            wall_time_ms.max(history.incarnation.max(floor).max(SUSPECT_INCARNATION) + 1);
         history.boots.drain(..history.boots.len() - 1);
         self.save().await
     }

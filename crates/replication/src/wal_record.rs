@@ -13,6 +13,11 @@ use crate::replica::blobs::{BlobReference, EntryBlob, LiveBlobs, extract_blobs};
 use crate::replica::log::{EntryHeader, LogPosition, ReplicaLog};
 use crate::{GroupId, NodeId};
 
+/// The `trusted_incarnation` of a replica that is new, or recovers from a loss of data.
+pub(crate) const LOST_INCARNATION: u64 = 0;
+/// The `trusted_incarnation` of any other recovering replica. Every disk has a higher incarnation.
+pub(crate) const SUSPECT_INCARNATION: u64 = 1;
+
 /// The state of a replica other than its entries. Each of its records repeats it.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct DurableState {

@@ -14,13 +14,15 @@ use forklog_logs::Target;
 use forklog_membership::check_readiness;
 use forklog_operations::execute_admin;
 use forklog_replication::Host;
-use tokio::time::{Instant, sleep};
+use futures::future::OptionFuture;
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::metrics::encode_metrics;
 use crate::services::{RoleServices, Services, StorageServices};
 
 const REMOVAL_POLL_INTERVAL: Duration = Duration::from_millis(250);
 const HANDOVER_TIMEOUT: Duration = Duration::from_secs(2);
+const STOP_RECORD_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(Clone)]
 pub struct NodeHandle(pub(crate) Arc<Services>);
@@ -123,4 +125,12 @@ async fn hand_over_leaderships(storage: &StorageServices) {
     }
     // Clients learn the new leaders from this node's errors, and its vote may still be needed.
     sleep(Duration::from_millis(100)).await;
+    let record_stops = async {
+        storage.shards.host.record_stop().await?;
+        OptionFuture::from(controller_host.map(Host::record_stop)).await.unwrap_or(Ok(()))
+    };
+    let result = timeout(STOP_RECORD_TIMEOUT, record_stops).await;
+    if let Err(error) = result.unwrap_or_else(|elapsed| Err(elapsed.into())) {
+        tracing::warn!(%error, "cannot record the clean stop");
+    }
 }

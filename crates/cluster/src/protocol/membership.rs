@@ -37,6 +37,8 @@ define_requests! {
         /// Tells the sender's new address without the controller, and returns the receiver's addresses
         /// of the storage nodes. Only a guest sends it, to a process that has sent its identity.
         AnnounceAddress { peer_address: String } -> Vec<String>;
+        /// Since protocol version 5.
+        GetReplicaHealth -> ReplicaHealth;
     }
 }
 
@@ -70,6 +72,14 @@ pub struct LoadReport {
     pub sync_latency: Duration,
     pub disk_used_bytes: u64,
     pub disk_capacity_bytes: u64,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct ReplicaHealth {
+    /// The groups in which the node's replica has lost data, and too few other voters are intact.
+    pub stalled_groups: Vec<Group>,
+    /// `None` unless the node leads the controller.
+    pub in_sync_controllers: Option<Vec<NodeId>>,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -94,6 +94,17 @@ impl Topology {
         self.nodes.get(&node_id).is_some_and(|node| node.state == NodeState::Removed)
     }
 
+    /// The voters that every group needs: three, or one on each node of a smaller cluster.
+    pub fn get_required_replica_count(&self) -> usize {
+        self.iter_members().take(REPLICATION_FACTOR).count()
+    }
+
+    /// The groups with fewer voters than [`Self::get_required_replica_count`].
+    pub fn iter_incomplete_groups(&self) -> impl Iterator<Item = (Group, &Assignment)> {
+        let required_count = self.get_required_replica_count();
+        self.iter_groups().filter(move |(_, group)| group.get_replicas().len() < required_count)
+    }
+
     /// The controller, and then the shards.
     pub fn iter_groups(&self) -> impl Iterator<Item = (Group, &Assignment)> {
         let shards = (0..).map(Group::Shard).zip(&self.shards);
@@ -176,7 +187,7 @@ impl Topology {
             (NodeState::Active, NodeState::Draining | NodeState::Removing) => {
                 let active = self.nodes.values().filter(|node| node.state == NodeState::Active);
                 let remaining_count = active.count() - 1;
-                let replica_count = self.iter_members().count().min(REPLICATION_FACTOR);
+                let replica_count = self.get_required_replica_count();
                 if remaining_count < replica_count {
                     let error =
                         TopologyError::TooFewNodes { node_id, remaining_count, replica_count };

@@ -14,7 +14,7 @@ use rustix::fs::FallocateFlags;
 
 use super::durable_write::{IS_IO_URING_AVAILABLE, Ring, write_blocking};
 use super::runtime::IS_DEDICATED_THREAD;
-use crate::{Disk, DiskSpace, File, OpenMode, allocate_aligned};
+use crate::{ChangeTime, Disk, DiskSpace, File, OpenMode, allocate_aligned};
 
 async fn run_blocking<T: Send + 'static>(
     operation: impl FnOnce() -> io::Result<T> + Send + 'static,
@@ -144,12 +144,15 @@ impl Disk for SystemDisk {
             ^ get_birth_time(&metadata).unwrap_or_default().as_nanos() as u64)
     }
 
-    async fn get_change_time_ms(&self, path: &Path) -> io::Result<i64> {
+    async fn get_change_time(&self, path: &Path) -> io::Result<ChangeTime> {
         let metadata = run_on_path(path, |path| fs::metadata(path)).await?;
-        if metadata.is_file() && metadata.nlink() > 1 {
-            return Ok(get_birth_time(&metadata).unwrap_or_default().as_millis() as i64);
-        }
-        Ok(metadata.ctime() * 1000 + metadata.ctime_nsec() / 1_000_000)
+        let with_links_ms = metadata.ctime() * 1000 + metadata.ctime_nsec() / 1_000_000;
+        let without_links_ms = if metadata.is_file() && metadata.nlink() > 1 {
+            get_birth_time(&metadata).unwrap_or_default().as_millis() as i64
+        } else {
+            with_links_ms
+        };
+        Ok(ChangeTime { with_links_ms, without_links_ms })
     }
 
     async fn get_space(&self, path: &Path) -> io::Result<DiskSpace> {

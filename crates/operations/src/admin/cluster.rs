@@ -5,6 +5,7 @@ use forklog_api::ClusterStatus;
 use forklog_cluster::protocol::CountForks;
 use forklog_cluster::{RequestError, TrafficClass, describe_cluster};
 
+use super::group_problems::find_group_problems;
 use super::object_store::describe_object_store;
 use super::problems::{find_divergences, find_problems};
 use super::replay_nodes::{add_replay_reports, find_replay_problems};
@@ -20,13 +21,18 @@ pub(crate) async fn get_cluster_status(access: &LogAccess, principal: &Principal
         Some(_) => cluster.call_controller(TrafficClass::Production, CountForks).await,
         None => Err(RequestError::not_leader("it has no leader")),
     };
-    let mut problems = find_divergences(cluster, &status).await;
+    let (mut problems, (stalled_groups, group_problems)) = futures::join!(
+        find_divergences(cluster, &status),
+        find_group_problems(cluster, &status, principal)
+    );
+    problems.extend(group_problems);
     problems.extend(find_problems(
         &status,
         &view,
         &cluster.map.load_full(),
         principal,
         fork_count.as_ref().err(),
+        &stalled_groups,
     ));
     if fork_count.is_ok() {
         add_replay_reports(cluster, &mut status.replay_nodes).await;

@@ -59,7 +59,17 @@ pub(crate) async fn recover_cluster(
     accepts_data_loss: bool,
 ) -> Result<Vec<RecoveredGroup>> {
     let groups = operations.control.recover_groups(&lost_ids, accepts_data_loss).await?;
-    if accepts_data_loss {
+    if accepts_data_loss && lost_ids.is_empty() {
+        // No node is removed, so the audit events go with a command that changes nothing.
+        for node_id in BTreeSet::from_iter(groups.iter().map(|group| group.survivor_id)) {
+            let command = operations.access.guards.audit_command(
+                principal,
+                AuditedAction::new("node.recover", &node_id.to_string()),
+                CatalogCommand::Topology(TopologyCommand::RecordConfigurations(Vec::new())),
+            );
+            commit_change(&operations.access.cluster, command).await?;
+        }
+    } else if accepts_data_loss {
         for node_id in lost_ids {
             commit_node_state(&operations.access, principal, node_id, NodeState::Removed).await?;
         }

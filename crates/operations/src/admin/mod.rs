@@ -3,6 +3,7 @@
 mod cluster;
 mod dispatch;
 mod fork_lifecycle;
+mod group_problems;
 mod membership;
 mod object_store;
 mod problems;

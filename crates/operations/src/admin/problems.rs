@@ -34,7 +34,7 @@ pub(super) fn format_items(
 }
 
 /// Names only the topics that `principal` may see.
-fn describe_affected_topics(
+pub(super) fn describe_affected_topics(
     map: &ClusterMap,
     principal: &Principal,
     shards: &[&ShardStatus],
@@ -53,10 +53,13 @@ fn explain_leaderless_shards(
     view: &ClusterView,
     map: &ClusterMap,
     principal: &Principal,
+    stalled_groups: &BTreeSet<Group>,
 ) -> Vec<Problem> {
     let is_down = |node_id: &NodeId| !view.live_nodes.contains_key(node_id);
     let active_shards = status.shards.iter().take(map.topology.active_shard_count as usize);
-    let leaderless = active_shards.filter(|shard| shard.leader.is_none());
+    let leaderless = active_shards.filter(|shard| {
+        shard.leader.is_none() && !stalled_groups.contains(&Group::Shard(shard.shard_id))
+    });
     let (without_quorum, with_quorum): (Vec<_>, Vec<_>) = leaderless.partition(|shard| {
         2 * shard.replicas.iter().filter(|node_id| is_down(node_id)).count() >= shard.replicas.len()
     });
@@ -85,6 +88,51 @@ fn explain_leaderless_shards(
     let groups = [(without_quorum, false), (with_quorum, true)].into_iter();
     let groups = groups.filter(|(shards, _)| !shards.is_empty());
     groups.map(|(shards, has_quorum)| explain(shards, has_quorum)).collect()
+}
+
+fn explain_missing_quorums(
+    status: &ClusterStatus,
+    view: &ClusterView,
+    map: &ClusterMap,
+    principal: &Principal,
+) -> Option<Problem> {
+    let lacks_quorum =
+        |shard: &&ShardStatus| view.get_shard(shard.shard_id).lacks_quorum(shard.replicas.len());
+    let active_shards = status.shards.iter().take(map.topology.active_shard_count as usize);
+    let shards = Vec::from_iter(active_shards.filter(lacks_quorum));
+    let node_ids = BTreeSet::from_iter(shards.iter().flat_map(|s| s.iter_lagging_replicas()));
+    (!shards.is_empty()).then(|| {
+        let message = format!(
+            "no majority of the replicas of {} is in sync, which affects {}: appends wait for {}; \
+             check the disks",
+            format_items("shard", shards.iter().map(|shard| shard.shard_id)),
+            describe_affected_topics(map, principal, &shards),
+            format_items("node", node_ids)
+        );
+        (Health::Unavailable, message)
+    })
+}
+
+/// Returns `the controller`, `shards 1, 2`, or both.
+pub(super) fn format_groups(groups: impl IntoIterator<Item = Group>) -> String {
+    let (shard_ids, controllers): (Vec<_>, Vec<_>) =
+        groups.into_iter().map(Group::get_shard_id).partition(Option::is_some);
+    let controller = controllers.first().map(|_| Group::Controller.to_string());
+    let shards = (!shard_ids.is_empty()).then(|| format_items("shard", shard_ids.iter().flatten()));
+    Vec::from_iter(controller.into_iter().chain(shards)).join(" and ")
+}
+
+fn explain_incomplete_groups(map: &ClusterMap) -> Option<Problem> {
+    let groups = Vec::from_iter(map.topology.iter_incomplete_groups().map(|(group, _)| group));
+    (!groups.is_empty()).then(|| {
+        let message = format!(
+            "fewer than {} replicas exist of {}; stop no node and replace no disk until the copies \
+             are complete",
+            map.topology.get_required_replica_count(),
+            format_groups(groups)
+        );
+        (Health::Degraded, message)
+    })
 }
 
 fn explain_absence(view: &ClusterView, node_id: NodeId, replica_count: u32) -> Problem {
@@ -193,6 +241,7 @@ pub(crate) fn find_problems(
     map: &ClusterMap,
     principal: &Principal,
     controller_error: Option<&RequestError>,
+    stalled_groups: &BTreeSet<Group>,
 ) -> Vec<Problem> {
     let mut problems = Vec::new();
     if status.shards.is_empty() {
@@ -207,7 +256,9 @@ pub(crate) fn find_problems(
         );
         problems.push((Health::Unavailable, message));
     }
-    problems.extend(explain_leaderless_shards(status, view, map, principal));
+    problems.extend(explain_leaderless_shards(status, view, map, principal, stalled_groups));
+    problems.extend(explain_missing_quorums(status, view, map, principal));
+    problems.extend(explain_incomplete_groups(map));
     let new_shards = status.shards.iter().skip(map.topology.active_shard_count as usize);
     let unformed_ids =
         Vec::from_iter(new_shards.filter(|s| s.leader.is_none()).map(|s| s.shard_id));

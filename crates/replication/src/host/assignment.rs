@@ -104,6 +104,13 @@ impl<M: StateMachine> Host<M> {
         Ok(())
     }
 
+    /// Call it while the replicas have their assignments of a map, and no node has a later one.
+    pub fn confirm_map(&self) {
+        self.run(Priority::High, |Replicas { replicas, context, .. }| {
+            replicas.values_mut().for_each(|replica| replica.confirm_map(context))
+        });
+    }
+
     /// Deletes this node's replica and its files, given an `assignment` that excludes this node.
     /// It keeps a replica that has been made a voter since.
     pub async fn remove_group(&self, group_id: GroupId, assignment: Assignment) -> io::Result<()> {

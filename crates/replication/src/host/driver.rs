@@ -15,6 +15,7 @@ use super::assignment::CheckpointerHandle;
 use super::{Call, Host};
 use crate::checkpointer::{Job, RestoredMachine};
 use crate::identity::{DiskIdentity, DiskPosition};
+use crate::replica::recovery::RecoveryCause;
 use crate::replica::{Context, ReplicaOptions, TICKS_PER_ELECTION_TIMEOUT, TICKS_PER_HEARTBEAT};
 use crate::transport::{GroupMessage, LinkEvent, Outbox, RaftFrame};
 use crate::wal_record::{StoredGroup, WalContents, encode_peer_positions};
@@ -139,6 +140,10 @@ impl<M: StateMachine> Replicas<M> {
                 .is_some_and(|replica| replica.get_uncommitted_bytes() > max_uncommitted_bytes)
     }
 
+    pub(super) fn get_disk_position(&self) -> DiskPosition {
+        self.identity.get_position(self.durable_sequence)
+    }
+
     pub(super) fn start_shutdown(&mut self) {
         self.is_shutting_down = true;
         self.tick();
@@ -240,8 +245,11 @@ impl<M: StateMachine> Replicas<M> {
     }
 
     fn publish_status(&self) {
-        let status =
-            self.replicas.iter().map(|(&id, replica)| (id, replica.get_status())).collect();
+        let status = self
+            .replicas
+            .iter()
+            .map(|(&id, replica)| (id, replica.get_status(&self.context)))
+            .collect();
         if **self.host.0.status.load() != status {
             self.host.0.status.store(Arc::new(status));
             self.host.0.options.status_listener.notify_one();
@@ -262,8 +270,8 @@ impl<M: StateMachine> Replicas<M> {
             self.disk_progress_time = now;
         }
         let stall_timeout = self.replica_options.election_timeout * DISK_STALL_TIMEOUTS;
-        self.context.is_leadership_disabled =
-            self.is_shutting_down || now > self.disk_progress_time + stall_timeout;
+        self.context.is_disk_stalled = now > self.disk_progress_time + stall_timeout;
+        self.context.is_leadership_disabled = self.is_shutting_down || self.context.is_disk_stalled;
         self.context.heartbeat_phase = (self.context.heartbeat_phase + 1) % TICKS_PER_HEARTBEAT;
         self.context.catch_up_limits.tick(now);
         let copy_rate_limit = self.context.catch_up_limits.get_copy_rate_limit().unwrap_or(0);
@@ -361,7 +369,7 @@ impl<M: StateMachine> Replicas<M> {
         self.context.incarnation = self.identity.get_incarnation();
         self.host.0.statistics.incarnation.store(self.context.incarnation, Ordering::Relaxed);
         for replica in self.replicas.values_mut() {
-            replica.start_recovery(&mut self.context);
+            replica.start_recovery(&mut self.context, RecoveryCause::DataLoss);
         }
     }
 }

@@ -21,6 +21,7 @@ use forklog_storage::{BlobStore, SyncMonitor};
 use tokio::sync::{Notify, mpsc, oneshot};
 
 pub use self::driver::Replicas;
+use crate::identity::write_stop_file;
 use crate::transport::{LinkEvent, serve_inbound_link};
 use crate::{
     Channel, Dialer, GroupFiles, GroupId, NodeId, PeerConnection, ReplicaError, StateMachine,
@@ -67,6 +68,8 @@ pub struct GroupStatus {
     pub is_recovering: bool,
     /// The leader lacks entries that this replica has committed.
     pub is_diverged: bool,
+    /// It has lost data, and too few other voters are intact for it to recover.
+    pub is_stalled: bool,
     /// The latest one that this replica knows to be committed.
     pub configuration: Configuration,
 }
@@ -237,6 +240,13 @@ impl<M: StateMachine> Host<M> {
     /// Makes every replica hand its leadership over and never campaign again.
     pub fn start_shutdown(&self) {
         self.run(Priority::High, Replicas::start_shutdown);
+    }
+
+    /// Call it last in a shutdown, so that hard links to the stopped node's files start no recovery.
+    pub async fn record_stop(&self) -> io::Result<()> {
+        let position = self.call(Priority::High, |replicas| replicas.get_disk_position()).await;
+        let HostOptions { dialer, directory, .. } = &self.0.options;
+        write_stop_file(&dialer.environment, directory, position).await
     }
 
     /// Serves an inbound connection of this host's channel.

@@ -13,7 +13,7 @@ use super::{Host, HostOptions, Shared};
 use crate::checkpointer::{Checkpointer, RestoredMachine};
 use crate::identity::{DiskIdentity, find_last_change_time};
 use crate::replica::log::LogPosition;
-use crate::wal_record::{StoredGroup, WalContents};
+use crate::wal_record::{LOST_INCARNATION, StoredGroup, WalContents};
 use crate::{GroupFiles, GroupId, StateMachine};
 
 const LINK_EVENT_CAPACITY: usize = 1024;
@@ -34,7 +34,7 @@ impl<M: StateMachine> Host<M> {
             retained_file_count: options.get_retained_wal_file_count(),
             sync_monitor: options.sync_monitor.clone(),
         };
-        let change_time_ms = find_last_change_time(&environment, &wal_options.directory).await?;
+        let change_time = find_last_change_time(&environment, &wal_options.directory).await?;
         let (mut contents, mut replay_error) = (WalContents::default(), None);
         let (wal, recovery) = Wal::open(&environment, wal_options, |sequence, record| {
             replay_error =
@@ -50,14 +50,14 @@ impl<M: StateMachine> Host<M> {
             return Err(io::Error::new(io::ErrorKind::InvalidData, message));
         }
 
-        let identity = DiskIdentity::open(
-            &environment,
-            &options.directory,
-            &recovery,
-            &contents,
-            change_time_ms,
-        )
-        .await?;
+        let identity =
+            DiskIdentity::open(&environment, &options.directory, &recovery, &contents, change_time)
+                .await?;
+        if recovery.corruption.is_some() {
+            for group in contents.groups.values_mut() {
+                group.state.trusted_incarnation = LOST_INCARNATION;
+            }
+        }
 
         let (high_priority_calls, high_priority) = mpsc::unbounded_channel();
         let (low_priority_calls, low_priority) = mpsc::unbounded_channel();
@@ -137,7 +137,7 @@ impl<M: StateMachine> Host<M> {
         {
             Err(error) if error.kind() == io::ErrorKind::InvalidData && !options.is_only_node => {
                 tracing::error!(group_id, %error, "an entry is corrupt; recovering from peers");
-                stored.state.trusted_incarnation = 0;
+                stored.state.trusted_incarnation = LOST_INCARNATION;
                 Ok(())
             }
             result => result,

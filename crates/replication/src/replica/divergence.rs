@@ -11,18 +11,21 @@ use super::log::LogPosition;
 use super::{Context, Replica};
 use crate::StateMachine;
 
-const MAX_TERM_START_COUNT: usize = 32;
+const MAX_TERM_START_COUNT: usize = 128;
 
-#[derive(Default)]
 pub(super) struct DivergenceState {
-    /// The first entry of each recent term that this process has applied. A leader offers them with
+    /// The first entry of each recent term. Checkpoints store them, and a leader offers them with
     /// a snapshot, whose position alone contradicts no earlier entry.
-    term_starts: VecDeque<LogPosition>,
+    pub term_starts: VecDeque<LogPosition>,
     /// The commit index when a leader last contradicted the committed entries.
     contradicted_commit_index: Option<u64>,
 }
 
 impl DivergenceState {
+    pub fn new(term_starts: VecDeque<LogPosition>) -> Self {
+        Self { term_starts, contradicted_commit_index: None }
+    }
+
     pub fn record_applied_entry(&mut self, position: LogPosition) {
         if self.term_starts.back().is_none_or(|last| last.term < position.term) {
             if self.term_starts.len() == MAX_TERM_START_COUNT {
@@ -82,7 +85,21 @@ impl<M: StateMachine> Replica<M> {
         }
     }
 
+    /// Whether this replica is the only voter by its log, but the map has later voters. A sole voter
+    /// commits every configuration itself, so its disk is an old copy that has run without its peers.
+    pub(super) fn is_superseded(&self) -> bool {
+        let is_own = |node_id| node_id == self.options.node_id;
+        let latest = self.membership.get_latest();
+        self.recovery.is_none()
+            && self.membership.assignment.as_ref().is_some_and(|assignment| {
+                assignment.configuration.version > latest.version
+                    && latest.has_quorum(is_own)
+                    && !assignment.configuration.has_quorum(is_own)
+            })
+    }
+
     pub(super) fn is_diverged(&self) -> bool {
         self.divergence.contradicted_commit_index == Some(self.raft.raft.raft_log.committed)
+            || self.is_superseded()
     }
 }

@@ -14,6 +14,11 @@ use crate::{NodeId, StateMachine};
 const MAX_LEASE_DURATION: Duration = Duration::from_millis(405);
 /// Election timeouts for which a voter that ranks above the leader must be in sync before it takes over.
 pub(super) const PREFERRED_LEADER_DELAY: u32 = 5;
+/// Election timeouts for which followers must be in sync to replace a leader whose disk has stalled.
+/// It exceeds the time for which a follower with an equally slow disk counts as in sync.
+const STALLED_LEADER_DELAY: u32 = 3;
+/// The time for an election doubles this many times, to between 4 and 12 election timeouts.
+const MAX_ELECTION_DOUBLINGS: u32 = 4;
 
 impl<M: StateMachine> Replica<M> {
     /// For how long after a leader's message a follower neither votes nor campaigns.
@@ -42,6 +47,20 @@ impl<M: StateMachine> Replica<M> {
         let candidates = self.membership.iter_candidates().filter(|&voter| voter != leader);
         let rank = candidates.take_while(|&voter| voter != self.options.node_id).count() as u32;
         self.election_deadline = contact_time + self.draw_delay(context, 100 + 25 * rank, 15);
+    }
+
+    /// Call it after each vote. A vote and its request wait for syncs, so with a slow disk each
+    /// campaign would otherwise replace the previous one before its votes arrive.
+    pub(super) fn back_off_election(&mut self) {
+        self.election_count = (self.election_count + 1).min(MAX_ELECTION_DOUBLINGS + 1);
+    }
+
+    /// Call it when a new term is durable, since its vote or requests leave only then.
+    pub(super) fn restart_election_timer(&mut self, context: &Context) {
+        if let Some(doubling_count) = self.election_count.checked_sub(1) {
+            let delay = self.draw_delay(context, 25, 50) * (1 << doubling_count);
+            self.election_deadline = self.election_deadline.max(Instant::now() + delay);
+        }
     }
 
     /// Campaigns as soon as the other followers' promises have ended, if `lost_peer` is the leader.
@@ -93,6 +112,7 @@ impl<M: StateMachine> Replica<M> {
         let configuration = self.membership.get_latest();
         self.can_lead(context)
             && !self.is_bound_by_promise(context)
+            && (self.election_count == 0 || self.durable_term == self.raft.raft.term)
             && configuration.is_voter(node_id)
             && (log.persisted == log.last_index()
                 || !configuration.has_quorum(|voter| voter == node_id))
@@ -101,6 +121,7 @@ impl<M: StateMachine> Replica<M> {
     pub(super) fn can_lead(&self, context: &Context) -> bool {
         !context.is_leadership_disabled
             && self.recovery.is_none()
+            && !self.is_superseded()
             && !self.is_installing_snapshot()
             && (!self.is_checkpoint_damaged
                 || self.membership.get_latest().iter_members().count() == 1)
@@ -127,7 +148,7 @@ impl<M: StateMachine> Replica<M> {
                 Leadership::new(term, self.options.node_id, self.get_lease_duration(), environment);
             leadership
                 .set_configuration(self.membership.get_latest(), self.get_last_position().index);
-            self.leadership = Some(leadership);
+            (self.leadership, self.election_count) = (Some(leadership), 0);
             self.raft.ping();
         }
     }
@@ -162,6 +183,9 @@ impl<M: StateMachine> Replica<M> {
             let is_reachable =
                 |&id: &NodeId| context.peer_silences.allows_handover(id, context.now);
             self.find_successor(context, preferred.filter(is_reachable), delay)
+        } else if context.is_disk_stalled && !self.can_followers_commit_alone(context) {
+            // The successor's election would wait for a slow disk too.
+            None
         } else {
             // A follower that has acknowledged every entry takes over without another round trip.
             let raft = &self.raft.raft;
@@ -178,6 +202,12 @@ impl<M: StateMachine> Replica<M> {
             )
         };
         self.transfer_leadership(successor);
+    }
+
+    fn can_followers_commit_alone(&self, context: &Context) -> bool {
+        let delay = self.options.election_timeout * STALLED_LEADER_DELAY;
+        let is_steady = |node_id| self.find_successor(context, [node_id], delay).is_some();
+        self.membership.get_latest().has_quorum(is_steady)
     }
 
     /// Returns the first of `candidates` that has been in sync for `delay`.

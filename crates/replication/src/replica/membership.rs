@@ -105,9 +105,16 @@ impl<M: StateMachine> Replica<M> {
 
     pub(crate) fn update_assignment(&mut self, context: &mut Context, assignment: &Assignment) {
         self.membership.assignment = Some(assignment.clone());
-        if let Some(recovery) = &mut self.recovery {
+        if self.recovery.is_some() {
             let nonce = context.environment.generate_random_u64();
-            recovery.add_committed_configuration(&assignment.configuration, nonce);
+            self.update_recovery(context, |recovery| recovery.add_assignment(assignment, nonce));
+        } else if self.is_superseded() {
+            tracing::error!(
+                group_id = self.group_id,
+                "the group has continued without this sole voter, which keeps its log and stops"
+            );
+            self.step_down(context);
+            context.has_status_changed = true;
         }
     }
 
@@ -142,7 +149,11 @@ impl<M: StateMachine> Replica<M> {
         };
         let timeout = self.options.election_timeout * JOINT_CONFIGURATION_TIMEOUTS;
         let is_overdue = context.now >= leadership.configuration_time + timeout;
-        let Some(next) = self.membership.committed.plan_next(target, is_caught_up, is_overdue)
+        let committed = &self.membership.committed;
+        // The map records this version, so that erased replicas do not take the group for a new one.
+        let mark_formed =
+            || (committed.version == 0).then(|| Configuration { version: 1, ..committed.clone() });
+        let Some(next) = committed.plan_next(target, is_caught_up, is_overdue).or_else(mark_formed)
         else {
             return;
         };

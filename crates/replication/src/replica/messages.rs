@@ -37,7 +37,9 @@ impl<M: StateMachine> Replica<M> {
 
     /// Returns whether Raft may see `message`, which this can rewrite.
     fn admit_raft_message(&mut self, context: &mut Context, message: &mut Message) -> bool {
-        if self.recovery.as_ref().is_some_and(|recovery| !recovery.is_bounded()) {
+        if self.recovery.as_ref().is_some_and(|recovery| !recovery.is_bounded())
+            || self.is_superseded()
+        {
             return false;
         }
         let is_current = message.term >= self.raft.raft.term;
@@ -51,6 +53,7 @@ impl<M: StateMachine> Replica<M> {
                 (is_transfer || !self.is_bound_by_promise(context))
                     && self.recovery.as_ref().is_none_or(|recovery| {
                         recovery.is_vote_required(context.now)
+                            && recovery.allows_configuration(self.membership.get_latest().version)
                             && recovery.is_covered_by(last, self.get_commit_index())
                     })
             }
@@ -91,17 +94,21 @@ impl<M: StateMachine> Replica<M> {
         let (from, term) = (message.from, message.term);
         let is_from_leader =
             matches!(message.msg_type, MessageType::MsgAppend | MessageType::MsgHeartbeat);
-        let previous = (self.raft.raft.leader_id, self.raft.raft.vote);
+        let previous = (self.raft.raft.leader_id, self.raft.raft.vote, self.raft.raft.term);
         let configurations = list_configurations(message.entries.iter());
         let _ = self.raft.step(message);
         self.track_configurations(context, configurations);
         let raft = &self.raft.raft;
         context.has_status_changed |= raft.leader_id != previous.0;
+        let has_voted = raft.vote != 0 && (raft.vote, raft.term) != (previous.1, previous.2);
         if is_from_leader && term == raft.term {
-            self.last_leader_contact = context.now;
+            (self.last_leader_contact, self.election_count) = (context.now, 0);
             self.schedule_election(context, context.now);
         } else if raft.vote == from && raft.vote != previous.1 {
             self.schedule_election(context, context.now);
+        }
+        if has_voted {
+            self.back_off_election();
         }
         self.update_leadership(context);
     }

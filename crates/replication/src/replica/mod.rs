@@ -34,11 +34,11 @@ pub use self::leadership::Lease;
 use self::leadership::{Leadership, ProposalReply};
 use self::log::{LogPosition, ReplicaLog};
 pub use self::membership::ReplicaSummary;
-use self::recovery::Recovery;
+use self::recovery::{Recovery, RecoveryCause};
 use crate::checkpointer::{Job, RestoredMachine};
 use crate::host::GroupStatus;
 use crate::transport::Outbox;
-use crate::wal_record::{DurableState, LiveRecords, StoredGroup};
+use crate::wal_record::{DurableState, LOST_INCARNATION, LiveRecords, StoredGroup};
 use crate::{GroupId, NodeId, ReplicaError, StateMachine};
 
 /// The host ticks this many times in an election timeout.
@@ -64,6 +64,8 @@ pub(crate) struct Context {
     pub last_appended_sequence: u64,
     /// A WAL write has been pending for too long, or the node is shutting down.
     pub is_leadership_disabled: bool,
+    /// A WAL write has been pending for too long.
+    pub is_disk_stalled: bool,
     /// Applied bytes after which a leader proposes a checkpoint.
     pub checkpoint_bytes: u64,
     /// Unflushed entries take less than 40% of the budget.
@@ -87,6 +89,7 @@ impl Context {
             incarnation,
             last_appended_sequence: 0,
             is_leadership_disabled: false,
+            is_disk_stalled: false,
             checkpoint_bytes: u64::MAX,
             has_spare_memory: true,
             has_status_changed: true,
@@ -134,6 +137,8 @@ pub struct Replica<M: StateMachine> {
     staged_proposals: Vec<(Entry, Option<ProposalReply<M>>)>,
     last_leader_contact: Instant,
     election_deadline: Instant,
+    /// The terms in which this replica has voted since it last had a leader, up to a limit.
+    election_count: u32,
     recovery: Option<Recovery>,
     /// The next poll writes a WAL record even if Raft has nothing to persist.
     is_record_required: bool,
@@ -228,6 +233,7 @@ impl<M: StateMachine> Replica<M> {
             staged_proposals: Vec::new(),
             last_leader_contact: if is_new_group { options.boot_time } else { context.now },
             election_deadline: options.boot_time,
+            election_count: 0,
             recovery: None,
             is_record_required: true,
             pending_writes: VecDeque::new(),
@@ -236,14 +242,16 @@ impl<M: StateMachine> Replica<M> {
             jobs,
             installation: Installation::None,
             is_checkpoint_damaged: false,
-            divergence: Default::default(),
+            divergence: divergence::DivergenceState::new(restored.term_starts),
             checkpoints: persistence::CheckpointProgress::new(restored.position, context.now),
             is_poll_required: true,
         };
         replica.install_configuration(context);
         replica.schedule_election(context, replica.last_leader_contact);
-        if has_gap || state.trusted_incarnation != context.incarnation {
-            replica.start_recovery(context);
+        if has_gap || state.trusted_incarnation == LOST_INCARNATION {
+            replica.start_recovery(context, RecoveryCause::DataLoss);
+        } else if state.trusted_incarnation != context.incarnation {
+            replica.start_recovery(context, RecoveryCause::SuspectDisk);
         }
         replica
     }
@@ -302,13 +310,13 @@ impl<M: StateMachine> Replica<M> {
         let _ = self.jobs.send(Job::Read(reply));
     }
 
-    pub(crate) fn get_status(&self) -> GroupStatus {
+    pub(crate) fn get_status(&self, context: &Context) -> GroupStatus {
         let is_in_sync = |node_id: &NodeId| {
             self.leadership.as_ref().is_some_and(|leadership| {
                 leadership
                     .followers
                     .get(node_id)
-                    .is_none_or(|follower| follower.in_sync_since.is_some())
+                    .map_or(!context.is_disk_stalled, |follower| follower.in_sync_since.is_some())
             })
         };
         let voters = &self.membership.committed.voters;
@@ -319,6 +327,7 @@ impl<M: StateMachine> Replica<M> {
             in_sync_replicas: voters.iter().copied().filter(is_in_sync).collect(),
             configuration: self.membership.committed.clone(),
             is_diverged: self.is_diverged(),
+            is_stalled: self.recovery.as_ref().is_some_and(Recovery::is_stalled),
             is_recovering: self.recovery.is_some() || self.is_installing_snapshot(),
         }
     }

@@ -8,9 +8,12 @@ use tokio::time::Instant;
 
 use super::blobs::EntryBlob;
 use super::log::{EntryKind, LogPosition, create_checkpoint_entry, get_memory_size};
+use super::recovery::RecoveryCause;
 use super::{Context, Installation, PendingWrite, Replica, create_raft, trim_log};
 use crate::checkpointer::{CheckpointWrite, Job, RestoredMachine};
-use crate::wal_record::{DurableState, encode_blob_record, encode_group_record};
+use crate::wal_record::{
+    DurableState, LOST_INCARNATION, SUSPECT_INCARNATION, encode_blob_record, encode_group_record,
+};
 use crate::{NodeId, StateMachine};
 
 /// A slow group still moves its entries out of the WAL and out of memory.
@@ -40,7 +43,11 @@ impl<M: StateMachine> Replica<M> {
             term: self.raft.raft.term,
             vote: self.raft.raft.vote as NodeId,
             commit_index: self.get_commit_index(),
-            trusted_incarnation: if self.recovery.is_some() { 0 } else { context.incarnation },
+            trusted_incarnation: match self.recovery.as_ref().map(|recovery| recovery.cause) {
+                Some(RecoveryCause::DataLoss) => LOST_INCARNATION,
+                Some(RecoveryCause::SuspectDisk) => SUSPECT_INCARNATION,
+                None => context.incarnation,
+            },
         }
     }
 
@@ -129,7 +136,9 @@ impl<M: StateMachine> Replica<M> {
     pub(crate) fn handle_wal_sync(&mut self, context: &mut Context, durable_sequence: u64) {
         while let Some(write) = self.pending_writes.pop_front_if(|w| w.sequence <= durable_sequence)
         {
-            self.durable_term = write.term;
+            if std::mem::replace(&mut self.durable_term, write.term) < write.term {
+                self.restart_election_timer(context);
+            }
             self.raft.on_persist_ready(write.ready_number);
             self.send_raft_messages(context, write.messages);
             self.is_poll_required = true;
@@ -163,6 +172,7 @@ impl<M: StateMachine> Replica<M> {
                 let _ = self.jobs.send(Job::Write(CheckpointWrite {
                     position,
                     configuration,
+                    term_starts: self.divergence.term_starts.clone(),
                     changes,
                     files,
                     blobs: self.live_blobs.get_blobs_through(entry.index),
@@ -372,6 +382,7 @@ impl<M: StateMachine> Replica<M> {
             .environment
             .spawn(forklog_env::Pool::Background, async move { drop(previous_machine) });
         self.applied_index = restored.position.index;
+        self.divergence.term_starts = restored.term_starts;
         self.known_commit_index = state.commit_index;
         self.checkpoints = CheckpointProgress::new(restored.position, context.now);
         self.live_blobs.release_through(restored.position.index);

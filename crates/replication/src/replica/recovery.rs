@@ -8,11 +8,17 @@
 //! - Every other member has answered. Any vote that this replica cast is known to the candidate, and
 //!   any entry that it acknowledged is known to the leader that sent it or was never committed. The
 //!   members are those of the latest committed configuration that any answer names, and of later ones.
+//!
+//! The answers prove nothing in two cases:
+//!
+//! - This replica has lost data, and the recovering voters form a quorum. They alone can have
+//!   committed entries, so it waits until they have recovered without it, or for the operator.
+//! - Its disk names no other voter. The group can have grown since, which only the map shows.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use forklog_core::membership::Configuration;
+use forklog_core::membership::{Assignment, Configuration};
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
@@ -45,9 +51,18 @@ enum Evidence {
     Barrier,
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum RecoveryCause {
+    /// The disk can be an old copy, but nothing shows that it lacks anything.
+    SuspectDisk,
+    /// The disk is empty or corrupt, or a peer has seen a later state of it.
+    DataLoss,
+}
+
 pub(super) struct Recovery {
     /// Tells answers to this recovery from delayed answers to an earlier one.
     pub nonce: u64,
+    pub cause: RecoveryCause,
     node_id: NodeId,
     /// A member that has not answered for this long counts as down.
     answer_timeout: Duration,
@@ -57,38 +72,78 @@ pub(super) struct Recovery {
     evidence: Evidence,
     /// When each member that is not itself recovering last answered.
     intact_members: BTreeMap<NodeId, Instant>,
+    /// The members whose last answer says that they are recovering.
+    recovering_members: BTreeSet<NodeId>,
+    /// This replica or another one has had an entry.
+    has_seen_entries: bool,
+    /// `None` until the first assignment.
+    target_voters: Option<Vec<NodeId>>,
+    is_map_confirmed: bool,
 }
 
 impl Recovery {
     pub fn new(
         nonce: u64,
+        cause: RecoveryCause,
         node_id: NodeId,
         configurations: Vec<Configuration>,
+        has_entries: bool,
         answer_timeout: Duration,
     ) -> Self {
-        let (bounds, intact_members) = Default::default();
-        let evidence = Evidence::Incomplete;
-        let mut recovery = Self {
+        Self {
             nonce,
+            cause,
             node_id,
             answer_timeout,
             configurations,
-            bounds,
-            evidence,
-            intact_members,
-        };
-        recovery.check_completeness();
-        recovery
+            bounds: BTreeMap::new(),
+            evidence: Evidence::Incomplete,
+            intact_members: BTreeMap::new(),
+            recovering_members: BTreeSet::new(),
+            has_seen_entries: has_entries,
+            target_voters: None,
+            is_map_confirmed: false,
+        }
+    }
+
+    fn is_sole_voter(&self) -> bool {
+        self.configurations.iter().all(|c| c.has_quorum(|voter| voter == self.node_id))
+    }
+
+    /// Whether the group has had a leader. The first one commits a configuration above version 0.
+    fn is_group_formed(&self) -> bool {
+        self.has_seen_entries || self.configurations[0].version > 0
+    }
+
+    fn is_quorum_lost(&self) -> bool {
+        let is_recovering = |id| id == self.node_id || self.recovering_members.contains(&id);
+        self.cause == RecoveryCause::DataLoss
+            && self.is_group_formed()
+            && self.configurations.iter().any(|c| c.has_quorum(is_recovering))
     }
 
     pub fn list_peers(&self) -> BTreeSet<NodeId> {
         let members = self.configurations.iter().flat_map(Configuration::iter_members);
-        members.filter(|&member| member != self.node_id).collect()
+        // The map can lack the configurations that have made them voters.
+        let candidates = self.target_voters.iter().flatten().filter(|_| self.is_sole_voter());
+        members.chain(candidates.copied()).filter(|&member| member != self.node_id).collect()
+    }
+
+    pub fn add_assignment(&mut self, assignment: &Assignment, new_nonce: u64) {
+        self.add_committed_configuration(&assignment.configuration, new_nonce);
+        self.target_voters = Some(assignment.target.voters.clone());
+        self.check_completeness();
+    }
+
+    /// No node has a later cluster map than that of the last assignment.
+    pub fn confirm_map(&mut self) {
+        self.is_map_confirmed = true;
+        self.check_completeness();
     }
 
     /// Earlier answers may predate `committed`, and then lack entries that only its former members
     /// have reported. So an incomplete recovery starts again.
-    pub fn add_committed_configuration(&mut self, committed: &Configuration, new_nonce: u64) {
+    fn add_committed_configuration(&mut self, committed: &Configuration, new_nonce: u64) {
         if committed.version <= self.configurations[0].version {
             return;
         }
@@ -107,9 +162,12 @@ impl Recovery {
             self.bounds = [(from, Bound { term, last, commit_index: last.index })].into();
             self.evidence = Evidence::Barrier;
         }
+        self.has_seen_entries |= last.index > 0 || commit_index > 0;
         if report.is_recovering {
             self.intact_members.remove(&from);
+            self.recovering_members.insert(from);
         } else {
+            self.recovering_members.remove(&from);
             self.intact_members.insert(from, Instant::now());
         }
         let (nonce, mut configurations) = (self.nonce, report.configurations.into_iter());
@@ -124,8 +182,8 @@ impl Recovery {
         }
         if self.evidence == Evidence::Incomplete && self.nonce == nonce {
             self.bounds.entry(from).or_insert(Bound { term, last, commit_index });
-            self.check_completeness();
         }
+        self.check_completeness();
         // Any answer to the nonce is a valid bound. Keeping each member's lowest position fixes the
         // target under load, and lowers it if that member loses an entry that it had not synced.
         if let Some(bound) = self.bounds.get_mut(&from)
@@ -136,9 +194,30 @@ impl Recovery {
     }
 
     fn check_completeness(&mut self) {
-        if self.list_peers().iter().all(|peer| self.bounds.contains_key(peer)) {
+        let is_new_group = self.target_voters.is_some() && !self.is_group_formed();
+        if self.evidence == Evidence::Barrier {
+            return;
+        }
+        if self.is_quorum_lost() {
+            self.evidence = Evidence::Incomplete;
+        } else if (!self.is_sole_voter() || self.is_map_confirmed || is_new_group)
+            && self.list_peers().iter().all(|peer| self.bounds.contains_key(peer))
+        {
             self.evidence = Evidence::AllMembers;
         }
+    }
+
+    /// Whether no answer and no leader can end this recovery while the voters stay as they are. A
+    /// sole voter that has its bound and still recovers lacks entries that a learner has.
+    pub fn is_stalled(&self) -> bool {
+        if self.is_bounded() { self.is_sole_voter() } else { self.is_quorum_lost() }
+    }
+
+    /// Whether the replica can act on its own configuration, which has `version`. A forced recovery
+    /// puts none in the log, and the voters that it has replaced could elect a second leader.
+    pub fn allows_configuration(&self, version: u64) -> bool {
+        version >= self.configurations[0].version
+            || self.configurations.iter().any(|c| c.is_voter(self.node_id))
     }
 
     pub fn is_bounded(&self) -> bool {
@@ -176,7 +255,65 @@ mod tests {
     }
 
     fn create_recovery(voters: &[NodeId]) -> Recovery {
-        Recovery::new(1, 1, vec![create_configuration(0, voters)], TIMEOUT)
+        create_recovery_after(RecoveryCause::SuspectDisk, create_configuration(0, voters))
+    }
+
+    fn create_recovery_after(cause: RecoveryCause, configuration: Configuration) -> Recovery {
+        Recovery::new(1, cause, 1, vec![configuration], false, TIMEOUT)
+    }
+
+    fn create_empty_report() -> RecoveryReport {
+        RecoveryReport { is_recovering: true, ..create_report(0, 0) }
+    }
+
+    #[test]
+    fn empty_replicas_start_only_a_group_that_has_had_no_leader() {
+        for (version, expected_bounded) in [(0, true), (1, false)] {
+            let configuration = create_configuration(version, &[1, 2, 3]);
+            let mut recovery = create_recovery_after(RecoveryCause::DataLoss, configuration);
+            (2..=3).for_each(|member| recovery.add_report(member, create_empty_report(), 2));
+            assert_eq!(recovery.is_bounded(), expected_bounded);
+            assert_eq!(recovery.is_stalled(), !expected_bounded);
+        }
+    }
+
+    #[test]
+    fn second_loss_voids_the_bound_until_a_quorum_is_intact() {
+        let configuration = create_configuration(0, &[1, 2, 3]);
+        let mut recovery = create_recovery_after(RecoveryCause::DataLoss, configuration);
+        recovery.add_report(2, create_report(1, 70), 2);
+        recovery.add_report(3, create_report(1, 20), 2);
+        assert!(recovery.is_bounded());
+        recovery.add_report(2, create_empty_report(), 2);
+        assert!(recovery.is_stalled() && !recovery.is_bounded());
+        recovery.add_report(2, create_report(2, 71), 2);
+        assert!(recovery.is_bounded());
+    }
+
+    #[test]
+    fn sole_voter_needs_a_confirmed_map_and_the_voters_of_its_target() {
+        let configuration = create_configuration(1, &[1]);
+        for (target_voters, expected_bounded) in [(vec![1], true), (vec![1, 2, 3], false)] {
+            let mut recovery =
+                create_recovery_after(RecoveryCause::SuspectDisk, configuration.clone());
+            let assignment = Assignment {
+                configuration: configuration.clone(),
+                ..Assignment::new(target_voters)
+            };
+            recovery.add_assignment(&assignment, 2);
+            assert!(!recovery.is_bounded());
+            recovery.confirm_map();
+            assert_eq!(recovery.is_bounded(), expected_bounded);
+        }
+    }
+
+    #[test]
+    fn voter_that_a_forced_recovery_replaced_does_not_use_its_old_configuration() {
+        let mut recovery = create_recovery(&[1, 2, 3]);
+        let configurations = vec![create_configuration(1000, &[2])];
+        recovery.add_report(2, RecoveryReport { configurations, ..create_report(1000, 0) }, 2);
+        assert!(!recovery.allows_configuration(0));
+        assert!(recovery.allows_configuration(1001));
     }
 
     fn create_report(term: u64, index: u64) -> RecoveryReport {

@@ -3,7 +3,7 @@
 use raft::eraftpb::Entry;
 
 use super::log::LogPosition;
-use super::recovery::{Recovery, RecoveryReport};
+use super::recovery::{Recovery, RecoveryCause, RecoveryReport};
 use super::{Context, Replica};
 use crate::{NodeId, StateMachine};
 
@@ -11,11 +11,13 @@ use crate::{NodeId, StateMachine};
 const ANSWER_TIMEOUTS: u32 = 2;
 
 impl<M: StateMachine> Replica<M> {
-    pub(crate) fn start_recovery(&mut self, context: &mut Context) {
+    pub(crate) fn start_recovery(&mut self, context: &mut Context, cause: RecoveryCause) {
         self.recovery = Some(Recovery::new(
             context.environment.generate_random_u64(),
+            cause,
             self.options.node_id,
             self.membership.list_all(),
+            self.get_last_position().index > 0 || self.get_commit_index() > 0,
             self.options.election_timeout * ANSWER_TIMEOUTS,
         ));
         // All members that this disk names can have left, so that only the map names others.
@@ -89,12 +91,25 @@ impl<M: StateMachine> Replica<M> {
         nonce: u64,
         report: RecoveryReport,
     ) {
-        let Some(recovery) = self.recovery.as_mut().filter(|recovery| recovery.nonce == nonce)
-        else {
-            return;
-        };
+        if self.recovery.as_ref().is_some_and(|recovery| recovery.nonce == nonce) {
+            let new_nonce = context.environment.generate_random_u64();
+            self.update_recovery(context, |recovery| recovery.add_report(from, report, new_nonce));
+        }
+    }
+
+    pub(crate) fn confirm_map(&mut self, context: &mut Context) {
+        self.update_recovery(context, Recovery::confirm_map);
+    }
+
+    pub(super) fn update_recovery(
+        &mut self,
+        context: &mut Context,
+        update: impl FnOnce(&mut Recovery),
+    ) {
+        let Some(recovery) = &mut self.recovery else { return };
         let was_bounded = recovery.is_bounded();
-        recovery.add_report(from, report, context.environment.generate_random_u64());
+        update(recovery);
+        self.is_poll_required = true;
         let term = recovery.get_highest_term();
         if !was_bounded && recovery.is_bounded() && term >= self.raft.raft.term {
             // It may have voted in that term. A vote for itself prevents a second one.
@@ -111,7 +126,11 @@ impl<M: StateMachine> Replica<M> {
     /// any vote, so the log need not be durable yet.
     pub(super) fn finish_recovery(&mut self, context: &mut Context) {
         let (last, commit_index) = (self.get_last_position(), self.get_commit_index());
-        if self.recovery.take_if(|recovery| recovery.is_covered_by(last, commit_index)).is_some() {
+        let version = self.membership.get_latest().version;
+        let is_complete = |recovery: &mut Recovery| {
+            recovery.is_covered_by(last, commit_index) && recovery.allows_configuration(version)
+        };
+        if self.recovery.take_if(is_complete).is_some() {
             tracing::debug!(group_id = self.group_id, last.index, "caught up; the replica votes");
             self.is_record_required = true;
             context.has_status_changed = true;

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use forklog_env::{DIRECT_IO_ALIGNMENT, Disk, DiskSpace, File, OpenMode};
+use forklog_env::{ChangeTime, DIRECT_IO_ALIGNMENT, Disk, DiskSpace, File, OpenMode};
 use rand::Rng;
 
 use super::content::{Change, FileData};
@@ -112,8 +112,9 @@ impl Disk for ProcessDisk {
     }
 
     /// Only a restore in place sets the change time. A process's own writes do not.
-    async fn get_change_time_ms(&self, _path: &Path) -> io::Result<i64> {
-        self.access_state(|state| state.file_system.change_time_ms)
+    async fn get_change_time(&self, _path: &Path) -> io::Result<ChangeTime> {
+        let time_ms = self.access_state(|state| state.file_system.change_time_ms)?;
+        Ok(ChangeTime { with_links_ms: time_ms, without_links_ms: time_ms })
     }
 
     async fn get_space(&self, _path: &Path) -> io::Result<DiskSpace> {

@@ -115,7 +115,7 @@ fn wal_stays_bounded_while_one_shard_has_no_quorum() {
         node.host.cut_power();
         stopped_nodes.iter().for_each(|node| node.host.erase_disk());
         scenario.cluster.start_servers()?;
-        scenario.cluster.wait_until_healthy().await?;
+        scenario.accept_data_loss().await?;
         scenario.check_records("wide", 0..500).await
     });
 }

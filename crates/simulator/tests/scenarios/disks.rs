@@ -1,7 +1,7 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use forklog_api::RETENTION_BYTES;
+use forklog_api::{Health, RETENTION_BYTES};
 use forklog_client::OffsetQuery;
 use forklog_server::Principal;
 use forklog_simenv::{DEFAULT_CAPACITY_BYTES, DiskImage, INJECTED_SYNC_ERROR, Latency};
@@ -50,7 +50,7 @@ fn restore_image(node: &Node, image: &DiskImage) -> Result<()> {
     Ok(())
 }
 
-fn flip_bit_in_record(node: &Node, directory: &str, record_id: i64) -> Result<()> {
+pub fn flip_bit_in_record(node: &Node, directory: &str, record_id: i64) -> Result<()> {
     let (disk, value) = (node.host.get_disk(), create_value(record_id));
     let location = disk.list_files(node.get_data_path(directory)).into_iter().find_map(|path| {
         let content = disk.read_file(&path).ok()?;
@@ -306,7 +306,7 @@ fn stopped_cluster_restored_from_copies_serves_all_records() {
 #[test]
 fn status_names_the_replica_that_an_undetected_rollback_leaves_diverged() {
     // The new leader's log ends before, and far after, the end of the intact one.
-    for end_id in [100, 600] {
+    for (end_id, is_restarted) in [(100, false), (600, false), (600, true)] {
         run_scenario(async |scenario| {
             scenario.append_records(TOPIC, 0..10).await?;
             let (intact, [restored, lagging]) = scenario.get_roles().await?;
@@ -323,6 +323,12 @@ fn status_names_the_replica_that_an_undetected_rollback_leaves_diverged() {
             [restored, lagging].into_iter().try_for_each(Node::start_server)?;
             scenario.check_records(TOPIC, 0..10).await?;
             scenario.append_records(TOPIC, 100..end_id).await?;
+            if is_restarted {
+                sleep(Duration::from_secs(1)).await;
+                [restored, lagging].iter().for_each(|node| node.host.kill_process());
+                [restored, lagging].into_iter().try_for_each(Node::start_server)?;
+                scenario.append_records(TOPIC, end_id..end_id + 10).await?;
+            }
             intact.start_server()?;
 
             let expected = format!("node {} has diverged", intact.get_id());
@@ -335,6 +341,42 @@ fn status_names_the_replica_that_an_undetected_rollback_leaves_diverged() {
             .await
         });
     }
+}
+
+#[test]
+fn hung_disks_make_the_status_unavailable_and_the_leader_not_ready() {
+    for node_count in [1, 3] {
+        let settings = ClusterSettings { node_count, ..ClusterSettings::default() };
+        run_scenario_with(&settings, async |scenario| {
+            sleep(Duration::from_secs(5)).await;
+            let (leader, _) = scenario.query_leader(&scenario.cluster.nodes[0]).await?;
+            let hung_nodes = if node_count == 1 {
+                vec![leader]
+            } else {
+                scenario.cluster.list_other_nodes(leader)
+            };
+            hung_nodes.iter().for_each(|node| node.host.get_disk().set_hung(true));
+            sleep(Duration::from_secs(5)).await;
+            let status = leader.get_cluster_status().await?;
+            assert_eq!(status.health, Health::Unavailable, "{status:?}");
+            assert!(leader.check_readiness().is_err());
+            let is_controller = |text: &String| text.contains("the controller is");
+            assert!(status.problems.iter().any(is_controller), "{status:?}");
+            hung_nodes.iter().for_each(|node| node.host.get_disk().set_hung(false));
+            scenario.cluster.wait_until_healthy().await
+        });
+    }
+}
+
+#[test]
+fn survivor_with_a_slow_disk_elects_a_leader() {
+    run_scenario(async |scenario| {
+        let (leader, followers) = scenario.get_roles().await?;
+        let latency = Latency { delay_probability: 1.0, max_delay_ms: 1000, ..Latency::default() };
+        followers.iter().for_each(|node| node.host.get_disk().set_latency(latency));
+        leader.host.kill_process();
+        scenario.wait_for_successor(leader).await.map(drop)
+    });
 }
 
 #[test]

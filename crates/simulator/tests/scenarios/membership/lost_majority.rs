@@ -1,6 +1,7 @@
 //! The operator's recovery of groups that have lost two replicas.
 
-use forklog_api::{AdminResponse, RecoveredGroup};
+use forklog_api::{AdminResponse, Health, RecoveredGroup};
+use forklog_client::OffsetQuery;
 
 use super::*;
 
@@ -15,6 +16,108 @@ async fn recover_cluster(
         AdminResponse::RecoverCluster(groups) => Ok(groups),
         response => anyhow::bail!("expected recovered groups, but got {response:?}"),
     }
+}
+
+impl Scenario {
+    /// Recovers the groups whose majority has restarted without its data, and waits for their replicas.
+    pub async fn accept_data_loss(&self) -> Result<()> {
+        sleep(Duration::from_secs(5)).await;
+        ensure!(!recover_cluster(&self.cluster.nodes[0], &[], true).await?.is_empty());
+        self.cluster.wait_until_healthy().await
+    }
+
+    /// Checks that no node answers for `topic` during 20 s.
+    pub(super) async fn check_no_service(&self, topic: &str) {
+        for node in self.cluster.list_members().into_iter().cycle().take(100) {
+            sleep(Duration::from_millis(200)).await;
+            if let Ok(connection) = self.connect(node).await {
+                let result =
+                    connection.list_offset(&get_partition(topic), OffsetQuery::Latest).await;
+                assert!(result.is_err(), "node {} answered {result:?}", node.get_id());
+            }
+        }
+    }
+
+    async fn check_operator_is_required(&self, topic: &str) -> Result<()> {
+        self.check_no_service(topic).await;
+        let status = self.cluster.nodes[0].get_cluster_status().await?;
+        let is_named = |text: &String| text.contains("has lost data") && text.contains(topic);
+        assert!(
+            status.health == Health::Unavailable && status.problems.iter().any(is_named),
+            "{status:?}"
+        );
+        Ok(())
+    }
+
+    /// Returns a topic and its replicas in ascending order, of which at most one votes in the controller.
+    async fn create_topic_outside_controller(&self) -> Result<(String, Vec<u32>)> {
+        let shards = self.cluster.get_node(1).get_cluster_status().await?.shards;
+        let shard = shards.iter().find(|s| s.replicas.iter().filter(|&&id| id > 3).count() >= 2);
+        let mut shard = shard.expect("a shard has two replicas outside the controller").clone();
+        for index in 0..shard.shard_id {
+            self.client.create_topic(&format!("topic-{}", index + 1), 1, &[]).await?;
+        }
+        shard.replicas.sort_unstable();
+        Ok((format!("topic-{}", shard.shard_id), shard.replicas))
+    }
+}
+
+#[test]
+fn two_replaced_disks_wait_for_the_operator() {
+    run_scenario_with(&create_settings(7, 0, 7), async |scenario| {
+        let (topic, replicas) = &scenario.create_topic_outside_controller().await?;
+        scenario.append_records(topic, 0..20).await?;
+        sleep(Duration::from_secs(1)).await;
+        scenario.cluster.get_node(replicas[0]).host.cut_power();
+        scenario.append_records(topic, 20..70).await?;
+        scenario.create_fork(FORK, topic).await?;
+        replicas[1..].iter().for_each(|&id| scenario.cluster.get_node(id).host.erase_disk());
+        scenario.cluster.start_servers()?;
+        scenario.check_operator_is_required(topic).await?;
+        scenario.cluster.nodes.iter().for_each(|node| node.host.cut_power());
+        scenario.cluster.start_servers()?;
+        scenario.check_operator_is_required(topic).await?;
+
+        scenario.accept_data_loss().await?;
+        scenario.append_records(topic, 100..200).await?;
+        scenario.check_records(topic, (0..20).chain(100..200)).await?;
+        let request = AdminRequest::DescribeFork { name: FORK.into() };
+        assert!(scenario.cluster.nodes[0].execute_admin(request).await.is_err());
+        Ok(())
+    });
+}
+
+#[test]
+fn shard_whose_replicas_were_all_erased_waits_for_the_operator() {
+    run_scenario_with(&create_settings(7, 0, 7), async |scenario| {
+        let (topic, replicas) = &scenario.create_topic_outside_controller().await?;
+        scenario.append_records(topic, 0..20).await?;
+        sleep(Duration::from_secs(2)).await;
+        replicas.iter().for_each(|&id| scenario.cluster.get_node(id).host.erase_disk());
+        scenario.cluster.start_servers()?;
+        scenario.check_operator_is_required(topic).await?;
+
+        scenario.accept_data_loss().await?;
+        scenario.append_records(topic, 100..200).await?;
+        scenario.cluster.get_node(replicas[0]).host.cut_power();
+        scenario.check_records(topic, 100..200).await
+    });
+}
+
+#[test]
+fn two_replaced_disks_of_three_nodes_lose_nothing_that_the_third_has() {
+    run_scenario(async |scenario| {
+        scenario.append_records(TOPIC, 0..500).await?;
+        scenario.create_fork(FORK, TOPIC).await?;
+        assert_eq!(recover_cluster(&scenario.cluster.nodes[0], &[], true).await?, []);
+        sleep(Duration::from_secs(1)).await;
+        scenario.cluster.nodes[..2].iter().for_each(|node| node.host.erase_disk());
+        scenario.cluster.start_servers()?;
+        scenario.check_operator_is_required(TOPIC).await?;
+        scenario.accept_data_loss().await?;
+        scenario.cluster.nodes[2].host.cut_power();
+        scenario.check_records(FORK, 0..500).await
+    });
 }
 
 #[test]
@@ -110,15 +213,8 @@ fn dead_node_that_was_replaced_is_not_needed_to_recover_a_wiped_replica() {
 fn recovery_drops_forks_of_lost_records_and_trims_no_new_record() {
     run_scenario_with(&create_settings(7, 0, 7), async |scenario| {
         let (cluster, client) = (&scenario.cluster, &scenario.client);
-        let shards = cluster.get_node(1).get_cluster_status().await?.shards;
-        let shard = shards.iter().find(|s| s.replicas.iter().filter(|&&id| id > 3).count() >= 2);
-        let mut shard = shard.expect("a shard has two replicas outside the controller").clone();
-        for index in 0..shard.shard_id {
-            client.create_topic(&format!("topic-{}", index + 1), 1, &[]).await?;
-        }
-        let topic = &format!("topic-{}", shard.shard_id);
-        shard.replicas.sort_unstable();
-        let (survivor, lost_ids) = (cluster.get_node(shard.replicas[0]), &shard.replicas[1..]);
+        let (topic, replicas) = &scenario.create_topic_outside_controller().await?;
+        let (survivor, lost_ids) = (cluster.get_node(replicas[0]), &replicas[1..]);
         scenario.append_records(topic, 0..100).await?;
         scenario.create_fork("whole", topic).await?;
         sleep(Duration::from_secs(1)).await;

@@ -1,6 +1,7 @@
 //! Nodes that join, leave and die, and the replicas that move as a result.
 
 mod formation;
+mod growth;
 mod identities;
 mod lost_majority;
 mod moves;

@@ -1,0 +1,155 @@
+//! A cluster that grows from one node, and the disks that remember it.
+
+use forklog_api::Health;
+use forklog_client::OffsetQuery;
+use forklog_simenv::DiskImage;
+
+use super::*;
+use crate::disks::flip_bit_in_record;
+
+/// Returns a copy of node 1 from before the growth. Ten records precede the copy, and ten follow.
+async fn copy_and_grow(scenario: &Scenario) -> Result<DiskImage> {
+    let first = scenario.cluster.get_node(1);
+    scenario.append_records(TOPIC, 0..10).await?;
+    first.host.kill_process();
+    let image = first.host.get_disk().copy_files().await;
+    first.start_server()?;
+    scenario.join_spare_nodes().await?;
+    scenario.append_records(TOPIC, 10..20).await?;
+    Ok(image)
+}
+
+/// Restarts node 1 from `image`. It knows no address of another node.
+fn restore_first_node(scenario: &Scenario, image: &DiskImage) -> Result<Node> {
+    let mut first = scenario.cluster.get_node(1).clone();
+    first.config.seed_addresses.clear();
+    first.host.restore_disk(image);
+    first.start_server()?;
+    Ok(first)
+}
+
+#[test]
+fn copy_of_the_one_node_period_finds_the_current_voters_and_never_leads_alone() {
+    run_scenario_with(&create_settings(1, 2, 1), async |scenario| {
+        let first = restore_first_node(scenario, &copy_and_grow(scenario).await?)?;
+        for _ in 0..200 {
+            sleep(Duration::from_millis(50)).await;
+            if let Ok(connection) = scenario.connect(&first).await
+                && let Ok(end) =
+                    connection.list_offset(&get_partition(TOPIC), OffsetQuery::Latest).await
+            {
+                assert_eq!(end.offset, 20);
+            }
+        }
+        scenario.cluster.wait_until_healthy().await?;
+        scenario.cluster.get_node(2).host.kill_process();
+        scenario.check_records(TOPIC, 0..20).await
+    });
+}
+
+/// While it is cut off, the node cannot be told from the restore of a one-node cluster.
+#[test]
+fn copy_of_the_one_node_period_that_ran_alone_stops_when_its_peers_return() {
+    run_scenario_with(&create_settings(1, 2, 1), async |scenario| {
+        let image = copy_and_grow(scenario).await?;
+        scenario.cluster.isolate_node(scenario.cluster.get_node(1));
+        let first = restore_first_node(scenario, &image)?;
+        wait_until(TIMEOUT, async || first.check_readiness()).await?;
+        scenario.cluster.get_network().heal_links(1.0);
+        wait_until(TIMEOUT, async || {
+            let problems = scenario.cluster.get_node(2).get_cluster_status().await?.problems;
+            ensure!(
+                problems.iter().any(|text| text.contains("node 1 has diverged")),
+                "{problems:?}"
+            );
+            Ok(())
+        })
+        .await?;
+        scenario.check_records(TOPIC, 0..20).await
+    });
+}
+
+#[test]
+fn wal_that_corruption_cuts_back_to_one_voter_waits_for_the_later_voters() {
+    let mut settings = create_settings(1, 2, 1);
+    settings.node_config.segment_size_kb = Some(64);
+    settings.node_config.wal_file_size_kb = Some(1024);
+    run_scenario_with(&settings, async |scenario| {
+        copy_and_grow(scenario).await?;
+        let first = scenario.cluster.get_node(1);
+        scenario.cluster.nodes.iter().for_each(|node| node.host.kill_process());
+        flip_bit_in_record(first, "shards/wal", 5)?;
+        first.start_server()?;
+        scenario.check_no_service(TOPIC).await;
+        scenario.cluster.start_servers()?;
+        scenario.cluster.wait_until_healthy().await?;
+        scenario.check_records(TOPIC, 0..20).await
+    });
+}
+
+#[test]
+fn restored_one_node_cluster_serves_without_the_operator() {
+    run_scenario_with(&create_settings(1, 0, 1), async |scenario| {
+        restore_first_node(scenario, &copy_and_grow(scenario).await?)?;
+        scenario.check_records(TOPIC, 0..10).await
+    });
+}
+
+#[test]
+fn growing_cluster_is_degraded_and_its_only_replica_is_not_replaced_by_an_empty_one() {
+    let mut settings = create_settings(1, 2, 1);
+    settings.node_config.move_rate_mb = 1;
+    settings.node_config.memory_limit_mb = 64;
+    settings.node_config.segment_size_kb = Some(256);
+    run_scenario_with(&settings, async |scenario| {
+        let (cluster, producer) = (&scenario.cluster, scenario.client.init_producer_id().await?);
+        for first_id in (0..40_000).step_by(1000) {
+            let batch = create_batch(producer, first_id as i32, first_id..first_id + 1000);
+            scenario.append_batch(&get_partition(TOPIC), &batch).await?;
+        }
+        scenario.restart_cluster().await?;
+        while cluster.start_spare_node()?.is_some() {}
+        sleep(Duration::from_secs(5)).await;
+        let status = cluster.get_node(1).get_cluster_status().await?;
+        assert_eq!((status.shards[0].replicas.len(), status.health), (1, Health::Degraded));
+        assert!(status.problems.iter().any(|text| text.contains("fewer than 3")), "{status:?}");
+        assert_eq!(cluster.get_node(1).get_metric("under_replicated_shards")?, 1);
+        let readiness = Vec::from_iter(cluster.nodes.iter().map(|n| n.check_readiness().is_ok()));
+        assert_eq!(readiness, [true, false, false]);
+
+        cluster.get_node(1).host.erase_disk();
+        cluster.start_servers()?;
+        scenario.check_no_service(TOPIC).await;
+        scenario.accept_data_loss().await
+    });
+}
+
+#[test]
+fn node_that_returns_empty_during_its_rebuild_is_not_ready_while_its_voter_recovers() {
+    let mut settings = create_settings(4, 0, 1);
+    settings.node_config.move_rate_mb = 1;
+    settings.node_config.memory_limit_mb = 64;
+    settings.node_config.segment_size_kb = Some(256);
+    run_scenario_with(&settings, async |scenario| {
+        let (cluster, producer) = (&scenario.cluster, scenario.client.init_producer_id().await?);
+        for first_id in (0..40_000).step_by(1000) {
+            let batch = create_batch(producer, first_id as i32, first_id..first_id + 1000);
+            scenario.append_batch(&get_partition(TOPIC), &batch).await?;
+        }
+        scenario.restart_cluster().await?;
+        let node = cluster.get_node(3);
+        node.host.erase_disk();
+        wait_until(TIMEOUT, async || {
+            let moves = cluster.get_node(1).get_cluster_status().await?.moves;
+            ensure!(moves.iter().any(|moving| moving.shard_id.is_some()), "no shard is rebuilt");
+            Ok(())
+        })
+        .await?;
+        node.start_server()?;
+        while node.check_readiness().is_err() {
+            sleep(Duration::from_millis(1)).await;
+        }
+        assert_eq!(node.get_metric("recovering_replicas")?, 0);
+        Ok(())
+    });
+}
