@@ -103,7 +103,7 @@ impl DescriptorCache {
         self.shrink_to_capacity();
     }
 
-    fn remove(&mut self, fork_id: TopicId) {
+    pub fn remove(&mut self, fork_id: TopicId) {
         let Some(CachedFork { version, weight, .. }) = self.forks.remove(&fork_id) else { return };
         self.used_bytes -= weight;
         if self.ids.get(&version.descriptor.name) == Some(&fork_id) {

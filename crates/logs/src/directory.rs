@@ -123,6 +123,12 @@ impl LogDirectory {
         self.start_lookup(Query { key, requests_lease: use_scope.is_some(), use_scope })
     }
 
+    /// Returns the fork that `key` denoted last on this node, which can have been dropped since.
+    /// Never waits for the cache's lock.
+    pub fn find_last_known_fork(&self, key: &TopicKey) -> Option<Target> {
+        self.cache.try_lock()?.find_last_version(key).map(Target::from)
+    }
+
     /// Takes a lease on a new fork while its creation is answered, so that its first use on this node
     /// needs no request. A burst of creations takes one at a time.
     pub fn prefetch_descriptor(&self, fork_id: TopicId) {
@@ -190,13 +196,16 @@ impl LogDirectory {
                     cache.insert(version.clone(), request_time, lease);
                     Ok(version.into())
                 }
-                DescriptorAnswer::Missing { has_expired } => Err(match query.key {
-                    TopicKey::Name(name) if has_expired => RequestError::new(
-                        ResponseError::UnknownTopicOrPartition,
-                        format!("the fork {name} expired: its lease ended without use"),
-                    ),
-                    key => key.create_missing_error(),
-                }),
+                DescriptorAnswer::Missing { has_expired } => {
+                    cached.inspect(|fork| cache.remove(fork.descriptor.id));
+                    Err(match query.key {
+                        TopicKey::Name(name) if has_expired => RequestError::new(
+                            ResponseError::UnknownTopicOrPartition,
+                            format!("the fork {name} expired: its lease ended without use"),
+                        ),
+                        key => key.create_missing_error(),
+                    })
+                }
             };
         queries.into_iter().zip(response.answers).map(accept_answer).collect()
     }
