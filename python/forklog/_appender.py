@@ -2,6 +2,7 @@
 
 import functools
 import threading
+import time
 from typing import Any
 
 from confluent_kafka import KafkaError, KafkaException, Message, Producer
@@ -83,9 +84,15 @@ class Appender:
         self.wait_for_deliveries()
 
     def _check_existence(self, timeout_s: float) -> None:
-        try:
-            error = self._producer.list_topics(self._name, timeout_s).topics[self._name].error
-        except KafkaException as failure:
-            raise convert_kafka_error(failure.args[0], self._name) from failure
+        deadline = time.monotonic() + timeout_s
+        while True:
+            try:
+                error = self._producer.list_topics(self._name, timeout_s).topics[self._name].error
+                break
+            except KafkaException as failure:
+                # A node that cannot resolve the name closes the connection.
+                timeout_s = deadline - time.monotonic()
+                if failure.args[0].code() != KafkaError._TRANSPORT or timeout_s <= 0:
+                    raise convert_kafka_error(failure.args[0], self._name) from failure
         if error and error.code() != KafkaError.LEADER_NOT_AVAILABLE:
             raise convert_kafka_error(error, self._name)

@@ -28,6 +28,8 @@ pub(crate) struct Client {
     pub has_fork_traffic: bool,
     /// It began with ApiVersions 0, as `forklog-client` does, which finds silent nodes by itself.
     pub is_forklog_client: bool,
+    /// Like `is_forklog_client`, but it stays set for aiokafka.
+    pub has_api_versions_0: bool,
     pub accept_time: Instant,
     /// The last silent loss of a node that needs no further error on this connection.
     pub reported_loss_time: Option<Instant>,

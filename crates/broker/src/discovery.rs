@@ -59,7 +59,8 @@ impl Client {
             // Each command starts with these two, and `cluster status` and `recover` must reach any node.
             DescribeCluster => !self.is_forklog_client,
             ApiVersions => {
-                self.is_forklog_client = version == 0;
+                self.has_api_versions_0 = version == 0;
+                self.is_forklog_client = self.has_api_versions_0;
                 !self.is_forklog_client
             }
             // aiokafka starts with ApiVersions 0 too, but fetches with an older version.

@@ -5,7 +5,8 @@ use std::io;
 use bytes::{BufMut, Bytes, BytesMut};
 use forklog_access::Permission;
 use forklog_admission::{ForkWork, MemoryPermit, MemoryUse};
-use forklog_cluster::{ClientRoutes, TrafficClass};
+use forklog_cluster::protocol::TopicKey;
+use forklog_cluster::{ClientRoutes, RequestError, TrafficClass};
 use forklog_core::{LogId, NodeId};
 use forklog_kafka::protocol::ResponseError;
 use forklog_kafka::protocol::messages::describe_cluster_response::DescribeClusterBroker;
@@ -35,6 +36,41 @@ const ENCODED_PARTITION_BYTES: usize = 48;
 /// A socket's buffer takes a smaller response, which therefore does not wait behind replays.
 const MIN_RESERVED_RESPONSE_BYTES: usize = 256 << 10;
 const BROKER_ENDPOINT_TYPE: i8 = 1;
+/// `forklog-client` sends this version of Metadata, and aiokafka an older one.
+const FORKLOG_CLIENT_VERSION: i16 = 12;
+
+/// Where the partitions of a response's topic come from.
+enum PartitionSource {
+    Resolved(Target),
+    /// The name could not be resolved, so its partitions have no leader.
+    LastKnown {
+        partition_count: u32,
+    },
+}
+
+impl PartitionSource {
+    fn get_partition_count(&self) -> u32 {
+        match self {
+            Self::Resolved(target) => target.get_placement().partition_count,
+            Self::LastKnown { partition_count } => *partition_count,
+        }
+    }
+
+    fn list_partitions(&self, routes: &ClientRoutes) -> Vec<MetadataResponsePartition> {
+        let describe_leaderless = |partition: u32| {
+            MetadataResponsePartition::default()
+                .with_partition_index(partition as i32)
+                .with_error_code(ResponseError::LeaderNotAvailable.code())
+                .with_leader_id(BrokerId(-1))
+        };
+        match self {
+            Self::Resolved(target) => describe_partitions(target, routes),
+            Self::LastKnown { partition_count } => {
+                (0..*partition_count).map(describe_leaderless).collect()
+            }
+        }
+    }
+}
 
 fn describe_partitions(target: &Target, routes: &ClientRoutes) -> Vec<MetadataResponsePartition> {
     let (placement, ClientRoutes { map, view, .. }) = (target.get_placement(), routes);
@@ -114,7 +150,7 @@ impl Client {
     /// The topics that the principal has a grant for, and an agent's own forks. Other forks are left
     /// out, so that a pattern subscription never picks one up.
     ///
-    /// Fails only without a map or for a branch, since clients take an empty list for deleted topics.
+    /// Fails instead of returning a part, since clients take a missing entry for a deleted topic.
     async fn list_visible_targets(&mut self) -> io::Result<Vec<Target>> {
         if self.access.cluster.map.load().version == 0 {
             return Err(io::Error::other(self.broker.operations.control.explain_missing_map()));
@@ -122,12 +158,8 @@ impl Client {
         let mut targets = self.access.names.list_visible_topics(&self.principal);
         if self.principal.is_agent() {
             let forks = self.access.names.list_own_forks(&self.principal);
-            match finish_fork_work(self.get_fork_deadline(), forks).await {
-                Err(error) if self.principal.get_branch().is_some() => {
-                    return Err(io::Error::other(error.message));
-                }
-                forks => targets.extend(forks.into_iter().flatten()),
-            }
+            let forks = finish_fork_work(self.get_fork_deadline(), forks).await;
+            targets.extend(forks.map_err(|error| io::Error::other(error.message))?);
         }
         Ok(targets)
     }
@@ -139,21 +171,24 @@ impl Client {
         request: MetadataRequest,
         response_permit: &mut Option<MemoryPermit>,
     ) -> io::Result<OutputBuffer> {
-        let (mut targets, mut topics) =
+        let (mut sources, mut topics) =
             self.resolve_metadata_topics(version, request.topics).await?;
         let mut partition_count = 0;
-        targets.retain(|(index, target)| {
+        sources.retain(|(index, source)| {
             let topic = &mut topics[*index];
-            (topic.name, topic.topic_id) = (
-                Some(TopicName(self.principal.get_visible_name(target).to_owned().into())),
-                self.encode_topic_id(target.get_id()),
-            );
-            if request.include_topic_authorized_operations {
-                topic.topic_authorized_operations = get_topic_operations(&self.principal, target);
+            if let PartitionSource::Resolved(target) = source {
+                (topic.name, topic.topic_id) = (
+                    Some(TopicName(self.principal.get_visible_name(target).to_owned().into())),
+                    self.encode_topic_id(target.get_id()),
+                );
+                if request.include_topic_authorized_operations {
+                    topic.topic_authorized_operations =
+                        get_topic_operations(&self.principal, target);
+                }
             }
             partition_count = MAX_RESPONSE_PARTITIONS
                 .saturating_add(1)
-                .min(partition_count + target.get_placement().partition_count);
+                .min(partition_count + source.get_partition_count());
             if partition_count > MAX_RESPONSE_PARTITIONS {
                 topic.error_code = ResponseError::PolicyViolation.code();
             }
@@ -169,14 +204,13 @@ impl Client {
         if request.include_cluster_authorized_operations {
             response.cluster_authorized_operations = get_cluster_operations(&self.principal);
         }
-        let partition_counts =
-            targets.iter().map(|(_, target)| target.get_placement().partition_count);
+        let partition_counts = sources.iter().map(|(_, source)| source.get_partition_count());
         let max_partition_count = partition_counts.max().unwrap_or(0) as usize;
         let encode = async move {
-            let mut targets = targets.iter().peekable();
+            let mut sources = sources.iter().peekable();
             encode_metadata(correlation_id, version, response, |topic_index| {
-                let target = targets.next_if(|(index, _)| *index == topic_index);
-                target.map_or(Vec::new(), |(_, target)| describe_partitions(target, &routes))
+                let source = sources.next_if(|(index, _)| *index == topic_index);
+                source.map_or(Vec::new(), |(_, source)| source.list_partitions(&routes))
             })
         };
         if self.get_class() == TrafficClass::Fork {
@@ -205,15 +239,51 @@ impl Client {
             .await
     }
 
-    /// Returns the entries of the response, and each resolved target with the index of its entry.
+    /// The partition count of the fork that `name` denoted last on this node.
+    fn find_last_partition_count(&self, name: &str) -> Option<u32> {
+        let key = TopicKey::Name(self.principal.get_stored_name(name.into()));
+        let fork = self.access.directory.find_last_known_fork(&key)?;
+        self.principal.authorize(Permission::Inspect, &fork).ok()?;
+        Some(fork.get_placement().partition_count)
+    }
+
+    /// Answers a `name` whose resolution failed with a retriable `error`. `None` stands for
+    /// `LEADER_NOT_AVAILABLE` without partitions, and an error closes the connection.
+    ///
+    /// Stock consumers take a topic without partitions for a deleted one and give up their
+    /// assignment, but keep their metadata after a failed request. So only a client that needs the
+    /// leaders of a production topic gets a response. aiokafka gets none without the partitions,
+    /// since it would discard its positions in all topics; it asks each other node next.
+    fn describe_unresolved_name(
+        &self,
+        version: i16,
+        name: Option<&TopicName>,
+        is_production: bool,
+        error: RequestError,
+    ) -> io::Result<Option<PartitionSource>> {
+        if self.is_forklog_client && version >= FORKLOG_CLIENT_VERSION {
+            return Ok(None);
+        }
+        let count = name.and_then(|name| self.find_last_partition_count(name));
+        let is_aiokafka = self.has_api_versions_0 && version < FORKLOG_CLIENT_VERSION;
+        if !is_production || (is_aiokafka && count.is_none()) {
+            return Err(io::Error::other(error.message));
+        }
+        Ok(count.map(|partition_count| PartitionSource::LastKnown { partition_count }))
+    }
+
+    /// Returns the entries of the response, and each source of partitions with the index of its entry.
     async fn resolve_metadata_topics(
         &mut self,
         version: i16,
         requested: Option<Vec<MetadataRequestTopic>>,
-    ) -> io::Result<(Vec<(usize, Target)>, Vec<MetadataResponseTopic>)> {
-        let (mut targets, mut topics) = (Vec::new(), Vec::new());
+    ) -> io::Result<(Vec<(usize, PartitionSource)>, Vec<MetadataResponseTopic>)> {
+        let (mut sources, mut topics) = (Vec::new(), Vec::new());
         match requested.filter(|topics| version > 0 || !topics.is_empty()) {
-            None => targets.extend(self.list_visible_targets().await?.into_iter().enumerate()),
+            None => {
+                let targets = self.list_visible_targets().await?;
+                sources.extend(targets.into_iter().map(PartitionSource::Resolved).enumerate());
+            }
             Some(mut requested) => {
                 let mut seen = forklog_env::HashSet::default();
                 requested.retain(|topic| seen.insert((topic.name.clone(), topic.topic_id)));
@@ -222,15 +292,28 @@ impl Client {
                     _ => self.create_key("", topic.topic_id),
                 };
                 let keys: Vec<_> = requested.iter().map(create_key).collect();
-                for (topic, target) in
-                    requested.into_iter().zip(self.resolve_all(keys, Permission::Inspect).await)
-                {
+                let targets = self.resolve_all(keys, Permission::Inspect).await;
+                let is_production = self.has_production_traffic
+                    || (targets.iter().flatten())
+                        .any(|target| self.principal.get_class(target) == TrafficClass::Production);
+                for (topic, target) in requested.into_iter().zip(targets) {
                     let mut entry = MetadataResponseTopic::default().with_topic_id(topic.topic_id);
                     entry.name = topic.name.or_else(|| (version < 12).then(TopicName::default));
                     match target {
-                        Ok(target) => targets.push((topics.len(), target)),
-                        Err(error) if error.is(ResponseError::NotLeaderOrFollower) => {
-                            entry.error_code = ResponseError::LeaderNotAvailable.code()
+                        Ok(target) => {
+                            sources.push((topics.len(), PartitionSource::Resolved(target)))
+                        }
+                        Err(error) if error.is_retriable() && !error.is_not_found() => {
+                            let name = entry.name.as_ref();
+                            match self.describe_unresolved_name(
+                                version,
+                                name,
+                                is_production,
+                                error,
+                            )? {
+                                Some(source) => sources.push((topics.len(), source)),
+                                None => entry.error_code = ResponseError::LeaderNotAvailable.code(),
+                            }
                         }
                         Err(error) => entry.error_code = error.code,
                     }
@@ -238,8 +321,8 @@ impl Client {
                 }
             }
         }
-        topics.resize(topics.len().max(targets.len()), MetadataResponseTopic::default());
-        Ok((targets, topics))
+        topics.resize(topics.len().max(sources.len()), MetadataResponseTopic::default());
+        Ok((sources, topics))
     }
 
     pub(crate) fn describe_cluster(

@@ -45,6 +45,7 @@ impl Broker {
             has_production_traffic: false,
             has_fork_traffic: false,
             is_forklog_client: false,
+            has_api_versions_0: false,
             accept_time: Instant::now(),
             reported_loss_time: access.cluster.gossip.get_view().silent_loss_time,
             reported_replay_version: access.cluster.map.load().replay.version,

@@ -2,6 +2,7 @@
 
 mod extreme_values;
 mod late;
+mod unresolved_metadata;
 
 use std::time::Duration;
 
