@@ -5,6 +5,7 @@ import http.client
 import itertools
 import json
 import threading
+import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 
@@ -97,3 +98,25 @@ def test_stream_outlasts_its_leader(
                 send_until_answered(itertools.repeat(api), path, *request)
                 assert json.loads(stream.readline())["value"] == str(node_id)
             cluster.restart_nodes([node_id])
+
+
+def test_stream_of_a_branch_outlasts_the_controller(
+    cluster: Cluster, confluent: ConfluentClient, api: HttpClient, name: str, fork: str
+) -> None:
+    confluent.create_topic(name, PARTITION_COUNT)
+    token = cluster.run_command("branch", "create", fork, "--topics", name)["token"]
+    branch = HttpClient(api.address, {"Authorization": f"Bearer {token}"})
+    paths = [get_records_path(name, index) for index in range(PARTITION_COUNT)]
+    with contextlib.ExitStack() as stack:
+        streams = [
+            stack.enter_context(branch.open_response("GET", f"{path}/stream", follow="true"))
+            for path in paths
+        ]
+        cluster.kill_nodes([2, 3])
+        # The outage exceeds the 3 s for which one login waits for the controller.
+        time.sleep(8)
+        cluster.restart_nodes([2, 3])
+        for path, stream in zip(paths, streams, strict=True):
+            request = {"records": [{"value": "after"}]}, {"Idempotency-Key": "after"}
+            send_until_answered(itertools.repeat(branch), path, *request)
+            assert json.loads(stream.readline()).get("value") == "after"

@@ -163,8 +163,12 @@ impl PageReader {
     async fn read_stream_page(&mut self) -> Result<(RecordPage, Reservation), AdminError> {
         let mut first_failure_time = None;
         loop {
-            self.caller.reauthenticate().await?;
-            match self.read_page(Instant::now() + Duration::from_millis(MAX_WAIT_MS.into())).await {
+            // A branch's token takes the controller.
+            let read_page = async {
+                self.caller.reauthenticate().await?;
+                self.read_page(Instant::now() + Duration::from_millis(MAX_WAIT_MS.into())).await
+            };
+            match read_page.await {
                 Err(error)
                     if error.kind.is_retriable()
                         && first_failure_time.get_or_insert_with(Instant::now).elapsed()
