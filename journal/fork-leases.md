@@ -22,13 +22,10 @@ long it was delayed. The entry that advances the clock carries the minimum over 
 The clock stops 2 s past that minimum, so that clients keep their remaining lease for after an outage. The reports come from
 the fork threads: if production starves those, unread requests hold the clock too.
 
-A dead node cannot be told from one that is cut off from everything, so some timeout must end the wait. A member stops
-counting once no reporting node has heard from it for 75 s and every shard has a leader that the controller knows. By then
-Metadata names it for nothing, and librdkafka's 60 s wait for a silent broker is over. One cut link never meets the
-condition, since a third node hears both ends.
+A dead node cannot be told from one that is cut off from everything, so the clock waits until each silent member returns or is
+removed. A timeout of 75 s [lost forks that were in use](bug-fork-expires-behind-isolated-node.md).
 
-The cost: expiry is about 1 s later, all leases are up to 75 s longer after a node's death, and each node sends two more
-requests a second. A client that keeps asking only a fully isolated node for over 75 s plus its lease loses its fork.
+The cost: expiry is about 1 s later, no fork expires while a member is down, and each node sends two more requests a second.
 
 ## Options that were rejected
 
@@ -40,6 +37,4 @@ None was built or measured.
 | Stop the clock while gossip misses a node | Gossip runs on other threads and connections than the resolver. A use in the last seconds of a lease is also lost before the absence is noticed. |
 | Ask every node before each expiry | 500 forks a minute on 60 nodes can take 500 requests a second, against 120 for the reports. |
 | Report every use, not only unanswered ones | The controller would look up each active fork twice a second for each node that serves it. |
-| Wait `rebuild_timeout_ms` for a silent node | Operators raise it for maintenance, which would keep abandoned forks for hours. |
 | Stop the clock while any request waits undecoded | One agent could stop all expiry. Such a request counts for its principal's own forks instead. |
-| Count a connection that is refused for lack of memory | Expiry is what frees that memory. |

@@ -3,7 +3,6 @@
 use forklog_admission::{ForkWork, MAX_UNRESERVED_BYTES, MemoryPermit, MemoryUse};
 use forklog_cluster::TrafficClass;
 use forklog_env::Pool;
-use forklog_logs::UseGuard;
 
 use crate::log_access::LogAccess;
 use crate::principal::Principal;
@@ -13,11 +12,6 @@ impl LogAccess {
     pub async fn admit_fork_work(&self, principal: &Principal, work: ForkWork) {
         let _use = self.track_own_forks(principal);
         self.admission.pacer.admit_work(principal.key, work).await;
-    }
-
-    /// Hold the result while a request waits before the forks that it names are known.
-    pub(crate) fn track_own_forks(&self, principal: &Principal) -> UseGuard {
-        self.directory.uses.track_request(principal.create_fork_use(None))
     }
 
     /// Waits until `byte_count` bytes may be allocated. Cancel-safe.

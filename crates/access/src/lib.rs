@@ -6,6 +6,7 @@ mod admission;
 mod authorization;
 mod direct_append;
 mod followed_sources;
+mod fork_uses;
 mod late_requests;
 mod log_access;
 mod map_confirmation;

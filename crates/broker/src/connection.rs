@@ -113,7 +113,7 @@ impl Connection {
     /// Call it for a fork connection whose fetch session has `partition_count` partitions.
     pub(crate) fn reserve_memory(&mut self, partition_count: usize) -> io::Result<()> {
         let result = self.memory.reserve_partitions(partition_count);
-        result.map_err(|reason| self.client.refuse_connection(reason))
+        result.map_err(|reason| self.client.refuse_for_memory(reason))
     }
 
     /// Call it before a request that has been read may wait for fork work.

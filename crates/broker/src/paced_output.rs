@@ -45,6 +45,8 @@ impl Connection {
     ) -> io::Result<()> {
         // A service's first request for a topic can arrive on the fork pool. Its response is production's.
         let class = class.min(self.client.get_class());
+        let is_long_write = self.client.has_fork_traffic && self.output.len() >= MIN_PACED_SIZE;
+        let _uses = is_long_write.then(|| self.track_fetched_forks());
         let mut permit = self.response_permit.take();
         let reserved_bytes = permit.as_ref().map_or(0, MemoryPermit::get_byte_count);
         if class == TrafficClass::Fork

@@ -77,7 +77,7 @@ impl Client {
             return Ok(reservation.await);
         }
         timeout(FORK_ADMISSION_TIMEOUT, reservation).await.map_err(|_| {
-            self.refuse_connection(format!(
+            self.refuse_for_memory(format!(
                 "a fork request of {byte_count} bytes got no memory within {FORK_ADMISSION_TIMEOUT:?}"
             ))
         })
@@ -94,6 +94,8 @@ impl Client {
             Some(permit) => permit.memory_use,
             None => permit.insert(self.reserve_request_memory(frame_size).await?).memory_use,
         };
+        let _use = (self.principal.is_agent() || self.has_fork_traffic)
+            .then(|| self.access.track_own_forks(&self.principal));
         let (start_time, interval) = (Instant::now(), memory_use.get_progress_interval());
         loop {
             let min_received_size = frames.get_received_size() + MIN_PROGRESS_BYTES;
@@ -104,11 +106,17 @@ impl Client {
             let is_slow = received_size < min_received_size
                 || (memory_use == MemoryUse::AgentRequest && elapsed >= FORK_WORK_TIMEOUT);
             if is_slow && self.access.admission.memory.get_budget(memory_use).has_waiters() {
-                return Err(self.refuse_connection(format!(
+                return Err(self.refuse_for_memory(format!(
                     "only {received_size} of a request's {frame_size} bytes arrived in {elapsed:?}, and others wait for its memory"
                 )));
             }
         }
+    }
+
+    /// The refused requests are unread, so they count as a use of all the principal's forks.
+    pub(crate) fn refuse_for_memory(&self, reason: String) -> io::Error {
+        self.access.directory.uses.record_use(self.principal.create_fork_use(None));
+        self.refuse_connection(reason)
     }
 
     pub(crate) fn refuse_connection(&self, reason: String) -> io::Error {

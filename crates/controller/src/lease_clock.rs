@@ -7,40 +7,97 @@ use std::time::Duration;
 
 use forklog_cluster::Result;
 use forklog_cluster::protocol::{ForkUse, RELEASE_0_2_VERSION, UseReport, UsedForks};
-use forklog_core::catalog::{Catalog, CatalogCommand, MAX_TICK_MS};
+use forklog_core::catalog::{Catalog, CatalogCommand, ForkScope, MAX_TICK_MS};
+use forklog_core::fork::ForkDescriptor;
 use forklog_core::{NodeId, TopicId};
 use forklog_replication::ReplicaError;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep_until};
 
-use crate::fork_summaries::list_fork_ids;
 use crate::machine::CONTROLLER_GROUP_ID;
 use crate::replica::CatalogReplica;
 
 /// The clock stops this far past the time that all nodes have reported.
 const MAX_UNREPORTED_MS: u64 = 2000;
 const MAX_REPORT_AGE: Duration = Duration::from_secs(5);
-/// A member counts as dead once no reporting node has heard from it for this long. That exceeds the
-/// 60 s for which librdkafka waits for a silent broker before it looks for the new leader.
-const DEAD_NODE_TIMEOUT: Duration = Duration::from_secs(75);
 /// Bounds one call on the controller's task.
 const USES_PER_READ: usize = 1024;
+const FORKS_PER_READ: usize = 10_000;
 pub(crate) const MAX_QUEUED_REPORT_COUNT: usize = 4096;
 
-fn list_due_renewals(catalog: &Catalog, uses: &[ForkUse]) -> BTreeSet<TopicId> {
-    let list_ids = |ForkUse { forks, scope }: &ForkUse| match forks {
-        UsedForks::OwnedBy(owner) => list_fork_ids(catalog, owner, scope),
-        UsedForks::One(key) => {
-            Vec::from_iter(key.find_fork(catalog).map(|fork| fork.descriptor.id))
+fn is_renewal_due(catalog: &Catalog, fork: &ForkDescriptor) -> bool {
+    catalog.get_covered_ms(fork.id) == Some(0)
+}
+
+/// Returns `None` if `fork_use` can have more than [`FORKS_PER_READ`] forks.
+fn list_used_forks<'a>(
+    catalog: &'a Catalog,
+    fork_use: &ForkUse,
+) -> Option<Vec<&'a ForkDescriptor>> {
+    let forks = match (&fork_use.forks, &fork_use.scope) {
+        (UsedForks::One(key), _) => Vec::from_iter(key.find_fork(catalog)),
+        (UsedForks::ParentOf(key), _) => {
+            let parent_id = key.find_fork(catalog).map(|fork| fork.descriptor.parent_id);
+            Vec::from_iter(parent_id.and_then(|id| catalog.get_fork_by_id(id)))
         }
+        // They share one lease.
+        (UsedForks::OwnedBy(_), ForkScope::Branch(branch_id)) => {
+            catalog.iter_branch_forks(*branch_id).take(1).collect()
+        }
+        (UsedForks::OwnedBy(owner), _) => {
+            catalog.iter_forks_of(owner).take(FORKS_PER_READ + 1).collect()
+        }
+        (UsedForks::All, _) => return None,
     };
-    let is_due = |(fork_id, fork_use): &(TopicId, &ForkUse)| {
-        let fork = catalog.get_fork_by_id(*fork_id);
-        catalog.get_covered_ms(*fork_id) == Some(0)
-            && fork.is_some_and(|fork| fork_use.scope.contains_fork(&fork.descriptor))
+    (forks.len() <= FORKS_PER_READ).then(|| forks.iter().map(|fork| &*fork.descriptor).collect())
+}
+
+/// Returns the forks of `uses` that are due for a renewal, and the uses that need a scan.
+fn list_due_renewals(catalog: &Catalog, uses: Vec<ForkUse>) -> (Vec<TopicId>, Vec<ForkUse>) {
+    let (mut fork_ids, mut wide_uses) = (BTreeSet::new(), Vec::new());
+    for fork_use in uses {
+        match list_used_forks(catalog, &fork_use) {
+            Some(mut forks) => {
+                forks.retain(|fork| {
+                    fork_use.scope.contains_fork(fork) && is_renewal_due(catalog, fork)
+                });
+                fork_ids.extend(forks.iter().map(|fork| fork.id));
+            }
+            None => wide_uses.push(fork_use),
+        }
+    }
+    (Vec::from_iter(fork_ids), wide_uses)
+}
+
+/// Scans [`FORKS_PER_READ`] forks after `after_name`. Returns those of `wide_uses` that are due for a
+/// renewal, and the name after which the scan continues.
+fn scan_due_renewals(
+    catalog: &Catalog,
+    wide_uses: &[ForkUse],
+    after_name: &str,
+) -> (Vec<TopicId>, Option<String>) {
+    let is_used = |fork: &ForkDescriptor| {
+        wide_uses.iter().filter(|item| item.scope.contains_fork(fork)).any(|item| {
+            match &item.forks {
+                UsedForks::OwnedBy(name) => {
+                    fork.owner == *name || fork.shared_with.iter().any(|user| user.name == *name)
+                }
+                _ => true,
+            }
+        })
     };
-    let uses = uses.iter().flat_map(|item| list_ids(item).into_iter().map(move |id| (id, item)));
-    uses.filter(is_due).map(|(fork_id, _)| fork_id).collect()
+    let forks = catalog.iter_forks_after(after_name).take(FORKS_PER_READ);
+    let forks = Vec::from_iter(forks.map(|fork| &*fork.descriptor));
+    let due_forks = forks.iter().filter(|fork| is_used(fork) && is_renewal_due(catalog, fork));
+    let last_name = forks.get(FORKS_PER_READ - 1).map(|fork| fork.name.clone());
+    (due_forks.map(|fork| fork.id).collect(), last_name)
+}
+
+async fn renew_forks(replica: &CatalogReplica, fork_ids: Vec<TopicId>) -> Result<()> {
+    if !fork_ids.is_empty() {
+        replica.commit(&CatalogCommand::RenewForks { fork_ids, lease_ms: None }).await?;
+    }
+    Ok(())
 }
 
 /// Renews the leases of the report's forks, and returns the clock's time.
@@ -52,14 +109,21 @@ pub(crate) async fn accept_uses(
     if !replica.is_leader() {
         return Err(ReplicaError::NotLeader.into());
     }
+    let mut wide_uses = Vec::new();
     for uses in std::mem::take(&mut report.uses).chunks(USES_PER_READ) {
         let uses = uses.to_vec();
-        let list_ids = move |catalog: &Catalog| Vec::from_iter(list_due_renewals(catalog, &uses));
-        let fork_ids = replica.read_confirmed(list_ids).await?;
-        if !fork_ids.is_empty() {
-            let command = CatalogCommand::RenewForks { fork_ids, lease_ms: None };
-            replica.commit(&command).await?;
-        }
+        let list_ids = move |catalog: &Catalog| list_due_renewals(catalog, uses);
+        let (fork_ids, unlisted_uses) = replica.read_confirmed(list_ids).await?;
+        renew_forks(replica, fork_ids).await?;
+        wide_uses.extend(unlisted_uses);
+    }
+    let mut next_name = (!wide_uses.is_empty()).then(String::new);
+    while let Some(after_name) = next_name {
+        let uses = wide_uses.clone();
+        let scan_forks = move |catalog: &Catalog| scan_due_renewals(catalog, &uses, &after_name);
+        let (fork_ids, last_name) = replica.read_confirmed(scan_forks).await?;
+        renew_forks(replica, fork_ids).await?;
+        next_name = last_name;
     }
     let clock_ms = replica.read_local(Catalog::get_clock_ms).await;
     // A forced recovery can set the clock back.
@@ -72,39 +136,23 @@ pub(crate) async fn accept_uses(
 #[derive(Default)]
 struct ReportTable {
     reports: BTreeMap<NodeId, (UseReport, Instant)>,
-    /// When a reporting node last had each member among its live nodes.
-    last_live_times: BTreeMap<NodeId, Instant>,
 }
 
 impl ReportTable {
-    /// The time of the clock up to which all uses are known. It is 0 while a shard has no known
-    /// leader, since that can be a node that is cut off, and its clients can reach no other. It is also
-    /// 0 while all replay nodes are down.
+    /// The time of the clock up to which all uses are known. It is 0 while a member is silent, since a
+    /// dead node cannot be told from one that only its clients reach. It is also 0 while clients
+    /// cannot use their forks: a shard has no known leader, or no replay node serves.
     fn find_reported_ms(&mut self, replica: &CatalogReplica) -> u64 {
         let (map, view, now) =
             (replica.cluster.map.load(), replica.cluster.gossip.get_view(), Instant::now());
         self.reports.retain(|_, (_, time)| now - *time < MAX_REPORT_AGE);
-        let get_reported_ms = |node_id| {
-            let mut reports = self.reports.values();
-            let last_live_time = self.last_live_times.entry(node_id).or_insert(now);
-            let is_live = match map.replay.nodes.get(&node_id) {
-                Some(node) => node.is_available,
-                None => {
-                    view.live_nodes.contains_key(&node_id)
-                        || reports.any(|(report, _)| !report.absent_node_ids.contains(&node_id))
-                }
-            };
-            if is_live {
-                *last_live_time = now;
-            }
-            (now - *last_live_time < DEAD_NODE_TIMEOUT)
-                .then(|| self.reports.get(&node_id).map_or(0, |(report, _)| report.clock_ms))
-        };
+        let get_reported_ms =
+            |node_id| self.reports.get(&node_id).map_or(0, |(report, _)| report.clock_ms);
         let storage_ids = map.topology.iter_members().map(|(node_id, _)| node_id);
         let node_ids = storage_ids.chain(map.replay.iter_members().map(|(node_id, _)| node_id));
         let are_agents_served =
             !map.replay.is_in_use() || map.replay.iter_serving_ids().next().is_some();
-        let reported_ms = node_ids.filter_map(get_reported_ms).min().filter(|_| are_agents_served);
+        let reported_ms = node_ids.map(get_reported_ms).min().filter(|_| are_agents_served);
         let has_leader = |shard_id| view.get_shard(shard_id).leader.is_some();
         reported_ms.filter(|_| (0..map.topology.active_shard_count).all(has_leader)).unwrap_or(0)
     }

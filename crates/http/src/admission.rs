@@ -69,7 +69,7 @@ pub(crate) async fn run_as_fork_work(
     let handle_request = async move |caller: Caller| {
         caller.node.admit_fork_work(&caller.principal, ForkWork::Request).await;
         let (parts, body) = request.into_parts();
-        let (body, _reservation) = caller.read_body(body, MAX_BODY_BYTES).await?;
+        let (body, _reservation) = caller.read_body(body, MAX_BODY_BYTES, None).await?;
         ApiResult::Ok(next.run(Request::from_parts(parts, body.into())).await)
     };
     Ok(caller.pace_response(caller.spawn_work(handle_request(caller.clone())).await?))
@@ -131,10 +131,12 @@ impl Caller {
         Response::from_parts(parts, Body::from_stream(slices))
     }
 
+    /// The upload is a use of the fork `name`, or without it of all the principal's forks.
     pub async fn read_body(
         &self,
         body: Body,
         max_bytes: usize,
+        name: Option<&str>,
     ) -> Result<(Bytes, Option<Reservation>), AdminError> {
         let too_large = || {
             let message = format!("the request body exceeds {max_bytes} bytes");
@@ -145,6 +147,8 @@ impl Caller {
             length if length > max_bytes as u64 => return Err(too_large()),
             length => length as u32,
         };
+        let _use = (self.class == TrafficClass::Fork)
+            .then(|| self.node.track_forks(&self.principal, name));
         let reservation = self.reserve_bytes(length).await?;
         let message = match timeout(BODY_TIMEOUT, Limited::new(body, max_bytes).collect()).await {
             Ok(Ok(body)) => return Ok((body.to_bytes(), Some(reservation))),

@@ -1,6 +1,6 @@
 //! Who sent a request.
 
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 
 use axum::extract::{Request, State};
 use axum::http::uri::Authority;
@@ -8,7 +8,7 @@ use axum::http::{HeaderMap, HeaderValue, header};
 use axum::middleware::Next;
 use axum::response::Response;
 use forklog_api::{AdminError, AdminErrorKind, AdminRequest, AdminResponse, is_loopback_host};
-use forklog_server::{ForkWork, NodeHandle, Principal, TrafficClass};
+use forklog_server::{ForkWork, NodeHandle, Principal, TrafficClass, UseGuard};
 
 use crate::Server;
 use crate::connection::ConnectionUse;
@@ -29,6 +29,8 @@ pub(crate) struct Caller {
     request_id: Option<HeaderValue>,
     pub class: TrafficClass,
     pub connection_use: ConnectionUse,
+    /// The forks of the latest call that used any. A paced response holds a clone until it ends.
+    fork_uses: Arc<Mutex<Vec<UseGuard>>>,
 }
 
 pub(crate) fn get_header<'a>(
@@ -102,6 +104,7 @@ pub(crate) async fn authenticate(
         request_id: headers.get(REQUEST_ID_HEADER).or(headers.get(IDEMPOTENCY_KEY_HEADER)).cloned(),
         class: TrafficClass::Fork,
         connection_use: ConnectionUse::from_request(&request),
+        fork_uses: Arc::default(),
         server,
         node,
     };
@@ -116,6 +119,10 @@ impl Caller {
     /// Call it within [`Self::spawn_work`].
     pub async fn execute_admin(&self, request: AdminRequest) -> Result<AdminResponse, AdminError> {
         if self.class == TrafficClass::Fork {
+            let guards = self.node.track_admin_request(&self.principal, &request);
+            if !guards.is_empty() {
+                *self.fork_uses.lock().expect("no holder panics") = guards;
+            }
             let work = ForkWork::from_admin_request(&request);
             self.node.admit_fork_work(&self.principal, work).await;
         }

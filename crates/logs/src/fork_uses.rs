@@ -2,25 +2,72 @@
 //! failed, was abandoned, or is still in progress. Leases run only as far as every node has
 //! reported: see `controller/src/lease_clock.rs`.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use forklog_cluster::Cluster;
-use forklog_cluster::protocol::{ForkUse, TopicKey, UseReport, UsedForks};
+use forklog_cluster::protocol::{ForkUse, RELEASE_0_3_VERSION, TopicKey, UseReport, UsedForks};
+use forklog_core::catalog::ForkScope;
 use tokio::sync::mpsc;
 use tokio::time::Instant;
 
 /// The slack of a lease covers a request that is shorter than this.
 const MIN_REPORTED_DURATION: Duration = Duration::from_secs(1);
 const MAX_PENDING_USE_COUNT: usize = 32_768;
+/// In a full report, a scope with more uses than this is reported as a whole.
+const MAX_SCOPE_USE_COUNT: usize = 1024;
 /// No stored name is longer.
 const MAX_NAME_LENGTH: usize = 512;
 
 fn has_oversized_name(fork_use: &ForkUse) -> bool {
-    matches!(&fork_use.forks, UsedForks::One(TopicKey::Name(name)) | UsedForks::OwnedBy(name)
+    matches!(&fork_use.forks, UsedForks::One(TopicKey::Name(name))
+            | UsedForks::ParentOf(TopicKey::Name(name))
+            | UsedForks::OwnedBy(name)
             if name.len() > MAX_NAME_LENGTH)
+}
+
+fn create_use_of_scope(scope: ForkScope) -> ForkUse {
+    let forks = match &scope {
+        ForkScope::All => UsedForks::All,
+        ForkScope::User(user) => UsedForks::OwnedBy(user.name.clone()),
+        ForkScope::Branch(_) => UsedForks::OwnedBy(String::new()),
+    };
+    ForkUse { forks, scope }
+}
+
+/// At most [`MAX_PENDING_USE_COUNT`] uses, which cover every use that was inserted.
+#[derive(Default)]
+struct PendingUses {
+    uses: BTreeSet<ForkUse>,
+    /// `uses` covers all forks of these scopes.
+    merged_scopes: BTreeSet<ForkScope>,
+}
+
+impl PendingUses {
+    fn insert_use(&mut self, fork_use: &ForkUse) {
+        if !self.merged_scopes.contains(&fork_use.scope) {
+            self.uses.insert(fork_use.clone());
+        }
+        if self.uses.len() > MAX_PENDING_USE_COUNT {
+            self.merge_largest_scopes();
+        }
+    }
+
+    /// Replaces the uses of each large scope with one. If that frees less than half of the report,
+    /// it replaces all uses.
+    fn merge_largest_scopes(&mut self) {
+        let mut use_counts = BTreeMap::<&ForkScope, usize>::new();
+        self.uses.iter().for_each(|item| *use_counts.entry(&item.scope).or_default() += 1);
+        use_counts.retain(|_, count| *count > MAX_SCOPE_USE_COUNT);
+        self.merged_scopes.extend(use_counts.into_keys().cloned());
+        self.uses.retain(|item| !self.merged_scopes.contains(&item.scope));
+        if self.uses.len() + self.merged_scopes.len() > MAX_PENDING_USE_COUNT / 2 {
+            (self.uses, self.merged_scopes) = (BTreeSet::new(), [ForkScope::All].into());
+        }
+        self.uses.extend(self.merged_scopes.iter().cloned().map(create_use_of_scope));
+    }
 }
 
 struct TrackedUse {
@@ -80,7 +127,7 @@ pub struct UseReporter {
     receiver: mpsc::UnboundedReceiver<Arc<TrackedUse>>,
     active_uses: Vec<Arc<TrackedUse>>,
     /// No acknowledged report has these.
-    pending_uses: BTreeSet<ForkUse>,
+    pending_uses: PendingUses,
     /// The time of the lease clock in the last acknowledgement.
     clock_ms: u64,
 }
@@ -94,8 +141,8 @@ impl UseReporter {
             {
                 return false;
             }
-            if tracked.due_time <= now && self.pending_uses.len() < MAX_PENDING_USE_COUNT {
-                self.pending_uses.insert(tracked.fork_use.clone());
+            if tracked.due_time <= now {
+                self.pending_uses.insert_use(&tracked.fork_use);
             }
             tracked.due_time > now || Arc::strong_count(tracked) > 1
         });
@@ -105,10 +152,15 @@ impl UseReporter {
         self.collect_uses();
         let (map, view) = (cluster.map.load(), cluster.gossip.get_view());
         let member_ids = map.topology.iter_members().map(|(node_id, _)| node_id);
+        let (uses, omitted_uses): (Vec<_>, Vec<_>) =
+            self.pending_uses.uses.iter().cloned().partition(|item| {
+                map.protocol_version >= RELEASE_0_3_VERSION
+                    || matches!(item.forks, UsedForks::One(_) | UsedForks::OwnedBy(_))
+            });
         UseReport {
             node_id: cluster.config.node_id,
-            clock_ms: self.clock_ms,
-            uses: self.pending_uses.iter().cloned().collect(),
+            clock_ms: if omitted_uses.is_empty() { self.clock_ms } else { 0 },
+            uses,
             absent_node_ids: member_ids.filter(|id| !view.live_nodes.contains_key(id)).collect(),
         }
     }
@@ -116,6 +168,33 @@ impl UseReporter {
     /// The controller has accepted the last report when its lease clock was at `clock_ms`.
     pub fn acknowledge_report(&mut self, clock_ms: u64) {
         self.clock_ms = clock_ms;
-        self.pending_uses.clear();
+        self.pending_uses = PendingUses::default();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn create_use(fork_id: usize, branch_id: usize) -> ForkUse {
+        ForkUse { scope: ForkScope::Branch(branch_id as u64), ..ForkUse::from_id(fork_id as u64) }
+    }
+
+    #[test]
+    fn overflow_merges_only_the_scope_that_caused_it() {
+        let mut pending = PendingUses::default();
+        pending.insert_use(&create_use(0, 1));
+        (0..3 * MAX_PENDING_USE_COUNT).for_each(|id| pending.insert_use(&create_use(id, 2)));
+        pending.insert_use(&create_use(1, 1));
+        let merged_use = create_use_of_scope(ForkScope::Branch(2));
+        assert!(pending.uses == [create_use(0, 1), create_use(1, 1), merged_use].into());
+    }
+
+    #[test]
+    fn overflow_by_many_scopes_uses_all_forks() {
+        let mut pending = PendingUses::default();
+        (0..3 * MAX_PENDING_USE_COUNT).for_each(|id| pending.insert_use(&create_use(id, id)));
+        assert!(pending.uses.len() <= MAX_PENDING_USE_COUNT);
+        assert!(pending.uses.contains(&create_use_of_scope(ForkScope::All)));
     }
 }

@@ -1,6 +1,7 @@
 //! A forklog node: start-up, the wiring of its layers, and the dispatch of peer requests. All of its
 //! I/O goes through [`forklog_env::Environment`].
 
+mod fork_uses;
 mod handle;
 mod metrics;
 mod peer_requests;
@@ -15,6 +16,7 @@ pub use forklog_access::{BacklogMonitor, OriginTracker, Principal, RequestAttemp
 pub use forklog_admission::{ForkWork, MemoryPermit, MemoryUse};
 pub use forklog_cluster::TrafficClass;
 pub use forklog_core::catalog::{CatalogTime, RequestOrigin};
+pub use forklog_logs::UseGuard;
 pub use forklog_objects::check_store;
 
 pub use self::handle::NodeHandle;

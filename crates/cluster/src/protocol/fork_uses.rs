@@ -11,6 +11,10 @@ pub enum UsedForks {
     One(TopicKey),
     /// Those of the principal with this name, or of its branch.
     OwnedBy(String),
+    /// The parent of this fork, which a promotion appends to. Since protocol version 5.
+    ParentOf(TopicKey),
+    /// It replaces uses that exceed the size of a report. Since protocol version 5.
+    All,
 }
 
 /// It renews only the forks within `scope`.
@@ -33,6 +37,6 @@ pub struct UseReport {
     /// With `uses`, the controller knows each use on this node up to this time of the lease clock.
     pub clock_ms: u64,
     pub uses: Vec<ForkUse>,
-    /// The members from which this node has no recent report.
+    /// The members from which this node has no recent report. Only release 0.2 reads it.
     pub absent_node_ids: Vec<NodeId>,
 }

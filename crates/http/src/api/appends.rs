@@ -54,7 +54,7 @@ async fn append(
     let idempotency_key = get_header(&headers, "idempotency-key")?.map(str::to_owned);
     caller.select_class(&name);
     let receipt = caller.clone().spawn_work(async move {
-        let (body, _reservation) = caller.read_body(body, MAX_APPEND_BYTES).await?;
+        let (body, _reservation) = caller.read_body(body, MAX_APPEND_BYTES, Some(&name)).await?;
         let AppendBody { records, expected_offset } = parse_json(&body)?;
         drop(body);
         if expected_offset.zip(parameters.expected_offset).is_some_and(|(a, b)| a != b) {

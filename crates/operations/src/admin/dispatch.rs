@@ -56,21 +56,6 @@ fn is_open_to_all_roles(request: &AdminRequest) -> bool {
     )
 }
 
-/// The topic or fork whose lease the request renews.
-fn get_used_name(request: &AdminRequest) -> Option<&str> {
-    match request {
-        AdminRequest::ReadRecords(request) => Some(&request.name),
-        AdminRequest::WaitForRecords { name, .. } => Some(name),
-        AdminRequest::SearchRecords(request) => Some(&request.name),
-        AdminRequest::AppendRecords(request) => Some(&request.name),
-        AdminRequest::CreateFork(request) => Some(&request.parent),
-        AdminRequest::DiffFork(request) => Some(&request.name),
-        AdminRequest::PromoteFork(request) => Some(&request.name),
-        AdminRequest::RenewFork { name, .. } => Some(name),
-        _ => None,
-    }
-}
-
 pub async fn execute_admin(
     operations: &Operations,
     principal: &Principal,
@@ -81,9 +66,7 @@ pub async fn execute_admin(
     if dependence != MapDependence::None {
         access.cluster.wait_for_first_map().await?;
     }
-    let track_use =
-        |name| access.directory.uses.track_request(principal.create_fork_use(Some(name)));
-    let _use = get_used_name(&request).map(track_use);
+    let _uses = access.track_admin_request(principal, &request);
     if !is_open_to_all_roles(&request) {
         let check_role = || async { principal.require_admin() };
         access

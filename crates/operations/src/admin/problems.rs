@@ -148,7 +148,11 @@ fn explain_absence(view: &ClusterView, node_id: NodeId, replica_count: u32) -> P
             format!("its last report was {age_s} s ago, and {state}")
         },
     );
-    (Health::Degraded, format!("node {node_id} is down, with {replica_count} replicas: {cause}"))
+    let message = format!(
+        "node {node_id} is down, with {replica_count} replicas: {cause}; no fork expires until it \
+         returns or is removed"
+    );
+    (Health::Degraded, message)
 }
 
 /// `lagging_count` of its replicas are not in sync with their leaders.

@@ -20,8 +20,9 @@ fn is_use(request: &Request) -> bool {
     )
 }
 
-/// A creation and each successful use guarantee a whole lease. During `link_cuts` all nodes are
-/// still connected through others, so continuous use guarantees half a lease even if it fails.
+/// A creation and each successful use guarantee a whole lease. So does each failed attempt of a
+/// continuous use that reached a node: it got a reply, or it ran during one of `link_cuts`, which
+/// affect no client.
 pub fn compute_lease_ends<'a>(
     incarnation: &Incarnation<'a>,
     link_cuts: &[Range<u64>],
@@ -39,15 +40,14 @@ pub fn compute_lease_ends<'a>(
         let is_during = |cut: &Range<u64>| {
             cut.contains(&operation.invoked_ns) && cut.contains(&operation.completed_ns)
         };
-        let duration_ns = if operation.outcome.is_ok() {
-            lease_ns
-        } else if operation.context.is_continuous_use && link_cuts.iter().any(is_during) {
-            lease_ns / 2
-        } else {
+        let has_reply =
+            operation.outcome.get_failure().is_some_and(|item| item.error_code.is_some());
+        let has_reached_node = has_reply || link_cuts.iter().any(is_during);
+        if !(operation.outcome.is_ok() || operation.context.is_continuous_use && has_reached_node) {
             continue;
-        };
+        }
         if shows_presence(operation) || operation.completed_ns < end_ns {
-            end_ns = end_ns.max(operation.invoked_ns.saturating_add(duration_ns));
+            end_ns = end_ns.max(operation.invoked_ns.saturating_add(lease_ns));
             samples.push((operation.completed_ns, end_ns, operation));
         }
     }

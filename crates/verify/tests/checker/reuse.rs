@@ -3,7 +3,7 @@
 use forklog_verify::Promise;
 use forklog_verify::history::{Batch, Request, Setting};
 use kafka_protocol::ResponseError::{
-    DuplicateSequenceNumber, OffsetOutOfRange, UnknownTopicOrPartition,
+    DuplicateSequenceNumber, NotLeaderOrFollower, OffsetOutOfRange, UnknownTopicOrPartition,
 };
 
 use crate::builder::*;
@@ -161,7 +161,7 @@ fn detects_final_answers_from_an_old_cluster_map() {
 }
 
 #[test]
-fn counts_failed_uses_of_a_fork_only_during_a_link_cut() {
+fn counts_unanswered_uses_of_a_fork_only_during_a_link_cut() {
     let mut builder = Builder::new();
     builder.fork("a", "main");
     for _ in 0..8 {
@@ -173,4 +173,20 @@ fn counts_failed_uses_of_a_fork_only_during_a_link_cut() {
         .add("", Request::CutLink, DONE)
         .overlap_previous(9)
         .assert_violates(Promise::ForkExists);
+}
+
+#[test]
+fn counts_a_refused_use_of_a_fork_for_a_whole_lease() {
+    let mut builder = Builder::new();
+    builder.fork("a", "main");
+    for _ in 0..4 {
+        builder.advance_time(LEASE_MS * 3 / 4).refuse_read("a", 0, NotLeaderOrFollower);
+        builder.set_context(|context| context.is_continuous_use = true);
+    }
+    builder.advance_time(LEASE_MS * 3 / 4);
+    builder
+        .clone()
+        .refuse_read("a", 0, UnknownTopicOrPartition)
+        .assert_violates(Promise::ForkExists);
+    builder.advance_time(LEASE_MS / 2).refuse_read("a", 0, UnknownTopicOrPartition).assert_legal();
 }

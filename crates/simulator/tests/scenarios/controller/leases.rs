@@ -8,7 +8,7 @@ use forklog_client::protocol::messages::join_group_request::JoinGroupRequestProt
 use forklog_client::protocol::messages::{
     GroupId, HeartbeatRequest, JoinGroupRequest, SyncGroupRequest,
 };
-use forklog_client::{FetchOptions, ForkOptions, OffsetQuery, TopicPartition};
+use forklog_client::{Connection, FetchOptions, ForkOptions, OffsetQuery, TopicPartition};
 use forklog_simulator::{ClusterSettings, Node, wait_until};
 use futures::future::{join, join_all};
 use serde_json::json;
@@ -43,6 +43,40 @@ impl Scenario {
         let status = self.get_roles().await?.0.get_cluster_status().await?;
         Ok(self.cluster.get_node(status.controller_leader.context("no controller")?))
     }
+}
+
+/// Returns the heartbeat of a new member that subscribes to `names`.
+async fn join_group(
+    connection: &Connection,
+    group: &str,
+    names: &[String],
+) -> Result<HeartbeatRequest> {
+    let group_id = GroupId(group.to_owned().into());
+    let mut subscription = [&[0, 0][..], &(names.len() as u32).to_be_bytes()].concat();
+    for name in names {
+        subscription.extend((name.len() as u16).to_be_bytes().into_iter().chain(name.bytes()));
+    }
+    subscription.extend([0; 4]);
+    let protocol = JoinGroupRequestProtocol::default()
+        .with_name("range".into())
+        .with_metadata(subscription.into());
+    let mut request = JoinGroupRequest::default()
+        .with_group_id(group_id.clone())
+        .with_session_timeout_ms(10_000)
+        .with_rebalance_timeout_ms(10_000)
+        .with_protocol_type("consumer".into())
+        .with_protocols(vec![protocol]);
+    request.member_id = connection.send(&request).await?.member_id;
+    let member = connection.send(&request).await?;
+    let sync = SyncGroupRequest::default()
+        .with_group_id(group_id.clone())
+        .with_generation_id(member.generation_id)
+        .with_member_id(member.member_id.clone());
+    assert_eq!(connection.send(&sync).await?.error_code, 0);
+    Ok(HeartbeatRequest::default()
+        .with_group_id(group_id)
+        .with_generation_id(member.generation_id)
+        .with_member_id(member.member_id))
 }
 
 #[test]
@@ -146,14 +180,34 @@ fn fetch_that_waits_for_longer_than_the_lease_keeps_its_fork() {
 }
 
 #[test]
-fn dead_node_delays_expiry_by_a_bounded_time() {
+fn fork_outlives_any_isolation_of_the_node_that_its_client_reaches() {
     run_scenario(async |scenario| {
         let node = scenario.cluster.list_other_nodes(scenario.find_lease_clock_node().await?)[0];
-        scenario.create_leased_fork(FORK, TOPIC, 3).await?;
-        node.host.kill_process();
-        // Until then, a default librdkafka client can still be waiting for that node.
-        sleep(Duration::from_secs(65)).await;
+        scenario.create_leased_fork(FORK, TOPIC, 15).await?;
+        scenario.cluster.isolate_node(node);
+        let limits = PageLimits { record_count: 1, byte_count: 1, max_value_bytes: None };
+        let request = AdminRequest::ReadRecords(ReadRequest::new(FORK.into(), 0, limits));
+        for _ in 0..20 {
+            sleep(Duration::from_secs(10)).await;
+            assert!(node.execute_admin(request.clone()).await.is_err());
+        }
+        scenario.cluster.get_network().heal_links(1.0);
+        sleep(Duration::from_secs(14)).await;
         assert_eq!(scenario.list_live_forks().await?, [FORK]);
+        scenario.wait_for_expiry(FORK, Duration::from_secs(25)).await
+    });
+}
+
+#[test]
+fn dead_node_delays_expiry_until_its_removal() {
+    let settings = ClusterSettings { node_count: 4, ..ClusterSettings::default() };
+    run_scenario_with(&settings, async |scenario| {
+        let node = scenario.cluster.list_other_nodes(scenario.find_lease_clock_node().await?)[0];
+        scenario.create_leased_fork(FORK, TOPIC, 3).await?;
+        node.destroy();
+        sleep(Duration::from_secs(120)).await;
+        assert_eq!(scenario.list_live_forks().await?, [FORK]);
+        scenario.client.execute_admin(AdminRequest::RemoveNode { node_id: node.get_id() }).await?;
         scenario.wait_for_expiry(FORK, Duration::from_secs(25)).await
     });
 }
@@ -163,29 +217,26 @@ fn heartbeats_of_a_member_that_fetches_nothing_keep_its_fork() {
     run_scenario(async |scenario| {
         let connection = scenario.connect(scenario.get_roles().await?.0).await?;
         scenario.create_leased_fork(FORK, TOPIC, 5).await?;
-        let (group_id, name_length) = (GroupId("readers".into()), FORK.len() as u8);
-        let subscription = [&[0, 0, 0, 0, 0, 1, 0, name_length], FORK.as_bytes(), &[0; 4]].concat();
-        let protocol = JoinGroupRequestProtocol::default()
-            .with_name("range".into())
-            .with_metadata(subscription.into());
-        let mut request = JoinGroupRequest::default()
-            .with_group_id(group_id.clone())
-            .with_session_timeout_ms(10_000)
-            .with_rebalance_timeout_ms(10_000)
-            .with_protocol_type("consumer".into())
-            .with_protocols(vec![protocol]);
-        request.member_id = connection.send(&request).await?.member_id;
-        let member = connection.send(&request).await?;
-        let sync = SyncGroupRequest::default()
-            .with_group_id(group_id.clone())
-            .with_generation_id(member.generation_id)
-            .with_member_id(member.member_id.clone());
-        assert_eq!(connection.send(&sync).await?.error_code, 0);
-        let heartbeat = HeartbeatRequest::default()
-            .with_group_id(group_id)
-            .with_generation_id(member.generation_id)
-            .with_member_id(member.member_id);
+        let heartbeat = join_group(&connection, "readers", &[FORK.into()]).await?;
         for _ in 0..10 {
+            assert_eq!(connection.send(&heartbeat).await?.error_code, 0);
+            sleep(Duration::from_secs(3)).await;
+        }
+        assert_eq!(scenario.list_live_forks().await?, [FORK]);
+        scenario.wait_for_expiry(FORK, Duration::from_secs(10)).await
+    });
+}
+
+#[test]
+fn heartbeat_keeps_its_fork_although_another_member_fills_the_report() {
+    run_scenario(async |scenario| {
+        let connection = scenario.connect(scenario.get_roles().await?.0).await?;
+        let missing_names = Vec::from_iter((0..33_000).map(|index| format!("missing-{index}")));
+        let wide_heartbeat = join_group(&connection, "wide", &missing_names).await?;
+        scenario.create_leased_fork(FORK, TOPIC, 5).await?;
+        let heartbeat = join_group(&connection, "readers", &[FORK.into()]).await?;
+        for _ in 0..5 {
+            assert_eq!(connection.send(&wide_heartbeat).await?.error_code, 0);
             assert_eq!(connection.send(&heartbeat).await?.error_code, 0);
             sleep(Duration::from_secs(3)).await;
         }
