@@ -43,6 +43,7 @@ Unless a row has figures, an option was only reasoned about.
 | Batches that 0.1 stored | Trusting the sequence keeps the loss. Refusing fails the retries in flight during an upgrade. | The leader reads that one batch before it answers. |
 
 Below protocol version 4, a new epoch is no longer checked, as in Kafka. Keeping the reads only for the length of an upgrade was not worth their code.
+[That was wrong](bug-upgrade-stores-resend-twice.md), and they are back.
 
 ## Gaps
 
@@ -87,8 +88,8 @@ The host's load average was 50 to 81 on 32 cores, so only the side-by-side runs 
 
 - **librdkafka's report without an offset.** Withholding the first success after each change of connection would prevent it, and would cost every
   partition a retry backoff at every leader move. Not built.
-- **A reused name still relies on three refusals.** The old log's producers can be in another shard, or deleted. A loss needs a librdkafka thread to stall
-  through those refusals, and to resume during the fourth attempt. The same holds for any gap of a librdkafka that sends Produce version 8 or lower.
+- **A reused name still relies on three refusals.** The old log's producers can be in another shard, or deleted. That [no longer makes librdkafka report
+  a missing batch](bug-librdkafka-reports-unstored-batch.md).
 - **Equal records under one sequence** are one batch to a log, even if the client meant two.
 - **kafkajs can resolve a `send()` to several partitions without sending one of them:** a retry skips each broker that has answered, even if a failed
   partition has moved there. No request reaches a node.

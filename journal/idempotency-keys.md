@@ -22,6 +22,8 @@ It is in the checkpoint. Only the command for conditional appends touches it, so
 
 ## When the table is full
 
+The two minutes of this section have [since become an hour](bug-idempotency-key-evicted-early.md).
+
 Evicting the oldest key unconditionally would turn load into silent duplicates. A full table evicts only
 a key that is two minutes old, and otherwise refuses the new append with 429. That caps a shard at
 65,536 / 120 = 546 keyed appends a second. A day's lifetime was dropped for an hour's: keys expire only

@@ -12,7 +12,7 @@ import pytest
 from support.clients import CODECS, ConfluentClient, make_values
 from support.cluster import Cluster
 from support.http import HttpClient, get_records_path
-from support.waiting import TIMEOUT_S
+from support.waiting import TIMEOUT_S, wait_until
 
 ALL_BYTES = bytes(range(256))
 
@@ -127,6 +127,20 @@ def test_expected_offset_admits_one_writer(api: HttpClient, topic: str) -> None:
     assert responses[1].parse_json()["error"]["end_offset"] == 1
     api.fetch_json("POST", get_records_path(topic), {"records": [{}]}, expected_offset=1)
     assert api.read_values(topic) == ["a", None]
+
+
+def test_expected_offset_needs_a_partition_after_the_topic_has_grown(
+    cluster: Cluster, confluent: ConfluentClient, api: HttpClient, name: str
+) -> None:
+    confluent.create_topic(name, 1)
+    path, body = f"/v1/topics/{name}/records", {"records": [{"key": "abc"}], "expected_offset": 0}
+    api.fetch_json("POST", path, body)
+    cluster.run_command("topic", "add-partitions", name, "--total", "7")
+    # The key now selects another partition, which also ends at 0.
+    new_path = get_records_path(name, 479470107 % 7)
+    wait_until(lambda: api.send_request("GET", new_path).status == 200, "the added partition")
+    assert api.send_request("POST", path, body).get_error() == (409, "conflict")
+    assert api.fetch_json("POST", new_path, body)["base_offset"] == 0
 
 
 def test_appends_by_key(confluent: ConfluentClient, api: HttpClient, name: str) -> None:

@@ -167,6 +167,16 @@ def test_batch_without_digest_is_compared_before_and_after_an_upgrade(tmp_path: 
             connection = raw.connect_leader(log)
             return produce_until_final(connection, log, batch)
 
+        # This producer's batch has no digest either, and it resends a record in a new epoch.
+        client.create_topic("resends")
+        stored = build_batch([b"a", b"b"], producer_id, timestamps=[1, 2])
+        resent = build_batch([b"b", b"c"], producer_id, epoch=1, timestamps=[2, 3])
+
+        def produce_resend(batch: bytes) -> tuple[int, int]:
+            return produce_until_final(raw.connect_leader("resends"), "resends", batch)
+
+        assert produce_resend(stored) == (ErrorCode.NONE, 0)
+        assert produce_resend(resent) == (ErrorCode.INVALID_RECORD, -1)
         for log in logs:
             assert produce_value(log, b"a", epoch=0) == (ErrorCode.NONE, 0)
             assert produce_value(log, b"b") == produce_value(log, b"b") == (ErrorCode.NONE, 1)
@@ -180,6 +190,7 @@ def test_batch_without_digest_is_compared_before_and_after_an_upgrade(tmp_path: 
             lambda: cluster.run_command("cluster", "status")["protocol_version"] == 4, "version 4"
         )
 
+        assert produce_resend(resent) == (ErrorCode.INVALID_RECORD, -1)
         for log in logs:
             for value, offset in [(b"b", 1), (b"c", 2)] * 2:
                 assert produce_value(log, value) == (ErrorCode.NONE, offset)

@@ -4,7 +4,9 @@ import contextlib
 import threading
 import time
 
+import confluent_kafka
 import pytest
+from kafka.protocol.metadata import ApiVersionsRequest
 
 from support.clients import Client, ConfluentClient, ConfluentProducer, make_records, make_values
 from support.cluster import Cluster
@@ -102,6 +104,62 @@ def test_gap_stays_retriable_while_its_predecessor_fails(
     assert produce_batches(connection, fork, first, second) == [(0, 0), (0, 1)]
 
 
+def test_librdkafka_reports_no_missing_batch_under_a_reused_name(
+    cluster: Cluster, confluent: ConfluentClient, topic: str
+) -> None:
+    """The first batch does not reach the log until later ones are acknowledged."""
+    first_released = threading.Event()
+
+    def handle_produce(request: bytes, forward: Forward) -> bytes:
+        if b"first-value" not in request or first_released.is_set():
+            return forward(request)
+        name, other_name = topic.encode(), topic.upper().encode()
+        response = forward(request.replace(name, other_name)).replace(other_name, name)
+        return set_error_code(response, topic, ErrorCode.NOT_ENOUGH_REPLICAS)
+
+    with (
+        run_proxy(cluster, handle_produce, lambda _: None) as address,
+        open_producer(address, {"batch.num.messages": 1}) as producer,
+    ):
+        producer.send_value(topic, 0, b"earlier-value")
+        producer.wait_for_outcomes(1)
+        producer.acknowledged.clear()
+        confluent.delete_topic(topic)
+        confluent.create_topic(topic)
+        for value in (b"first-value", b"second-value", b"third-value"):
+            producer.send_value(topic, 0, value)
+        producer.wait_for_outcomes(2)
+        first_released.set()
+        producer.wait_for_outcomes(3)
+        producer.send_value(topic, 0, b"later-value")
+    assert producer.errors == [confluent_kafka.KafkaError.INVALID_RECORD]
+    expected = make_records([b"second-value", b"third-value", b"later-value"])
+    assert confluent.read_topic(topic) == producer.acknowledged == expected
+
+
+@pytest.mark.parametrize(
+    ("software_name", "software_version"),
+    [("librdkafka", "1.9.2"), ("confluent-kafka-go", "2.3.0"), ("wrapper", "1-rdkafka-2.0.2")],
+)
+def test_librdkafka_skips_no_sequence_with_an_old_produce_version(
+    raw: RawClient, topic: str, software_name: str, software_version: str
+) -> None:
+    producer_id, connection = raw.allocate_producer_id(), raw.connect_leader(topic)
+    connection.call(
+        ApiVersionsRequest(
+            version=3, client_software_name=software_name, client_software_version=software_version
+        )
+    )
+
+    def produce_sequence(sequence: int) -> int:
+        request = build_produce(topic, build_batch([b"value"], producer_id, sequence), version=7)
+        return connection.call(request).responses[0].partition_responses[0].base_offset
+
+    assert produce_sequence(0) == 0
+    assert {produce_sequence(sequence) for sequence in [*[2] * 8, *range(3, 12)]} == {-1}
+    assert [produce_sequence(sequence) for sequence in (1, 2)] == [1, 2]
+
+
 def test_producer_newer_than_reused_name_must_start_at_zero(
     confluent: ConfluentClient, raw: RawClient, topic: str
 ) -> None:
@@ -197,3 +255,22 @@ def test_new_epoch_cannot_repeat_stored_record(
     assert [
         record.value for record in confluent.read_topic(fork) if record.value in values
     ] == values
+
+
+@pytest.mark.parametrize("mode", ["severed", "continuous"])
+def test_new_epoch_cannot_repeat_the_middle_of_a_stored_batch(
+    confluent: ConfluentClient, raw: RawClient, topic: str, fork: str, mode: str
+) -> None:
+    raw.append_values(topic, [b"inherited"])
+    confluent.create_fork(fork, topic, mode=mode)
+    producer_id, values = raw.allocate_producer_id(), make_values("a", 6)
+    for log in (topic, fork):
+        stored = build_batch(values, producer_id, timestamps=range(6))
+        assert raw.connect_leader(log).produce_batch(log, stored).error_code == ErrorCode.NONE
+        connection = raw.connect_leader(log)
+        for epoch, indexes in enumerate([range(2, 4), range(1, 2), range(1, 5)], 1):
+            selected = [values[index] for index in indexes]
+            batch = build_batch(selected, producer_id, epoch=epoch, timestamps=indexes)
+            assert connection.produce_batch(log, batch).error_code == ErrorCode.INVALID_RECORD
+        restamped = build_batch(values[2:4], producer_id, epoch=4, timestamps=[4, 5])
+        assert connection.produce_batch(log, restamped).error_code == ErrorCode.NONE

@@ -130,7 +130,6 @@ def test_handle_does_not_read_a_newer_fork_of_its_name(
         operation(service, handle)
 
 
-@pytest.mark.xfail(strict=True, reason="nodes do not compare the ID in ApiVersions yet")
 @pytest.mark.parametrize("has_producer", [False, True])
 def test_handle_does_not_append_to_a_newer_fork_of_its_name(
     service: forklog.Client,

@@ -41,7 +41,8 @@ impl NameResolver {
             }))
         };
         let principal = principal.clone();
-        let directory = permission.is_use().then(|| self.directory.clone());
+        let is_read = permission.is_use() && permission != Permission::Write;
+        let directory = is_read.then(|| self.directory.clone());
         async move {
             let target = lookup.await.map_err(|error| principal.strip_branch_name_from(error))?;
             // An ID must not reveal a name.
@@ -49,14 +50,8 @@ impl NameResolver {
                 return Err(TopicKey::Id(target.get_id()).create_missing_error());
             }
             principal.authorize(permission, &target)?;
-            match directory {
-                Some(directory) if permission == Permission::Write => {
-                    directory.owners_over_quota.check_append(&target)?
-                }
-                Some(directory) => {
-                    principal.authorize_followed_sources(&directory, &target).await?
-                }
-                None => {}
+            if let Some(directory) = directory {
+                principal.authorize_followed_sources(&directory, &target).await?;
             }
             Ok(target)
         }

@@ -24,6 +24,7 @@ use tokio::time::timeout;
 
 use crate::connection::{Connection, MAX_REQUEST_SIZE, create_protocol_error, decode_supported};
 use crate::responses::split_error;
+use crate::session::{ClientLibrary, PYTHON_PACKAGE_NAME};
 
 /// These two limit a client that must authenticate, until it has.
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -150,8 +151,16 @@ impl Connection {
     /// Call it with the connection's ApiVersions request.
     fn record_client_software(&mut self, header: &RequestHeader, body: Bytes) {
         let request = decode_supported::<ApiVersionsRequest>(ApiKey::ApiVersions, header, body);
-        self.produce_state.retries.is_sarama =
-            request.is_ok_and(|request| &*request.client_software_name == "sarama");
+        let request = request.unwrap_or_default();
+        if &*request.client_software_name == PYTHON_PACKAGE_NAME {
+            let fork_id = request.client_software_version.strip_prefix("fork-");
+            self.produce_state.bound_fork_id = fork_id.and_then(|text| text.parse().ok());
+        }
+        self.produce_state.retries.library = ClientLibrary::identify(
+            &request.client_software_name,
+            &request.client_software_version,
+            header.client_id.as_deref().unwrap_or_default(),
+        );
     }
 
     fn refuse_login(&self, error: RequestError) -> io::Error {

@@ -120,9 +120,9 @@ impl From<AppendError> for RequestError {
             AppendError::AlreadyPromoted
             | AppendError::KeyFenced
             | AppendError::StagedBatchesDiscarded => ResponseError::NotLeaderOrFollower,
-            AppendError::TooManyPromotions | AppendError::PromotionFenced => {
-                ResponseError::PolicyViolation
-            }
+            AppendError::TooManyPromotions
+            | AppendError::PromotionFenced
+            | AppendError::NotStored => ResponseError::PolicyViolation,
         };
         Self::new(code, error)
     }

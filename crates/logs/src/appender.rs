@@ -10,7 +10,6 @@ use forklog_cluster::{Result, TrafficClass};
 use forklog_core::catalog::RequestGuard;
 use forklog_core::shard::{AppendCondition, AppendItem, AppendResult, BatchEvidence, ShardOutput};
 use forklog_core::{LogId, ShardId};
-use forklog_kafka::records::BatchHeader;
 use forklog_replication::ReplicaError;
 use smallvec::SmallVec;
 use tokio::sync::oneshot;
@@ -94,15 +93,6 @@ pub trait LogAppender: Send + Sync {
         append: ShardAppend,
         deadline: Instant,
     ) -> Result<PendingAppend>;
-
-    /// Returns the `compared_offset` without which `ShardCommand::Append` starts no new epoch.
-    async fn find_earlier_epoch_end(
-        &self,
-        class: TrafficClass,
-        shard_id: ShardId,
-        log_id: LogId,
-        header: BatchHeader,
-    ) -> Result<Option<i64>>;
 
     /// Commits `starts`, which must not be past the committed ends. With a `guard`, the catalog
     /// refuses a late request.

@@ -5,6 +5,7 @@ use forklog_cluster::protocol::QuotaViolations;
 use forklog_cluster::{RequestError, Result};
 use forklog_kafka::protocol::ResponseError;
 
+use crate::directory::LogDirectory;
 use crate::target::Target;
 
 /// The [`QuotaViolations`] that the controller last reported.
@@ -27,5 +28,13 @@ impl OwnersOverQuota {
             }
             Err(_) => Ok(()),
         }
+    }
+}
+
+impl LogDirectory {
+    /// An error is no answer for a `batch` that an earlier attempt has stored.
+    pub fn check_append_limits(&self, target: &Target, batch: &[u8]) -> Result<()> {
+        target.check_batch_size(batch)?;
+        self.owners_over_quota.check_append(target)
     }
 }

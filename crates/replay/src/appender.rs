@@ -8,9 +8,8 @@ use forklog_admission::{Admission, check_replica_capacity};
 use forklog_cluster::protocol::ForwardDeleteRecords;
 use forklog_cluster::{Cluster, RequestError, Result, TrafficClass};
 use forklog_core::catalog::RequestGuard;
-use forklog_core::{LogId, NodeId, ShardId};
+use forklog_core::{NodeId, ShardId};
 use forklog_kafka::protocol::ResponseError;
-use forklog_kafka::records::BatchHeader;
 use forklog_logs::{LogAppender, NewStarts, PendingAppend, ShardAppend};
 use futures::future::try_join_all;
 use parking_lot::Mutex;
@@ -92,17 +91,6 @@ impl LogAppender for RemoteAppender {
         })?;
         let sender = (TrafficClass::Fork, principal_key);
         Ok(stream.queue_append(sender, shard_id, append, deadline, Some(permit)))
-    }
-
-    /// Only a cluster below protocol version 4 needs it, and no replay node joins such a cluster.
-    async fn find_earlier_epoch_end(
-        &self,
-        _class: TrafficClass,
-        _shard_id: ShardId,
-        _log_id: LogId,
-        _header: BatchHeader,
-    ) -> Result<Option<i64>> {
-        Err(RequestError::not_leader(crate::registration::MISSING_MAP_REASON))
     }
 
     async fn delete_records(&self, guard: Option<RequestGuard>, starts: NewStarts) -> Result<()> {

@@ -5,13 +5,13 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use forklog_admission::{BytePermit, check_replica_capacity};
 use forklog_cluster::protocol::ForkUse;
+use forklog_cluster::protocol::RELEASE_0_3_VERSION;
 use forklog_cluster::{Cluster, RequestError, Result, TrafficClass};
+use forklog_core::ShardId;
 use forklog_core::catalog::RequestGuard;
 use forklog_core::shard::{ShardCommand, encode_with_batches};
-use forklog_core::{LogId, ShardId};
 use forklog_env::Pool;
 use forklog_kafka::protocol::ResponseError;
-use forklog_kafka::records::BatchHeader;
 use forklog_logs::{
     LogAppender, LogDirectory, MAX_VALIDATION_AGE, NewStarts, PendingAppend, PendingOutput,
     ShardAppend,
@@ -123,6 +123,10 @@ fn queue_append(
         None if append.evidence.is_empty() => {
             ShardCommand::Append { append_time_ms, items: append.items }
         }
+        None if service.cluster.map.load().protocol_version >= RELEASE_0_3_VERSION => {
+            let (items, evidence) = (append.items, append.evidence);
+            ShardCommand::ProduceKeepingFirstRecord { append_time_ms, items, evidence }
+        }
         None => {
             ShardCommand::Produce { append_time_ms, items: append.items, evidence: append.evidence }
         }
@@ -188,18 +192,6 @@ impl LogAppender for ShardService {
             let _ = sender.send(results);
         });
         Ok(PendingAppend::Delegated(receiver))
-    }
-
-    async fn find_earlier_epoch_end(
-        &self,
-        class: TrafficClass,
-        shard_id: ShardId,
-        log_id: LogId,
-        header: BatchHeader,
-    ) -> Result<Option<i64>> {
-        let find_end =
-            move |machine: &mut ShardMachine| machine.shard.find_earlier_epoch_end(log_id, &header);
-        self.access_shard(class.get_priority(), shard_id, find_end).await
     }
 
     async fn delete_records(&self, guard: Option<RequestGuard>, starts: NewStarts) -> Result<()> {

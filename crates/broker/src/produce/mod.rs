@@ -1,5 +1,6 @@
 //! Produce.
 
+mod new_epoch;
 mod request;
 mod response;
 mod sequence_only;

@@ -1,19 +1,24 @@
 //! Produce. A request becomes one Raft entry in each shard that it touches.
 
+use std::cmp::Ordering;
 use std::collections::BTreeMap;
 use std::io;
 use std::time::Duration;
 
 use bytes::Bytes;
 use forklog_access::Permission;
-use forklog_cluster::protocol::RELEASE_0_2_VERSION;
+use forklog_cluster::protocol::{RELEASE_0_2_VERSION, RELEASE_0_3_VERSION};
 use forklog_cluster::{RequestError, Result, TrafficClass};
-use forklog_core::ShardId;
-use forklog_core::shard::{AppendItem, Appended, BatchEvidence, FirstSequence, SessionId};
+use forklog_core::shard::{
+    AppendError, AppendItem, Appended, BatchEvidence, FirstSequence, SessionId,
+};
+use forklog_core::{ShardId, TopicId};
 use forklog_kafka::protocol::ResponseError;
 use forklog_kafka::protocol::messages::{ApiKey, ProduceRequest, RequestHeader, TopicName};
-use forklog_kafka::records::{BatchContent, BatchHeader, validate_produced_batch};
-use forklog_logs::{MAX_FORK_ENTRY_SIZE, MAX_VALIDATION_AGE, ShardAppend, Target};
+use forklog_kafka::records::{
+    BATCH_HEADER_SIZE, BatchContent, BatchHeader, validate_produced_batch,
+};
+use forklog_logs::{MAX_BATCH_BYTES, MAX_FORK_ENTRY_SIZE, MAX_VALIDATION_AGE, ShardAppend, Target};
 use futures::future::BoxFuture;
 use smallvec::SmallVec;
 use tokio::time::{Instant, timeout_at};
@@ -33,6 +38,25 @@ struct ShardEntry {
     append: ShardAppend,
     /// For each batch, the index of its [`PartitionAppend`].
     partition_indexes: SmallVec<[usize; 2]>,
+}
+
+/// What the batches of one request share.
+struct BatchContext<'a> {
+    sources: &'a ResolvedSources,
+    protocol_version: u32,
+    session_id: SessionId,
+    is_response_expected: bool,
+    /// By [`TrafficClass`].
+    deadlines: [Instant; 2],
+}
+
+struct PreparedBatch {
+    key: (TrafficClass, ShardId),
+    item: AppendItem,
+    batch: Bytes,
+    content: Option<BatchContent>,
+    /// The answer unless the shard has stored the batch, which `item` then only looks up.
+    refusal: Option<RequestError>,
 }
 
 impl Connection {
@@ -67,7 +91,12 @@ impl Connection {
             (topic.name.clone(), target)
         });
         let mut targets: Vec<_> = targets.collect();
-        for (_, result) in &mut targets {
+        for (name, result) in &mut targets {
+            if let (Ok(target), Some(fork_id)) = (&*result, self.produce_state.bound_fork_id)
+                && let Err(error) = check_bound_fork(name, target, fork_id)
+            {
+                *result = Err(error);
+            }
             let check = match result {
                 Ok(target) if request.acks == 0 => self.check_unanswered_append(target).await,
                 Ok(target) => self.client.check_name_not_reused(target).await,
@@ -122,12 +151,23 @@ impl Connection {
         let read_deadline = fork_deadline - fork_timeout / 2;
         let sources = ResolvedSources::look_up(client, &request, &topics, read_deadline).await;
         let (mut partitions, api_version) = (Vec::new(), header.request_api_version);
-        let has_digests = client.access.cluster.map.load().protocol_version >= RELEASE_0_2_VERSION;
+        let protocol_version = client.access.cluster.map.load().protocol_version;
+        let has_digests = protocol_version >= RELEASE_0_2_VERSION;
         let session_id = *self.produce_state.session_id.get_or_insert_with(|| {
             SessionId(
                 (client.access.cluster.environment.generate_random_u64() as u32).to_le_bytes(),
             )
         });
+        let deadline =
+            start_time + Duration::from_millis(request.timeout_ms.clamp(1000, 60_000) as u64);
+        let is_response_expected = request.acks != 0;
+        let context = BatchContext {
+            sources: &sources,
+            protocol_version,
+            session_id,
+            is_response_expected,
+            deadlines: [deadline, fork_deadline],
+        };
         // Production sorts first, so it is queued before any wait for fork admission.
         let mut appends = BTreeMap::<(TrafficClass, ShardId), SmallVec<[ShardEntry; 1]>>::new();
         for (topic_index, topic) in request.topic_data.into_iter().enumerate() {
@@ -169,9 +209,12 @@ impl Connection {
                         }
                     }
                     let target = &topics[topic_index].1;
-                    let (key, item, batch, content) = client
-                        .prepare_batch((target, partition), records, history, &sources, has_digests)
+                    let PreparedBatch { key, item, batch, content, refusal } = client
+                        .prepare_batch((target, partition), records, history, &context)
                         .await?;
+                    if let Some(refusal) = refusal {
+                        append.result = Err(refusal);
+                    }
                     let ShardEntry { append: shard_append, partition_indexes } =
                         select_entry(appends.entry(key).or_default(), key.0, &batch);
                     let evidence = content.map(|content| {
@@ -206,9 +249,6 @@ impl Connection {
                 .await;
             proposals.push((class, shard_id, partition_indexes, proposal));
         }
-        let deadline =
-            start_time + Duration::from_millis(request.timeout_ms.clamp(1000, 60_000) as u64);
-        let is_response_expected = request.acks != 0;
         if start_time.elapsed() > MAX_VALIDATION_AGE {
             // Resolving is what renews a lease, and the buffered requests can each wait as long.
             self.produce_state.forget_targets();
@@ -234,6 +274,12 @@ impl Connection {
                 }
                 for (position, index) in partition_indexes.into_iter().enumerate() {
                     let append = &mut partitions[index];
+                    if results
+                        .as_ref()
+                        .is_ok_and(|all| all[position] == Err(AppendError::NotStored))
+                    {
+                        continue;
+                    }
                     append.result = results
                         .as_ref()
                         .map_err(Clone::clone)
@@ -276,6 +322,18 @@ impl PartitionAppend {
     }
 }
 
+/// IDs only rise, so a lower one is from an outdated lookup.
+fn check_bound_fork(name: &str, target: &Target, fork_id: TopicId) -> Result<()> {
+    let code = match target.get_id().cmp(&fork_id) {
+        Ordering::Equal => return Ok(()),
+        Ordering::Less => ResponseError::UnknownTopicOrPartition,
+        Ordering::Greater => ResponseError::PolicyViolation,
+    };
+    let message =
+        format!("{name} is not the fork with the ID {fork_id}, which this producer appends to");
+    Err(RequestError::new(code, message))
+}
+
 fn check_request(acks: i16, is_transactional: bool) -> Result<()> {
     if is_transactional {
         return Err(RequestError::new(
@@ -298,14 +356,16 @@ impl Client {
         (target, partition): (&Result<Target>, i32),
         records: Bytes,
         history: RetryHistory,
-        sources: &ResolvedSources,
-        has_digests: bool,
-    ) -> Result<((TrafficClass, ShardId), AppendItem, Bytes, Option<BatchContent>)> {
-        if let Ok(target) = target {
-            target.check_batch_size(&records)?;
-        }
-        let (header, batch, content) = validate_produced_batch(records)
-            .map_err(|error| RequestError::new(error.get_error_code(), error))?;
+        context: &BatchContext<'_>,
+    ) -> Result<PreparedBatch> {
+        let refusal = match target {
+            Ok(target) => self.check_limits(target, &records, context)?,
+            Err(_) => None,
+        };
+        let (header, mut batch, mut content) =
+            validate_produced_batch(records).map_err(|error| {
+                refusal.clone().unwrap_or_else(|| RequestError::new(error.get_error_code(), error))
+            })?;
         let target = target.as_ref().map_err(Clone::clone)?;
         let partition = target.check_partition(partition)?;
         if header.producer_id < 0
@@ -319,21 +379,56 @@ impl Client {
             return Err(RequestError::new(ResponseError::PolicyViolation, message));
         }
         let shard_id = target.get_placement().get_shard_id(partition);
-        let source = sources.get_source(target, partition)?;
+        let source = context.sources.get_source(target, partition)?;
+        if refusal.is_some() {
+            batch.truncate(BATCH_HEADER_SIZE);
+        }
         let mut item = AppendItem::new(&source, target.get_catalog_index(), &batch);
-        if history.is_gap_confirmed {
+        if refusal.is_some() {
+            item.first_sequence = FirstSequence::RetryOnly;
+        } else if history.is_gap_confirmed {
             item.first_sequence = match target.may_have_replaced_log_of(header.producer_id) {
                 true => FirstSequence::Any,
                 false => FirstSequence::AnyIfExpired,
             };
         }
         let class = self.principal.get_class(target);
-        if !has_digests && header.starts_later_epoch() {
-            let appender = &self.access.appender;
-            item.compared_offset =
-                appender.find_earlier_epoch_end(class, shard_id, source.log_id, header).await?;
+        if refusal.is_none() && header.starts_later_epoch() {
+            let comparison = self.compare_new_epoch(
+                self.principal.create_address(target, source.into()),
+                (header, batch.clone()),
+                context.session_id,
+                context.deadlines[class as usize],
+            );
+            let comparison = Box::pin(comparison).await?;
+            item.compared_offset = comparison.compared_offset;
+            if let Some((content, fingerprint)) = content.as_mut().zip(comparison.first_fingerprint)
+            {
+                content.fingerprints[0] = fingerprint;
+            }
         }
-        Ok(((class, shard_id), item, batch, content))
+        Ok(PreparedBatch { key: (class, shard_id), item, batch, content, refusal })
+    }
+
+    /// Returns the refusal of a batch that an earlier attempt can have stored, under other limits.
+    /// Fails for any other batch that exceeds a limit.
+    fn check_limits(
+        &self,
+        target: &Target,
+        records: &[u8],
+        context: &BatchContext,
+    ) -> Result<Option<RequestError>> {
+        let Err(refusal) = self.access.directory.check_append_limits(target, records) else {
+            return Ok(None);
+        };
+        // A fork's configs never change.
+        let max_stored_size =
+            if target.is_fork() { target.get_max_batch_size() } else { MAX_BATCH_BYTES as usize };
+        let may_be_retry = context.is_response_expected
+            && context.protocol_version >= RELEASE_0_3_VERSION
+            && records.len() <= max_stored_size
+            && BatchHeader::parse(records).is_ok_and(|header| header.producer_id >= 0);
+        if may_be_retry { Ok(Some(refusal)) } else { Err(refusal) }
     }
 }
 

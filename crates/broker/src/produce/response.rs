@@ -4,17 +4,20 @@ use std::io;
 use std::time::Duration;
 
 use forklog_cluster::{RequestError, TrafficClass};
+use forklog_core::shard::Appended;
 use forklog_kafka::protocol::ResponseError;
 use forklog_kafka::protocol::messages::produce_response::{
     LeaderIdAndEpoch, NodeEndpoint, PartitionProduceResponse, TopicProduceResponse,
 };
 use forklog_kafka::protocol::messages::{ProduceResponse, TopicName};
+use forklog_kafka::records::BatchHeader;
 use forklog_kafka::wire::encode_response;
+use forklog_logs::Target;
 use tokio::time::Instant;
 
 use crate::connection::Connection;
 use crate::responses::{describe_brokers, split_error};
-use crate::session::{ProduceOutcome, TrackedBatch};
+use crate::session::{ClientLibrary, ProduceOutcome, TrackedBatch};
 
 /// A client that never reads does not notice a shutdown of the node's direction.
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(1);
@@ -37,6 +40,25 @@ impl Connection {
         if is_closed { Err(io::Error::other(error.message)) } else { Ok(()) }
     }
 
+    /// After the error code 0, librdkafka reports all earlier batches as delivered. After
+    /// DUPLICATE_SEQUENCE_NUMBER it reports only that batch, with the response's offset.
+    fn could_imply_missing_batch(
+        &self,
+        target: &Target,
+        header: BatchHeader,
+        appended: Appended,
+    ) -> bool {
+        if self.produce_state.retries.library != ClientLibrary::Librdkafka || header.producer_id < 0
+        {
+            return false;
+        }
+        // A forwarded result lacks `may_follow_gap`. Only a topic's producers expire.
+        match self.client.access.cluster.config.is_replay_node() {
+            true => !target.is_fork() || target.may_have_replaced_log_of(header.producer_id),
+            false => appended.may_follow_gap,
+        }
+    }
+
     pub(crate) fn finish_produce(&mut self, outcome: ProduceOutcome) -> io::Result<()> {
         let (header, topics) = (&outcome.header, &outcome.topics);
         let api_version = header.request_api_version;
@@ -57,6 +79,15 @@ impl Connection {
                     &mut append.result,
                 );
             }
+            if let (Ok(target), Some(header), Err(error)) =
+                (target, append.header, &mut append.result)
+                && self.produce_state.retries.library == ClientLibrary::Librdkafka
+                && error.is(ResponseError::OutOfOrderSequenceNumber)
+                && target.may_have_replaced_log_of(header.producer_id)
+            {
+                // The log has accepted a successor first. That code would be fatal for the producer.
+                error.code = ResponseError::InvalidRecord.code();
+            }
             last_class = target
                 .as_ref()
                 .map_or(last_class, |target| self.client.principal.get_class(target));
@@ -72,6 +103,11 @@ impl Connection {
                         .inc_by(append.header.map_or(0, |header| header.size as u64));
                     (partition.base_offset, partition.log_start_offset) =
                         (appended.base_offset, appended.start_offset);
+                    if let (Ok(target), Some(header)) = (target, append.header)
+                        && self.could_imply_missing_batch(target, header, appended)
+                    {
+                        partition.error_code = ResponseError::DuplicateSequenceNumber.code();
+                    }
                 }
                 Err(error) => {
                     metrics.append_errors.record_error(&error);

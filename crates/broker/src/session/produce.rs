@@ -39,6 +39,8 @@ pub(crate) struct ProduceState {
     pub checked_ids: HashSet<TopicId>,
     /// One has not, so its refusal ends the connection, also for a fork beside a topic.
     pub has_late_append: bool,
+    /// The only log that the client means, whatever has its name by now.
+    pub bound_fork_id: Option<TopicId>,
     pub retries: RetryTracker,
     /// `None` after a response that leaves the outcome of a batch unknown.
     pub session_id: Option<SessionId>,

@@ -4,7 +4,8 @@
 //! names the gap makes librdkafka start a new epoch for all its partitions, and accepting the batch
 //! makes it report the predecessor as delivered. So the batch gets a retriable error until the gap is
 //! *confirmed*: clients retry in order, so a batch that starts one round of retries after another has
-//! no predecessor left in the client.
+//! no predecessor left in the client. That is a guess, so librdkafka never gets a plain success after
+//! a gap.
 
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::time::Duration;
@@ -146,20 +147,56 @@ impl FailedRound {
     }
 }
 
+/// The `client_software_name` of a fork's producer in forklog's Python package.
+pub(crate) const PYTHON_PACKAGE_NAME: &str = "forklog-python";
+
+/// The libraries whose handling of sequences needs rules of its own.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(crate) enum ClientLibrary {
+    /// It takes a batch's success as that of all earlier batches, and starts an epoch when it gives
+    /// up on one.
+    Librdkafka,
+    /// Before 1.61.1 it numbers a record before it knows its batch's epoch, so any failed record
+    /// leaves gaps in later epochs. Each refusal would fail more records, and start another epoch.
+    Sarama,
+    #[default]
+    Other,
+}
+
+impl ClientLibrary {
+    /// librdkafka's bindings send names of their own. Before 1.4 it sends none, and only its default
+    /// `client_id` shows it.
+    pub fn identify(software_name: &str, software_version: &str, client_id: &str) -> Self {
+        if software_name == "sarama" {
+            Self::Sarama
+        } else if software_name.starts_with("confluent-kafka")
+            || software_name == PYTHON_PACKAGE_NAME
+            || [software_name, software_version].iter().any(|text| text.contains("rdkafka"))
+            || client_id == "rdkafka"
+        {
+            Self::Librdkafka
+        } else {
+            Self::Other
+        }
+    }
+}
+
 #[derive(Default)]
 pub(crate) struct RetryTracker {
     rounds: HashMap<StreamKey, FailedRound>,
     last_expiry_time: Option<Instant>,
-    /// sarama before 1.61.1 numbers a record before it knows its batch's epoch, so any failed record
-    /// leaves gaps in later epochs. Each refusal would fail more records, and start another epoch.
-    pub(crate) is_sarama: bool,
+    pub(crate) library: ClientLibrary,
 }
 
 impl RetryTracker {
     /// Call it for each batch, in order.
     pub fn record_arrival(&mut self, batch: TrackedBatch) -> RetryHistory {
         let mut history = self.inspect_round(batch).unwrap_or_default();
-        history.may_skip_sequences |= self.is_sarama && batch.header.producer_epoch > 0;
+        match self.library {
+            ClientLibrary::Librdkafka => history.may_skip_sequences = false,
+            ClientLibrary::Sarama => history.may_skip_sequences |= batch.header.producer_epoch > 0,
+            ClientLibrary::Other => {}
+        }
         history
     }
 

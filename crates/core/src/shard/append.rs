@@ -6,8 +6,8 @@ use forklog_kafka::records::{BatchHeader, StoredBatch};
 use super::idempotency::KeyState;
 use super::producer::{ProducedBatch, ProducerTable};
 use super::{
-    AppendCondition, AppendError, AppendItem, AppendResult, Appended, BatchEvidence, Log, Shard,
-    ShardOutput, TailOrigin,
+    AppendCondition, AppendError, AppendItem, AppendResult, Appended, BatchEvidence, EarlierBatch,
+    Log, SessionId, Shard, ShardOutput, TailOrigin,
 };
 use crate::LogId;
 
@@ -51,7 +51,7 @@ impl Shard {
             }
         }
         expected_offset.map(|offset| self.check_end_offset(item, offset)).transpose()?;
-        let appended = self.append_batch(item, None, batch, append_time_ms, on_change)?;
+        let appended = self.append_batch(item, (None, false), batch, append_time_ms, on_change)?;
         if let Some(key) = &idempotency_key {
             self.idempotency_keys.record_key(
                 key,
@@ -89,19 +89,50 @@ impl Shard {
         Ok(())
     }
 
-    /// Where readers see the end of the last batch of a producer whose new epoch `header` starts.
-    pub fn find_earlier_epoch_end(&self, log_id: LogId, header: &BatchHeader) -> Option<i64> {
-        let log = header.starts_later_epoch().then(|| self.get_log(log_id))??;
-        let own_offsets = log.get_state().producers.find_earlier_epoch_batch(header)?;
-        let run = self.iter_own_runs(log_id, own_offsets.start).next();
-        Some(run.expect("the log has the batch").fork_offset + own_offsets.end - own_offsets.start)
+    /// Where readers see the record that the log has appended at `own_offset`.
+    fn get_visible_offset(&self, log_id: LogId, own_offset: i64) -> i64 {
+        self.iter_own_runs(log_id, own_offset).next().expect("the log has the record").fork_offset
+    }
+
+    /// The latest batches of a producer whose new epoch `header` starts in the session `session_id`,
+    /// oldest first, at the offsets that readers see.
+    pub fn list_earlier_epoch_batches(
+        &self,
+        log_id: LogId,
+        header: &BatchHeader,
+        session_id: SessionId,
+    ) -> Vec<EarlierBatch> {
+        let Some(log) = header.starts_later_epoch().then(|| self.get_log(log_id)).flatten() else {
+            return Vec::new();
+        };
+        let mut batches = log.get_state().producers.list_earlier_epoch_batches(header, session_id);
+        for EarlierBatch { offsets, .. } in &mut batches {
+            let start = self.get_visible_offset(log_id, offsets.start);
+            *offsets = start..start + (offsets.end - offsets.start);
+        }
+        batches
+    }
+
+    /// Returns the offset of the stored batch of which `produced` is a retry.
+    fn look_up_batch(&self, log_id: LogId, produced: ProducedBatch) -> AppendResult {
+        let log = self.get_log(log_id).ok_or(AppendError::NotStored)?;
+        let producers = &log.get_state().producers;
+        let original = producers.find_original(produced).ok_or(AppendError::NotStored)?;
+        Ok(Appended {
+            base_offset: self.get_visible_offset(log_id, original.base_offset),
+            start_offset: log.get_start_offset(),
+            is_first: false,
+            is_retry: true,
+            is_unverified: original.digest.is_none(),
+            may_follow_gap: producers.may_lack_first_batch(produced.header.producer_id),
+        })
     }
 
     /// `batches` has the batch of each item.
     pub(super) fn append_items(
         &mut self,
         items: &[AppendItem],
-        evidence: &[Option<BatchEvidence>],
+        (evidence, keeps_first_record): (&[Option<BatchEvidence>], bool),
         (term, mut batches): (u64, Bytes),
         append_time_ms: i64,
         on_change: &mut impl FnMut((LogId, Option<&StoredBatch>)),
@@ -111,7 +142,13 @@ impl Shard {
             self.has_deleted_batches |= self.closed_topics.contains(&item.log_id.owner_id);
             let batch = create_batch(term, batches.split_to(item.batch_size as usize));
             let evidence = evidence.get(index).and_then(Option::as_ref);
-            self.append_batch(item, evidence, batch, append_time_ms, on_change)
+            self.append_batch(
+                item,
+                (evidence, keeps_first_record),
+                batch,
+                append_time_ms,
+                on_change,
+            )
         };
         ShardOutput::Appended(items.iter().enumerate().map(append_item).collect())
     }
@@ -119,24 +156,29 @@ impl Shard {
     pub(super) fn append_batch(
         &mut self,
         item: &AppendItem,
-        evidence: Option<&BatchEvidence>,
+        (evidence, keeps_first_record): (Option<&BatchEvidence>, bool),
         batch: StoredBatch,
         append_time_ms: i64,
         on_change: &mut impl FnMut((LogId, Option<&StoredBatch>)),
     ) -> AppendResult {
         let (is_new, parent_end) =
             (self.get_writable_log(item)?.is_none(), self.get_parent_end(item)?);
+        let header = BatchHeader::parse(&batch.bytes).expect("the leader validated the batch");
+        let first_sequence = item.first_sequence;
+        let produced =
+            ProducedBatch { header: &header, first_sequence, evidence, keeps_first_record };
+        if item.is_lookup() {
+            return self.look_up_batch(item.log_id, produced);
+        }
         if parent_end.is_some_and(|end| {
             self.merge_lists.get(item.log_id).is_some_and(|list| list.is_full(end))
         }) {
             return Err(AppendError::TooManyRuns);
         }
-        let header = BatchHeader::parse(&batch.bytes).expect("the leader validated the batch");
-        let produced =
-            ProducedBatch { header: &header, first_sequence: item.first_sequence, evidence };
         if evidence.is_none()
-            && let Some(end_offset) = self.find_earlier_epoch_end(item.log_id, &header)
-            && item.compared_offset != Some(end_offset)
+            && let Some(last_batch) =
+                self.list_earlier_epoch_batches(item.log_id, &header, SessionId::default()).last()
+            && item.compared_offset != Some(last_batch.offsets.end)
         {
             return Err(AppendError::UncomparedEpoch);
         }
@@ -158,8 +200,7 @@ impl Shard {
             if appended.base_offset == own_end {
                 self.merge_lists.start_run(item.log_id, own_end, parent_end..parent_end);
             }
-            let run = self.iter_own_runs(item.log_id, appended.base_offset).next();
-            appended.base_offset = run.expect("the tail has the batch").fork_offset;
+            appended.base_offset = self.get_visible_offset(item.log_id, appended.base_offset);
         }
         // A retry can have other timestamps than the stored batch.
         let batch = StoredBatch { base_offset: appended.base_offset, ..batch };

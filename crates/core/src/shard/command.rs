@@ -28,7 +28,7 @@ pub struct TailOrigin {
 }
 
 /// The sequences that a log accepts from a producer for which it has no state.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum FirstSequence {
     /// An earlier batch of the producer can still arrive.
     #[default]
@@ -37,6 +37,9 @@ pub enum FirstSequence {
     AnyIfExpired,
     /// The producer's earlier batches can be in a dropped log of the same name.
     Any,
+    /// None, also from a known producer: a limit refuses the batch unless it is the retry of a stored
+    /// one. The entry holds only the batch's header. Since protocol version 5.
+    RetryOnly,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -66,6 +69,11 @@ impl AppendItem {
             first_sequence,
             compared_offset: None,
         }
+    }
+
+    /// Whether it only looks up a stored batch.
+    pub fn is_lookup(&self) -> bool {
+        self.first_sequence == FirstSequence::RetryOnly
     }
 }
 
@@ -145,6 +153,13 @@ pub enum ShardCommand {
     },
     /// Since protocol version 4.
     Object(ObjectCommand),
+    /// Like `Produce`, and remembers an epoch's first record whichever batch is forgotten first.
+    /// Since protocol version 5.
+    ProduceKeepingFirstRecord {
+        append_time_ms: i64,
+        items: SmallVec<[AppendItem; 2]>,
+        evidence: SmallVec<[Option<BatchEvidence>; 2]>,
+    },
 }
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -167,8 +182,12 @@ pub fn encode_with_batches(command: &ShardCommand, batches: &[Bytes]) -> Bytes {
 
 /// Returns the ranges of `entry` that are batches of topics, and not of forks.
 pub fn find_topic_batches(entry: &[u8]) -> Vec<Range<usize>> {
-    let Ok((ShardCommand::Append { items, .. } | ShardCommand::Produce { items, .. }, batches)) =
-        postcard::take_from_bytes(entry)
+    let Ok((
+        ShardCommand::Append { items, .. }
+        | ShardCommand::Produce { items, .. }
+        | ShardCommand::ProduceKeepingFirstRecord { items, .. },
+        batches,
+    )) = postcard::take_from_bytes(entry)
     else {
         return Vec::new();
     };
@@ -176,7 +195,7 @@ pub fn find_topic_batches(entry: &[u8]) -> Vec<Range<usize>> {
     let find_range = |item: &AppendItem| {
         let start = end;
         end += item.batch_size as usize;
-        item.tail_origin.is_none().then_some(start..end)
+        (item.tail_origin.is_none() && !item.is_lookup()).then_some(start..end)
     };
     items.iter().filter_map(find_range).collect()
 }
@@ -193,6 +212,9 @@ pub struct Appended {
     /// That attempt has no digest, so only its sequence and record count are known to be the same.
     #[serde(skip)]
     pub is_unverified: bool,
+    /// The log may have accepted the producer without its earlier batches.
+    #[serde(skip)]
+    pub may_follow_gap: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
@@ -239,6 +261,8 @@ pub enum AppendError {
     ResentInNewEpoch { epoch: i16 },
     #[error("another promotion of the fork was refused meanwhile")]
     PromotionFenced,
+    #[error("the batch is no retry of a stored one")]
+    NotStored,
 }
 
 pub type AppendResult = Result<Appended, AppendError>;

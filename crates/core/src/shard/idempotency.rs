@@ -14,8 +14,9 @@ pub const MAX_IDEMPOTENCY_KEY_COUNT: usize = 65_536;
 const KEYS_PER_FREE_SLOT: usize = 2;
 const TABLE_CAPACITY: usize =
     MAX_IDEMPOTENCY_KEY_COUNT + MAX_IDEMPOTENCY_KEY_COUNT / KEYS_PER_FREE_SLOT;
+/// A key expires at this age, by its shard's [`IdempotencyKey::expiry_time_ms`].
 pub const IDEMPOTENCY_KEY_LIFETIME_MS: i64 = 3_600_000;
-/// A younger key is never evicted. The new key is refused instead.
+/// A key that is younger by that time is never evicted. The new key is refused instead.
 pub const MIN_IDEMPOTENCY_KEY_LIFETIME_MS: i64 = 120_000;
 /// More than one, so that the table shrinks after a burst.
 const MAX_EXPIRATIONS_PER_APPEND: usize = 8;
@@ -32,9 +33,17 @@ pub struct IdempotencyKey {
     pub owner_digest: u64,
     /// Fork work has a table of its own, so that it cannot displace production's keys.
     pub is_fork_work: bool,
-    /// A time that the cluster agrees has passed. Without one, no key expires.
+    /// See [`Self::compute_expiry_time_ms`]. Without one, no key expires.
     pub expiry_time_ms: Option<i64>,
     pub routing: KeyRouting,
+}
+
+impl IdempotencyKey {
+    /// The cluster agrees that `now_ms` has passed. The result lags it, so that a full table evicts
+    /// no key within [`IDEMPOTENCY_KEY_LIFETIME_MS`], whichever release applies the entry.
+    pub fn compute_expiry_time_ms(now_ms: i64) -> i64 {
+        now_ms.saturating_sub(IDEMPOTENCY_KEY_LIFETIME_MS - MIN_IDEMPOTENCY_KEY_LIFETIME_MS)
+    }
 }
 
 /// Why an attempt is sent to this partition. Attempts that see different partition counts can

@@ -152,11 +152,12 @@ impl Log {
         append_time_ms: i64,
     ) -> AppendResult {
         let (base_offset, start_offset) = (self.end_offset, self.start_offset);
-        let appended = Appended { base_offset, start_offset, ..Appended::default() };
         let state = self.get_state_mut();
-        if let Some(original) =
-            state.producers.accept_batch(produced, base_offset, append_time_ms)?
-        {
+        let original = state.producers.accept_batch(produced, base_offset, append_time_ms)?;
+        let may_follow_gap = state.producers.may_lack_first_batch(produced.header.producer_id);
+        let appended =
+            Appended { base_offset, start_offset, may_follow_gap, ..Appended::default() };
+        if let Some(original) = original {
             let (base_offset, is_unverified) = (original.base_offset, original.digest.is_none());
             return Ok(Appended { base_offset, is_retry: true, is_unverified, ..appended });
         }

@@ -50,7 +50,7 @@ pub use self::merge_list::{MAX_RUN_COUNT, OwnRun};
 pub use self::mirror::{ChunkChanges, LogCursor, LogDelta};
 pub use self::objects::{ObjectId, ObjectRange, ObjectState, ObjectTable, UploadFence};
 use self::producer::ProducerTable;
-pub use self::producer::{BatchEvidence, SessionId, is_sequence_after};
+pub use self::producer::{BatchEvidence, EarlierBatch, SessionId, is_sequence_after};
 pub use self::promotion::{
     MAX_PROMOTION_COUNT, Promotion, PromotionCommand, list_appended_batches,
 };
@@ -152,16 +152,24 @@ impl Shard {
     ) -> ShardOutput {
         let (command, rest) =
             postcard::take_from_bytes(entry).expect("a committed entry is a command");
+        let keeps_first_record = matches!(command, ShardCommand::ProduceKeepingFirstRecord { .. });
         match command {
             ShardCommand::Append { append_time_ms, items } => {
-                let batches = (term, entry.slice_ref(rest));
-                return self.append_items(&items, &[], batches, append_time_ms, &mut on_change);
+                let (evidence, batches) = ((&[][..], false), (term, entry.slice_ref(rest)));
+                return self.append_items(
+                    &items,
+                    evidence,
+                    batches,
+                    append_time_ms,
+                    &mut on_change,
+                );
             }
-            ShardCommand::Produce { append_time_ms, items, evidence } => {
+            ShardCommand::Produce { append_time_ms, items, evidence }
+            | ShardCommand::ProduceKeepingFirstRecord { append_time_ms, items, evidence } => {
                 let batches = (term, entry.slice_ref(rest));
                 return self.append_items(
                     &items,
-                    &evidence,
+                    (&evidence, keeps_first_record),
                     batches,
                     append_time_ms,
                     &mut on_change,

@@ -63,9 +63,12 @@ pub fn list_appended_batches(
     let (command, rest) = postcard::take_from_bytes(entry).expect("a proposed entry is a command");
     let mut bytes = entry.slice_ref(rest);
     Some(match command {
-        ShardCommand::Append { items, .. } | ShardCommand::Produce { items, .. } => {
+        ShardCommand::Append { items, .. }
+        | ShardCommand::Produce { items, .. }
+        | ShardCommand::ProduceKeepingFirstRecord { items, .. } => {
             let take_batch = |item: &AppendItem| {
-                Some(bytes.split_to(item.batch_size as usize)).filter(|_| is_selected(item.log_id))
+                Some(bytes.split_to(item.batch_size as usize))
+                    .filter(|_| is_selected(item.log_id) && !item.is_lookup())
             };
             items.iter().filter_map(take_batch).collect()
         }
@@ -186,7 +189,7 @@ impl Shard {
             // Without a producer ID, whatever accepts the first batch accepts the others.
             first = first.or(Some(self.append_batch(
                 parent,
-                None,
+                (None, false),
                 batch,
                 command.append_time_ms,
                 on_change,

@@ -233,7 +233,7 @@ impl Cluster {
                     BatchEvidence { content, session_id, may_skip_sequences, stored_digest }
                 });
                 let (items, evidence) = (vec![item].into(), vec![evidence].into());
-                ShardCommand::Produce { append_time_ms, items, evidence }
+                ShardCommand::ProduceKeepingFirstRecord { append_time_ms, items, evidence }
             }
             (Some(_), _) => {
                 let condition = AppendCondition { expected_offset, idempotency_key: None };

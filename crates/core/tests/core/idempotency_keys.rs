@@ -139,3 +139,21 @@ fn fence_and_attempt_with_an_earlier_partition_count_exclude_each_other() {
         assert_eq!(append(&mut replica, route_key(1, routing), None), Ok(1));
     }
 }
+
+#[test]
+fn full_table_evicts_no_key_within_its_lifetime() {
+    let mut replica = Replica::new(0);
+    let create_key_at =
+        |index, now_ms| create_key(index, IdempotencyKey::compute_expiry_time_ms(now_ms));
+    for index in 0..MAX_IDEMPOTENCY_KEY_COUNT {
+        append(&mut replica, create_key(index, 0), None).unwrap();
+    }
+    let new_key = create_key_at(MAX_IDEMPOTENCY_KEY_COUNT, IDEMPOTENCY_KEY_LIFETIME_MS - 1);
+    assert_eq!(append(&mut replica, new_key, None), Err(AppendError::TooManyIdempotencyKeys));
+    assert_eq!(
+        append(&mut replica, create_key_at(0, IDEMPOTENCY_KEY_LIFETIME_MS - 1), None),
+        Ok(0)
+    );
+    let new_key = create_key_at(MAX_IDEMPOTENCY_KEY_COUNT, IDEMPOTENCY_KEY_LIFETIME_MS);
+    assert!(append(&mut replica, new_key, None).is_ok());
+}

@@ -1,7 +1,9 @@
 //! Deduplication by content, when a producer reuses, rewinds or skips sequences.
 
 use forklog_core::TopicId;
-use forklog_core::shard::{AppendError, Appended, SessionId, ShardCommand, ShardOutput};
+use forklog_core::shard::{
+    AppendError, Appended, FirstSequence, SessionId, ShardCommand, ShardOutput,
+};
 use forklog_kafka::records::{BatchBuilder, Compression, ProducerStamp};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
@@ -298,4 +300,48 @@ fn success_names_the_offset_of_the_records_whatever_the_sequences_are() {
         assert!(retry_count > 0, "seed {seed}");
         assert_eq!(producer.cluster.read_timestamps(producer.topic_id).len(), log.len());
     }
+}
+
+#[test]
+fn first_batch_that_outlives_its_successors_is_not_stored_again() {
+    for (epoch, is_compacted) in [(0, false), (0, true), (1, false), (1, true)] {
+        let mut producer = Producer::new();
+        if epoch == 1 {
+            producer.send_text(0, 0, "z").unwrap();
+        }
+        producer.send_text(epoch, 0, "a").unwrap();
+        producer.start_session();
+        (1..10).for_each(|sequence| assert!(producer.append_text(epoch, sequence, "x").is_ok()));
+        match is_compacted {
+            true => producer.compact_producers(),
+            false => producer.cluster.time_ms = 600_001,
+        }
+        producer.send_text(epoch, 10, "x").unwrap();
+        assert_eq!(producer.send_text(epoch, 0, "a"), refuse_sequence(11));
+    }
+}
+
+#[test]
+fn producer_that_was_accepted_after_a_gap_is_marked_until_its_next_epoch() {
+    let mut producer = Producer::new();
+    producer.cluster.first_sequence = FirstSequence::Any;
+    for (epoch, sequences) in [(0, 5..50), (1, 0..50)] {
+        for sequence in sequences {
+            let appended = producer.append_text(epoch, sequence, "a").unwrap();
+            assert_eq!(appended.may_follow_gap, epoch == 0, "epoch {epoch}, sequence {sequence}");
+        }
+    }
+}
+
+#[test]
+fn lookup_finds_a_stored_batch_and_appends_no_other() {
+    let mut producer = Producer::with_batches(&["ab", "cd"]);
+    producer.cluster.first_sequence = FirstSequence::RetryOnly;
+    assert_eq!(producer.send_text(0, 2, "cd"), Ok(2));
+    for (epoch, sequence, text) in [(0, 2, "xy"), (0, 4, "e"), (1, 0, "e")] {
+        assert_eq!(producer.send_text(epoch, sequence, text), Err(AppendError::NotStored));
+    }
+    producer.producer_id = 8;
+    assert_eq!(producer.send_text(0, 0, "ab"), Err(AppendError::NotStored));
+    assert_eq!(producer.cluster.read_timestamps(producer.topic_id).len(), 4);
 }

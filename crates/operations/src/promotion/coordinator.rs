@@ -87,7 +87,6 @@ async fn resolve_parent(
     // A conflict shows which keys the parent has received.
     principal.authorize(Permission::Use, &parent)?;
     principal.authorize_followed_sources(directory, &parent).await?;
-    directory.owners_over_quota.check_append(&parent)?;
     if !accepts_promotions(&parent) {
         return Err(create_refusal(format!(
             "its parent {parent_name} lacks {FORK_PROMOTE_ENABLE}=true"
@@ -160,7 +159,8 @@ impl Coordinator<'_> {
         self.fencing = self.create_age_check();
         let partitions = 0..self.fork.get_placement().partition_count;
         self.query_with_retries(partitions.map(|partition| (partition, None)).collect()).await?;
-        let refusal = find_refusal(self.request, &self.results);
+        let refusal =
+            find_refusal(self.request, &self.results).or_else(|| self.find_quota_refusal());
         if refusal.is_none() && !self.is_stopped() {
             let own_keys =
                 self.results.iter().map(|(partition, r)| (*partition, r.keys.decode_keys()));
@@ -169,6 +169,13 @@ impl Coordinator<'_> {
             self.search_other_partitions().await?;
         }
         Ok(refusal)
+    }
+
+    /// Only pending records are refused, since an earlier attempt can have filled the quota.
+    fn find_quota_refusal(&self) -> Option<String> {
+        let error = self.access.directory.owners_over_quota.check_append(&self.parent).err()?;
+        let mut reports = self.results.values().map(|result| &result.report);
+        reports.any(|report| report.state != PartitionState::Promoted).then_some(error.message)
     }
 
     async fn run(&mut self) -> Result<PromotionReport> {

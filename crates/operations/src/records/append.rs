@@ -76,6 +76,25 @@ fn build_batch(records: &[NewRecord], now_ms: i64) -> Bytes {
     builder.finish(Compression::None, ProducerStamp::NONE)
 }
 
+/// For a condition that never appends.
+fn build_placeholder_batch() -> Bytes {
+    let record = NewRecord { key: None, value: None, headers: Vec::new(), timestamp_ms: None };
+    build_batch(&[record], 0)
+}
+
+/// Without a key, nothing fences an attempt that selected its partition under an earlier count.
+fn check_selection_is_stable(target: &Target, request: &AppendRequest) -> Result<(), AdminError> {
+    let has_grown =
+        matches!(target, Target::Topic(topic) if !topic.earlier_partition_counts.is_empty());
+    if has_grown && request.partition.is_none() && request.idempotency_key.is_none() {
+        let message = "the topic has gained partitions, so an earlier attempt can be stored in another \
+                       partition than the records' keys select now: name the partition that \
+                       expected_offset refers to, or send an idempotency key";
+        return Err(AdminError::new(AdminErrorKind::Conflict, message));
+    }
+    Ok(())
+}
+
 fn convert_refusal(error: AppendError) -> AdminError {
     let kind = match error {
         AppendError::UnexpectedOffset { end_offset, .. } => {
@@ -156,12 +175,35 @@ async fn fence_key(
     key: IdempotencyKey,
 ) -> Result<Option<i64>, AdminError> {
     let condition = AppendCondition { expected_offset: None, idempotency_key: Some(key) };
-    let record = NewRecord { key: None, value: None, headers: Vec::new(), timestamp_ms: None };
-    let batch = build_batch(&[record], 0);
+    let batch = build_placeholder_batch();
     match append_with_retries(access, principal, (target, partition), &batch, condition).await? {
         Ok(base_offset) => Ok(Some(base_offset)),
         Err(AppendError::KeyFenced) => Ok(None),
         Err(error) => Err(convert_refusal(error)),
+    }
+}
+
+/// Answers a request that a limit refuses with `refusal`, unless `condition` shows that it can be the
+/// retry of a stored one.
+async fn look_up_earlier_attempt(
+    access: &LogAccess,
+    principal: &Principal,
+    destination: (&Target, u32),
+    condition: AppendCondition,
+    refusal: RequestError,
+) -> Result<Result<i64, AppendError>> {
+    // The shard checks the key first, and no log ends at this offset.
+    let lookup = AppendCondition { expected_offset: Some(-1), ..condition };
+    let batch = build_placeholder_batch();
+    match append_with_retries(access, principal, destination, &batch, lookup).await? {
+        Err(AppendError::UnexpectedOffset { end_offset, .. }) => match condition.expected_offset {
+            Some(expected_offset) if expected_offset != end_offset => {
+                Ok(Err(AppendError::UnexpectedOffset { expected_offset, end_offset }))
+            }
+            _ => Err(refusal),
+        },
+        Err(AppendError::TooManyIdempotencyKeys) => Err(refusal),
+        result => Ok(result),
     }
 }
 
@@ -197,6 +239,7 @@ async fn attempt_append(
 ) -> Result<(u32, Result<i64, AppendError>), AdminError> {
     let AppendRequest { partition, ref records, ref idempotency_key, expected_offset, .. } =
         *request;
+    check_selection_is_stable(target, request)?;
     let partition_count = target.get_placement().partition_count;
     let (selection, routing) = match partition {
         Some(partition) => (target.check_partition(partition), KeyRouting::Named),
@@ -214,7 +257,10 @@ async fn attempt_append(
             request_digest,
             owner_digest: u64::from_le_bytes(compute_digest(&principal.get_owner_name())),
             is_fork_work: principal.get_class(target) == TrafficClass::Fork,
-            expiry_time_ms: view.clock.get_expiry_time_ms(),
+            expiry_time_ms: view
+                .clock
+                .get_expiry_time_ms()
+                .map(IdempotencyKey::compute_expiry_time_ms),
             routing,
         })
     };
@@ -233,8 +279,12 @@ async fn attempt_append(
     let condition =
         AppendCondition { expected_offset, idempotency_key: create_key(partition, routing) };
     let batch = build_batch(records, view.clock.get_time_ms());
-    Ok((
-        partition,
-        append_with_retries(access, principal, (target, partition), &batch, condition).await?,
-    ))
+    let destination = (target, partition);
+    let result = match access.directory.check_append_limits(target, &batch) {
+        Ok(()) => append_with_retries(access, principal, destination, &batch, condition).await?,
+        Err(refusal) => {
+            look_up_earlier_attempt(access, principal, destination, condition, refusal).await?
+        }
+    };
+    Ok((partition, result))
 }

@@ -1,14 +1,16 @@
 use std::time::Duration;
 
 use bytes::BytesMut;
+use forklog_api::{AdminErrorKind, ConflictCheck, PromotionRequest, PromotionStatus};
 use forklog_client::protocol::messages::list_offsets_request::{
     ListOffsetsPartition, ListOffsetsTopic,
 };
 use forklog_client::protocol::messages::produce_request::{PartitionProduceData, TopicProduceData};
 use forklog_client::protocol::messages::{ListOffsetsRequest, ProduceRequest};
-use forklog_client::{FetchOptions, ProducerIdentity, ResponseError};
+use forklog_client::{FetchOptions, ForkOptions, ProducerIdentity, ResponseError};
 use forklog_simenv::{DEFAULT_CAPACITY_BYTES, Latency};
 use futures::future::join_all;
+use serde_json::{Value, json};
 use tokio::time::sleep;
 
 use crate::scenario::*;
@@ -196,5 +198,96 @@ fn producer_that_was_idle_for_a_day_continues_without_a_refusal() {
         assert_eq!(connection.produce(&partition, batches[1].clone()).await?, 10);
         assert_eq!(connection.produce(&partition, batches[2].clone()).await?, 20);
         Ok(())
+    });
+}
+
+#[test]
+fn retry_of_a_stored_batch_gets_its_offset_after_the_quota_is_full() {
+    run_scenario(async |scenario| {
+        let settings =
+            json!({"role": "agent", "grants": {"read": [TOPIC]}, "quotas": {"tail_mb": 1}});
+        let agent = scenario.create_user("planner", settings).await?;
+        agent.create_fork(FORK, TOPIC).await?;
+        let append_with_guard = async |guard: &str, value: Value| {
+            let request = json!({"name": FORK, "records": [{}], guard: value});
+            agent.execute_json(json!({"append_records": request})).await
+        };
+        let receipt = append_with_guard("idempotency_key", json!("1")).await?;
+        append_with_guard("expected_offset", json!(1)).await?;
+        let (partition, batch) = (get_partition(FORK), agent.prepare_batch(0..3000).await?);
+        agent.append_batch(&partition, &agent.prepare_batch(0..3000).await?).await?;
+        assert_eq!(agent.append_batch(&partition, &batch).await?, 3002);
+        sleep(Duration::from_secs(3)).await;
+
+        assert_eq!(append_with_guard("idempotency_key", json!("1")).await?, receipt);
+        for (guard, value, expected) in [
+            ("idempotency_key", json!("2"), AdminErrorKind::Refused),
+            ("expected_offset", json!(1), AdminErrorKind::Conflict),
+            ("expected_offset", json!(6002), AdminErrorKind::Refused),
+        ] {
+            let error = append_with_guard(guard, value).await.unwrap_err();
+            assert_eq!(get_error_kind(&error), Some(expected), "{error}");
+        }
+        let connection = agent.client.get_leader_connection(&partition).await?;
+        assert_eq!(connection.produce(&partition, batch).await?, 3002);
+        let error = connection.produce(&partition, agent.prepare_batch(0..1).await?).await;
+        assert_eq!(error.unwrap_err().get_code(), Some(ResponseError::PolicyViolation));
+        Ok(())
+    });
+}
+
+#[test]
+fn retry_of_a_stored_batch_gets_its_offset_after_the_size_limit_is_lowered() {
+    run_scenario(async |scenario| {
+        let (partition, batch) = (get_partition(TOPIC), scenario.prepare_batch(0..100).await?);
+        scenario.append_batch(&partition, &batch).await?;
+        let append_with_key = async |key: &str| {
+            let records = json!([{"value": "x".repeat(5000)}]);
+            let request = json!({"name": TOPIC, "records": records, "idempotency_key": key});
+            scenario.execute_json(json!({"append_records": request})).await
+        };
+        let receipt = append_with_key("1").await?;
+        scenario.set_topic_config("max.message.bytes", 2000).await?;
+        sleep(Duration::from_secs(1)).await;
+
+        assert_eq!(append_with_key("1").await?, receipt);
+        let error = append_with_key("2").await.unwrap_err();
+        assert_eq!(get_error_kind(&error), Some(AdminErrorKind::TooLarge), "{error}");
+        let connection = scenario.connect(scenario.get_roles().await?.0).await?;
+        assert_eq!(connection.produce(&partition, batch).await?, 0);
+        let error = connection.produce(&partition, scenario.prepare_batch(0..100).await?).await;
+        assert_eq!(error.unwrap_err().get_code(), Some(ResponseError::MessageTooLarge));
+        scenario.restart_cluster().await?;
+        assert_eq!(
+            scenario.append_batch(&partition, &scenario.prepare_batch(0..1).await?).await?,
+            101
+        );
+        Ok(())
+    });
+}
+
+#[test]
+fn repeated_promotion_succeeds_after_it_has_filled_the_quota() {
+    run_scenario(async |scenario| {
+        let settings =
+            json!({"role": "agent", "grants": {"read": [TOPIC]}, "quotas": {"tails": 2}});
+        let agent = scenario.create_user("planner", settings).await?;
+        let options = ForkOptions { accepts_promotions: true, ..ForkOptions::new(TOPIC) };
+        agent.client.create_fork(FORK, &options).await?;
+        for name in ["first", "second"] {
+            agent.create_fork(name, FORK).await?;
+            agent.append_records(name, 0..10).await?;
+        }
+        let promote_fork = async |name: &str| {
+            let (name, check) = (name.into(), ConflictCheck::None);
+            agent.client.promote_fork(&PromotionRequest { name, check, ..Default::default() }).await
+        };
+        assert_eq!(promote_fork("first").await?.status, PromotionStatus::Promoted);
+        sleep(Duration::from_secs(3)).await;
+        assert_eq!(promote_fork("first").await?.status, PromotionStatus::Promoted);
+        let report = promote_fork("second").await?;
+        assert_eq!(report.status, PromotionStatus::Refused);
+        assert!(report.message.contains("tails=2"), "{report:?}");
+        agent.check_records(FORK, 0..10).await
     });
 }

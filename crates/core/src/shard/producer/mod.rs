@@ -40,6 +40,15 @@ pub struct BatchEvidence {
     pub stored_digest: Option<BatchDigest>,
 }
 
+/// A stored batch whose records the first batch of a new epoch can repeat.
+pub struct EarlierBatch {
+    pub offsets: Range<i64>,
+    /// `None` if it was appended without [`BatchEvidence`].
+    pub digest: Option<BatchDigest>,
+    /// The client may have missed its response.
+    pub may_be_unanswered: bool,
+}
+
 /// Sequences wrap from 2^31 - 1 to 0.
 fn add_sequences(sequence: i32, count: i32) -> i32 {
     sequence.wrapping_add(count) & i32::MAX
@@ -136,7 +145,7 @@ pub(super) struct Producer {
     batches: SmallVec<[RecentBatch; 1]>,
     /// The highest epoch and base sequence of the batches that were removed from `batches`.
     max_forgotten: Option<(i16, i32)>,
-    /// The digest of the first record of the latest epoch whose first batch was removed.
+    /// The digest of the first record of the latest epoch whose first batch can have been removed.
     epoch_first_record: Option<[u8; 4]>,
     /// When the batches before the window are removed.
     older_batch_expiry_ms: i64,
@@ -163,6 +172,28 @@ impl Producer {
 
     fn get_last_batch(&self) -> RecentBatch {
         *self.batches.last().expect("a producer has appended a batch")
+    }
+
+    fn may_be_unanswered(&self, stored: &RecentBatch, session_id: SessionId) -> bool {
+        stored.session_id != session_id || self.unreliable_session_id == Some(session_id)
+    }
+
+    fn may_lack_first_batch(&self) -> bool {
+        match self.sequence_only_count {
+            Some(count) => count < self.get_last_batch().get_end_sequence(),
+            None => {
+                self.epoch_first_record.is_none()
+                    && self.batches.iter().all(|batch| batch.base_sequence != 0)
+            }
+        }
+    }
+
+    /// The first record of `epoch`, unless `epoch_first_record` has it already. `forget_batches`
+    /// misses it if the batch outlives its successors.
+    fn find_epoch_first_record(&self, epoch: i16) -> Option<[u8; 4]> {
+        let batch = self.batches.iter().find(|b| (b.epoch, b.base_sequence) == (epoch, 0))?;
+        let is_recorded = self.epoch_first_record.is_some() && self.can_be_forgotten(batch);
+        batch.get_first_record().filter(|_| !is_recorded)
     }
 
     /// Returns the original of a retry, or `None` for a batch that is known not to be stored.
@@ -270,10 +301,8 @@ impl Producer {
         {
             self.unreliable_session_id = Some(session_id);
         }
-        let is_candidate = |&index: &usize| {
-            self.batches[index].session_id != session_id
-                || self.unreliable_session_id == Some(session_id)
-        };
+        let is_candidate =
+            |&index: &usize| self.may_be_unanswered(&self.batches[index], session_id);
         let mut indexes = (self.get_window_start()..self.batches.len()).filter(is_candidate);
         let Some(resent_indexes) = indexes.find_map(|index| {
             Some(index..index + count_resent_batches(&self.batches[index..], fingerprints)?)

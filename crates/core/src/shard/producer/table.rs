@@ -1,11 +1,9 @@
 //! The producers of one log, their checkpoint entries and their expiry.
 
-use std::ops::Range;
-
 use forklog_kafka::records::BatchHeader;
 use smallvec::SmallVec;
 
-use super::{BatchEvidence, Producer, RecentBatch};
+use super::{BatchEvidence, EarlierBatch, Producer, RecentBatch, SessionId};
 use crate::LogId;
 use crate::changes::ChangeList;
 use crate::shard::checkpoint::Key;
@@ -19,6 +17,8 @@ pub(in crate::shard) struct ProducedBatch<'a> {
     pub header: &'a BatchHeader,
     pub first_sequence: FirstSequence,
     pub evidence: Option<&'a BatchEvidence>,
+    /// The command is `ProduceKeepingFirstRecord`.
+    pub keeps_first_record: bool,
 }
 
 #[derive(Clone)]
@@ -67,19 +67,51 @@ impl ProducerTable {
         self.producers.binary_search_by_key(&id, |producer| producer.id)
     }
 
-    /// The own offsets of the producer's last batch, if `header` has a newer epoch.
-    pub fn find_earlier_epoch_batch(&self, header: &BatchHeader) -> Option<Range<i64>> {
-        let batch = self.producers[self.find_index(header.producer_id).ok()?].get_last_batch();
-        let end_offset = batch.base_offset + i64::from(batch.record_count);
-        (batch.epoch < header.producer_epoch).then_some(batch.base_offset..end_offset)
+    fn get_producer(&self, id: i64) -> Option<&Producer> {
+        Some(&self.producers[self.find_index(id).ok()?])
+    }
+
+    /// The producer's window at its own offsets, if `header` has a newer epoch.
+    pub fn list_earlier_epoch_batches(
+        &self,
+        header: &BatchHeader,
+        session_id: SessionId,
+    ) -> Vec<EarlierBatch> {
+        let is_earlier =
+            |producer: &&Producer| producer.get_last_batch().epoch < header.producer_epoch;
+        let Some(producer) = self.get_producer(header.producer_id).filter(is_earlier) else {
+            return Vec::new();
+        };
+        let describe_batch = |batch: &RecentBatch| EarlierBatch {
+            offsets: batch.base_offset..batch.base_offset + i64::from(batch.record_count),
+            digest: batch.digest,
+            may_be_unanswered: producer.may_be_unanswered(batch, session_id),
+        };
+        producer.batches[producer.get_window_start()..].iter().map(describe_batch).collect()
+    }
+
+    /// The stored batch of which `produced` is a retry.
+    pub fn find_original(&self, produced: ProducedBatch) -> Option<RecentBatch> {
+        let ProducedBatch { header, evidence, .. } = produced;
+        let batch = RecentBatch::new(header, evidence, 0);
+        let stored_digest = evidence.and_then(|evidence| evidence.stored_digest);
+        let batches = self.get_producer(header.producer_id)?.batches.iter();
+        batches
+            .map(|stored| RecentBatch { digest: stored.digest.or(stored_digest), ..*stored })
+            .find(|stored| batch.is_retry_of(stored))
+    }
+
+    /// Whether the producer's batches here can have started at another sequence than 0.
+    pub fn may_lack_first_batch(&self, id: i64) -> bool {
+        self.get_producer(id).is_some_and(Producer::may_lack_first_batch)
     }
 
     /// Checks the batch of a producer that is not in the table.
     pub fn check_first_batch(&self, produced: ProducedBatch) -> Result<(), AppendError> {
-        let ProducedBatch { header, first_sequence, evidence } = produced;
+        let ProducedBatch { header, first_sequence, evidence, .. } = produced;
         let accepts_any_sequence = match first_sequence {
             _ if evidence.is_some_and(|evidence| evidence.may_skip_sequences) => true,
-            FirstSequence::Zero => false,
+            FirstSequence::Zero | FirstSequence::RetryOnly => false,
             FirstSequence::AnyIfExpired => header.producer_id <= self.max_expired_id,
             FirstSequence::Any => true,
         };
@@ -124,7 +156,13 @@ impl ProducerTable {
             }
         };
         match evidence {
-            Some(_) => producer.record_batch(batch, append_time_ms),
+            Some(_) => {
+                let first_record = producer.find_epoch_first_record(batch.epoch);
+                producer.record_batch(batch, append_time_ms);
+                if produced.keeps_first_record && first_record.is_some() {
+                    producer.epoch_first_record = first_record;
+                }
+            }
             None => producer.record_by_sequence(batch),
         }
         producer.last_append_time_ms = append_time_ms;
