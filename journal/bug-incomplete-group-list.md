@@ -10,9 +10,13 @@
 connection's last response. The client opens all connections before its first request and repeats all requests, so its list depends on no delay.
 Letting every node list every group was rejected, since a client that concatenates the responses would show each group once for each node (not measured).
 
-**What remains.** A stock client can still miss a shard that moves between two of its requests that are over 1 s apart, as when it retries only the node
-that failed. ListGroups does not say which other responses the client holds, so the node cannot tell that retry from the first request of a new listing.
+That was not enough for graceful restarts: 239 of librdkafka's 1,076 listings were still short. It drops a broker that one Metadata response lacks, and refreshes its
+list only on a new connection or after 5 minutes. So ListGroups closes a stock client's connection if it is older than an election. The listing that reconnects
+still has the old brokers, so that principal's listings are refused for 2 s.
 
-**Test.** `group_list_is_complete_while_its_coordinator_is_replaced`.
+**What remains.** A stock client can still miss a shard that moves between two of its requests that are over 1 s apart, as when it retries only the node
+that failed, or if its list of brokers is old and all its connections are new. ListGroups does not say which other responses the client holds, so the node cannot tell that retry from the first request of a new listing.
+
+**Tests.** `group_list_is_complete_while_its_coordinator_is_replaced` and `stock_client_must_reconnect_to_list_groups_after_an_election`.
 
 **Cost.** No list while such a shard has no leader. With a node killed every 10 s, 442 of librdkafka's 1,272 listings failed, and none of the command's 641.

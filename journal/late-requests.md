@@ -51,7 +51,7 @@ empty for 250 ms, new connections get the time at which it last did. `TCP_INFO` 
 | Creations, drops, configs, partitions, leases, shares, acceptance, users, node states | At apply, by the effects of the command. The match has no default, so a new command must be classified. |
 | Produce, HTTP appends, DeleteRecords, OffsetCommit, OffsetDelete | The name is resolved to an ID. The catalog is asked only if that log is newer than the last response. |
 | DeleteRecords up to the end | Also at apply. |
-| DeleteGroups, OffsetDelete and OffsetCommit after a retry | In the coordinator's memory, since groups must work without the controller. Two terms of the shard since the last response also refuse. |
+| Group requests | In the coordinator's memory, since groups must work without the controller. A new term of the shard since the last response also refuses. See `bug-late-group-requests.md`. |
 | Promotion | At its start in the catalog, and by a fence in the shard. |
 
 The catalog keeps 65,536 entries for forks and as many for the rest, so that agents cannot evict a topic's.

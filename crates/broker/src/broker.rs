@@ -1,11 +1,13 @@
 //! The state that all Kafka connections of a node share.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use forklog_core::LogId;
 use forklog_core::replay::ReadLoad;
 use forklog_logs::Target;
 use forklog_operations::Operations;
+use tokio::time::Instant;
 
 use crate::group_backend::Coordinators;
 use crate::lost_positions::LostPositions;
@@ -18,6 +20,8 @@ pub struct Broker {
     pub(crate) operations: Arc<Operations>,
     pub(crate) replicas: Arc<dyn LocalReplicas>,
     pub(crate) coordinators: Coordinators,
+    /// When ListGroups last closed a connection, by principal key. Production's and the agents'.
+    pub(crate) listing_disconnects: [parking_lot::Mutex<BTreeMap<u64, Instant>>; 2],
     /// Only a replay node records it.
     read_load: parking_lot::Mutex<ReadLoad>,
 }
@@ -28,6 +32,7 @@ impl Broker {
             lost_positions: Arc::default(),
             metrics: BrokerMetrics::default(),
             coordinators: Coordinators::new(&operations.access, &storage),
+            listing_disconnects: Default::default(),
             read_load: Default::default(),
             operations,
             replicas: storage,

@@ -168,6 +168,9 @@ impl Connection {
                 encode_response(&mut self.output, correlation_id, version, &response)
             }};
         }
+        if key == ApiKey::ListGroups {
+            self.client.check_broker_list()?;
+        }
         match_group_request!(key, respond, unreachable!("{key:?} is advertised without a handler"))
             .map_err(io::Error::other)
     }

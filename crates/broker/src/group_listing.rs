@@ -1,6 +1,7 @@
 //! ListGroups. A client asks every node for the groups that it coordinates, so a shard without a leader,
 //! or one that moves between two of these requests, would be in no response.
 
+use std::io;
 use std::time::Duration;
 
 use forklog_kafka::protocol::ResponseError;
@@ -8,13 +9,47 @@ use forklog_kafka::protocol::messages::{ListGroupsRequest, ListGroupsResponse};
 use futures::future::BoxFuture;
 use tokio::time::Instant;
 
+use crate::client::Client;
 use crate::group_caller::GroupCaller;
 use crate::group_requests::GroupRequest;
 
 /// Above the time between a client's list of the nodes and the last of its requests.
 const MIN_LEADERSHIP_AGE: Duration = Duration::from_secs(1);
+/// Above the time that a disconnected client takes to reconnect and to receive Metadata.
+const BROKER_REFRESH_DURATION: Duration = Duration::from_secs(2);
+
+impl Client {
+    /// Fails if a coordinator is newer than the connection. librdkafka drops a broker that one Metadata
+    /// response lacks, and asks only the others for their groups until a new connection refreshes its list.
+    pub(crate) fn check_broker_list(&self) -> io::Result<()> {
+        let cluster = &self.access.cluster;
+        let view = cluster.gossip.get_view();
+        let mut shard_ids = 0..cluster.map.load().topology.initial_shard_count;
+        if self.is_forklog_client
+            || cluster.config.is_replay_node()
+            || shard_ids.all(|id| view.get_shard(id).term_starts[0] <= Some(self.accept_time))
+        {
+            return Ok(());
+        }
+        let mut times =
+            self.broker.listing_disconnects[usize::from(self.principal.is_agent())].lock();
+        times.retain(|_, time| time.elapsed() < BROKER_REFRESH_DURATION);
+        times.insert(self.principal.key, Instant::now());
+        Err(io::Error::other(
+            "a group coordinator is newer than the connection of a ListGroups request",
+        ))
+    }
+}
 
 impl GroupCaller<'_> {
+    /// Whether [`Client::check_broker_list`] has just disconnected the principal. Its next listing is
+    /// addressed to the old brokers too, since only that listing makes it reconnect.
+    fn may_have_old_broker_list(&self) -> bool {
+        let times = self.broker.listing_disconnects[usize::from(self.principal.is_agent())].lock();
+        let time = times.get(&self.principal.key).filter(|_| !self.is_forklog_client);
+        time.is_some_and(|time| time.elapsed() < BROKER_REFRESH_DURATION)
+    }
+
     /// Whether each shard with groups has had its current leader since before the client's first request.
     /// `forklog-client` opens all its connections before that request, and repeats them all after an error.
     fn has_stable_coordinators(&self, arrival_time: Instant) -> bool {
@@ -38,7 +73,7 @@ impl GroupRequest for ListGroupsRequest {
             let (context, arrival_time) = (caller.create_context(false), Instant::now());
             let coordinator = caller.broker.coordinators.select(caller.principal);
             let response = coordinator.list_groups(&context, self).await;
-            if caller.has_stable_coordinators(arrival_time) {
+            if caller.has_stable_coordinators(arrival_time) && !caller.may_have_old_broker_list() {
                 return response;
             }
             let error = ResponseError::CoordinatorLoadInProgress;

@@ -6,8 +6,8 @@ use forklog_client::protocol::messages::offset_commit_request::{
     OffsetCommitRequestPartition, OffsetCommitRequestTopic,
 };
 use forklog_client::protocol::messages::{
-    ConsumerGroupDescribeRequest, ConsumerGroupHeartbeatRequest, DescribeGroupsRequest, GroupId,
-    ListGroupsRequest, OffsetCommitRequest,
+    ApiVersionsRequest, ConsumerGroupDescribeRequest, ConsumerGroupHeartbeatRequest,
+    DescribeGroupsRequest, GroupId, ListGroupsRequest, OffsetCommitRequest,
 };
 use forklog_client::{
     Client, ClientConfig, Connection, GroupConfig, GroupConsumer, StartOffset, check_error_code,
@@ -194,6 +194,32 @@ fn group_list_is_complete_while_its_coordinator_is_replaced() {
             assert_eq!(Vec::from_iter(scenario.client.list_groups().await?.into_keys()), [GROUP]);
             sleep(Duration::from_millis(20)).await;
         }
+        Ok(())
+    });
+}
+
+/// librdkafka refreshes its list of brokers only on a new connection, and after its next listing has begun.
+#[test]
+fn stock_client_must_reconnect_to_list_groups_after_an_election() {
+    run_scenario(async |scenario| {
+        let (coordinator, [node, _]) = scenario.get_roles().await?;
+        let connect_as_stock_client = async || {
+            let connection = scenario.connect(node).await?;
+            // Only `forklog-client` sends version 0 last.
+            connection.send(&ApiVersionsRequest::default()).await?;
+            anyhow::Ok(connection)
+        };
+        let old_connection = connect_as_stock_client().await?;
+        coordinator.host.kill_process();
+        scenario.wait_for_successor(coordinator).await?;
+        sleep(Duration::from_secs(5)).await;
+        let request = ListGroupsRequest::default();
+        assert!(old_connection.send(&request).await.is_err());
+
+        let connection = connect_as_stock_client().await?;
+        assert_ne!(connection.send(&request).await?.error_code, 0);
+        sleep(Duration::from_secs(2)).await;
+        assert_eq!(connection.send(&request).await?.error_code, 0);
         Ok(())
     });
 }
