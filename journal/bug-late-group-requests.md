@@ -12,10 +12,16 @@ the coordinator at the last response. It also forgot evicted entries silently, a
 before the term or before an eviction is refused. A member's commit records only its topics, since generations order it with other members, and so costs no entry for each
 partition. A classic join and its member's commits have separate keys, since franz-go sends them on different connections.
 
-**What remains.** A request that follows its own refusal within 2 s passes, so that a busier connection cannot starve it. A late first JoinGroup below version 4 without an
+**A failed attempt.** At first any later commit, also a member's, made a reset or a deletion late, and a later join made a removal by instance ID late. The independent test of this fix
+showed that kafka-python's admin client then failed in plain use: it reads the offsets, the consumer commits and stops, and its reset is refused. It repeats no error. The coordinator sees
+the same bytes at the same times if that reset was sent before the commit and delayed, so no rule separates the two. These checks now apply only to `forklog-client`, which retries.
+
+**What remains.** From a stock client, or through a replay node: a delayed deletion can erase a later commit unless its retry has arrived, a delayed commit without membership can undo the
+commit of a member that has since left, and a delayed removal by instance ID can remove a later member. A request that follows its own refusal within 2 s passes, so that a busier connection cannot starve it. A late first JoinGroup below version 4 without an
 instance ID names no member, and adds one that expires.
 
 **Tests.** `groups/tests/coordinator/late_requests.rs`.
 
-**Cost.** After an election, a connection's first such request is refused once if the connection was idle since before it. librdkafka's admin client reports that error. A leave
+**Cost.** After an election, a connection's first such request is refused once if the connection was idle since before it. librdkafka's admin client reports that error. So is an
+idle admin client's reset after a commit without membership to one of its partitions, which before took the same set of partitions. A leave
 under the consumer protocol is among them, and a client that does not repeat it keeps its partitions until its session ends. The history takes up to about 13 MB (computed, not measured).

@@ -12,6 +12,7 @@ from confluent_kafka import (
     ConsumerGroupTopicPartitions,
     ConsumerGroupType,
     KafkaError,
+    KafkaException,
     TopicPartition,
 )
 
@@ -138,30 +139,6 @@ def test_fork_consumer_does_not_disturb_production(
     assert production.changes == [("assign", set(range(6)))]
 
 
-def test_members_keep_partitions_when_coordinator_is_killed(
-    cluster: Cluster, confluent: ConfluentClient, start_member: StartMember, name: str
-) -> None:
-    members = [start_member(), start_member()]
-    wait_for_assignments(*((member, 3) for member in members))
-    changes = [list(member.changes) for member in members]
-    description = confluent.admin.describe_consumer_groups([name])[name].result(TIMEOUT_S)
-    cluster.kill_nodes([description.coordinator.id])
-    try:
-        confluent.produce_values(name, {index: [b"after"] for index in range(6)})
-        for member in members:
-            wait_until(lambda m=member: m.poll_assignment() and len(m.values) == 3, "3 records")
-            assert [item.error for item in member.consumer.commit(asynchronous=False)] == [None] * 3
-        assert [member.changes for member in members] == changes
-    finally:
-        cluster.restart_nodes([description.coordinator.id])
-
-
-def send_until_admitted(send_request: Callable[[], int]) -> int:
-    """Returns the error code. A request that may be late is refused once, and repeated here."""
-    error_code = send_request()
-    return send_request() if error_code == KafkaError.COORDINATOR_LOAD_IN_PROGRESS else error_code
-
-
 def test_group_administration(
     confluent: ConfluentClient, start_member: StartMember, name: str, protocol: str
 ) -> None:
@@ -170,39 +147,29 @@ def test_group_administration(
     offsets = [ConsumerGroupTopicPartitions(name, [TopicPartition(name, 0, 5)])]
 
     def get_listing() -> Any:
-        def list_groups() -> Any:
-            result = admin.list_consumer_groups().result(TIMEOUT_S)
-            return None if result.errors else result
-
-        groups = wait_until(list_groups, "a listing without an error").valid
+        groups = admin.list_consumer_groups().result(TIMEOUT_S).valid
         return next((group for group in groups if group.group_id == name), None)
-
-    def alter_offset() -> int:
-        future = admin.alter_consumer_group_offsets(offsets)[name]
-        [partition] = future.result(TIMEOUT_S).topic_partitions
-        return partition.error.code() if partition.error else 0
-
-    def delete_group() -> int:
-        error = admin.delete_consumer_groups([name])[name].exception(TIMEOUT_S)
-        return error.args[0].code() if error else 0
 
     listing = wait_until(get_listing, "the group to be listed")
     description = admin.describe_consumer_groups([name])[name].result(TIMEOUT_S)
     assert listing.state == description.state == ConsumerGroupState.STABLE
     assert listing.type == description.type == ConsumerGroupType[protocol.upper()]
     assert len(description.members[0].assignment.topic_partitions) == 6
-    assert send_until_admitted(delete_group) == KafkaError.NON_EMPTY_GROUP
-    assert send_until_admitted(alter_offset) == KafkaError.UNKNOWN_MEMBER_ID
+    with pytest.raises(KafkaException) as failure:
+        admin.delete_consumer_groups([name])[name].result(TIMEOUT_S)
+    assert failure.value.args[0].code() == KafkaError.NON_EMPTY_GROUP
+    [refusal] = admin.alter_consumer_group_offsets(offsets)[name].result(TIMEOUT_S).topic_partitions
+    assert refusal.error.code() == KafkaError.UNKNOWN_MEMBER_ID
 
     # kafka-python has only DescribeGroups, which also covers the consumer protocol.
     with kafka.KafkaAdminClient(bootstrap_servers=confluent.bootstrap_servers) as other_admin:
         assert len(other_admin.describe_groups([name])[name]["members"]) == 1
 
     member.consumer.close()
-    assert send_until_admitted(alter_offset) == 0
+    admin.alter_consumer_group_offsets(offsets)[name].result(TIMEOUT_S)
     stored = admin.list_consumer_group_offsets([ConsumerGroupTopicPartitions(name)])[name]
     assert [item.offset for item in stored.result(TIMEOUT_S).topic_partitions] == [5]
-    assert send_until_admitted(delete_group) == 0
+    admin.delete_consumer_groups([name])[name].result(TIMEOUT_S)
     assert get_listing() is None
 
 
@@ -238,3 +205,22 @@ def test_classic_member_joins_with_a_missing_topic(cluster: Cluster, topic: str)
             return bool(second.assignment())
 
         wait_until(poll_members, "the second join")
+
+
+# This is last, since the restarted node takes its shards back some seconds after the test.
+def test_members_keep_partitions_when_coordinator_is_killed(
+    cluster: Cluster, confluent: ConfluentClient, start_member: StartMember, name: str
+) -> None:
+    members = [start_member(), start_member()]
+    wait_for_assignments(*((member, 3) for member in members))
+    changes = [list(member.changes) for member in members]
+    description = confluent.admin.describe_consumer_groups([name])[name].result(TIMEOUT_S)
+    cluster.kill_nodes([description.coordinator.id])
+    try:
+        confluent.produce_values(name, {index: [b"after"] for index in range(6)})
+        for member in members:
+            wait_until(lambda m=member: m.poll_assignment() and len(m.values) == 3, "3 records")
+            assert [item.error for item in member.consumer.commit(asynchronous=False)] == [None] * 3
+        assert [member.changes for member in members] == changes
+    finally:
+        cluster.restart_nodes([description.coordinator.id])

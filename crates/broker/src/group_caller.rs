@@ -39,6 +39,7 @@ impl GroupCaller<'_> {
                 connection_id: self.origin.connection_id,
                 min_send_instant: self.min_send_instant,
             },
+            retries_refusals: self.is_forklog_client,
             connection_logs: self.connection_logs.clone(),
         }
     }

@@ -64,6 +64,9 @@ pub struct RequestContext<P = ()> {
     pub version: i16,
     pub connection_logs: Arc<ConnectionLogs>,
     pub origin: SendOrigin,
+    /// The sender is known to repeat a request that is refused as late. A stock admin client does not,
+    /// and its connection is usually idle while consumers commit, which makes its request look late.
+    pub retries_refusals: bool,
 }
 
 impl<P> RequestContext<P> {

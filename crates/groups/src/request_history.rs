@@ -28,6 +28,7 @@ pub struct SendOrigin {
 enum Subject<'a> {
     AnyOffset,
     GroupDeletion,
+    OffsetDeletion,
     /// The offsets of a topic, as members commit them.
     MemberOffsets(&'a str),
     /// The offsets of a topic, as other senders commit or delete them.
@@ -71,8 +72,11 @@ impl RequestEffects {
         }
     }
 
-    pub fn for_group_deletion(key: &GroupKey) -> Self {
-        Self::new(key, [Subject::AnyOffset], [], [Subject::GroupDeletion])
+    /// Without `retries_refusals`, only another deletion makes it late. See
+    /// [`crate::RequestContext::retries_refusals`].
+    pub fn for_group_deletion(key: &GroupKey, retries_refusals: bool) -> Self {
+        let checked = retries_refusals.then_some(Subject::AnyOffset);
+        Self::new(key, [Subject::GroupDeletion], checked, [Subject::AnyOffset])
     }
 
     /// The generation or the epoch orders it with the commits of other members.
@@ -82,19 +86,35 @@ impl RequestEffects {
         Self::new(key, [Subject::MemberCommits(member_id)], checked, changed)
     }
 
-    /// An OffsetDelete, or an OffsetCommit without a generation.
-    pub fn for_standalone_change<'a>(
+    /// An OffsetCommit without a generation. Without `retries_refusals`, no member's commit makes it late.
+    pub fn for_standalone_commit<'a>(
         key: &GroupKey,
         names: &[&'a str],
         partitions: impl Iterator<Item = (&'a str, i32)>,
+        retries_refusals: bool,
     ) -> Self {
         let list_names = || names.iter().copied();
+        let member_offsets = list_names().filter(|_| retries_refusals).map(Subject::MemberOffsets);
         Self::new(
             key,
             partitions.map(|(name, index)| Subject::Partition(name, index)),
-            list_names().map(Subject::MemberOffsets).chain([Subject::GroupDeletion]),
+            member_offsets.chain([Subject::GroupDeletion]),
             list_names().map(Subject::StandaloneOffsets).chain([Subject::AnyOffset]),
         )
+    }
+
+    /// Without `retries_refusals`, only another OffsetDelete makes it late.
+    pub fn for_offset_deletion<'a>(
+        key: &GroupKey,
+        names: &[&'a str],
+        partitions: impl Iterator<Item = (&'a str, i32)>,
+        retries_refusals: bool,
+    ) -> Self {
+        let commit = Self::for_standalone_commit(key, names, partitions, retries_refusals);
+        let mut effects = Self::new(key, [Subject::OffsetDeletion], [], []);
+        effects.checked.extend(commit.checked.into_iter().filter(|_| retries_refusals));
+        effects.changed.extend(commit.changed);
+        effects
     }
 
     /// A request that adds, changes or removes a member. `member_id` is empty if it has none.

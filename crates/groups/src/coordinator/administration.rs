@@ -86,7 +86,8 @@ impl<B: GroupBackend> Coordinator<B> {
         let (key, shard) = self.locate_group(context, group_id).await?;
         let is_stored = shard.read_header(&key).await?.is_some();
         let commit = shard.lock_table(|table, _| {
-            shard.admit_request(context.origin, &RequestEffects::for_group_deletion(&key))?;
+            let effects = RequestEffects::for_group_deletion(&key, context.retries_refusals);
+            shard.admit_request(context.origin, &effects)?;
             if table.get_scopes(&key).list_active().next().is_some() {
                 Err(ResponseError::NonEmptyGroup)
             } else if is_stored {

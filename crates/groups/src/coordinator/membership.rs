@@ -190,18 +190,6 @@ impl<B: GroupBackend> Coordinator<B> {
                         MemberIdentity { member_id: &request.member_id, instance_id: None };
                     return remove_member(table, &key, identity, now).map(|()| Vec::new());
                 }
-                // A member ID is never used again after its removal, but an instance ID is.
-                for member in request.members.iter().filter(|member| member.member_id.is_empty()) {
-                    let instance_id = member.group_instance_id.as_deref().unwrap_or_default();
-                    let mut scopes = table.get_scopes(&key).list_active();
-                    let scope =
-                        scopes.find(|(_, group)| group.find_static_member(instance_id).is_some());
-                    let instance = scope.map(|(scope, _)| (scope, instance_id));
-                    shard.admit_request(
-                        context.origin,
-                        &RequestEffects::for_member(&key, "", instance),
-                    )?;
-                }
                 let responses = request.members.into_iter().map(|member| {
                     let instance_id = member.group_instance_id.as_deref();
                     let identity = MemberIdentity { member_id: &member.member_id, instance_id };

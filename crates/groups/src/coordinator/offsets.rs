@@ -138,7 +138,12 @@ impl<B: GroupBackend> Coordinator<B> {
             topic.partitions.iter().map(|entry| (topic.name.as_str(), entry.partition_index))
         });
         let effects = match generation {
-            ..0 => RequestEffects::for_standalone_change(&key, &names, partitions),
+            ..0 => RequestEffects::for_standalone_commit(
+                &key,
+                &names,
+                partitions,
+                context.retries_refusals,
+            ),
             _ => RequestEffects::for_member_commit(&key, member_id, &names),
         };
         let mut results = Vec::new();
@@ -351,7 +356,8 @@ impl<B: GroupBackend> Coordinator<B> {
         let partitions = request.topics.iter().flat_map(|topic| {
             topic.partitions.iter().map(|entry| (topic.name.as_str(), entry.partition_index))
         });
-        let effects = RequestEffects::for_standalone_change(&key, &names, partitions);
+        let effects =
+            RequestEffects::for_offset_deletion(&key, &names, partitions, context.retries_refusals);
         let (commit, topics) = shard.lock_table(|table, _| {
             shard.admit_request(context.origin, &effects)?;
             let list_groups = || table.get_scopes(&key).list_active().map(|(_, group)| group);

@@ -59,6 +59,7 @@ pub struct Client {
     pub connection_logs: Arc<ConnectionLogs>,
     /// Set if its requests are delayed.
     pub delayed_origin: Option<SendOrigin>,
+    pub retries_refusals: bool,
 }
 
 impl Client {
@@ -87,6 +88,7 @@ impl Client {
             join_version: 9,
             joined: JoinGroupResponse::default(),
             delayed_origin: None,
+            retries_refusals: true,
             connection_logs: Arc::default(),
         }
     }
@@ -118,6 +120,7 @@ impl Client {
             client_host: "/127.0.0.1".to_owned(),
             version,
             connection_logs: self.connection_logs.clone(),
+            retries_refusals: self.retries_refusals,
             origin: self
                 .delayed_origin
                 .unwrap_or(SendOrigin { connection_id: 0, min_send_instant: Instant::now() }),

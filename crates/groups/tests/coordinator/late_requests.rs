@@ -101,12 +101,11 @@ async fn late_commit_is_refused_after_the_history_has_evicted_the_later_one() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn late_join_or_removal_does_not_replace_a_static_member() {
+async fn late_join_does_not_replace_a_static_member() {
     let mut member = Client::start_production().with_instance_id("worker");
     let mut delayed = create_delayed_client(&member).await;
     rebalance_clients(&mut [&mut member]).await;
     assert_eq!(delayed.join_group().await, Err(NotCoordinator));
-    assert_eq!(delayed.leave_group().await, Err(CoordinatorLoadInProgress));
     assert_eq!(member.send_heartbeat().await, Ok(()));
 }
 
@@ -146,4 +145,21 @@ async fn late_consumer_request_neither_fences_nor_revives_its_member() {
     let commit = delayed.commit_offset("orders", delayed.get_epoch()).await;
     assert_eq!(commit, Err(CoordinatorLoadInProgress));
     assert_eq!(member.send_heartbeat().await, Ok(4));
+}
+
+#[tokio::test(start_paused = true)]
+async fn idle_stock_admin_client_changes_the_offsets_of_a_stopped_member() {
+    for kind in ["reset", "delete", "drop"] {
+        let mut member = Client::start_production();
+        let admin = Client { retries_refusals: false, ..create_delayed_client(&member).await };
+        rebalance_clients(&mut [&mut member]).await;
+        member.commit_offset("orders", 90).await.unwrap();
+        member.leave_group().await.unwrap();
+        let result = match kind {
+            "reset" => admin.commit_offset("orders", 0).await,
+            "delete" => delete_offset(&admin, "orders").await,
+            _ => delete_group(&admin).await,
+        };
+        assert_eq!(result, Ok(()), "{kind}");
+    }
 }
