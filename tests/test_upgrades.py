@@ -90,7 +90,7 @@ def upgrade_under_load(
             for topic, producer in producers.items()
         }
         wait_for_appends()
-        for node_id, node in (cluster.replay_nodes | cluster.storage_nodes).items():
+        for node_id, node in cluster.get_all_nodes().items():
             cluster.kill_nodes([node_id], signal.SIGTERM)
             node.command[0] = str(get_binary())
             cluster.restart_nodes([node_id])

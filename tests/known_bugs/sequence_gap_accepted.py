@@ -1,8 +1,7 @@
 #!/usr/bin/env python3
 """A producer's batch is delayed on its way, while its successor is retried. The log accepts the
-successor across the gap, and then refuses the delayed batch for good. librdkafka takes the
-successor's success as that of all earlier batches. The script sends the requests itself, with
-Produce version 8.
+successor across the gap, and then refuses the delayed batch for good. The script sends the
+requests itself, with Produce version 8 and no software name.
 
 same log: sequence 0 is stored, 1 is delayed, and 2 is sent up to 8 times.
 reused name: the producer is older than the topic, sequence 1 is delayed, and 2 is sent up to 8

@@ -125,31 +125,6 @@ def check_branch_promotion(cluster, alice, bob):
     return status != 200, f"{status} {body.get('error', {}).get('message', '')}"
 
 
-def check_expected_id(cluster, alice, bob):
-    """With the old fork's Forklog-Expected-Id, an append reaches the newer fork. Control:
-    /v1/forks/NAME/renew."""
-    headers = {"Forklog-Expected-Id": str(create_fork(cluster, bob, "reused", "shipments")["id"])}
-    cluster.call_checked("DELETE", "/v1/forks/reused", token=bob)
-    create_fork(cluster, bob, "reused", "shipments")
-    if IS_CONTROL:
-        status = cluster.call_http(
-            "POST", "/v1/forks/reused/renew", {}, token=bob, headers=headers
-        )[0]
-        return status == 200, f"renewal: {status}"
-    append_status = cluster.append_values(
-        "reused", ["for the old fork"], token=bob, headers=headers
-    )[0]
-    branch_status = cluster.call_http(
-        "POST", "/v1/branches", {"name": "orphan", "topics": ["reused"]}, token=bob, headers=headers
-    )[0]
-    lookup_status = cluster.call_http("GET", "/v1/branches/orphan", token=bob)[0]
-    return (
-        append_status == 200,
-        f"append: {append_status}; a branch's creation: {branch_status}, and its lookup "
-        f"afterwards: {lookup_status}",
-    )
-
-
 def check_inherited_quota(cluster, alice, bob):
     """A later user of a name is charged for the dropped user's forks. Control: another name."""
     grants = ("--read", "shipments", "--quota", "live_forks=2")

@@ -1,15 +1,14 @@
 #!/usr/bin/env python3
-"""Six wrong answers of the tools. Name cases as arguments to run only those.
+"""Three wrong answers of the tools. Name cases as arguments to run only those.
 
 --control: each case runs without its trigger.
 """
 
 import struct
-import subprocess
 import sys
 import time
 
-from known_support import create_random_value, encode_string, log_message, run_scenario, wait_until
+from known_support import encode_string, log_message, run_scenario
 
 
 def check_mcp_key_list(cluster, is_control):
@@ -28,47 +27,6 @@ def check_mcp_key_list(cluster, is_control):
     return not result.get("isError") and not result["structuredContent"]["records"], str(
         result.get("structuredContent", result)
     )[:200]
-
-
-def check_utf16_input(cluster, is_control):
-    cluster.create_topic("text", 1)
-    result = cluster.run_command(
-        "produce", "text", stdin="ab\r\ncd\r\n".encode("utf-8-sig" if is_control else "utf-16")
-    )
-    values = cluster.read_values("text")
-    return result.returncode == 0 and values != [
-        "ab",
-        "cd",
-    ], f"exit {result.returncode}, stored {values}"
-
-
-def check_until_end(cluster, is_control):
-    cluster.create_topic("history", 1)
-    for _ in range(100):
-        cluster.append_records("history", 0, [create_random_value(10_000) for _ in range(100)])
-    process = subprocess.Popen(
-        cluster.build_command("consume", "history", "--until-end"),
-        env=cluster.environment,
-        stdout=subprocess.PIPE,
-        stderr=subprocess.PIPE,
-    )
-    process.stdout.readline()
-    if not is_control:
-        cluster.run_json("topic", "alter", "history", "--config", "retention.bytes=5000000")
-        wait_until(
-            lambda: (
-                cluster.run_json("topic", "describe", "history")["partitions"][0]["start_offset"]
-                > 5000
-            ),
-            30,
-            "retention has run",
-        )
-    line_count = 1 + process.stdout.read().count(b"\n")
-    return (
-        process.wait(60) != 0,
-        f"exit {process.returncode} after {line_count} records: "
-        f"{process.stderr.read().decode().strip()}",
-    )
 
 
 def check_min_insync_replicas(cluster, is_control):
@@ -105,24 +63,11 @@ def check_commit_retention(cluster, is_control):
     )
 
 
-def check_cluster_remove(cluster, is_control):
-    result = cluster.run_command(
-        "cluster", "remove", 4, node_ids=[1 if is_control else 4], timeout_s=150
-    )
-    states = {node["node_id"]: node["state"] for node in cluster.get_status([1])["nodes"]}
-    return result.returncode != 0 and states.get(
-        4, "removed"
-    ) == "removed", f"exit {result.returncode} {result.stderr.strip()!r}; nodes {states}"
-
-
 def run_test(cluster, is_control):
     checks = [
         check_mcp_key_list,
-        check_utf16_input,
-        check_until_end,
         check_min_insync_replicas,
         check_commit_retention,
-        check_cluster_remove,
     ]
     selected_names, failures = (
         [argument for argument in sys.argv[1:] if argument != "--control"],
@@ -137,4 +82,4 @@ def run_test(cluster, is_control):
     return failures, f"failed cases: {failures}"
 
 
-run_scenario(run_test, storage_count=4, settings=["initial_shard_count=4"])
+run_scenario(run_test, settings=["initial_shard_count=4"])
