@@ -17,7 +17,8 @@ const DATA_LOSS_WARNING: &str = "\
 What may be lost: everything that only the lost nodes had synced, even if it was acknowledged.
   Of a shard: its last appends and group offsets. New records reuse those offsets,
     and forks that inherit lost records are dropped.
-  Of the controller: its last changes of forks and leases.
+  Of the controller: its last changes of forks, leases and users. Since any revocation may be
+    among them, all shares of forks and all credentials of branches are revoked.
 The lost nodes must never run again with their data directories.";
 
 #[derive(clap::Args)]
@@ -243,6 +244,9 @@ impl NodeProgress {
     }
 }
 
+const REVOCATION_NOTICE: &str = "Revocations may have been lost. `forklog audit` lists the shares and \
+    branch credentials that the recovery revoked. Check the users with `forklog user list`.\n";
+
 fn format_recovery(groups: &[RecoveredGroup], lost_ids: &[u32], is_done: bool) -> String {
     if groups.is_empty() && lost_ids.is_empty() {
         return "No group has lost the data of its majority, so nothing was changed.".into();
@@ -273,8 +277,15 @@ fn format_recovery(groups: &[RecoveredGroup], lost_ids: &[u32], is_done: bool) -
         } else {
             &format!("the nodes {}", format_list(lost_ids))
         };
+        let names = groups.iter().flat_map(|group| &group.dropped_forks);
+        let lines =
+            Vec::from_iter(names.map(|name| format!("Dropped the fork {name}.\n"))).concat();
+        let revocations = match groups.iter().any(|group| group.shard_id.is_none()) {
+            true => REVOCATION_NOTICE,
+            false => "",
+        };
         format!(
-            "Recovered {} groups, dropped {fork_count} forks, and removed {removed}.",
+            "{lines}{revocations}Recovered {} groups, dropped {fork_count} forks, and removed {removed}.",
             groups.len()
         )
     } else {

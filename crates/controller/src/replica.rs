@@ -149,7 +149,7 @@ impl CatalogReplica {
         };
         let is_new_fork = !command.list_new_forks().is_empty();
         let seen_index = match command {
-            CatalogCommand::SkipLostEntries { .. } => 0,
+            CatalogCommand::SkipLostEntries { .. } | CatalogCommand::RecoverController { .. } => 0,
             _ => self.cluster.gossip.get_view().highest_catalog_index,
         };
         let command = encode(command);

@@ -5,7 +5,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use forklog_api::RecoveredGroup;
-use forklog_cluster::protocol::{ForceSoleVoter, GetForcedEndOffsets, GetReplicaSummaries};
+use forklog_cluster::protocol::{ForceSoleVoter, GetReplicaSummaries, RELEASE_0_3_VERSION};
 use forklog_cluster::{
     Cluster, RequestError, Result, TrafficClass, commit_command, query_replica_health,
 };
@@ -17,6 +17,7 @@ use forklog_replication::{GroupId, Host, Priority, ReplicaSummary, StateMachine}
 use forklog_shards::{ShardMachine, ShardService};
 
 use crate::membership::Membership;
+use crate::rewind::rewind_catalog;
 
 /// The lost replicas can have reached terms and versions that no survivor has seen. Leader epochs
 /// follow the term, and clients ignore a leader whose epoch is below one that they know.
@@ -172,6 +173,7 @@ pub async fn recover_groups(
     let mut survivors = list_survivors(cluster, &map, lost_ids).await?;
     let stalled_replicas = list_stalled_replicas(cluster, &survivors).await?;
     let (mut groups, mut requests) = (Vec::new(), Vec::new());
+    let mut is_controller_forced = false;
     for (group, assignment) in map.topology.iter_groups() {
         let survivors = survivors.remove(&group).unwrap_or_default();
         if survivors.is_empty() {
@@ -182,9 +184,14 @@ pub async fn recover_groups(
             )));
         }
         let is_stalled = |node_id| stalled_replicas.contains(&(group, node_id));
-        let Some((survivor_id, summary)) =
-            choose_survivor(assignment, &survivors, lost_ids, is_lost, is_stalled)
-        else {
+        let survivor = choose_survivor(assignment, &survivors, lost_ids, is_lost, is_stalled);
+        if group == Group::Controller {
+            // An earlier attempt can have forced it, and failed before the catalog recorded that.
+            let forced_version = assignment.configuration.version + TERM_AND_VERSION_STEP;
+            is_controller_forced = survivor.is_some()
+                || survivors.iter().any(|(_, other)| other.configuration.version >= forced_version);
+        }
+        let Some((survivor_id, summary)) = survivor else {
             continue;
         };
         let shard_id = group.get_shard_id();
@@ -195,13 +202,14 @@ pub async fn recover_groups(
             last_index: summary.last_position.1,
             is_survivor_suspect: summary.is_recovering,
             dropped_fork_count: 0,
+            dropped_forks: Vec::new(),
         });
         let version = assignment.configuration.version.max(summary.configuration.version);
         let term = survivors.iter().map(|(_, summary)| summary.term).fold(known_term, u64::max);
         let (version, term) = (version + TERM_AND_VERSION_STEP, term + TERM_AND_VERSION_STEP);
         requests.push(ForceSoleVoter { group, version, term });
     }
-    if !accepts_data_loss || groups.is_empty() && lost_ids.is_empty() {
+    if !accepts_data_loss || groups.is_empty() && lost_ids.is_empty() && !is_controller_forced {
         return Ok(groups);
     }
     // The controller is first, since each shard's recovery needs it.
@@ -210,15 +218,17 @@ pub async fn recover_groups(
         cluster.call(group.survivor_id, TrafficClass::Production, request).await?;
     }
     let seen_index = cluster.gossip.get_view().highest_catalog_index;
-    let command = CatalogCommand::SkipLostEntries { seen_index, map: cluster.map.load_full() };
+    let map = cluster.map.load_full();
+    let command = if is_controller_forced && map.protocol_version >= RELEASE_0_3_VERSION {
+        let time_ms = cluster.gossip.get_view().clock.get_time_ms();
+        CatalogCommand::RecoverController { seen_index, map, time_ms }
+    } else {
+        CatalogCommand::SkipLostEntries { seen_index, map }
+    };
     commit_command(cluster, TrafficClass::Production, command).await?.result?;
     for (group, request) in pending {
         let shard_id = group.shard_id.expect("only the first group is the controller");
-        let query = GetForcedEndOffsets { shard_id };
-        let end_offsets = cluster.call(group.survivor_id, TrafficClass::Production, query).await?;
-        let command = CatalogCommand::RewindShard { shard_id, end_offsets };
-        group.dropped_fork_count =
-            commit_command(cluster, TrafficClass::Production, command).await?.result?;
+        rewind_catalog(cluster, shard_id, group).await?;
         cluster.call(group.survivor_id, TrafficClass::Production, request).await?;
     }
 

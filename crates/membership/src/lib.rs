@@ -11,6 +11,7 @@ mod offers;
 mod readiness;
 mod replicas;
 mod requests;
+mod rewind;
 mod tasks;
 
 pub use self::forced_recovery::recover_groups;

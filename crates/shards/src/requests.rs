@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering;
 use bytes::Bytes;
 use forklog_cluster::protocol::{
     AllocateProducerId, CheckLocalCopies, CloseTopic, CountSegments, DescribeSegment,
-    GetGroupOffsets, GetHoldings, GetShardSnapshot, GetStops, ListGroupOffsets,
+    FindLostForks, GetGroupOffsets, GetHoldings, GetShardSnapshot, GetStops, ListGroupOffsets,
     ListInheritedExtents, Promote, ReadObjectLengths, ReadSegment, ShardRequest, StopForks,
     encode_error, respond, respond_now,
 };
@@ -85,6 +85,16 @@ impl ShardService {
                                 |source| machine.shard.list_inherited_extents(source);
                             sources.iter().map(list_extents).collect()
                         });
+                    Ok(read.await?)
+                })
+                .await
+            }
+            ShardRequest::FindLostForks(request) => {
+                respond(request, |FindLostForks { shard_id, mut sources }| async move {
+                    let read = self.host.read_forced_state(shard_id, move |machine| {
+                        sources.retain(|source| machine.shard.lacks_inherited_records(source));
+                        sources.iter().map(|source| source.log_id.owner_id).collect()
+                    });
                     Ok(read.await?)
                 })
                 .await

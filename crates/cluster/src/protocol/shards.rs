@@ -85,6 +85,9 @@ define_requests! {
         ListObjectProblems -> Vec<String>;
         /// What each of `sources` reads in its ancestors' logs. Since protocol version 5.
         ListInheritedExtents { shard_id: ShardId, sources: Vec<LogSource> } -> Vec<Vec<Extent>>;
+        /// The forks of `sources` that inherit records which are missing from the state that a forced
+        /// recovery would continue from. Since protocol version 5.
+        FindLostForks { shard_id: ShardId, sources: Vec<LogSource> } -> Vec<TopicId>;
     }
 }
 

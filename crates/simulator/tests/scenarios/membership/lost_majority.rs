@@ -228,6 +228,7 @@ fn recovery_drops_forks_of_lost_records_and_trims_no_new_record() {
         let groups =
             wait_until(TIMEOUT, async || recover_cluster(survivor, lost_ids, true).await).await?;
         assert_eq!(groups.iter().map(|group| group.dropped_fork_count).sum::<u64>(), 1);
+        assert_eq!(Vec::from_iter(groups.iter().flat_map(|group| &group.dropped_forks)), ["cut"]);
         scenario.append_records(topic, 500..600).await?;
         sleep(COLLECTION_TIMEOUT).await;
         // The deletion still holds for the old records.

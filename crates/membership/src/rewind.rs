@@ -1,0 +1,64 @@
+//! Rewinds the catalog to the state from which a shard's forced recovery continues.
+
+use forklog_api::RecoveredGroup;
+use forklog_cluster::protocol::{
+    FindLostForks, GetForcedEndOffsets, ListAuditEvents, ListInexactSources, RELEASE_0_3_VERSION,
+};
+use forklog_cluster::{Cluster, Result, TrafficClass, commit_command};
+use forklog_core::ShardId;
+use forklog_core::catalog::{CatalogCommand, RECOVERY_DROP_ACTION, ShardRewind};
+
+const CLASS: TrafficClass = TrafficClass::Production;
+
+/// The forks of the consecutive audit events of a recovery that follow `after_sequence`.
+async fn list_dropped_names(cluster: &Cluster, mut after_sequence: u64) -> Result<Vec<String>> {
+    let mut names = Vec::new();
+    loop {
+        let request = ListAuditEvents { after_sequence, limit: u32::MAX };
+        let events = cluster.call_controller(CLASS, request).await?;
+        let mut drops =
+            events.into_iter().take_while(|e| e.action == RECOVERY_DROP_ACTION).peekable();
+        if drops.peek().is_none() {
+            return Ok(names);
+        }
+        for event in drops {
+            after_sequence = event.sequence;
+            names.push(event.resource);
+        }
+    }
+}
+
+/// Drops the forks that inherit records which the survivor of `group` lacks, and lists them there.
+pub(crate) async fn rewind_catalog(
+    cluster: &Cluster,
+    shard_id: ShardId,
+    group: &mut RecoveredGroup,
+) -> Result<()> {
+    let survivor_id = group.survivor_id;
+    let end_offsets = cluster.call(survivor_id, CLASS, GetForcedEndOffsets { shard_id }).await?;
+    if cluster.map.load().protocol_version < RELEASE_0_3_VERSION {
+        let command = CatalogCommand::RewindShard { shard_id, end_offsets };
+        group.dropped_fork_count = commit_command(cluster, CLASS, command).await?.result?;
+        return Ok(());
+    }
+    let (mut last_checked_id, mut lost_fork_ids) = (0, Vec::new());
+    loop {
+        let request = ListInexactSources { shard_id, after_id: last_checked_id };
+        let (sources, Some(last_id)) = cluster.call_controller(CLASS, request).await? else {
+            break;
+        };
+        if !sources.is_empty() {
+            let request = FindLostForks { shard_id, sources };
+            lost_fork_ids.extend(cluster.call(survivor_id, CLASS, request).await?);
+        }
+        lost_fork_ids.dedup();
+        last_checked_id = last_id;
+    }
+    let time_ms = cluster.gossip.get_view().clock.get_time_ms();
+    let rewind = ShardRewind { shard_id, end_offsets, last_checked_id, lost_fork_ids, time_ms };
+    let command = CatalogCommand::RewindCheckedShard(Box::new(rewind));
+    let sequence = commit_command(cluster, CLASS, command).await?.result?;
+    group.dropped_forks = list_dropped_names(cluster, sequence).await?;
+    group.dropped_fork_count = group.dropped_forks.len() as u64;
+    Ok(())
+}

@@ -1,0 +1,22 @@
+# A forced recovery dropped forks that had lost nothing
+
+**Found by** the independent test of the operator's tools.
+
+**Symptom.** With a survivor that had every record, `cluster recover` dropped each severed descendant of a written
+continuous fork. It printed only a count, and the audit log had no event.
+
+**Cause.** `RewindShard` compared the survivor's end offsets with pin extents, which are only bounds below a continuous
+ancestor or for an unresolved timestamp.
+
+**Fix.** The survivor checks those prefixes against its merge lists and chunk summaries, and the catalog checks the
+others. `RewindCheckedShard` drops the forks that fail, with a `fork.lose` event each, and the command lists them.
+
+Three cases still count as lost although the records may be whole: a fork whose creation commits after the survivor's
+check, and whose bounds pass an end; a fork whose continuous ancestor has lost all of its own records in a partition,
+since a read then finds no merge list; and, under a stop, a fork point after the ancestor's last surviving own record
+if later ones are lost, since the prefix need not name the follower whose stop applies.
+
+**Test.** `exact_ranges.rs` in `forklog-core`, and `tests/test_forced_recovery.py`.
+
+**Cost.** Protocol 5 adds the command, `ListInexactSources` and `FindLostForks`; below it the old check remains. A
+recovery takes two calls for each 10,000 rows of prefixes in a shard; not measured.
