@@ -14,6 +14,9 @@ That was not enough for graceful restarts: 239 of librdkafka's 1,076 listings we
 list only on a new connection or after 5 minutes. So ListGroups closes a stock client's connection if it is older than an election. The listing that reconnects
 still has the old brokers, so that principal's listings are refused for 2 s.
 
+The first version also refused for 1 s after a shard's first election, which the independent test of this fix met on a cluster that had just become ready. A node's first known leader
+now counts as no change. Waiting out the second instead of refusing would not be safe: the node would still answer without a shard that it has lost.
+
 **What remains.** A stock client can still miss a shard that moves between two of its requests that are over 1 s apart, as when it retries only the node
 that failed, or if its list of brokers is old and all its connections are new. ListGroups does not say which other responses the client holds, so the node cannot tell that retry from the first request of a new listing.
 

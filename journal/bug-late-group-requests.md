@@ -14,7 +14,8 @@ partition. A classic join and its member's commits have separate keys, since fra
 
 **A failed attempt.** At first any later commit, also a member's, made a reset or a deletion late, and a later join made a removal by instance ID late. The independent test of this fix
 showed that kafka-python's admin client then failed in plain use: it reads the offsets, the consumer commits and stops, and its reset is refused. It repeats no error. The coordinator sees
-the same bytes at the same times if that reset was sent before the commit and delayed, so no rule separates the two. These checks now apply only to `forklog-client`, which retries.
+the same bytes at the same times if that reset was sent before the commit and delayed, so no rule separates the two. These checks now apply only to `forklog-client`, which retries. The same test found that evicted partitions refused
+31 of 96 wide commits of groups with one writer. An eviction now counts only if another connection has changed the group.
 
 **What remains.** From a stock client, or through a replay node: a delayed deletion can erase a later commit unless its retry has arrived, a delayed commit without membership can undo the
 commit of a member that has since left, and a delayed removal by instance ID can remove a later member. A request that follows its own refusal within 2 s passes, so that a busier connection cannot starve it. A late first JoinGroup below version 4 without an

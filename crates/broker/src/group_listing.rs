@@ -4,10 +4,11 @@
 use std::io;
 use std::time::Duration;
 
+use forklog_cluster::{Cluster, ClusterView};
 use forklog_kafka::protocol::ResponseError;
 use forklog_kafka::protocol::messages::{ListGroupsRequest, ListGroupsResponse};
 use futures::future::BoxFuture;
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::client::Client;
 use crate::group_caller::GroupCaller;
@@ -17,6 +18,23 @@ use crate::group_requests::GroupRequest;
 const MIN_LEADERSHIP_AGE: Duration = Duration::from_secs(1);
 /// Above the time that a disconnected client takes to reconnect and to receive Metadata.
 const BROKER_REFRESH_DURATION: Duration = Duration::from_secs(2);
+/// A node that is ready receives the first reports of all leaders within this time.
+const FIRST_REPORT_TIMEOUT: Duration = Duration::from_secs(1);
+const FIRST_REPORT_POLL_INTERVAL: Duration = Duration::from_millis(10);
+
+/// When the shard's leader replaced one that this node knew. Only the nodes that knew it must refuse.
+fn find_last_move(view: &ClusterView, shard_id: u32) -> Option<Instant> {
+    let [term_start, previous_term_start] = view.get_shard(shard_id).term_starts;
+    previous_term_start.and(term_start)
+}
+
+/// Returns once this node has known a leader of each shard with groups.
+async fn wait_for_first_leaders(cluster: &Cluster) {
+    let lacks_leader = |shard_id| cluster.gossip.get_view().get_shard(shard_id).term == 0;
+    while (0..cluster.map.load().topology.initial_shard_count).any(lacks_leader) {
+        sleep(FIRST_REPORT_POLL_INTERVAL).await;
+    }
+}
 
 impl Client {
     /// Fails if a coordinator is newer than the connection. librdkafka drops a broker that one Metadata
@@ -27,7 +45,7 @@ impl Client {
         let mut shard_ids = 0..cluster.map.load().topology.initial_shard_count;
         if self.is_forklog_client
             || cluster.config.is_replay_node()
-            || shard_ids.all(|id| view.get_shard(id).term_starts[0] <= Some(self.accept_time))
+            || shard_ids.all(|id| find_last_move(&view, id) <= Some(self.accept_time))
         {
             return Ok(());
         }
@@ -50,7 +68,7 @@ impl GroupCaller<'_> {
         time.is_some_and(|time| time.elapsed() < BROKER_REFRESH_DURATION)
     }
 
-    /// Whether each shard with groups has had its current leader since before the client's first request.
+    /// Whether each shard with groups has a leader, and has not moved since the client's first request.
     /// `forklog-client` opens all its connections before that request, and repeats them all after an error.
     fn has_stable_coordinators(&self, arrival_time: Instant) -> bool {
         let cluster = &self.broker.operations.access.cluster;
@@ -62,7 +80,8 @@ impl GroupCaller<'_> {
         (0..cluster.map.load().topology.initial_shard_count.max(1)).all(|shard_id| {
             let shard = view.get_shard(shard_id);
             let is_own = shard.leader.map(|leader| leader == cluster.config.node_id);
-            is_own == Some(led_ids.contains(&shard_id)) && shard.term_starts[0].is_some_and(is_old)
+            is_own == Some(led_ids.contains(&shard_id))
+                && find_last_move(&view, shard_id).is_none_or(is_old)
         })
     }
 }
@@ -71,6 +90,8 @@ impl GroupRequest for ListGroupsRequest {
     fn coordinate<'a>(self, caller: &'a GroupCaller<'_>) -> BoxFuture<'a, Self::Response> {
         Box::pin(async move {
             let (context, arrival_time) = (caller.create_context(false), Instant::now());
+            let cluster = &caller.broker.operations.access.cluster;
+            let _ = timeout(FIRST_REPORT_TIMEOUT, wait_for_first_leaders(cluster)).await;
             let coordinator = caller.broker.coordinators.select(caller.principal);
             let response = coordinator.list_groups(&context, self).await;
             if caller.has_stable_coordinators(arrival_time) && !caller.may_have_old_broker_list() {

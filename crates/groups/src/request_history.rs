@@ -46,6 +46,8 @@ pub(crate) struct RequestEffects {
     /// Each subject's table index and hash.
     checked: Vec<(usize, u64)>,
     changed: Vec<(usize, u64)>,
+    /// Of the group's [`Subject::AnyOffset`], which each change of a partition also changes.
+    any_offset_hash: u64,
 }
 
 fn compute_hash(value: impl Hash) -> u64 {
@@ -67,6 +69,7 @@ impl RequestEffects {
         };
         let exclusive = Vec::from_iter(exclusive.into_iter().map(locate_subject));
         Self {
+            any_offset_hash: locate_subject(Subject::AnyOffset).1,
             checked: checked.into_iter().map(locate_subject).chain(exclusive.clone()).collect(),
             changed: changed.into_iter().map(locate_subject).chain(exclusive).collect(),
         }
@@ -204,9 +207,14 @@ impl RequestHistory {
         let refusal_hash = compute_hash((&effects.checked, connection_id));
         let mut tables = self.0.lock();
         let now = Instant::now();
+        let is_changed = |index: usize, hash| {
+            tables[index].find_other_change(hash, connection_id) >= Some(min_send_instant)
+        };
+        // A partition's evicted entry cannot matter if no other connection has changed the group.
+        let has_other_writer = is_changed(0, effects.any_offset_hash);
         let is_late = effects.checked.iter().any(|&(index, hash)| {
             term_start > min_send_instant
-                || tables[index].find_other_change(hash, connection_id) >= Some(min_send_instant)
+                || ((index == 0 || has_other_writer) && is_changed(index, hash))
         });
         // A prompt answer to a refusal passes, so that a busier connection cannot starve this one.
         let is_confirmed = tables[0].find_entry(refusal_hash).is_some_and(|refusal| {

@@ -163,3 +163,16 @@ async fn idle_stock_admin_client_changes_the_offsets_of_a_stopped_member() {
         assert_eq!(result, Ok(()), "{kind}");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn wide_commits_of_another_group_make_no_commit_late() {
+    let client = Client::start_production();
+    let idle = create_delayed_client(&client).await;
+    let mut request = client.create_commit_request("orders", 1);
+    request.group_id.0 = "other".into();
+    let partition = request.topics[0].partitions.remove(0);
+    let partitions = (0..90_000).map(|index| partition.clone().with_partition_index(index));
+    request.topics[0].partitions.extend(partitions);
+    client.send_commit(request).await;
+    assert_eq!(idle.commit_offset("orders", 10).await, Ok(()));
+}

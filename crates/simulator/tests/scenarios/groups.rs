@@ -223,3 +223,16 @@ fn stock_client_must_reconnect_to_list_groups_after_an_election() {
         Ok(())
     });
 }
+
+#[test]
+fn cluster_that_has_just_started_lists_its_groups() {
+    run_scenario(async |scenario| {
+        scenario.restart_cluster().await?;
+        for node in &scenario.cluster.nodes {
+            let response =
+                scenario.connect(node).await?.send(&ListGroupsRequest::default()).await?;
+            assert_eq!(response.error_code, 0);
+        }
+        Ok(())
+    });
+}
