@@ -15,6 +15,8 @@ copy can predate the drop.
 **Rejected.** Refusing every follower of a dropped fork, which breaks the promise that a drop leaves children whole. Revoking the
 followers' leases before the drop, which an expiry does not do.
 
+The first version replaced a revoked mark when an intermediate fork was dropped, which the independent test of this fix showed.
+
 **Tests.** `scenarios::drop_of_its_source_does_not_reopen_a_continuous_fork`.
 
 **Cost.** Apply changes at protocol 5. One index entry for each followed source, and a copy of each follower's descriptor at such

@@ -53,7 +53,9 @@ impl Catalog {
                 sources.remove(index.expect("it is indexed"));
             if !self.can_read_fork(&reader, dropped) {
                 sources.push(FollowedSource::create_revoked(source_id, reader.name));
-            } else if let Some(source_id) = ancestor_id {
+            } else if let Some(source_id) = ancestor_id
+                && !sources.iter().any(FollowedSource::is_revoked)
+            {
                 sources.retain(|other| other.source_id != source_id);
                 sources.push(FollowedSource { source_id, reader });
             }

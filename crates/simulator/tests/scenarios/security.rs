@@ -499,6 +499,9 @@ fn drop_of_its_source_does_not_reopen_a_continuous_fork() {
         }
         reader.execute_json(follow("grandchild", "of-unshared")).await?;
         reader.execute_json(follow("of-topic", TOPIC)).await?;
+        reader.execute_json(follow("relay", "unshared")).await?;
+        reader.execute_json(share("relay", &["planner"], &[])).await?;
+        owner.execute_json(follow("of-relay", "relay")).await?;
         owner.execute_json(share("unshared", &[], &["reviewer"])).await?;
         let expect_refusals = async |names: &[&str]| {
             for name in names {
@@ -512,6 +515,8 @@ fn drop_of_its_source_does_not_reopen_a_continuous_fork() {
             owner.client.delete_topic(name).await?;
         }
         expect_refusals(&["of-unshared", "grandchild", "of-view"]).await;
+        reader.client.delete_topic("relay").await?;
+        check_message(search_records(&owner, "of-relay").await, "reviewer may no longer read");
         search_records(&reader, "of-shared").await?;
         owner.execute_json(share("private", &["reviewer"], &[])).await?;
         search_records(&reader, "of-view").await?;
