@@ -38,7 +38,7 @@ pub(crate) struct Tiering {
     pub(super) progress: Mutex<UploadProgress>,
     /// By shard, as its last sweep has found.
     pub(super) missing_counts: Mutex<BTreeMap<ShardId, u64>>,
-    /// By shard: how many objects of a lost state its last sweep has kept, and their highest epoch.
+    /// By shard: how many objects of a lost state its last sweep has kept, and its first epoch.
     pub(super) kept_objects: Mutex<BTreeMap<ShardId, (usize, u32)>>,
     pub(super) move_checks: MoveChecks,
     pub(super) last_error: Mutex<Option<(Instant, String)>>,

@@ -99,8 +99,10 @@ pub(crate) fn get_object_status(tiering: Option<&Tiering>) -> ObjectStatus {
 pub(crate) fn list_object_problems(service: &ShardService) -> Vec<String> {
     let Some(tiering) = &service.tiering else { return Vec::new() };
     let (led_ids, mut kept_objects) = (service.list_led_shards(), tiering.kept_objects.lock());
-    kept_objects.retain(|shard_id, (_, max_epoch)| {
-        led_ids.contains(shard_id) && *max_epoch > tiering.get_takeover_epoch()
+    kept_objects.retain(|shard_id, (object_count, first_epoch)| {
+        led_ids.contains(shard_id)
+            && *object_count > 0
+            && *first_epoch > tiering.get_takeover_epoch()
     });
     let mut problems = Vec::from_iter(kept_objects.iter().map(|(shard_id, (object_count, _))| {
         format!(

@@ -137,11 +137,11 @@ pub(super) async fn sweep_objects(tiering: &Tiering, shard_id: ShardId) -> Resul
     result?;
     let unknown = stored_ids.iter().zip(is_known).filter(|(_, is_known)| !is_known);
     let unused_ids = unknown.map(|(id, _)| *id).filter(|id| id.epoch < fence.epoch);
-    let lost_epochs = tiering.get_takeover_epoch() + 1..first_epoch;
+    // Only a claim that is newer than the shard's state gives up the objects from before that state.
+    let lost_epochs = 0..if tiering.get_takeover_epoch() < first_epoch { first_epoch } else { 0 };
     let (kept_ids, mut unused_ids): (BTreeSet<_>, BTreeSet<_>) =
         unused_ids.partition(|id| lost_epochs.contains(&id.epoch));
-    let max_kept_epoch = kept_ids.last().map_or(0, |id| id.epoch);
-    tiering.kept_objects.lock().insert(shard_id, (kept_ids.len(), max_kept_epoch));
+    tiering.kept_objects.lock().insert(shard_id, (kept_ids.len(), first_epoch));
     if !unused_ids.is_empty() {
         // An abandoned manifest of the same chunks matches the summary too, but can list other objects.
         let keep_object = |object_id, _| _ = unused_ids.remove(&object_id);

@@ -165,3 +165,23 @@ fn an_object_that_is_older_than_its_shard_stays_until_a_claim() {
         scenario.wait_until_uploaded().await
     });
 }
+
+#[test]
+fn a_claim_that_is_older_than_a_shard_gives_up_none_of_its_objects() {
+    let settings = create_settings(|config| config.initial_shard_count = Some(3));
+    run_scenario_with(&ClusterSettings { spare_node_count: 1, ..settings }, async |scenario| {
+        scenario.append_evicted_records(0..300).await?;
+        let (url, _) = scenario.cluster.list_objects().pop_first().expect("a chunk is uploaded");
+        let shards_url = url.rsplitn(3, '/').last().expect("an object is in a shard's directory");
+        scenario.cluster.nodes[0].execute_admin(AdminRequest::ClaimObjects).await?;
+        sleep(Duration::from_secs(5)).await;
+        // The fourth node adds shard 3, which starts without a state.
+        let old_url = format!("{shards_url}/3/60000000-0000000000000001");
+        scenario.get_store().replace_object(&old_url, Some("records".into()));
+        scenario.cluster.start_spare_node()?;
+        scenario.wait_for_problem("shard 3 has 1 objects that are older than its state").await?;
+        sleep(TIMEOUT).await;
+        assert!(scenario.cluster.list_objects().contains_key(&old_url));
+        Ok(())
+    });
+}
