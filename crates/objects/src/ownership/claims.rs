@@ -2,6 +2,7 @@
 //! that find the same new claim share one store, and every earlier copy of the cluster finds a claim
 //! that it has not committed.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::time::Duration;
 
@@ -39,7 +40,7 @@ pub(super) struct Confirmation {
     /// The catalog's generation at that time. Only a later claim confirms the store.
     start_generation: Option<u64>,
     has_found_new_claim: bool,
-    /// A majority of the storage nodes have found that claim.
+    /// A majority of the nodes with replicas have found that claim.
     has_majority: bool,
     pub max_stored_generation: u64,
 }
@@ -145,8 +146,16 @@ impl Ownership {
         if start_generation.is_none_or(|generation| claim.generation <= generation) {
             return;
         }
-        let required_count = self.client.cluster.map.load().topology.iter_members().count() / 2;
-        let matches = self.read_peer_claims().filter(|read| future::ready(read.1 == Some(claim)));
+        // A dead member whose replicas were rebuilt does not count.
+        let (cluster, mut voter_ids) = (&self.client.cluster, BTreeSet::new());
+        for (_, assignment) in cluster.map.load().topology.iter_groups() {
+            voter_ids.extend(assignment.configuration.voters.iter().copied());
+        }
+        let required_count =
+            voter_ids.len() / 2 + usize::from(!voter_ids.contains(&cluster.config.node_id));
+        let is_match =
+            |(peer, stored): &(NodeId, _)| voter_ids.contains(peer) && *stored == Some(claim);
+        let matches = self.read_peer_claims().filter(|read| future::ready(is_match(read)));
         let has_majority = matches.take(required_count).count().await == required_count;
         let mut confirmation = self.confirmation.lock();
         if confirmation.start_generation == start_generation {

@@ -298,3 +298,29 @@ fn a_node_of_a_suspended_cluster_is_drained() {
         scenario.check_records(TOPIC, 0..300).await
     });
 }
+
+#[test]
+fn dead_members_without_replicas_stop_no_upload_after_a_restart() {
+    let settings = create_settings(|config| config.rebuild_timeout_ms = 5000);
+    run_scenario_with(&ClusterSettings { node_count: 6, ..settings }, async |scenario| {
+        scenario.append_evicted_records(0..300).await?;
+        let (survivors, dead_nodes) = scenario.cluster.nodes.split_at(3);
+        for node in dead_nodes {
+            node.host.kill_process();
+            sleep(TIMEOUT).await;
+        }
+        for node in survivors {
+            node.host.kill_process();
+            node.start_server()?;
+            sleep(Duration::from_secs(10)).await;
+        }
+        let object_count = scenario.cluster.list_objects().len();
+        scenario.append_records(TOPIC, 300..600).await?;
+        wait_until(TIMEOUT, async || {
+            let problems = survivors[0].get_cluster_status().await?.problems;
+            anyhow::ensure!(scenario.cluster.list_objects().len() > object_count, "{problems:?}");
+            Ok(())
+        })
+        .await
+    });
+}
