@@ -86,13 +86,20 @@ pub(crate) async fn consider_offer(
         return Ok(());
     }
     if own_uid == 0 {
-        declined.lock().last_undecided = Some((Instant::now(), address.to_owned()));
+        let is_first =
+            declined.lock().last_undecided.replace((Instant::now(), address.to_owned())).is_none();
         if has_contradicting_member(cluster, &map.topology).await {
             *declined.lock() =
                 DeclinedOffers { foreign_cluster_uid: Some(cluster_uid), last_undecided: None };
             return Ok(());
         }
         if !has_configured_addresses(&map.topology, &cluster.config) {
+            if is_first {
+                tracing::warn!(
+                    "the cluster at {address} has a member with this node_id, but not all of this \
+                     node's seed_addresses and initial_nodes; to rejoin it, set seed_addresses={address}"
+                );
+            }
             return Ok(());
         }
     }
