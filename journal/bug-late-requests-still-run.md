@@ -4,7 +4,7 @@
 
 | Request | Cause | Fix |
 | --- | --- | --- |
-| An `acks=0` append reached a recreated log. | It was exempt from the check, and its completion counted as a response. | It is checked, once for each log and connection. A refusal ends the connection, the only signal that such a client gets. |
+| An `acks=0` append reached a recreated log. | It was exempt from the check, and its completion counted as a response. | It is checked, once for each log and connection. A refusal ends the connection, the only signal that such a client gets, [unless that would cost a topic records](bug-recreated-fork-costs-topic-records.md). |
 | A DeleteTopics behind a refused one deleted the recreated topic. | It arrived after the refusal was written, and so looked like the retry. | The refusal is written after 1 s, and all that has arrived by then is as old as the first request. HTTP ends the connection instead. |
 | An append was stored after its retry got `MESSAGE_TOO_LARGE` and the limit was raised again. | Refusals of appends were not recorded. | A node remembers its last 16,384, for agents and for the rest. An attempt on a connection that has had no response since gets a retriable error. |
 | A promotion without `expected_record_count` took a record that followed its sending. | The records are chosen when it runs. | If the connection's last response is over 1 s old, the leaders refuse it as retriable when the fork has received records since. |

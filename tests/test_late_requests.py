@@ -168,8 +168,7 @@ def test_late_append_without_acks_does_not_reach_a_newer_fork(
 ) -> None:
     api.create_fork(fork, topic)
     connection, producer_ids = raw.connect_leader(fork), [raw.allocate_producer_id() for _ in "ab"]
-    # The connection of a topic ends too.
-    assert connection.produce_batch(topic, build_batch([b"kept"], producer_ids[0])).error_code == 0
+    api.append_values(topic, ["kept"])
     api.fetch_json("DELETE", f"/v1/forks/{fork}")
     api.create_fork(fork, topic)
     for producer_id in producer_ids:
@@ -180,6 +179,25 @@ def test_late_append_without_acks_does_not_reach_a_newer_fork(
     batch = build_batch([b"new"], producer_ids[0])
     raw.connect_leader(fork).send_requests(build_produce(fork, batch, acks=0))
     wait_until(lambda: api.read_values(fork) == ["kept", "new"], "the new connection's append")
+
+
+def test_late_append_without_acks_to_a_fork_keeps_the_connection_of_a_topic(
+    api: HttpClient, raw: RawClient, topic: str, fork: str
+) -> None:
+    api.create_fork(fork, topic)
+    connection, producer_id = raw.connect_leader(fork), raw.allocate_producer_id()
+    assert connection.produce_batch(topic, build_batch([b"kept"], producer_id)).error_code == 0
+    api.fetch_json("DELETE", f"/v1/forks/{fork}")
+    api.create_fork(fork, topic)
+
+    def append_to_fork(value: bytes) -> list[str]:
+        batch = build_batch([value], raw.allocate_producer_id())
+        connection.send_requests(build_produce(fork, batch, acks=0))
+        return api.read_values(fork)[1:]
+
+    append_to_fork(b"late")
+    assert set(wait_until(lambda: append_to_fork(b"new"), "an append", interval_s=0.3)) == {"new"}
+    assert connection.produce_batch(topic, build_batch([b"next"], producer_id, 1)).error_code == 0
 
 
 def test_deletion_behind_a_refused_one_spares_the_recreated_topic(

@@ -11,7 +11,7 @@ use tokio::time::{Instant, sleep_until};
 use uuid::Uuid;
 
 /// Several retransmission timeouts of TCP.
-const LATE_REFUSAL_DELAY: Duration = Duration::from_secs(1);
+pub(crate) const LATE_REFUSAL_DELAY: Duration = Duration::from_secs(1);
 
 /// Each broker's ID, host, port and rack.
 pub(crate) fn list_brokers(routes: &ClientRoutes) -> Vec<(i32, StrBytes, i32, Option<StrBytes>)> {

@@ -27,7 +27,8 @@ use uuid::Uuid;
 use super::sources::ResolvedSources;
 use crate::client::Client;
 use crate::connection::{Connection, Outcome};
-use crate::responses::is_refused_as_late;
+use crate::responses::{LATE_REFUSAL_DELAY, is_refused_as_late};
+use crate::session::ProduceState;
 use crate::session::{PartitionAppend, ProduceOutcome, RetryHistory, TrackedBatch};
 
 const MAX_CHECKED_ID_COUNT: usize = 256;
@@ -110,19 +111,29 @@ impl Connection {
     }
 
     /// With `acks=0` no response makes the connection's next request more recent. So a target is
-    /// checked once, and after a refusal the client needs a new connection.
+    /// checked once, and after a refusal the client needs a new connection. A fork must not end a
+    /// topic's connection, so there it is refused only while the requests of that delay can arrive.
     async fn check_unanswered_append(&mut self, target: &Target) -> Result<()> {
-        let checked_ids = &mut self.produce_state.checked_ids;
+        let ProduceState { checked_ids, refusal_times, .. } = &mut self.produce_state;
         if checked_ids.contains(&target.get_id()) {
             return Ok(());
         }
-        let result = self.client.check_name_not_reused(target).await;
+        let mut result = self.client.check_name_not_reused(target).await;
+        if target.is_fork() && self.client.has_production_traffic && is_refused_as_late(&result) {
+            if refusal_times.len() >= MAX_CHECKED_ID_COUNT {
+                refusal_times.clear();
+            }
+            let refusal_time = refusal_times.entry(target.get_id()).or_insert_with(Instant::now);
+            if refusal_time.elapsed() >= LATE_REFUSAL_DELAY {
+                result = Ok(());
+            }
+        }
         if result.is_ok() {
             if checked_ids.len() >= MAX_CHECKED_ID_COUNT {
                 checked_ids.clear();
             }
             checked_ids.insert(target.get_id());
-        } else if !target.is_fork() || is_refused_as_late(&result) {
+        } else if !target.is_fork() {
             self.produce_state.has_late_append = true;
         }
         result

@@ -37,7 +37,9 @@ pub(crate) struct ProduceState {
     pub targets: HashMap<String, Target>,
     /// The targets of appends with `acks=0` that have passed the check for a reused name.
     pub checked_ids: HashSet<TopicId>,
-    /// One has not, so its refusal ends the connection, also for a fork beside a topic.
+    /// When each fork that has not was first refused, if a topic shares the connection.
+    pub refusal_times: HashMap<TopicId, Instant>,
+    /// A topic has not, so its refusal ends the connection.
     pub has_late_append: bool,
     /// The only log that the client means, whatever has its name by now.
     pub bound_fork_id: Option<TopicId>,
