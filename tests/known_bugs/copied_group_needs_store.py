@@ -1,12 +1,11 @@
 #!/usr/bin/env python3
-"""While the store is down, a branch's copied group cannot read its own committed offsets.
+"""While the store is down, a branch's copied group gets no offset until it has committed one.
 
-The branch has `--at` and `--copy-groups`. Its consumer has read all history, and has committed
-its own offsets. Every partition has own records, which are local. Each OffsetFetch still
-resolves the fork points again, from the store. The nodes are restarted before the outage, to
-empty their caches.
+The branch has `--at` and `--copy-groups`. The copied offsets are past the fork points, so the
+group needs only the branch's own records, which are local. Each OffsetFetch resolves the fork
+points again, from the store. The nodes are restarted before the outage, to empty their caches.
 
---control: the branch has no `--copy-groups`.
+--control: the store stays up.
 """
 
 import os
@@ -26,7 +25,7 @@ from leads_support import (
     wait_until,
 )
 
-PARTITION_COUNT, RECORD_COUNT, OBSERVATION_S = 3, 100, 45
+PARTITION_COUNT, RECORD_COUNT, OBSERVATION_S = 3, 100, 25
 
 
 def create_history(cluster, first_timestamp_ms):
@@ -54,7 +53,7 @@ def create_history(cluster, first_timestamp_ms):
         raise HarnessError("the producer has undelivered records")
     consumer = cluster.create_consumer(None, "router")
     consumer.commit(
-        offsets=[TopicPartition("shipments", index, 25) for index in range(PARTITION_COUNT)],
+        offsets=[TopicPartition("shipments", index, 80) for index in range(PARTITION_COUNT)],
         asynchronous=False,
     )
     consumer.close()
@@ -85,16 +84,12 @@ def run_test(directory, cleanup):
         "shipments",
         "--at",
         first_timestamp_ms + 50_000,
-        *([] if IS_CONTROL else ["--copy-groups", "router"]),
+        "--copy-groups",
+        "router",
     ]
     token = cluster.run_command("branch", "create", "storm", *options)["token"]
     for partition in range(PARTITION_COUNT):
         cluster.append_values("shipments", ["first"], partition, token=token)
-    consumer = cluster.create_consumer(token, "router")
-    consumer.subscribe(["shipments"])
-    log_message(f"the group has read {len(poll_records(consumer, 6)[0])} records, and commits")
-    consumer.commit(asynchronous=False)
-    consumer.close()
     for node_id in cluster.nodes:
         cluster.send_signal(node_id, signal.SIGKILL)
         time.sleep(1)
@@ -103,7 +98,7 @@ def run_test(directory, cleanup):
             lambda: cluster.call_http("GET", "/readyz", node_id=node_id)[0] == 200, "/readyz"
         )
     time.sleep(8)
-    store.is_down = True
+    store.is_down = not IS_CONTROL
     statuses = [
         cluster.append_values("shipments", ["second"], partition, token=token)[0]
         for partition in range(PARTITION_COUNT)
