@@ -86,8 +86,10 @@ pub async fn execute_admin(
     let guarded_request = classify_request(principal, &request);
     let attempt = || Box::pin(dispatch_request(operations, principal, request.clone()));
     let result = access.confirmer.run_on_confirmed_map(principal, dependence, attempt).await;
-    if let (Some(source), Err(error)) = (append_source, &result)
+    // No attempt can succeed once the partition has passed its `expected_offset`.
+    if let (Some(source @ (.., expected_offset)), Err(error)) = (append_source, &result)
         && !error.kind.is_retriable()
+        && error.end_offset <= expected_offset
     {
         access.guards.record_refused_append(principal, source);
     }
