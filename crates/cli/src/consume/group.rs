@@ -2,11 +2,12 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
 use forklog_client::{
-    Client, GroupConfig, GroupConsumer, ResponseError, StartOffset, TopicPartition,
+    Client, GroupConfig, GroupConsumer, ResponseError, StartOffset, TopicMetadata, TopicPartition,
 };
 use forklog_launcher::listen_for_termination;
 use tokio::sync::oneshot;
@@ -39,11 +40,12 @@ pub async fn consume_in_group(
     let progress_timeout = client.get_config().operation_timeout;
     // A join can wait for the session of a member that was killed.
     let timeouts = (progress_timeout, progress_timeout + config.rebalance_timeout);
+    let topic = client.get_topic_metadata(&arguments.name).await?;
     let termination = listen_with_exit_timeout()?;
     let mut consumer = GroupConsumer::new(client, config);
     let end_ranges = arguments.until_end.then_some(ranges);
     let print_result = tokio::select! {
-        result = print_group_records(&mut consumer, end_ranges, timeouts, printer) => result,
+        result = print_group_records(client, topic, &mut consumer, end_ranges, timeouts, printer) => result,
         _ = termination => Ok(()),
     };
     let leave_result = commit_and_leave(client, group_id, consumer, printer).await;
@@ -70,6 +72,8 @@ fn listen_with_exit_timeout() -> anyhow::Result<oneshot::Receiver<()>> {
 }
 
 async fn print_group_records(
+    client: &Client,
+    mut topic: Arc<TopicMetadata>,
     consumer: &mut GroupConsumer,
     end_ranges: Option<&BTreeMap<u32, Range<i64>>>,
     (progress_timeout, join_timeout): (Duration, Duration),
@@ -93,6 +97,12 @@ async fn print_group_records(
             (progress_time, assignment_count) = (Instant::now(), consumer.get_assignment_count());
             // Each partition restarts at its committed offset, perhaps on another member.
             printer.next_offsets.clear();
+            if let Ok(current) = client.refresh_topic_metadata(&topic.name).await
+                && current.topic_id != topic.topic_id
+            {
+                tracing::warn!("{} was dropped and created again", topic.name);
+                topic = current;
+            }
         }
         match records {
             // A partition without a position has failed, and the next `receive` says why.
