@@ -14,6 +14,7 @@ import confluent_kafka
 import kafka
 import pytest
 from kafka.protocol.admin import DeleteTopicsRequest
+from kafka.protocol.metadata import MetadataRequest
 
 from support.clients import ConfluentClient
 from support.cluster import Cluster, Node, run_cluster
@@ -56,7 +57,9 @@ def connect_after_failover(node: Node) -> ConfluentClient:
     """Waits until `node` knows that a peer is absent, and reaches a controller."""
     api = HttpClient(node.http_address)
     with contextlib.closing(Connection(node.kafka_address)) as connection:
-        wait_until(lambda: len(connection.call(build_metadata("none")).brokers) == 2, "2 brokers")
+        # Without the controller, a request for an unknown name ends its connection.
+        request = MetadataRequest(version=12, topics=[], allow_auto_topic_creation=False)
+        wait_until(lambda: len(connection.call(request).brokers) == 2, "2 brokers")
     wait_until(lambda: api.send_request("GET", "/v1/forks").status == 200, "a controller")
     return ConfluentClient(node.kafka_address)
 

@@ -210,8 +210,14 @@ class RawClient:
         return self.connections[-1]
 
     def describe_topic(self, topic: str) -> Any:
-        with contextlib.closing(self.connect_node()) as connection:
-            return connection.call(build_metadata(topic)).topics[0]
+        """Reconnects as a client does: a node without the controller closes the connection."""
+
+        def request_metadata() -> Any:
+            with contextlib.closing(self.connect_node()) as connection:
+                connection.send_requests(build_metadata(topic))
+                return connection.reader.peek(1) and connection.receive_response()
+
+        return wait_until(request_metadata, f"the metadata of {topic}").topics[0]
 
     def find_leader(self, topic: str, partition: int = 0) -> int:
         """Returns the ID of the node that leads `partition` and can confirm its end offset."""
