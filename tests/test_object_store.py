@@ -15,7 +15,7 @@ import pytest
 
 from support.clients import ConfluentClient, KafkaPythonClient, Record
 from support.cluster import Cluster, Node, get_binary, run_cluster
-from support.http import HttpClient
+from support.http import HttpClient, get_records_path
 from support.object_store import (
     BUCKET,
     Fault,
@@ -185,6 +185,24 @@ def test_production_continues_during_an_outage_that_the_status_names(
     proxy.faults = [None]
     wait_until_evicted(cluster)
     wait_until(lambda: not get_status(cluster)["problems"], "the problems to end")
+
+
+def test_failed_read_omits_the_response_of_the_store(
+    cluster: Cluster, proxy: FaultProxy, confluent: ConfluentClient, name: str
+) -> None:
+    confluent.create_topic(name, configs=EVICTED)
+    produce_records(confluent, name, 10)
+    wait_until_evicted(cluster)
+    proxy.faults = [Fault.EXPIRED_TOKEN]
+    client = HttpClient(cluster.storage_nodes[1].http_address)
+    response = client.send_request("GET", get_records_path(name), offset=0)
+    proxy.faults = [None]
+    confluent.delete_topic(name)
+    assert response.status == 503
+    text = response.body.decode()
+    assert not [secret for secret in ["ExpiredToken", PREFIX, "127.0.0.1"] if secret in text]
+    assert "a read from the object store failed" in text
+    wait_until(lambda: not proxy.store.list_objects(PREFIX), "all objects to be deleted")
 
 
 def run_check(data_directory: Path, url: str, **variables: str | None) -> str:

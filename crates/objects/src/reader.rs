@@ -2,12 +2,14 @@
 
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
 use forklog_cluster::protocol::ChunkAddress;
 use forklog_core::shard::Chunk;
 use forklog_env::Pool;
 use forklog_storage::{SegmentError, WeightedCache, create_cache};
 use parking_lot::Mutex;
+use tokio::time::Instant;
 
 use crate::client::StoreClient;
 use crate::range_buffer::{MAX_RANGE_LENGTH, ObjectKey, RangeBuffer};
@@ -16,6 +18,8 @@ use crate::streams::Streams;
 const MAX_BUFFER_BYTES: u64 = 1 << 30;
 /// The cache of manifests has this fraction of the buffer's capacity, in addition to it.
 const MANIFEST_CACHE_DIVISOR: u64 = 4;
+/// The minimum time between two log lines about failed reads.
+const ERROR_LOG_INTERVAL: Duration = Duration::from_secs(10);
 
 /// Use it only on the pool of its class.
 pub struct ObjectReader {
@@ -24,6 +28,7 @@ pub struct ObjectReader {
     pub(crate) buffer: RangeBuffer,
     pub(crate) streams: Mutex<Streams>,
     manifests: WeightedCache<ObjectKey, Arc<[Chunk]>>,
+    next_log_time: Mutex<Option<Instant>>,
 }
 
 impl ObjectReader {
@@ -35,7 +40,22 @@ impl ObjectReader {
         );
         let get_weight = |chunks: &Arc<[Chunk]>| size_of_val(&**chunks);
         let manifests = create_cache(buffer.capacity / MANIFEST_CACHE_DIVISOR, 8 << 10, get_weight);
-        Arc::new(Self { client, pool, buffer, streams: Mutex::new(Streams::new()), manifests })
+        let (streams, next_log_time) = (Mutex::new(Streams::new()), Mutex::default());
+        Arc::new(Self { client, pool, buffer, streams, manifests, next_log_time })
+    }
+
+    /// A store's errors name its endpoint, its bucket and its access key, so the client gets only
+    /// the kind of `error`, and the log gets the text.
+    fn redact_error(&self, error: io::Error) -> io::Error {
+        let (now, mut next_log_time) = (Instant::now(), self.next_log_time.lock());
+        if next_log_time.is_none_or(|time| time <= now) {
+            *next_log_time = Some(now + ERROR_LOG_INTERVAL);
+            tracing::warn!(%error, "a read from the object store failed");
+        }
+        let kind = error.kind();
+        let message =
+            format!("a read from the object store failed ({kind}); the node's log has the cause");
+        io::Error::new(kind, message)
     }
 
     /// Runs `read`, and once more if its result is corrupt, which may be the fault of the network.
@@ -54,6 +74,7 @@ impl ObjectReader {
             Err(SegmentError::Io(error)) if error.kind() == io::ErrorKind::NotFound => {
                 "is missing".into()
             }
+            Err(SegmentError::Io(error)) => return Err(self.redact_error(error).into()),
             result => return result,
         };
         let message = format!("the object {} {damage}", self.client.get_key(shard_id, object_id));
