@@ -5,7 +5,9 @@ import os
 import random
 import shutil
 import subprocess
+import time
 from collections.abc import Iterator, Mapping
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 from unittest import mock
@@ -107,6 +109,17 @@ def wait_until_evicted(cluster: Cluster) -> None:
     wait_until(lambda: count_segments(cluster) == 0, "all segments to be evicted")
 
 
+def create_evicted_topic(cluster: Cluster, client: ConfluentClient, name: str) -> None:
+    """Returns when the first of its 2 MB of records are only in the store."""
+    min_bytes = sum_metric(cluster.storage_nodes, "object_written_bytes") + 1_000_000
+    client.create_topic(name, configs=EVICTED)
+    produce_records(client, name, 10)
+    wait_until(
+        lambda: sum_metric(cluster.storage_nodes, "object_written_bytes") > min_bytes, "uploads"
+    )
+    wait_until_evicted(cluster)
+
+
 def test_evicted_history_is_read_pinned_and_deleted(
     cluster: Cluster, proxy: FaultProxy, confluent: ConfluentClient, name: str, fork: str
 ) -> None:
@@ -190,9 +203,7 @@ def test_production_continues_during_an_outage_that_the_status_names(
 def test_failed_read_omits_the_response_of_the_store(
     cluster: Cluster, proxy: FaultProxy, confluent: ConfluentClient, name: str
 ) -> None:
-    confluent.create_topic(name, configs=EVICTED)
-    produce_records(confluent, name, 10)
-    wait_until_evicted(cluster)
+    create_evicted_topic(cluster, confluent, name)
     proxy.faults = [Fault.EXPIRED_TOKEN]
     client = HttpClient(cluster.storage_nodes[1].http_address)
     response = client.send_request("GET", get_records_path(name), offset=0)
@@ -202,7 +213,23 @@ def test_failed_read_omits_the_response_of_the_store(
     text = response.body.decode()
     assert not [secret for secret in ["ExpiredToken", PREFIX, "127.0.0.1"] if secret in text]
     assert "a read from the object store failed" in text
-    wait_until(lambda: not proxy.store.list_objects(PREFIX), "all objects to be deleted")
+
+
+def test_read_that_outlasts_its_records_reports_no_damage(
+    cluster: Cluster, proxy: FaultProxy, confluent: ConfluentClient, name: str
+) -> None:
+    create_evicted_topic(cluster, confluent, name)
+    client = HttpClient(cluster.storage_nodes[1].http_address)
+    proxy.delay_s = 7
+    with ThreadPoolExecutor(1) as executor:
+        read = executor.submit(client.send_request, "GET", get_records_path(name), offset=0)
+        time.sleep(0.5)
+        proxy.delay_s = 0
+        confluent.delete_topic(name)
+        response = read.result()
+    # A slow deletion lets the read succeed.
+    assert response.status in {200, 404, 503}
+    assert b"is missing" not in response.body
 
 
 def run_check(data_directory: Path, url: str, **variables: str | None) -> str:

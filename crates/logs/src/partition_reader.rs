@@ -5,12 +5,12 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use forklog_admission::{Admission, ForkWork};
-use forklog_cluster::protocol::PartitionAddress;
-use forklog_cluster::{Result, TrafficClass, convert_batch_error};
+use forklog_cluster::protocol::{ChunkAddress, PartitionAddress};
+use forklog_cluster::{RequestError, Result, TrafficClass, convert_batch_error};
 use forklog_core::fork::Prefix;
 use forklog_core::shard::{Location, LogSource, ReadError};
 use forklog_kafka::records::{RecordPosition, StoredBatch};
-use forklog_storage::ReadClass;
+use forklog_storage::{ReadClass, SegmentError};
 use futures::future::join_all;
 use tokio::time::Instant;
 
@@ -74,6 +74,22 @@ impl PartitionReader<'_> {
         join_batches(join_all(reads).await, piece.max_bytes)
     }
 
+    /// A chunk that is deleted during a read looks missing or corrupt, so `error` is returned only
+    /// if the shard still has the record at `offset`.
+    async fn explain_error(
+        &self,
+        offset: i64,
+        chunk: ChunkAddress,
+        error: SegmentError,
+    ) -> RequestError {
+        let is_overloaded = matches!(error, SegmentError::Overloaded);
+        let error = self.logs.report_chunk_error(chunk, error);
+        if is_overloaded {
+            return error;
+        }
+        self.plan_read(offset..offset + 1, 1).await.err().unwrap_or(error)
+    }
+
     /// `piece` is not in a manifest.
     async fn read_plain_piece(&self, piece: Piece) -> Result<Vec<StoredBatch>> {
         let mut batches = match piece.location {
@@ -83,8 +99,12 @@ impl PartitionReader<'_> {
                 let (reader, source) = self.logs.open_chunk(self.get_read_class(), chunk);
                 let offsets = piece.offset - shift..piece.end_offset - shift;
                 let batches = reader.read_batches(&*source, offsets, piece.max_bytes).await;
-                let mut batches =
-                    batches.map_err(|error| self.logs.report_chunk_error(chunk, error))?;
+                let mut batches = match batches {
+                    Ok(batches) => batches,
+                    Err(error) => {
+                        return Err(Box::pin(self.explain_error(piece.offset, chunk, error)).await);
+                    }
+                };
                 batches.iter_mut().for_each(|batch| batch.base_offset += shift);
                 // A provisional chunk lacks the records that were deleted before it was fetched.
                 if batches.first().is_none_or(|first| first.base_offset > piece.offset) {
@@ -226,7 +246,14 @@ impl PartitionReader<'_> {
                 let _ = reader.load_blocks(&*source, offsets, piece.max_bytes).await;
             }
         };
-        futures::future::join_all(plan.pieces.into_iter().map(load_piece)).await;
+        let expand_and_load = |piece: Piece| async move {
+            match self.expand_piece(&piece).await {
+                Ok(None) => load_piece(piece).await,
+                Ok(Some(pieces)) => _ = join_all(pieces.into_iter().map(load_piece)).await,
+                Err(_) => {}
+            }
+        };
+        join_all(plan.pieces.into_iter().map(expand_and_load)).await;
     }
 
     /// Reads what [`Self::plan_read`] plans.

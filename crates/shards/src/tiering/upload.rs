@@ -10,10 +10,11 @@ use forklog_core::shard::{Chunk, ObjectCommand};
 use forklog_core::{LogId, ShardId};
 use forklog_env::Pool;
 use forklog_objects::ObjectBuilder;
-use forklog_storage::{ChunkIndex, SegmentId, StoredSummaries, VerifiedBlock};
+use forklog_storage::{ChunkIndex, SegmentError, SegmentId, StoredSummaries, VerifiedBlock};
 use tokio::time::{Instant, timeout, timeout_at};
 
 use super::planning::count_bytes;
+use crate::reclamation::get_live_chunks;
 use crate::service::ShardService;
 
 const MAX_CONCURRENT_UPLOADS: u64 = 16;
@@ -24,6 +25,19 @@ const SUMMARY_TIMEOUT: Duration = Duration::from_secs(3);
 const FOLLOWER_TIMEOUT: Duration = Duration::from_secs(28);
 
 type ChunkContent = Arc<(ChunkIndex, Vec<VerifiedBlock>)>;
+
+/// The leader plans uploads from its own segments. One that this replica has not written yet is not
+/// damaged.
+async fn report_export_error(
+    service: &ShardService,
+    segment_id: SegmentId,
+    error: SegmentError,
+) -> RequestError {
+    match get_live_chunks(service, segment_id).await {
+        Ok(None) => RequestError::timed_out(format!("this replica has not written {segment_id}")),
+        _ => service.report_segment_error(segment_id, error),
+    }
+}
 
 /// Returns each chunk's content by its seal index and ordinal.
 async fn read_chunks(
@@ -38,8 +52,10 @@ async fn read_chunks(
     for (seal_index, mut ordinals) in segments {
         ordinals.sort_unstable();
         let segment_id = SegmentId { shard_id, seal_index };
-        let exported = service.segments.export_chunks(segment_id, &ordinals).await;
-        let exported = exported.map_err(|error| service.report_segment_error(segment_id, error))?;
+        let exported = match service.segments.export_chunks(segment_id, &ordinals).await {
+            Ok(exported) => exported,
+            Err(error) => return Err(report_export_error(service, segment_id, error).await),
+        };
         for (ordinal, content) in ordinals.into_iter().zip(exported) {
             contents.insert((seal_index, ordinal), Arc::new(content));
         }
@@ -64,8 +80,9 @@ async fn build_object(
             summaries = timeout_at(deadline, build).await.unwrap_or_default();
         }
         let segment_id = SegmentId { shard_id, seal_index: chunk.seal_index };
-        let result = builder.add_chunk((log_id, chunk), content, &summaries);
-        result.map_err(|error| service.report_segment_error(segment_id, error))?;
+        if let Err(error) = builder.add_chunk((log_id, chunk), content, &summaries) {
+            return Err(report_export_error(service, segment_id, error).await);
+        }
     }
     Ok(builder)
 }

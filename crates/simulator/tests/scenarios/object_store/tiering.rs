@@ -108,6 +108,42 @@ fn manifests_serve_reads_time_lookups_and_fork_points() {
 }
 
 #[test]
+fn read_ahead_of_a_fork_reports_no_manifest_as_corrupt() {
+    let settings = create_settings(|config| config.object_manifest_chunks = 8);
+    run_scenario_with(&settings, async |scenario| {
+        scenario.append_evicted_records(0..8000).await?;
+        sleep(Duration::from_secs(40)).await;
+        scenario.restart_cluster().await?;
+        scenario.create_fork(FORK, TOPIC).await?;
+        scenario.check_records(FORK, 0..8000).await?;
+        sleep(Duration::from_secs(1)).await;
+        for node in &scenario.cluster.nodes {
+            assert_eq!(node.get_metric("object_damaged_reads_total")?, 0);
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn a_follower_reports_no_damage_for_a_segment_that_it_has_not_written_yet() {
+    run_store_scenario(async |scenario| {
+        scenario.wait_until_uploaded().await?;
+        let (_, followers) = scenario.get_roles().await?;
+        // The leader and the other follower are the quorum.
+        for (first_id, follower) in (0..).step_by(200).zip(followers.iter().cycle().take(8)) {
+            follower.host.get_disk().set_hung(true);
+            scenario.append_records(TOPIC, first_id..first_id + 200).await?;
+            for step in 0..300 {
+                follower.host.get_disk().set_hung(step < 100);
+                sleep(Duration::from_millis(10)).await;
+                assert_eq!(follower.get_metric("damaged_segments")?, 0);
+            }
+        }
+        scenario.cluster.wait_until_segments_are_deleted().await
+    });
+}
+
+#[test]
 fn read_ahead_joins_the_requests_for_small_chunks() {
     run_store_scenario(async |scenario| {
         // 200 chunks.
