@@ -257,8 +257,9 @@ class KafkaPythonProducer(Producer):
 
 
 class KafkaPythonConsumer(Consumer):
-    def __init__(self, bootstrap_servers: str, group_id: str | None) -> None:
+    def __init__(self, bootstrap_servers: str, group_id: str | None, **config: int) -> None:
         self.consumer = kafka.KafkaConsumer(
+            **config,
             bootstrap_servers=bootstrap_servers,
             group_id=group_id,
             auto_offset_reset="earliest",
@@ -308,12 +309,17 @@ class KafkaPythonClient(Client):
         return contextlib.closing(consumer)
 
     def read_topic(self, topic: str) -> list[Record]:
+        # kafka-python picks a bootstrap server at random, and waits out the backoff of a dead one.
+        config = {"reconnect_backoff_max_ms": 1000}
         # `partitions_for_topic` asks for all-topic metadata, which leaves out forks.
-        with kafka.KafkaAdminClient(bootstrap_servers=self.bootstrap_servers) as admin:
+        with kafka.KafkaAdminClient(bootstrap_servers=self.bootstrap_servers, **config) as admin:
             [metadata] = admin.describe_topics([topic])
         assert metadata["error_code"] == 0
         partitions = [kafka.TopicPartition(topic, i) for i in range(len(metadata["partitions"]))]
-        with contextlib.closing(KafkaPythonConsumer(self.bootstrap_servers, None)) as reader:
+        # It repeats ListOffsets on a former leader until its metadata expires.
+        config["metadata_max_age_ms"] = 2000
+        consumer = KafkaPythonConsumer(self.bootstrap_servers, None, **config)
+        with contextlib.closing(consumer) as reader:
             reader.consumer.assign(partitions)
             start_sum = sum(reader.consumer.beginning_offsets(partitions).values())
             end_sum = sum(reader.consumer.end_offsets(partitions).values())
