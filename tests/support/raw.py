@@ -210,20 +210,23 @@ class RawClient:
         return self.connections[-1]
 
     def describe_topic(self, topic: str) -> Any:
-        """Reconnects as a client does: a node without the controller closes the connection."""
+        with contextlib.closing(self.connect_node()) as connection:
+            return connection.call(build_metadata(topic)).topics[0]
 
-        def request_metadata() -> Any:
-            with contextlib.closing(self.connect_node()) as connection:
-                connection.send_requests(build_metadata(topic))
-                return connection.reader.peek(1) and connection.receive_response()
-
-        return wait_until(request_metadata, f"the metadata of {topic}").topics[0]
+    def list_known_partitions(self, topic: str) -> list[Any]:
+        """Returns none if the node closes the connection, as it does without the controller."""
+        with contextlib.closing(self.connect_node()) as connection:
+            connection.send_requests(build_metadata(topic))
+            with contextlib.suppress(ConnectionResetError):
+                if connection.reader.peek(1):
+                    return connection.receive_response().topics[0].partitions
+        return []
 
     def find_leader(self, topic: str, partition: int = 0) -> int:
         """Returns the ID of the node that leads `partition` and can confirm its end offset."""
 
         def get_confirmed_leader() -> int | None:
-            for item in self.describe_topic(topic).partitions:
+            for item in self.list_known_partitions(topic):
                 node = self.cluster.nodes.get(item.leader_id)
                 if item.partition_index == partition and node and node.is_running():
                     with contextlib.closing(self.connect_node(node.node_id)) as connection:
