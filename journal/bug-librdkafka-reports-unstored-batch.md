@@ -14,7 +14,7 @@ both as delivered. A librdkafka before 2.4, which sends Produce version 7, had a
   with sequence 0, each success is sent as `DUPLICATE_SEQUENCE_NUMBER` with the offset. librdkafka 2.16 then reports that batch alone, with its offsets.
 - If the missing batch does arrive under a reused name, it gets `INVALID_RECORD`, because `OUT_OF_ORDER_SEQUENCE_NUMBER` would be fatal.
 
-A replay node is not told whether the log has sequence 0, so it uses that code wherever the log may not.
+A replay node is not told whether the log has sequence 0, so it always uses that code.
 
 **Rejected,** by reading librdkafka's source. `UNKNOWN_PRODUCER_ID` is fatal after any earlier error of the batch. A final error would fail
 the first batch of every producer that outlives a name. Carrying sequences over to the name's next log needs a query across shards, and fails once the old log is collected.

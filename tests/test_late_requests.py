@@ -190,15 +190,18 @@ def test_late_append_without_acks_to_a_fork_keeps_the_connection_of_a_topic(
     api.create_fork(fork, topic)
     connection, producer_id = raw.connect_leader(fork), raw.allocate_producer_id()
     assert connection.produce_batch(topic, build_batch([b"kept"], producer_id)).error_code == 0
+    send_time_ms = time.time_ns() // 1_000_000 - 100
     api.fetch_json("DELETE", f"/v1/forks/{fork}")
     api.create_fork(fork, topic)
 
-    def append_to_fork(value: bytes) -> list[str]:
-        batch = build_batch([value], raw.allocate_producer_id())
+    def append_to_fork(value: bytes, timestamps: list[int] | None = None) -> list[str]:
+        batch = build_batch([value], raw.allocate_producer_id(), timestamps=timestamps)
         connection.send_requests(build_produce(fork, batch, acks=0))
         return api.read_values(fork)[1:]
 
     append_to_fork(b"late")
+    time.sleep(1.3)
+    append_to_fork(b"later", [send_time_ms])
     assert set(wait_until(lambda: append_to_fork(b"new"), "an append", interval_s=0.3)) == {"new"}
     assert connection.produce_batch(topic, build_batch([b"next"], producer_id, 1)).error_code == 0
 

@@ -13,11 +13,11 @@ from typing import Any
 
 import pytest
 
-from support.clients import ConfluentClient, ConfluentProducer, Record
+from support.clients import ConfluentClient, Record
 from support.cluster import Cluster, Node, find_free_base_port, run_cluster
 from support.raw import Connection, build_metadata
 from support.waiting import TIMEOUT_S, wait_until
-from test_recovery import PARTITION_COUNT, run_loads, wait_for_progress
+from test_recovery import run_loads, wait_for_progress
 
 SHARD_COUNT = 12
 # Fork threads run only in idle time, and six nodes under the full load leave none on two cores.
@@ -31,22 +31,6 @@ SETTINGS = ["memory_limit_mb=256", "segment_size_kb=64", "wal_file_size_kb=1024"
 def cluster(tmp_path: Path) -> Iterator[Cluster]:
     with run_cluster(tmp_path, [*SETTINGS, f"initial_shard_count={SHARD_COUNT}"]) as cluster:
         yield cluster
-
-
-@pytest.fixture(autouse=True)
-def complete_implicit_acknowledgements(monkeypatch: pytest.MonkeyPatch) -> None:
-    """If a retry is refused during a handover and the next batch succeeds, librdkafka reports the
-    first as delivered, without an offset. Such a record must be at the offset of its number."""
-    record_outcome = ConfluentProducer.record_outcome
-
-    def record_with_offset(producer: ConfluentProducer, error: object, message: Any) -> None:
-        if error or message.offset() is not None:
-            record_outcome(producer, error, message)
-        else:
-            offset = int(message.value().rsplit(b"-", 1)[1]) // PARTITION_COUNT
-            producer.acknowledged.append(Record(message.partition(), offset, message.value()))
-
-    monkeypatch.setattr(ConfluentProducer, "record_outcome", record_with_offset)
 
 
 @pytest.fixture(autouse=True)

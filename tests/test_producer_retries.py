@@ -10,7 +10,7 @@ from kafka.protocol.metadata import ApiVersionsRequest
 
 from support.clients import Client, ConfluentClient, ConfluentProducer, make_records, make_values
 from support.cluster import Cluster
-from support.proxy import Forward, run_proxy, set_error_code
+from support.proxy import Forward, add_length, run_proxy, set_error_code
 from support.raw import Connection, ErrorCode, RawClient, build_batch, build_produce
 from support.waiting import TIMEOUT_S
 
@@ -274,3 +274,92 @@ def test_new_epoch_cannot_repeat_the_middle_of_a_stored_batch(
             assert connection.produce_batch(log, batch).error_code == ErrorCode.INVALID_RECORD
         restamped = build_batch(values[2:4], producer_id, epoch=4, timestamps=[4, 5])
         assert connection.produce_batch(log, restamped).error_code == ErrorCode.NONE
+
+
+def test_librdkafka_goes_on_after_a_purge_under_a_reused_name(
+    cluster: Cluster, confluent: ConfluentClient, topic: str
+) -> None:
+    with open_producer(cluster.bootstrap_servers, {"linger.ms": 500}) as producer:
+        producer.send_value(topic, 0, b"old")
+        producer.wait_for_outcomes(1)
+        confluent.delete_topic(topic)
+        confluent.create_topic(topic)
+        producer.send_value(topic, 0, b"first")
+        producer.wait_for_outcomes(2)
+        producer.send_value(topic, 0, b"purged")
+        time.sleep(0.1)
+        producer.producer.purge()
+        time.sleep(1)
+        producer.wait_for_outcomes(3)
+        producer.send_value(topic, 0, b"second")
+    assert {error.code() for error in producer.errors} == {confluent_kafka.KafkaError._PURGE_QUEUE}
+    expected = make_records([b"first", b"second"])
+    assert confluent.read_topic(topic) == producer.acknowledged[1:] == expected
+
+
+@pytest.mark.xfail(strict=True, reason="librdkafka fails a whole batch for one resent record")
+def test_new_records_do_not_fail_with_a_resent_one(
+    cluster: Cluster, confluent: ConfluentClient, topic: str
+) -> None:
+    """A stored batch has two records, whose delivery timeouts are 2 s apart."""
+    has_timed_out = threading.Event()
+
+    def handle_produce(request: bytes, forward: Forward) -> bytes:
+        response = forward(request)
+        if has_timed_out.is_set() or b"first-value" not in request:
+            return response
+        return set_error_code(response, topic, ErrorCode.REQUEST_TIMED_OUT)
+
+    settings = {"message.timeout.ms": 7000, "linger.ms": 2500, "retry.backoff.max.ms": 250}
+    values = make_values("new", 100)
+    with (
+        run_proxy(cluster, handle_produce, lambda _: None) as address,
+        open_producer(address, settings) as producer,
+    ):
+        producer.send_value(topic, 0, b"first-value")
+        time.sleep(2)
+        producer.send_value(topic, 0, b"second-value")
+        time.sleep(4.9)
+        for value in values:
+            producer.send_value(topic, 0, value)
+        producer.wait_for_outcomes(1)
+        has_timed_out.set()
+    assert producer.errors == [confluent_kafka.KafkaError._MSG_TIMED_OUT] * 2
+    expected = make_records([b"first-value", b"second-value", *values])
+    assert confluent.read_topic(topic) == expected and producer.acknowledged == expected[2:]
+
+
+def test_librdkafka_reports_the_offset_of_a_batch_whose_successor_is_answered_first(
+    cluster: Cluster, confluent: ConfluentClient, topic: str
+) -> None:
+    """As in a failover, the first batch is stored through another connection, and is refused on
+    the one that carries the second."""
+    second_sent, first_stored = threading.Event(), threading.Event()
+
+    def handle_produce(request: bytes, forward: Forward) -> bytes:
+        if b"first-value" not in request or first_stored.is_set():
+            return forward(request)
+        second_sent.wait(TIMEOUT_S)
+        with contextlib.closing(RawClient(cluster)) as raw:
+            connection = raw.connect_leader(topic)
+            connection.socket.sendall(add_length(request))
+            response = connection.receive_frame()
+        first_stored.set()
+        return set_error_code(response, topic, ErrorCode.REQUEST_TIMED_OUT)
+
+    def on_request(request: bytes) -> None:
+        if b"second-value" in request:
+            second_sent.set()
+
+    values = [b"earlier-value", b"first-value", b"second-value", b"later-value"]
+    with (
+        run_proxy(cluster, handle_produce, on_request) as address,
+        open_producer(address, {"batch.num.messages": 1}) as producer,
+    ):
+        for count, group in [(1, values[:1]), (3, values[1:3]), (4, values[3:])]:
+            for value in group:
+                producer.send_value(topic, 0, value)
+            producer.wait_for_outcomes(count)
+    assert producer.errors == []
+    assert confluent.read_topic(topic) == make_records(values)
+    assert set(producer.acknowledged) == set(make_records(values))

@@ -15,6 +15,8 @@ pub struct LogEpoch {
     value: i32,
     /// A position in one of these logs continues in this one.
     ancestor_values: [i32; 2],
+    /// Earlier logs can have higher epochs.
+    is_wrapped: bool,
     pub may_have_predecessor: bool,
 }
 
@@ -23,7 +25,8 @@ impl LogEpoch {
     pub fn new(log_id: u64, ancestor_ids: [u64; 2], may_have_predecessor: bool) -> Self {
         let encode_id = |id| FIRST_EPOCH + (id % EPOCH_COUNT) as i32;
         let ancestor_values = ancestor_ids.map(encode_id);
-        Self { value: encode_id(log_id), ancestor_values, may_have_predecessor }
+        let is_wrapped = log_id >= EPOCH_COUNT;
+        Self { value: encode_id(log_id), ancestor_values, is_wrapped, may_have_predecessor }
     }
 
     pub fn get_value(self) -> i32 {
@@ -36,8 +39,31 @@ impl LogEpoch {
 
     /// Whether a position with `epoch` belongs to an earlier log of this log's name.
     pub fn supersedes(self, epoch: i32) -> bool {
+        let end_epoch = if self.is_wrapped { FIRST_EPOCH + EPOCH_COUNT as i32 } else { self.value };
         self.may_have_predecessor
-            && (FIRST_EPOCH..self.value).contains(&epoch)
+            && (FIRST_EPOCH..end_epoch).contains(&epoch)
+            && epoch != self.value
             && !self.ancestor_values.contains(&epoch)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn create_epoch(log_id: u64) -> LogEpoch {
+        LogEpoch::new(log_id, [7, 7], true)
+    }
+
+    #[test]
+    fn position_of_an_earlier_log_is_recognized_across_the_wrap() {
+        let log = create_epoch(EPOCH_COUNT + 5);
+        for earlier_id in [3, 6, EPOCH_COUNT - 1, EPOCH_COUNT + 4] {
+            assert!(log.supersedes(create_epoch(earlier_id).get_value()), "{earlier_id}");
+        }
+        for epoch in [-1, 12, log.get_value(), create_epoch(7).get_value(), i32::MAX] {
+            assert!(!log.supersedes(epoch), "{epoch}");
+        }
+        assert!(!create_epoch(5).supersedes(create_epoch(6).get_value()));
     }
 }

@@ -14,6 +14,7 @@ use forklog_core::shard::{
 };
 use forklog_core::{ShardId, TopicId};
 use forklog_kafka::protocol::ResponseError;
+use forklog_kafka::protocol::messages::produce_request::TopicProduceData;
 use forklog_kafka::protocol::messages::{ApiKey, ProduceRequest, RequestHeader, TopicName};
 use forklog_kafka::records::{
     BATCH_HEADER_SIZE, BatchContent, BatchHeader, validate_produced_batch,
@@ -32,6 +33,8 @@ use crate::session::ProduceState;
 use crate::session::{PartitionAppend, ProduceOutcome, RetryHistory, TrackedBatch};
 
 const MAX_CHECKED_ID_COUNT: usize = 256;
+/// A producer whose timestamps stay older than a recreated fork needs a new connection.
+const MAX_SILENT_REFUSAL_DURATION: Duration = Duration::from_secs(10);
 
 /// The batches of one request that one shard appends in one entry.
 #[derive(Default)]
@@ -92,14 +95,16 @@ impl Connection {
             (topic.name.clone(), target)
         });
         let mut targets: Vec<_> = targets.collect();
-        for (name, result) in &mut targets {
+        for ((name, result), topic) in targets.iter_mut().zip(&request.topic_data) {
             if let (Ok(target), Some(fork_id)) = (&*result, self.produce_state.bound_fork_id)
                 && let Err(error) = check_bound_fork(name, target, fork_id)
             {
                 *result = Err(error);
             }
             let check = match result {
-                Ok(target) if request.acks == 0 => self.check_unanswered_append(target).await,
+                Ok(target) if request.acks == 0 => {
+                    self.check_unanswered_append(target, topic).await
+                }
                 Ok(target) => self.client.check_name_not_reused(target).await,
                 Err(_) => continue,
             };
@@ -111,29 +116,40 @@ impl Connection {
     }
 
     /// With `acks=0` no response makes the connection's next request more recent. So a target is
-    /// checked once, and after a refusal the client needs a new connection. A fork must not end a
-    /// topic's connection, so there it is refused only while the requests of that delay can arrive.
-    async fn check_unanswered_append(&mut self, target: &Target) -> Result<()> {
+    /// checked once, and after a refusal the client needs a new connection. A fork should not end a
+    /// topic's connection, so there its records count as recent once their timestamps are.
+    async fn check_unanswered_append(
+        &mut self,
+        target: &Target,
+        topic: &TopicProduceData,
+    ) -> Result<()> {
         let ProduceState { checked_ids, refusal_times, .. } = &mut self.produce_state;
         if checked_ids.contains(&target.get_id()) {
             return Ok(());
         }
         let mut result = self.client.check_name_not_reused(target).await;
-        if target.is_fork() && self.client.has_production_traffic && is_refused_as_late(&result) {
+        let mut is_refusal_permanent = !target.is_fork();
+        if let Target::Fork { descriptor, .. } = target
+            && self.client.has_production_traffic
+            && is_refused_as_late(&result)
+        {
             if refusal_times.len() >= MAX_CHECKED_ID_COUNT {
                 refusal_times.clear();
             }
             let refusal_time = refusal_times.entry(target.get_id()).or_insert_with(Instant::now);
-            if refusal_time.elapsed() >= LATE_REFUSAL_DELAY {
+            if refusal_time.elapsed() >= LATE_REFUSAL_DELAY
+                && are_batches_newer(topic, descriptor.created_at_ms)
+            {
                 result = Ok(());
             }
+            is_refusal_permanent = refusal_time.elapsed() >= MAX_SILENT_REFUSAL_DURATION;
         }
         if result.is_ok() {
             if checked_ids.len() >= MAX_CHECKED_ID_COUNT {
                 checked_ids.clear();
             }
             checked_ids.insert(target.get_id());
-        } else if !target.is_fork() {
+        } else if is_refusal_permanent {
             self.produce_state.has_late_append = true;
         }
         result
@@ -203,6 +219,7 @@ impl Connection {
                     header,
                     digest,
                     stored_digest,
+                    shard_error: None,
                     result,
                 };
                 let preparation = async {
@@ -285,10 +302,8 @@ impl Connection {
                 }
                 for (position, index) in partition_indexes.into_iter().enumerate() {
                     let append = &mut partitions[index];
-                    if results
-                        .as_ref()
-                        .is_ok_and(|all| all[position] == Err(AppendError::NotStored))
-                    {
+                    append.shard_error = results.as_ref().ok().and_then(|all| all[position].err());
+                    if append.shard_error == Some(AppendError::NotStored) {
                         continue;
                     }
                     append.result = results
@@ -331,6 +346,14 @@ impl PartitionAppend {
             error.is(ResponseError::MessageTooLarge) || error.is(ResponseError::PolicyViolation)
         }) && matches!(topics[self.topic_index].1, Ok(Target::Topic(_)))
     }
+}
+
+/// Whether the first record of each batch has a later timestamp than `time_ms`.
+fn are_batches_newer(topic: &TopicProduceData, time_ms: i64) -> bool {
+    let batches = topic.partition_data.iter().filter_map(|data| data.records.as_ref());
+    batches
+        .flat_map(|batch| BatchHeader::parse(batch))
+        .all(|header| header.base_timestamp > time_ms)
 }
 
 /// IDs only rise, so a lower one is from an outdated lookup.

@@ -4,7 +4,7 @@ use std::io;
 use std::time::Duration;
 
 use forklog_cluster::{RequestError, TrafficClass};
-use forklog_core::shard::Appended;
+use forklog_core::shard::{AppendError, Appended, is_sequence_after};
 use forklog_kafka::protocol::ResponseError;
 use forklog_kafka::protocol::messages::produce_response::{
     LeaderIdAndEpoch, NodeEndpoint, PartitionProduceResponse, TopicProduceResponse,
@@ -12,7 +12,6 @@ use forklog_kafka::protocol::messages::produce_response::{
 use forklog_kafka::protocol::messages::{ProduceResponse, TopicName};
 use forklog_kafka::records::BatchHeader;
 use forklog_kafka::wire::encode_response;
-use forklog_logs::Target;
 use tokio::time::Instant;
 
 use crate::connection::Connection;
@@ -28,6 +27,12 @@ const TRANSIENT_REFUSALS: [ResponseError; 3] = [
     ResponseError::TopicAuthorizationFailed,
 ];
 
+/// After OUT_OF_ORDER_SEQUENCE_NUMBER for such a batch, librdkafka sends it again in a new epoch.
+fn is_ahead_of_log(header: BatchHeader, shard_error: Option<AppendError>) -> bool {
+    matches!(shard_error, Some(AppendError::OutOfOrderSequence { expected_sequence })
+        if is_sequence_after(header.base_sequence, expected_sequence))
+}
+
 impl Connection {
     /// The end of its connection is the only signal that a client with `acks=0` gets. A fork's refusal
     /// must cost no topic a reconnection, so it ends only a connection that no topic has used. The node
@@ -40,23 +45,15 @@ impl Connection {
         if is_closed { Err(io::Error::other(error.message)) } else { Ok(()) }
     }
 
-    /// After the error code 0, librdkafka reports all earlier batches as delivered. After
-    /// DUPLICATE_SEQUENCE_NUMBER it reports only that batch, with the response's offset.
-    fn could_imply_missing_batch(
-        &self,
-        target: &Target,
-        header: BatchHeader,
-        appended: Appended,
-    ) -> bool {
-        if self.produce_state.retries.library != ClientLibrary::Librdkafka || header.producer_id < 0
-        {
-            return false;
-        }
-        // A forwarded result lacks `may_follow_gap`. Only a topic's producers expire.
-        match self.client.access.cluster.config.is_replay_node() {
-            true => !target.is_fork() || target.may_have_replaced_log_of(header.producer_id),
-            false => appended.may_follow_gap,
-        }
+    /// After the error code 0, librdkafka reports all earlier batches as delivered, without offsets.
+    /// After DUPLICATE_SEQUENCE_NUMBER it reports only that batch, with the response's offset.
+    fn could_imply_missing_batch(&self, header: BatchHeader, appended: Appended) -> bool {
+        self.produce_state.retries.library == ClientLibrary::Librdkafka
+            && header.producer_id >= 0
+            && (appended.may_follow_gap
+                || appended.may_follow_unanswered_batch
+                // A forwarded result lacks both flags.
+                || self.client.access.cluster.config.is_replay_node())
     }
 
     pub(crate) fn finish_produce(&mut self, outcome: ProduceOutcome) -> io::Result<()> {
@@ -84,6 +81,7 @@ impl Connection {
                 && self.produce_state.retries.library == ClientLibrary::Librdkafka
                 && error.is(ResponseError::OutOfOrderSequenceNumber)
                 && target.may_have_replaced_log_of(header.producer_id)
+                && !is_ahead_of_log(header, append.shard_error)
             {
                 // The log has accepted a successor first. That code would be fatal for the producer.
                 error.code = ResponseError::InvalidRecord.code();
@@ -103,8 +101,8 @@ impl Connection {
                         .inc_by(append.header.map_or(0, |header| header.size as u64));
                     (partition.base_offset, partition.log_start_offset) =
                         (appended.base_offset, appended.start_offset);
-                    if let (Ok(target), Some(header)) = (target, append.header)
-                        && self.could_imply_missing_batch(target, header, appended)
+                    if let Some(header) = append.header
+                        && self.could_imply_missing_batch(header, appended)
                     {
                         partition.error_code = ResponseError::DuplicateSequenceNumber.code();
                     }

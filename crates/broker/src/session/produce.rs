@@ -2,7 +2,7 @@
 
 use forklog_cluster::Result;
 use forklog_core::TopicId;
-use forklog_core::shard::{Appended, SessionId};
+use forklog_core::shard::{AppendError, Appended, SessionId};
 use forklog_env::{HashMap, HashSet};
 use forklog_kafka::protocol::messages::{RequestHeader, TopicName};
 use forklog_kafka::records::{BatchDigest, BatchHeader};
@@ -20,6 +20,8 @@ pub(crate) struct PartitionAppend {
     pub digest: Option<BatchDigest>,
     /// See [`Self::compare_with_original`].
     pub stored_digest: Option<BatchDigest>,
+    /// Why the shard has refused the batch.
+    pub shard_error: Option<AppendError>,
     pub result: Result<Appended>,
 }
 
@@ -39,7 +41,7 @@ pub(crate) struct ProduceState {
     pub checked_ids: HashSet<TopicId>,
     /// When each fork that has not was first refused, if a topic shares the connection.
     pub refusal_times: HashMap<TopicId, Instant>,
-    /// A topic has not, so its refusal ends the connection.
+    /// A topic has not, or a fork not for long, so its refusal ends the connection.
     pub has_late_append: bool,
     /// The only log that the client means, whatever has its name by now.
     pub bound_fork_id: Option<TopicId>,

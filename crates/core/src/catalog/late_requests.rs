@@ -11,6 +11,9 @@ use super::{Catalog, CatalogCommand, CatalogError, CatalogResult};
 use crate::TopicId;
 use crate::membership::TopologyCommand;
 
+/// The protocol version since which a request that is older than the history is refused.
+const EVICTION_CHECK_VERSION: u32 = 5;
+
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct RequestGuard {
     /// Absent if the request cannot be late.
@@ -152,6 +155,28 @@ impl Catalog {
         effects.into_iter().flatten().collect()
     }
 
+    /// Whether the history can have lost an event that supersedes `origin`.
+    fn may_have_evicted_event(
+        &self,
+        origin: &RequestOrigin,
+        effect: Effect,
+        subject: &Subject,
+    ) -> bool {
+        if self.map.protocol_version < EVICTION_CHECK_VERSION
+            || !self.request_history.may_have_evicted_since(origin.min_send_time.index)
+        {
+            return false;
+        }
+        let entry = self.find_history(subject).filter(|entry| entry.change.time.index > 0);
+        match (effect, entry) {
+            (Effect::Create { is_name_free: false }, _) => false,
+            (_, None) => true,
+            // A creation after the eviction of its name does not count as a reuse.
+            (Effect::Use, Some(entry)) => entry.change.supersedes(origin),
+            (Effect::Create { .. } | Effect::Change, Some(_)) => false,
+        }
+    }
+
     fn check_effect(
         &self,
         origin: &RequestOrigin,
@@ -163,6 +188,7 @@ impl Catalog {
             Effect::Create { is_name_free } => *is_name_free && entry.change.supersedes(origin),
             Effect::Change => entry.change.supersedes(origin),
         });
+        let is_superseded = is_superseded || self.may_have_evicted_event(origin, *effect, subject);
         if is_superseded { Err(CatalogError::Superseded) } else { Ok(()) }
     }
 

@@ -91,6 +91,14 @@ impl RequestHistory {
         self.entries.get(&key).map(Box::as_ref)
     }
 
+    /// Whether an entry that was updated after the catalog index `index` can have been evicted.
+    pub fn may_have_evicted_since(&self, index: u64) -> bool {
+        let mut full_queues =
+            self.eviction_queues.iter().filter(|queue| queue.len() >= MAX_ENTRY_COUNT);
+        full_queues
+            .any(|queue| queue.first().is_some_and(|&(oldest_index, _)| oldest_index > index))
+    }
+
     pub fn insert_entry(&mut self, key: u64, entry: HistoryEntry) {
         self.eviction_queues[usize::from(entry.is_production)].insert((entry.update_index, key));
         self.entries.insert(key, Box::new(entry));

@@ -125,6 +125,7 @@ impl Shard {
             is_retry: true,
             is_unverified: original.digest.is_none(),
             may_follow_gap: producers.may_lack_first_batch(produced.header.producer_id),
+            may_follow_unanswered_batch: producers.has_unanswered_predecessor(produced),
         })
     }
 

@@ -215,6 +215,9 @@ pub struct Appended {
     /// The log may have accepted the producer without its earlier batches.
     #[serde(skip)]
     pub may_follow_gap: bool,
+    /// The client may still wait for the outcome of an earlier batch.
+    #[serde(skip)]
+    pub may_follow_unanswered_batch: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]

@@ -155,8 +155,13 @@ impl Log {
         let state = self.get_state_mut();
         let original = state.producers.accept_batch(produced, base_offset, append_time_ms)?;
         let may_follow_gap = state.producers.may_lack_first_batch(produced.header.producer_id);
-        let appended =
-            Appended { base_offset, start_offset, may_follow_gap, ..Appended::default() };
+        let appended = Appended {
+            base_offset,
+            start_offset,
+            may_follow_gap,
+            may_follow_unanswered_batch: state.producers.has_unanswered_predecessor(produced),
+            ..Appended::default()
+        };
         if let Some(original) = original {
             let (base_offset, is_unverified) = (original.base_offset, original.digest.is_none());
             return Ok(Appended { base_offset, is_retry: true, is_unverified, ..appended });

@@ -75,6 +75,8 @@ pub struct Cluster {
     pub time_ms: i64,
     /// These apply to each append. Without a session, it is a `ShardCommand::Append`.
     pub session_id: Option<SessionId>,
+    /// Selects `ShardCommand::Produce`, which release 0.2 writes.
+    pub uses_release_0_2_command: bool,
     pub may_skip_sequences: bool,
     pub first_sequence: FirstSequence,
     pub compared_offset: Option<i64>,
@@ -93,6 +95,7 @@ impl Cluster {
             first_sequence: FirstSequence::Zero,
             compared_offset: None,
             session_id: Some(SessionId([1; 4])),
+            uses_release_0_2_command: false,
             may_skip_sequences: false,
         };
         let shards = vec![vec![1, 2, 3]; SHARD_COUNT];
@@ -233,7 +236,12 @@ impl Cluster {
                     BatchEvidence { content, session_id, may_skip_sequences, stored_digest }
                 });
                 let (items, evidence) = (vec![item].into(), vec![evidence].into());
-                ShardCommand::ProduceKeepingFirstRecord { append_time_ms, items, evidence }
+                match self.uses_release_0_2_command {
+                    true => ShardCommand::Produce { append_time_ms, items, evidence },
+                    false => {
+                        ShardCommand::ProduceKeepingFirstRecord { append_time_ms, items, evidence }
+                    }
+                }
             }
             (Some(_), _) => {
                 let condition = AppendCondition { expected_offset, idempotency_key: None };

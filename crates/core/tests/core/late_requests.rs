@@ -45,6 +45,20 @@ fn reuse_is_detected_after_a_burst_of_fork_requests_and_by_either_clock() {
         assert_eq!(check_name(name, 0, 1001), Ok(()));
     }
     assert_eq!(check_name("fork-0", 0, 0), Ok(()), "the history is bounded");
+
+    cluster.commit(CatalogCommand::RaiseProtocolVersion { version: 5 }).unwrap();
+    let current_index = cluster.catalog.get_index();
+    for name in ["fork-0", "fork-1"] {
+        for (index, expected) in
+            [(0, Err(CatalogError::Superseded)), (current_index - 1000, Ok(()))]
+        {
+            let origin = RequestOrigin {
+                connection_id: 1,
+                min_send_time: CatalogTime { index, time_us: 0 },
+            };
+            assert_eq!(cluster.catalog.check_name_not_reused(&origin, name.into()), expected);
+        }
+    }
 }
 
 #[test]

@@ -3,7 +3,9 @@
 use forklog_kafka::records::BatchHeader;
 use smallvec::SmallVec;
 
-use super::{BatchEvidence, EarlierBatch, Producer, RecentBatch, SessionId};
+use super::{
+    BatchEvidence, EarlierBatch, Producer, RecentBatch, SessionId, WINDOW_SIZE, is_sequence_after,
+};
 use crate::LogId;
 use crate::changes::ChangeList;
 use crate::shard::checkpoint::Key;
@@ -104,6 +106,22 @@ impl ProducerTable {
     /// Whether the producer's batches here can have started at another sequence than 0.
     pub fn may_lack_first_batch(&self, id: i64) -> bool {
         self.get_producer(id).is_some_and(Producer::may_lack_first_batch)
+    }
+
+    /// Whether the client may have missed the response to a batch that can be in flight together
+    /// with `produced`, and precedes it.
+    pub fn has_unanswered_predecessor(&self, produced: ProducedBatch) -> bool {
+        let ProducedBatch { header, evidence, .. } = produced;
+        let Some((producer, evidence)) = self.get_producer(header.producer_id).zip(evidence) else {
+            return false;
+        };
+        let predecessors = producer.batches.iter().rev().filter(|stored| {
+            stored.epoch == header.producer_epoch
+                && is_sequence_after(header.base_sequence, stored.base_sequence)
+        });
+        predecessors
+            .take(WINDOW_SIZE - 1)
+            .any(|stored| producer.may_be_unanswered(stored, evidence.session_id))
     }
 
     /// Checks the batch of a producer that is not in the table.
