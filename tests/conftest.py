@@ -16,6 +16,7 @@ from support.raw import RawClient  # noqa: E402
 CLIENT_TYPES = {"confluent-kafka": ConfluentClient, "kafka-python": KafkaPythonClient}
 # These modules also run through replay nodes.
 REPLAY_MODULES = {
+    "test_access",
     "test_continuous_forks",
     "test_fetch",
     "test_groups",

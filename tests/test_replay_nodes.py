@@ -4,6 +4,7 @@
 """
 
 import contextlib
+import functools
 import os
 import shutil
 import signal
@@ -28,6 +29,7 @@ from support.cluster import (
     run_cluster,
     start_process,
 )
+from support.http import HttpClient, get_records_path
 from support.raw import Connection, ErrorCode, RawClient, build_batch, build_metadata, is_retriable
 from support.waiting import TIMEOUT_S, wait_until
 from test_recovery import run_loads, wait_for_progress
@@ -313,14 +315,34 @@ def test_replay_nodes_forget_what_a_restore_has_undone(cluster: Cluster) -> None
     cluster.restart_nodes(cluster.storage_nodes)
     for index in range(20):
         cluster.run_command("topic", "create", f"undone-{index}")
+    paused_node = cluster.replay_nodes[5]
+    wait_until(lambda: describe_routes(paused_node, "undone-0")[1] != [], "the node's new map")
 
+    os.kill(paused_node.pid, signal.SIGSTOP)
     cluster.kill_nodes([*cluster.storage_nodes, 4])
     for directory in directories:
         shutil.rmtree(directory)
         os.rename(f"{directory}.backup", directory)
     cluster.restart_nodes([*cluster.storage_nodes, 4])
-    wait_until(lambda: not cluster.replay_nodes[5].is_running(), "the node that ran on to exit")
-    assert describe_routes(cluster.replay_nodes[4], "undone-0")[1] == []
+    # The topic gets the ID of `undone-0`, and the catalog passes its abandoned index.
+    storage_api = HttpClient(cluster.storage_nodes[1].http_address)
+    ConfluentClient(cluster.storage_bootstrap_servers).create_topic("restored", 1)
+    storage_api.append_values("restored", ["new"])
+    for index in range(60):
+        storage_api.create_fork(f"task-{index}", "restored")
+    os.kill(paused_node.pid, signal.SIGCONT)
+
+    def serves_restored_topic(node: Node) -> bool:
+        api = HttpClient(node.http_address)
+        with contextlib.suppress(OSError):
+            assert api.send_request("GET", get_records_path("undone-0")).status != 200
+            return api.send_request("GET", get_records_path("restored")).status == 200
+        return False
+
+    for node in reversed(cluster.replay_nodes.values()):
+        wait_until(functools.partial(serves_restored_topic, node), "the restored topic")
+        wait_until(node.is_ready, "the node to be ready")
+        assert describe_routes(node, "undone-0")[1] == []
 
 
 def test_replay_node_waits_for_protocol_version_4(tmp_path: Path) -> None:

@@ -11,29 +11,22 @@ REFUSAL_STATUSES = (401, 403, 404)
 
 
 def check_access(events: list[Event]) -> Violations:
-    """A change of a user reaches each node later, but for good, and before the final probe."""
-    changes: defaultdict[tuple[str, str, str], list[Event]] = defaultdict(list)
-    # For each permission and node, the number of changes that the node is known to have applied.
-    applied_counts: defaultdict[tuple[object, str], int] = defaultdict(int)
+    """A change of a permission holds on every node once it has reported success."""
+    permissions: dict[tuple[str, str, str], bool] = {}
     for event in events:
         if event["kind"] not in ("permission", "access"):
             continue
         key = event["credential"], event["action"], event["log"]
         if event["kind"] == "permission":
-            changes[key].append(event)
+            permissions[key] = event["is_allowed"]
             continue
-        states = [False, *(change["is_allowed"] for change in changes[key])]
-        count = applied_counts[key, event["address"]]
-        if event["is_final"] or any(change["is_immediate"] for change in changes[key]):
-            count = len(changes[key])
         is_served = event["status"] not in REFUSAL_STATUSES
         if event["status"] not in (200, *REFUSAL_STATUSES):
             yield "http_status", describe_event(event)
-        elif is_served in states[count:]:
-            applied_counts[key, event["address"]] = states.index(is_served, count)
-        elif is_served:
-            yield "revocation" if changes[key] else "no_access_without_grant", describe_event(event)
-        else:
+        elif is_served and not permissions.get(key):
+            promise = "revocation" if key in permissions else "no_access_without_grant"
+            yield promise, describe_event(event)
+        elif not is_served and permissions.get(key):
             yield "access_with_grant", describe_event(event)
 
 

@@ -109,15 +109,13 @@ class Scenarios:
 
     @contextlib.contextmanager
     def change_permission(
-        self, user: Target, log: str, action: str = "read", *, is_allowed: bool, is_immediate: bool
+        self, user: Target, log: str, action: str = "read", *, is_allowed: bool
     ) -> Iterator[None]:
         """The `with` block changes whether `user` may do `action`. Then each node is asked."""
         start = time.monotonic()
         yield
         fields = {"credential": get_credential_id(user), "action": action, "log": log}
-        self.write_event(
-            "permission", is_allowed=is_allowed, is_immediate=is_immediate, start=start, **fields
-        )
+        self.write_event("permission", is_allowed=is_allowed, start=start, **fields)
         self.probe_nodes(user, action, log)
 
     def probe_node(
@@ -146,7 +144,7 @@ class Scenarios:
     def probe_initial_users(self) -> None:
         """Asks the nodes all the time, so that requests also meet one that is starting."""
         topic, owner = self.create_topic(), self.context.owner
-        with self.change_permission(owner, topic, is_allowed=True, is_immediate=True):
+        with self.change_permission(owner, topic, is_allowed=True):
             pass
         impostor = replace(owner, token=f"{get_user_name(owner)}:{'x' * 32}")
         while not self.context.stop_load.wait(0.03):
@@ -158,7 +156,7 @@ class Scenarios:
     def change_user(self) -> None:
         topic, hidden_topic, name = self.create_topic(), self.create_topic(), self.generate_name()
         user = self.admin.create_user(name, "service", read=topic)
-        with self.change_permission(user, topic, is_allowed=True, is_immediate=False):
+        with self.change_permission(user, topic, is_allowed=True):
             self.write_event("change", action="user.create", resource=name)
         for server in self.admin.bootstrap_servers.split(","):
             node = replace(self.admin, bootstrap_servers=server)
@@ -169,7 +167,7 @@ class Scenarios:
         self.add_final_probes(user, topic)
         revocations = [["drop"], ["alter", "--read="], ["reset-password"], None]
         if revocation := self.generator.choice(revocations):
-            with self.change_permission(user, topic, is_allowed=False, is_immediate=False):
+            with self.change_permission(user, topic, is_allowed=False):
                 done_error = "no user has that name" if revocation == ["drop"] else None
                 self.run_command(self.admin, "user", *revocation, name, done_error=done_error)
         for _ in range(20):
@@ -182,9 +180,7 @@ class Scenarios:
         self.probe_nodes(other, "read", fork)
         self.probe_nodes(other, "append", fork)
         for flag in ["--with", "--without"]:
-            with self.change_permission(
-                other, fork, is_allowed=flag == "--with", is_immediate=True
-            ):
+            with self.change_permission(other, fork, is_allowed=flag == "--with"):
                 self.run_command(owner, "fork", "share", fork, flag, get_user_name(other))
         self.add_final_probes(other, fork)
 
@@ -193,7 +189,7 @@ class Scenarios:
         fork = self.create_fork(self.create_topic())
         self.run_command(owner, "fork", "share", fork, "--with", get_user_name(other))
         self.probe_nodes(other, "append", fork)
-        with self.change_permission(other, fork, "append", is_allowed=True, is_immediate=True):
+        with self.change_permission(other, fork, "append", is_allowed=True):
             self.request_change(other, f"/v1/forks/{fork}/accept", {"owner": get_user_name(owner)})
 
     def grow_topic(self) -> None:
@@ -251,9 +247,9 @@ class Scenarios:
             self.read_values(self.admin, topic)
         self.exchange_offsets(branch, name, topics[0], 3)
         self.exchange_offsets(self.admin, "production", topics[0], 2)
-        with self.change_permission(branch, topics[1], is_allowed=True, is_immediate=True):
+        with self.change_permission(branch, topics[1], is_allowed=True):
             self.probe_nodes(branch, "read", self.create_topic())
-        with self.change_permission(branch, topics[1], is_allowed=False, is_immediate=True):
+        with self.change_permission(branch, topics[1], is_allowed=False):
             self.drop_resource("branch", name)
         for topic in topics:
             self.probe_nodes(owner, "read", f"{name}:{topic}")

@@ -14,7 +14,9 @@ use crate::principal::Principal;
 pub enum Permission {
     /// Reads its metadata.
     Inspect,
-    /// Reads its records or offsets, or forks it.
+    /// Reads its start and end offsets. For a fork, that is like `Use`.
+    ReadOffsets,
+    /// Reads its records, or forks it.
     Use,
     /// Appends to it.
     Write,
@@ -25,7 +27,7 @@ pub enum Permission {
 impl Permission {
     /// Whether it counts as a use, which renews a fork's lease.
     pub fn is_use(self) -> bool {
-        matches!(self, Self::Use | Self::Write)
+        matches!(self, Self::ReadOffsets | Self::Use | Self::Write)
     }
 }
 
@@ -46,25 +48,40 @@ impl Principal {
     /// Whether the principal can mean `fork` by its name.
     pub(crate) fn has_accepted(&self, fork: &ForkDescriptor) -> bool {
         let Identity::User(user) = &self.identity else { return true };
-        fork.is_created_by_admin
-            || fork.accepting_user_ids.contains(&user.id)
-            || user.get_reference().is_owner(&fork.owner, fork.id)
+        user.get_reference().has_accepted(fork)
     }
 
     /// Any user can give a fork the name under which a client expects a topic or an earlier fork.
     /// That must neither divert the client's appends, nor supply a service's input.
     fn check_acceptance(&self, permission: Permission, fork: &ForkDescriptor) -> Result<()> {
-        let ForkDescriptor { name, owner, .. } = fork;
         let needs_acceptance = match permission {
             Permission::Write => true,
-            Permission::Use => {
-                self.role == Role::Service && self.authorize_topic(permission, name).is_ok()
+            Permission::ReadOffsets | Permission::Use => {
+                self.role == Role::Service && self.authorize_topic(permission, &fork.name).is_ok()
             }
             Permission::Inspect | Permission::Manage => false,
         };
-        if !needs_acceptance || self.has_accepted(fork) {
+        if needs_acceptance { self.require_acceptance(fork) } else { Ok(()) }
+    }
+
+    /// For a consumer, which reads whatever has its topic's name. An administrator can mean a topic
+    /// by any name, except that of a branch's fork.
+    pub fn authorize_consumer(&self, target: &Target) -> Result<()> {
+        match target {
+            Target::Fork { descriptor, .. }
+                if self.role == Role::Admin && descriptor.branch_id.is_none() =>
+            {
+                self.require_acceptance(descriptor)
+            }
+            _ => Ok(()),
+        }
+    }
+
+    fn require_acceptance(&self, fork: &ForkDescriptor) -> Result<()> {
+        if self.has_accepted(fork) {
             return Ok(());
         }
+        let ForkDescriptor { name, owner, .. } = fork;
         let message = format!(
             "{name} is a fork of the user {owner}; if {} means that fork, it must first run \
              `forklog fork accept {name} --owner {owner}`",
@@ -89,7 +106,9 @@ impl Principal {
             _ => return Ok(()),
         };
         let (grant, pattern_lists): (_, &[_]) = match permission {
-            Permission::Inspect => ("any", &[&grants.read, &grants.write, &grants.manage]),
+            Permission::Inspect | Permission::ReadOffsets => {
+                ("any", &[&grants.read, &grants.write, &grants.manage])
+            }
             Permission::Use => ("the read", &[&grants.read]),
             Permission::Write => ("the write", &[&grants.write]),
             Permission::Manage => ("the manage", &[&grants.manage]),

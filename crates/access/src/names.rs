@@ -3,13 +3,17 @@
 use std::sync::Arc;
 
 use forklog_cluster::protocol::{ListForksOf, TopicKey};
-use forklog_cluster::{Cluster, RequestError, Result, TrafficClass};
+use forklog_cluster::{Cluster, RequestError, Result, TrafficClass, create_expired_error};
 use forklog_core::TopicId;
+use forklog_core::catalog::ForkScope;
 use forklog_logs::{LogDirectory, Target};
 use futures::future::Either;
 
 use crate::authorization::Permission;
 use crate::principal::Principal;
+
+/// Stands for a name that the principal may not see. No topic or fork can have it.
+pub const HIDDEN_NAME: &str = "(hidden)";
 
 pub struct NameResolver {
     pub(crate) cluster: Arc<Cluster>,
@@ -31,6 +35,12 @@ impl NameResolver {
             key => key,
         };
         let scope = permission.is_use().then(|| principal.get_fork_scope());
+        let unscoped_name = match &key {
+            TopicKey::Name(name) if scope.is_none() && principal.has_fork_scope() => {
+                Some((name.clone(), self.directory.clone()))
+            }
+            _ => None,
+        };
         let lookup = if self.cluster.map.load().version > 0 {
             Either::Left(self.directory.look_up(key, scope))
         } else {
@@ -44,7 +54,15 @@ impl NameResolver {
         let is_read = permission.is_use() && permission != Permission::Write;
         let directory = is_read.then(|| self.directory.clone());
         async move {
-            let target = lookup.await.map_err(|error| principal.strip_branch_name_from(error))?;
+            let result = match (lookup.await, unscoped_name) {
+                // Only a lookup with a scope shows whether the principal may learn of the expiry.
+                (Err(error), Some((name, directory))) if error == create_expired_error(&name) => {
+                    let scope = Some(principal.get_fork_scope());
+                    Box::pin(directory.look_up(TopicKey::Name(name), scope)).await
+                }
+                (result, _) => result,
+            };
+            let target = result.map_err(|error| principal.strip_branch_name_from(error))?;
             // An ID must not reveal a name.
             if is_id && principal.authorize(Permission::Inspect, &target).is_err() {
                 return Err(TopicKey::Id(target.get_id()).create_missing_error());
@@ -55,6 +73,35 @@ impl NameResolver {
             }
             Ok(target)
         }
+    }
+
+    /// Call it after reading records of `target`, and before sending them: they can have been
+    /// appended after the access ended.
+    pub async fn reauthorize_read(&self, principal: &Principal, target: &Target) -> Result<()> {
+        if target.is_fork() {
+            self.resolve(principal, TopicKey::Id(target.get_id()), Permission::Use).await?;
+        }
+        principal.check_current(&self.cluster).await
+    }
+
+    /// Returns the name of the parent of the fork `fork_id` of `owner`, as `principal` may see it.
+    pub async fn get_visible_parent_name(
+        &self,
+        principal: &Principal,
+        (fork_id, owner): (TopicId, &str),
+        (parent_id, parent_name): (TopicId, &str),
+    ) -> Result<String> {
+        // The owner has named the parent itself.
+        if let ForkScope::User(user) = principal.get_fork_scope()
+            && !user.is_owner(owner, fork_id)
+            && !parent_name.is_empty()
+        {
+            match self.resolve(principal, TopicKey::Id(parent_id), Permission::Inspect).await {
+                Err(error) if error.is_not_found() => return Ok(HIDDEN_NAME.into()),
+                result => drop(result?),
+            }
+        }
+        Ok(principal.strip_branch_name(parent_name).into())
     }
 
     pub fn list_visible_topics(&self, principal: &Principal) -> Vec<Target> {

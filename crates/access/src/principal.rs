@@ -6,7 +6,9 @@ use std::sync::Arc;
 
 use forklog_api::{BRANCH_SEPARATOR, BRANCH_USER_PREFIX, Role};
 use forklog_cluster::protocol::{ForkUse, PartitionAddress, TopicKey, UsedForks};
-use forklog_cluster::{Identity, RequestError, Result, TrafficClass, get_role_of_client_id};
+use forklog_cluster::{
+    Cluster, Identity, RequestError, Result, TrafficClass, get_role_of_client_id,
+};
 use forklog_core::TopicId;
 use forklog_core::catalog::{Branch, ForkScope, RequestOrigin};
 use forklog_core::shard::LogSource;
@@ -92,6 +94,25 @@ impl Principal {
 
     pub fn is_authenticated(&self) -> bool {
         !matches!(self.identity, Identity::Unauthenticated)
+    }
+
+    /// Fails with a retriable error if the user has changed since it authenticated.
+    pub fn check_unchanged(&self, cluster: &Cluster) -> Result<()> {
+        if self.is_authenticated() && self.identity.is_revoked(cluster) {
+            return Err(RequestError::not_leader(format!("{} has changed; retry", self.name)));
+        }
+        Ok(())
+    }
+
+    /// Like [`Self::check_unchanged`], but a replay node first waits for a lease on its map.
+    pub async fn check_current(&self, cluster: &Cluster) -> Result<()> {
+        cluster.wait_for_map_lease().await?;
+        self.check_unchanged(cluster)
+    }
+
+    /// Whether some forks are hidden from it.
+    pub(crate) fn has_fork_scope(&self) -> bool {
+        self.is_authenticated() && self.role != Role::Admin
     }
 
     pub fn get_branch(&self) -> Option<&Arc<Branch>> {

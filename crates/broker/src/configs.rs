@@ -70,7 +70,10 @@ async fn describe_fork(
     if !configs.iter().any(|(name, _)| name == FORK_PARTITIONS) {
         configs.push((FORK_PARTITIONS.into(), format_partitions(&partitions)));
     }
-    configs.push((FORK_PARENT.into(), principal.strip_branch_name(&fork.parent_name).into()));
+    let parent = (fork.parent_id, fork.parent_name.as_str());
+    let parent_name =
+        access.names.get_visible_parent_name(principal, (fork.id, &fork.owner), parent);
+    configs.push((FORK_PARENT.into(), parent_name.await?));
     configs.push((FORK_MODE.into(), get_mode(fork).to_string()));
     if is_requested(keys, FORK_OFFSETS) {
         let offsets = resolve_fork_points(access, principal, target, partitions).await?;
@@ -78,7 +81,7 @@ async fn describe_fork(
     }
     if [FORK_STOPPED, FORK_LEASE_MS, FORK_EXPIRES_AT_MS].iter().any(|name| is_requested(keys, name))
     {
-        let summary = summarize_fork(&access.cluster, principal, fork.id).await?;
+        let summary = summarize_fork(access, principal, fork.id).await?;
         if fork.prefixes.is_continuous() {
             configs.push((FORK_STOPPED.into(), summary.is_stopped.to_string()));
         }

@@ -297,7 +297,7 @@ impl Connection {
                     }
                     result => result?,
                 };
-                (answer, SaslStep::Done(access.security.finish_login(login)?))
+                (answer, SaslStep::Done(access.security.finish_login(login).await?))
             }
         })
     }

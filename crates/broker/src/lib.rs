@@ -31,6 +31,7 @@ mod replicas;
 mod request_loop;
 mod request_reader;
 mod responses;
+mod revocation;
 mod session;
 mod topic_pipeline;
 mod topics;

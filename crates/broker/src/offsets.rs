@@ -88,10 +88,11 @@ impl Client {
     async fn confirm_logs(
         &mut self,
         topics: Vec<(&TopicName, Vec<i32>)>,
+        permission: Permission,
     ) -> Vec<Result<ConfirmedLog>> {
         let keys: Vec<_> =
             topics.iter().map(|(name, _)| self.create_key(name, Uuid::nil())).collect();
-        let targets = self.resolve_all(keys, Permission::Use).await;
+        let targets = self.resolve_all(keys, permission).await;
         let mut seen = forklog_env::HashSet::default();
         let mut logs = Vec::new();
         for (target, (_, partitions)) in targets.into_iter().zip(topics) {
@@ -177,13 +178,17 @@ impl Client {
             .iter()
             .map(|t| (&t.name, t.partitions.iter().map(|p| p.partition_index).collect()))
             .collect();
-        let timestamps = request
+        let timestamps: Vec<_> = request
             .topics
             .iter()
             .flat_map(|topic| &topic.partitions)
             .map(|partition| partition.timestamp)
             .collect();
-        let logs = self.confirm_logs(topics).await;
+        // Any other lookup shows a record's timestamp.
+        let is_range = |timestamp: &i64| matches!(*timestamp, LATEST | EARLIEST | EARLIEST_LOCAL);
+        let permission =
+            if timestamps.iter().all(is_range) { Permission::ReadOffsets } else { Permission::Use };
+        let logs = self.confirm_logs(topics, permission).await;
         let epochs = self.list_log_epochs(&logs);
         let mut results = self.look_up_offsets(logs, timestamps).await.into_iter().zip(epochs);
         let mut response = ListOffsetsResponse::default();
@@ -220,7 +225,7 @@ impl Client {
             .iter()
             .map(|t| (&t.topic, t.partitions.iter().map(|p| p.partition).collect()))
             .collect();
-        let logs = self.confirm_logs(topics).await;
+        let logs = self.confirm_logs(topics, Permission::ReadOffsets).await;
         let partitions = request.topics.iter().flat_map(|topic| &topic.partitions);
         let (timestamps, epochs): (_, Vec<_>) = (partitions.zip(self.list_log_epochs(&logs)))
             .map(|(partition, epoch)| match epoch {
@@ -259,7 +264,6 @@ impl Client {
                 "a fork's records stay while it exists",
             ));
         }
-        self.principal.authorize(Permission::Manage, &log.target)?;
         match offset {
             LATEST => Ok(log.contents.end),
             _ if (0..=log.contents.end).contains(&offset) => Ok(offset.max(log.contents.start)),
@@ -277,7 +281,7 @@ impl Client {
             .iter()
             .map(|t| (&t.name, t.partitions.iter().map(|p| p.partition_index).collect()))
             .collect();
-        let logs = self.confirm_logs(topics).await;
+        let logs = self.confirm_logs(topics, Permission::Manage).await;
         let (mut name_checks, mut is_relative) = (BTreeMap::new(), false);
         let (mut starts, mut results) = (BTreeMap::<ShardId, Vec<_>>::new(), Vec::new());
         let entries = request.topics.iter().flat_map(|topic| {

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use forklog_access::ConnectionSlot;
 use forklog_admission::{ForkWork, MemoryUse};
+use forklog_api::ADMIN_API_KEY;
 use forklog_cluster::TrafficClass;
 use forklog_core::catalog::CatalogTime;
 use forklog_env::{Pool, Stream};
@@ -134,6 +135,10 @@ impl Connection {
             {
                 let _uses = self.track_fetched_forks();
                 Box::pin(self.client.access.admit_fork_work(&self.client.principal, work)).await;
+            }
+            // An administration request checks for itself, since some work without a current map.
+            if next_key.is_some_and(|key| key != ADMIN_API_KEY) {
+                self.client.check_principal().await?;
             }
             match self.next_request.take() {
                 Some((header, body)) if header.request_api_key == ApiKey::Produce as i16 => {

@@ -245,7 +245,7 @@ impl NodeProgress {
 }
 
 const REVOCATION_NOTICE: &str = "Revocations may have been lost. `forklog audit` lists the shares and \
-    branch credentials that the recovery revoked. Check the users with `forklog user list`.\n";
+    branch credentials that the recovery revoked. Repeat each change of a user that had not succeeded.\n";
 
 fn format_recovery(groups: &[RecoveredGroup], lost_ids: &[u32], is_done: bool) -> String {
     if groups.is_empty() && lost_ids.is_empty() {

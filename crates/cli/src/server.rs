@@ -2,7 +2,9 @@
 
 use std::fs::File;
 use std::io::Read;
+use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
+use std::process::Command;
 use std::time::Duration;
 
 use anyhow::{Context, anyhow, ensure};
@@ -97,6 +99,7 @@ pub fn run_server(arguments: ServerArguments) -> anyhow::Result<()> {
     };
     let environment = create_node_environment(thread_counts, ALLOCATOR_CONTROL)
         .context("cannot start threads")?;
+    let program = std::env::current_exe().context("cannot find the path of this program")?;
     // The main thread only waits for signals, so a node with stuck pools still ends on SIGTERM.
     block_on(async {
         let termination = listen_for_termination()?;
@@ -104,7 +107,14 @@ pub fn run_server(arguments: ServerArguments) -> anyhow::Result<()> {
         let task = run_node(environment.clone(), config, node.clone());
         let mut task = environment.spawn_with_handle(Pool::Background, task);
         tokio::select! {
-            result = &mut task => return result,
+            result = &mut task => return match result? {
+                NodeEnd::Removed => Ok(()),
+                // On the main thread, whose parent-death signal the new image keeps.
+                NodeEnd::RestartRequired => {
+                    let error = Command::new(program).args(std::env::args_os().skip(1)).exec();
+                    Err(error).context("cannot restart this process")
+                }
+            },
             () = termination => {}
         }
         if let Some(node) = node.get().cloned() {
@@ -121,12 +131,16 @@ pub fn run_server(arguments: ServerArguments) -> anyhow::Result<()> {
     })
 }
 
-/// Returns on failure, and once the node has been removed from its cluster.
+enum NodeEnd {
+    Removed,
+    RestartRequired,
+}
+
 async fn run_node(
     environment: Environment,
     config: NodeConfig,
     node: SharedNode,
-) -> anyhow::Result<()> {
+) -> anyhow::Result<NodeEnd> {
     let tls = forklog_server::load_tls(&config)?;
     let listener = TcpListener::bind(&config.http_address)
         .await
@@ -146,11 +160,12 @@ async fn run_node(
     );
     tokio::select! {
         never = http_task => match never {},
+        () = handle.wait_until_restart_is_required() => Ok(NodeEnd::RestartRequired),
         () = handle.wait_until_removed() => {
             tracing::warn!("this node was removed from the cluster; its data_dir can be deleted");
+            Ok(NodeEnd::Removed)
         }
     }
-    Ok(())
 }
 
 /// Sizes the node for its machine or its container.

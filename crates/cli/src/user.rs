@@ -176,9 +176,15 @@ pub async fn run_user(
             output.print_result(&settings, || format!("Altered user {}.", settings.name))
         }
         UserCommand::ResetPassword { name, password } => {
-            let credential =
+            let reset =
                 execute_admin!(client, ResetPassword { name, password: password.get_password()? })?;
-            output.print_result(&credential, || format_credential(&credential))
+            let (credential, node_ids) = (&reset.credential, &reset.unconfirmed_node_ids);
+            let result = output.print_result(&reset, || format_credential(credential));
+            ensure!(
+                node_ids.is_empty(),
+                forklog_api::describe_unconfirmed_revocation(&credential.user_name, node_ids)
+            );
+            result
         }
         UserCommand::Drop { name } => {
             let name = execute_admin!(client, DropUser { name })?;

@@ -3,6 +3,7 @@
 use std::io;
 use std::sync::atomic::AtomicU64;
 use std::sync::{Arc, OnceLock, Weak};
+use std::time::Duration;
 
 use arc_swap::ArcSwap;
 use forklog_api::{
@@ -39,6 +40,10 @@ pub struct Cluster {
     pub(crate) gained_leaderships: Counter,
     /// See [`Self::get_claiming_cluster_uid`]. It is 0 for none.
     pub(crate) claiming_cluster_uid: AtomicU64,
+    /// This and the next field are times since boot.
+    pub(crate) start_time: Duration,
+    pub(crate) map_lease_end_ms: AtomicU64,
+    pub(crate) stored_map_version: AtomicU64,
     /// Weak, because the services own the `Cluster`.
     local_node: OnceLock<Weak<dyn LocalNode>>,
 }
@@ -92,6 +97,9 @@ impl Cluster {
             config_admin: config.admin_password_hash.clone().map(create_config_admin),
             gained_leaderships: Counter::default(),
             claiming_cluster_uid: AtomicU64::new(0),
+            start_time: environment.get_time_since_boot(),
+            map_lease_end_ms: AtomicU64::new(0),
+            stored_map_version: AtomicU64::new(0),
             local_node: OnceLock::new(),
             environment,
             config,

@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 
 pub type Result<T, E = RequestError> = std::result::Result<T, E>;
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RequestError {
     pub code: i16,
     pub message: String,
@@ -204,4 +204,10 @@ pub fn create_stopped_error() -> RequestError {
         "the continuous fork was stopped by disk pressure: it keeps its records, but receives no \
          more of its topic's. Create a new fork to follow the topic",
     )
+}
+
+/// For a lookup of the fork `name`, by a principal that could see it.
+pub fn create_expired_error(name: &str) -> RequestError {
+    let message = format!("the fork {name} expired: its lease ended without use");
+    RequestError::new(ResponseError::UnknownTopicOrPartition, message)
 }

@@ -12,6 +12,8 @@ mod handover;
 mod identity;
 mod liveness;
 mod map;
+mod map_enforcement;
+mod map_lease;
 mod metrics;
 mod node_files;
 mod peer_verification;
@@ -31,11 +33,14 @@ mod view_updates;
 
 pub use self::catalog_changes::{change_topology, commit_change, commit_command};
 pub use self::cluster::{Cluster, LocalNode};
-pub use self::error::{RequestError, Result, convert_batch_error, create_stopped_error};
+pub use self::error::{
+    RequestError, Result, convert_batch_error, create_expired_error, create_stopped_error,
+};
 pub use self::identity::Identity;
 pub use self::map::{
     publish_map, wait_for_map, wait_for_map_everywhere, wait_for_map_on_replay_nodes,
 };
+pub use self::map_enforcement::list_nodes_without_map;
 pub use self::metrics::{Label, escape_label_value, register_cluster_metrics, register_constants};
 pub use self::node_files::{check_directory_owner, read_stored_map, store_cluster_uid, store_map};
 pub use self::peer_verification::{PeerVerification, describe_duplicate};

@@ -69,5 +69,62 @@ pub(crate) fn list_fork_ids(catalog: &Catalog, owner: &str, scope: &ForkScope) -
             catalog.iter_forks_of(owner).filter(|fork| fork.descriptor.branch_id.is_none()),
         ),
     };
-    forks.take(MAX_PAGE_SIZE).map(|fork| fork.descriptor.id).collect()
+    // Sharing needs no consent, so other users' forks must not use up the limit.
+    let is_listed = |ForkEntry { descriptor, .. }: &&ForkEntry| match scope {
+        ForkScope::User(user) => scope.contains_fork(descriptor) && user.has_accepted(descriptor),
+        _ => true,
+    };
+    forks.filter(is_listed).take(MAX_PAGE_SIZE).map(|fork| fork.descriptor.id).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use forklog_api::{Role, UserSettings};
+    use forklog_core::catalog::{CatalogCommand, NewFork};
+    use forklog_core::membership::Topology;
+
+    use super::*;
+
+    fn apply_command(catalog: &mut Catalog, command: CatalogCommand) -> TopicId {
+        catalog.apply(catalog.get_index() + 1, command).unwrap()
+    }
+
+    fn create_fork(catalog: &mut Catalog, owner: &str) -> TopicId {
+        let fork = Box::new(NewFork {
+            name: format!("fork-{}", catalog.get_index()),
+            parent_id: 0,
+            expected_partition_count: None,
+            owner: owner.into(),
+            owner_id: None,
+            is_created_by_admin: false,
+            max_live_forks: None,
+            branch_id: None,
+            created_at_ms: 0,
+            lease_ms: -1,
+            requires_idempotence: None,
+            configs: Vec::new(),
+            request_digest: 0,
+            prefixes: Default::default(),
+            highest_term: 1,
+        });
+        apply_command(catalog, CatalogCommand::CreatePrivateTopic { fork, partition_count: 1 })
+    }
+
+    #[test]
+    fn unaccepted_shares_do_not_use_up_the_list() {
+        let (catalog, name) = (&mut Catalog::default(), "planner");
+        let topology = Topology::new(Default::default(), vec![1], vec![vec![1]]);
+        apply_command(catalog, CatalogCommand::Bootstrap { cluster_uid: 1, topology });
+        let (grants, quotas, password_hash) = Default::default();
+        let settings = UserSettings { name: name.into(), role: Role::Agent, grants, quotas };
+        apply_command(catalog, CatalogCommand::CreateUser { settings, password_hash });
+        for _ in 0..MAX_PAGE_SIZE {
+            let (fork_id, added_users) = (create_fork(catalog, "other"), vec![name.into()]);
+            let command = CatalogCommand::ShareFork { fork_id, added_users, removed_users: vec![] };
+            apply_command(catalog, command);
+        }
+        let own_id = create_fork(catalog, name);
+        let scope = ForkScope::User(catalog.get_map().users[name].get_reference());
+        assert_eq!(list_fork_ids(catalog, name, &scope), [own_id]);
+    }
 }

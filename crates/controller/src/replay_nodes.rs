@@ -14,6 +14,7 @@ use forklog_core::NodeId;
 use forklog_core::catalog::{Catalog, CatalogCommand};
 use forklog_core::membership::NodeState;
 use forklog_core::replay::{AvailabilityDetector, HotPartitionDetector, ReplayCommand, ReplaySet};
+use forklog_kafka::protocol::ResponseError;
 use forklog_replication::ReplicaError;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
@@ -127,8 +128,9 @@ impl ReplayNodeMonitor {
         if replica.read_local(is_known).await || replica.read_confirmed(is_known).await? {
             return Ok(());
         }
-        Err(RequestError::refused(
-            "the storage nodes were restored or replaced while this replay node ran; restart it",
+        Err(RequestError::new(
+            ResponseError::InconsistentClusterId,
+            "the storage nodes were restored, recovered or replaced while this replay node ran",
         ))
     }
 

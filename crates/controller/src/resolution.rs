@@ -9,7 +9,7 @@ use forklog_cluster::protocol::{
     Lookup, Resolution, TopicKey,
 };
 use forklog_core::TopicId;
-use forklog_core::catalog::{Catalog, CatalogCommand};
+use forklog_core::catalog::{Catalog, CatalogCommand, ForkScope};
 use tokio::time::Instant;
 
 use crate::lease_table::LeaseTable;
@@ -19,7 +19,7 @@ use crate::replica::CatalogReplica;
 /// Bounds one call on the controller's task.
 const QUERIES_PER_READ: usize = 1024;
 
-fn look_up(catalog: &Catalog, key: &TopicKey) -> Lookup {
+fn look_up(catalog: &Catalog, key: &TopicKey, scope: &ForkScope) -> Lookup {
     let topic = match key {
         TopicKey::Name(name) => catalog.get_map().get_topic(name),
         TopicKey::Id(id) => catalog.get_map().get_topic_by_id(*id),
@@ -31,7 +31,7 @@ fn look_up(catalog: &Catalog, key: &TopicKey) -> Lookup {
             covered_ms: catalog.get_covered_ms(fork.descriptor.id),
         },
         _ => Lookup::Missing {
-            has_expired: matches!(key, TopicKey::Name(name) if catalog.has_recently_expired(name)),
+            has_expired: matches!(key, TopicKey::Name(name) if catalog.has_recently_expired(name, scope)),
         },
     }
 }
@@ -43,7 +43,8 @@ fn answer_query(
     (holder, now): (LeaseHolder, Instant),
     query: &DescriptorQuery,
 ) -> (DescriptorAnswer, Option<TopicId>) {
-    let (descriptor, covered_ms) = match look_up(catalog, &query.key) {
+    let scope = query.use_scope.as_ref().unwrap_or(&ForkScope::All);
+    let (descriptor, covered_ms) = match look_up(catalog, &query.key, scope) {
         Lookup::Fork { descriptor, covered_ms } => (descriptor, covered_ms.unwrap_or(u64::MAX)),
         Lookup::Topic(topic) => return (DescriptorAnswer::Topic(topic), None),
         Lookup::Missing { has_expired } => {
@@ -119,7 +120,7 @@ pub(crate) async fn resolve_keys(
             catalog_index: catalog.get_index(),
             invalidations: (!catalog.may_have_changed_any_fork_after(validated_index))
                 .then(Vec::new),
-            lookups: keys.iter().map(|(key, _)| look_up(catalog, key)).collect(),
+            lookups: keys.iter().map(|(key, _)| look_up(catalog, key, &ForkScope::All)).collect(),
             owners_over_quota,
         })
     };

@@ -12,11 +12,10 @@ use forklog_cluster::protocol::{
     DESCRIPTOR_LEASE_DURATION, DescriptorAnswer, DescriptorAnswers, DescriptorQuery, ForkUse,
     LeaseHolder, LookUpDescriptors, RELEASE_0_2_VERSION, RenewLeases, TopicKey, UsedForks,
 };
-use forklog_cluster::{Cluster, RequestError, Result};
+use forklog_cluster::{Cluster, RequestError, Result, create_expired_error};
 use forklog_core::TopicId;
 use forklog_core::catalog::{ForkScope, Topic};
 use forklog_env::Pool;
-use forklog_kafka::protocol::ResponseError;
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, mpsc, oneshot};
 use tokio::time::{sleep, timeout};
@@ -83,7 +82,7 @@ impl LogDirectory {
         let directory = Self {
             holder: LeaseHolder { node_id: cluster.config.node_id, process_id },
             cache: Mutex::new(DescriptorCache::new(memory.budget.descriptor_cache)),
-            owners_over_quota: OwnersOverQuota::default(),
+            owners_over_quota: OwnersOverQuota::new(cluster.clone()),
             cluster,
             uses,
             lookups,
@@ -199,10 +198,7 @@ impl LogDirectory {
                 DescriptorAnswer::Missing { has_expired } => {
                     cached.inspect(|fork| cache.remove(fork.descriptor.id));
                     Err(match query.key {
-                        TopicKey::Name(name) if has_expired => RequestError::new(
-                            ResponseError::UnknownTopicOrPartition,
-                            format!("the fork {name} expired: its lease ended without use"),
-                        ),
+                        TopicKey::Name(name) if has_expired => create_expired_error(&name),
                         key => key.create_missing_error(),
                     })
                 }

@@ -1,28 +1,37 @@
 //! Refuses appends to the forks of owners whose tails exceed a quota.
 
+use std::sync::Arc;
+
 use arc_swap::ArcSwap;
 use forklog_cluster::protocol::QuotaViolations;
-use forklog_cluster::{RequestError, Result};
+use forklog_cluster::{Cluster, RequestError, Result};
 use forklog_kafka::protocol::ResponseError;
 
 use crate::directory::LogDirectory;
 use crate::target::Target;
 
 /// The [`QuotaViolations`] that the controller last reported.
-#[derive(Default)]
-pub struct OwnersOverQuota(ArcSwap<Vec<(String, String)>>);
+pub struct OwnersOverQuota {
+    cluster: Arc<Cluster>,
+    violations: ArcSwap<Vec<(String, String)>>,
+}
 
 impl OwnersOverQuota {
+    pub(crate) fn new(cluster: Arc<Cluster>) -> Self {
+        Self { cluster, violations: ArcSwap::default() }
+    }
+
     pub fn replace_owners(&self, violations: QuotaViolations) {
-        if **self.0.load() != *violations {
-            self.0.store(violations);
+        if **self.violations.load() != *violations {
+            self.violations.store(violations);
         }
     }
 
     pub fn check_append(&self, target: &Target) -> Result<()> {
         let Target::Fork { descriptor, .. } = target else { return Ok(()) };
-        let violations = self.0.load();
-        match violations.binary_search_by_key(&&descriptor.owner, |(owner, _)| owner) {
+        let violations = self.violations.load();
+        let account = self.cluster.map.load().get_quota_account(&descriptor.owner, descriptor.id);
+        match violations.binary_search_by_key(&&*account, |(account, _)| account) {
             Ok(index) => {
                 Err(RequestError::new(ResponseError::PolicyViolation, &violations[index].1))
             }

@@ -65,6 +65,15 @@ impl Target {
         }
     }
 
+    pub fn accepts_promotions(&self) -> bool {
+        match self {
+            Self::Topic(topic) => topic.config.accepts_promotions,
+            Self::Fork { descriptor, .. } => {
+                descriptor.configs.iter().any(|(name, _)| name == forklog_api::FORK_PROMOTE_ENABLE)
+            }
+        }
+    }
+
     fn get_epoch_base(&self) -> u32 {
         match self {
             Self::Topic(topic) => topic.epoch_base,

@@ -5,9 +5,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use forklog_api::RecoveredGroup;
-use forklog_cluster::protocol::{ForceSoleVoter, GetReplicaSummaries, RELEASE_0_3_VERSION};
+use forklog_cluster::protocol::{ForceSoleVoter, GetMap, GetReplicaSummaries, RELEASE_0_3_VERSION};
 use forklog_cluster::{
-    Cluster, RequestError, Result, TrafficClass, commit_command, query_replica_health,
+    Cluster, RequestError, Result, TrafficClass, commit_command, publish_map, query_replica_health,
 };
 use forklog_controller::CONTROLLER_GROUP_ID;
 use forklog_core::catalog::{CatalogCommand, CatalogError, ClusterMap};
@@ -108,6 +108,18 @@ async fn list_survivors(
         }
     }
     Ok(survivors)
+}
+
+/// Takes the latest map of the remaining nodes. A successful revocation is in all their maps, but
+/// this node's disk can be new or old.
+async fn adopt_latest_map(cluster: &Cluster, lost_ids: &BTreeSet<NodeId>) -> Result<()> {
+    let map = cluster.map.load_full();
+    let node_ids =
+        map.topology.iter_members().map(|(id, _)| id).filter(|id| !lost_ids.contains(id));
+    for node_id in Vec::from_iter(node_ids) {
+        publish_map(cluster, cluster.call(node_id, TrafficClass::Production, GetMap).await?);
+    }
+    Ok(())
 }
 
 /// Returns the replicas that cannot recover by themselves. Below protocol version 5 a node cannot
@@ -212,6 +224,7 @@ pub async fn recover_groups(
     if !accepts_data_loss || groups.is_empty() && lost_ids.is_empty() && !is_controller_forced {
         return Ok(groups);
     }
+    adopt_latest_map(cluster, lost_ids).await?;
     // The controller is first, since each shard's recovery needs it.
     let mut pending = groups.iter_mut().zip(requests).peekable();
     if let Some((group, request)) = pending.next_if(|(group, _)| group.shard_id.is_none()) {

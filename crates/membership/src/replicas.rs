@@ -105,6 +105,7 @@ impl Reconciler {
         if self.stored_version < map.version {
             store_map(&membership.cluster.environment, &membership.cluster.config, map).await?;
             self.stored_version = map.version;
+            membership.cluster.record_stored_map(map.version);
         }
         Ok(())
     }

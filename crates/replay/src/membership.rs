@@ -11,8 +11,11 @@ use forklog_cluster::protocol::{ReplayHeartbeat, ReplayReport};
 use forklog_cluster::{Cluster, TrafficClass};
 use forklog_core::replay::{HEARTBEAT_INTERVAL_MS, ReadLoad};
 use forklog_env::Pool;
+use forklog_kafka::protocol::ResponseError;
+use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
+use crate::lease_renewal::renew_map_leases;
 use crate::registration::{check_readiness, is_registered, spawn_membership_tasks};
 
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(HEARTBEAT_INTERVAL_MS);
@@ -30,6 +33,8 @@ pub struct ReplayMembership {
     is_stopping: AtomicBool,
     /// The first map version that routes clients to this process, and not to its predecessor.
     routed_version: AtomicU64,
+    /// The storage nodes may have lost state that this process has seen.
+    restart_required: Notify,
 }
 
 impl ReplayMembership {
@@ -39,6 +44,7 @@ impl ReplayMembership {
             is_connected: false.into(),
             is_stopping: false.into(),
             routed_version: u64::MAX.into(),
+            restart_required: Notify::new(),
         }
     }
 
@@ -51,6 +57,21 @@ impl ReplayMembership {
         let membership = self.clone();
         spawn_membership_tasks(&self.cluster, move || membership.is_connected.load(Relaxed));
         self.cluster.environment.spawn(Pool::Background, self.clone().send_heartbeats(take_sample));
+        let membership = self.clone();
+        self.cluster.environment.spawn(Pool::Background, async move {
+            renew_map_leases(&membership.cluster).await;
+            membership.require_restart("no storage process from before the last contact answers");
+        });
+    }
+
+    fn require_restart(&self, reason: &str) {
+        tracing::warn!(reason, "restarting, since the storage nodes may have been restored");
+        self.restart_required.notify_one();
+    }
+
+    /// The process must then start again, which discards its map, descriptors and mirrors.
+    pub async fn wait_until_restart_is_required(&self) {
+        self.restart_required.notified().await;
     }
 
     pub fn check_readiness(&self) -> Result<(), String> {
@@ -100,6 +121,9 @@ impl ReplayMembership {
             if let Some(Err(error)) = result
                 && !error.is_retriable()
             {
+                if error.is(ResponseError::InconsistentClusterId) {
+                    return self.require_restart(&error.message);
+                }
                 return cluster.environment.stop_node(&error.message).await;
             }
             sleep_until(start_time + HEARTBEAT_INTERVAL).await;

@@ -56,6 +56,9 @@ pub(crate) fn check_readiness(cluster: &Cluster, routed_version: u64) -> Result<
         {
             Err("the controller does not route clients to this node yet".into())
         }
+        Some(_) if !cluster.has_map_lease() => {
+            Err("no storage node has confirmed the node's cluster map".into())
+        }
         Some(_) => Ok(()),
     }
 }

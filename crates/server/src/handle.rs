@@ -45,6 +45,17 @@ impl NodeHandle {
         }
     }
 
+    /// Returns once a replay node's process must start again, since the storage nodes may have been
+    /// restored.
+    pub async fn wait_until_restart_is_required(&self) {
+        match &self.0.role {
+            RoleServices::Storage(_) => std::future::pending().await,
+            RoleServices::Replay(replay) => {
+                replay.membership.wait_until_restart_is_required().await
+            }
+        }
+    }
+
     /// Returns OpenMetrics text, which names only the groups that `principal` may use.
     pub fn encode_metrics(&self, principal: &Principal) -> String {
         encode_metrics(&self.0, principal)

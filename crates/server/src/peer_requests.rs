@@ -57,6 +57,7 @@ impl RpcHandler for Services {
                 respond(request, |AwaitMap { version }| wait_for_map(cluster, version)).await
             }
             Request::GetMap(request) => respond_now(request, |GetMap| Ok(cluster.map.load_full())),
+            Request::GetMapState(request) => respond_now(request, |_| Ok(cluster.get_map_state())),
             Request::GetTraffic(request) => respond_now(request, |GetTraffic { after_ms }| {
                 Ok(self.operations.traffic.list_samples(after_ms))
             }),
@@ -156,6 +157,7 @@ impl Services {
             | Request::GetReport(_)
             | Request::AwaitMap(_)
             | Request::GetMap(_)
+            | Request::GetMapState(_)
             | Request::GetTraffic(_)
             | Request::RevokeLeases(_)
             | Request::ChangeLostPositions(_) => unreachable!("every node answers it"),

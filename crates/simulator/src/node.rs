@@ -99,13 +99,19 @@ impl Node {
         let environment = self.host.start_process();
         let start_count = self.state.lock().start_count + 1;
         *self.state.lock() = NodeState { start_count, ..NodeState::default() };
-        let (state, config) = (self.state.clone(), self.config.clone());
+        let node = self.clone();
         environment.clone().spawn(Pool::Background, async move {
-            match forklog_server::start_node(environment.clone(), config).await {
+            match forklog_server::start_node(environment.clone(), node.config.clone()).await {
                 Ok(handle) => {
-                    state.lock().server = Some((environment.clone(), handle.clone()));
-                    handle.wait_until_removed().await;
-                    environment.runtime.stop_node(REMOVAL_REASON);
+                    node.state.lock().server = Some((environment.clone(), handle.clone()));
+                    tokio::select! {
+                        biased;
+                        () = handle.wait_until_removed() => environment.runtime.stop_node(REMOVAL_REASON),
+                        () = handle.wait_until_restart_is_required() => {
+                            node.host.kill_process();
+                            node.start_server().expect("the process did not stop itself");
+                        }
+                    }
                 }
                 Err(error) => environment.runtime.stop_node(&format!("cannot start: {error:#}")),
             }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use forklog_api::{BRANCH_USER_PREFIX, CONFIG_ADMIN_NAME, Credential, Role, Secret};
 use forklog_cluster::protocol::{FindBranch, GetUserVersion};
 use forklog_cluster::{Identity, RequestError, Result, TrafficClass};
-use forklog_core::catalog::Branch;
+use forklog_core::catalog::{Branch, User};
 use forklog_env::Pool;
 use forklog_kafka::protocol::ResponseError;
 use forklog_security::sasl::{ClientLogin, SaslError};
@@ -25,6 +25,10 @@ pub struct Login {
     user_name: String,
     pub hash: PasswordHash,
     identity: Option<Identity>,
+}
+
+fn create_outdated_users_error() -> RequestError {
+    RequestError::not_leader("this node's users may be outdated; retry")
 }
 
 impl Security {
@@ -108,20 +112,40 @@ impl Security {
         if name == CONFIG_ADMIN_NAME || name.starts_with(BRANCH_USER_PREFIX) {
             return SaslError::WrongCredential.into();
         }
-        let local_version = match identity {
-            Some(Identity::User(user)) => Some(user.version),
-            _ => None,
-        };
+        match identity {
+            Some(Identity::User(user)) => self.confirm_refusal(name, Some(&user)).await,
+            _ => self.confirm_refusal(name, None).await,
+        }
+    }
+
+    /// `local_user` is what this node has under `name`.
+    async fn confirm_refusal(&self, name: String, local_user: Option<&User>) -> RequestError {
         match self.cluster.query_catalog(GetUserVersion { name }).await {
-            Ok(version) if version == local_version => SaslError::WrongCredential.into(),
-            _ => RequestError::not_leader("this node's users may be outdated; retry"),
+            Ok(version) if version == local_user.map(|user| user.version) => {
+                SaslError::WrongCredential.into()
+            }
+            _ => create_outdated_users_error(),
         }
     }
 
     /// Call it once the client has proved that it knows the password of `login.hash`.
-    pub fn finish_login(&self, login: Login) -> Result<Principal> {
-        let identity = login.identity.filter(|identity| !identity.is_revoked(&self.cluster));
-        Ok(self.create_principal(identity.ok_or(SaslError::WrongCredential)?))
+    pub async fn finish_login(&self, login: Login) -> Result<Principal> {
+        let identity = match login.identity.ok_or(SaslError::WrongCredential)? {
+            // The user can have changed since the login started.
+            Identity::User(user) => {
+                let current = self.cluster.find_user(&login.user_name);
+                let current = current.filter(|current| current.password_hash == user.password_hash);
+                Identity::User(current.ok_or_else(create_outdated_users_error)?)
+            }
+            identity => identity,
+        };
+        if let Identity::Branch(branch) = &identity
+            && identity.is_revoked(&self.cluster)
+        {
+            let owner = self.cluster.find_user(&branch.owner);
+            return Err(self.confirm_refusal(branch.owner.clone(), owner.as_deref()).await);
+        }
+        Ok(self.create_principal(identity))
     }
 
     pub async fn authenticate_password(
@@ -139,7 +163,7 @@ impl Security {
         if !self.verify_password(class, &login.hash, password).await {
             return Err(self.refuse_credential(login).await);
         }
-        self.finish_login(login)
+        self.finish_login(login).await
     }
 
     pub async fn authenticate_token(

@@ -213,7 +213,7 @@ pub enum AdminResponse {
     ListUsers(Vec<UserSettings>),
     DescribeUser(UserDescription),
     AlterUser(UserSettings),
-    ResetPassword(Credential),
+    ResetPassword(PasswordReset),
     /// The user's name.
     DropUser(String),
     ListAuditEvents(Vec<AuditEvent>),

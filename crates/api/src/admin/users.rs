@@ -142,3 +142,21 @@ pub struct Credential {
     /// The librdkafka properties that connect with this credential.
     pub kafka_config: std::collections::BTreeMap<String, Secret>,
 }
+
+/// The new credential is in force even if some nodes may still accept the earlier one.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PasswordReset {
+    #[serde(flatten)]
+    pub credential: Credential,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub unconfirmed_node_ids: Vec<u32>,
+}
+
+/// The message for a revocation that is committed, but that `node_ids` have not confirmed.
+pub fn describe_unconfirmed_revocation(user_name: &str, node_ids: &[u32]) -> String {
+    format!(
+        "the change is committed, but the nodes {node_ids:?} have not confirmed it, and may still \
+         accept the earlier password or grants of {user_name}; repeat the command once they are \
+         back or removed"
+    )
+}

@@ -1,11 +1,14 @@
-//! What a fetch does only for forks: it keeps their leases alive, and reports that they are stopped.
+//! What a fetch does only for forks: it keeps their leases alive, authorizes them again after its
+//! wait, and reports that they are stopped.
 
-use forklog_cluster::create_stopped_error;
 use forklog_cluster::protocol::ForkUse;
-use forklog_logs::UseGuard;
+use forklog_cluster::{RequestError, create_stopped_error};
+use forklog_env::HashSet;
+use forklog_logs::{Target, UseGuard};
 
-use super::pass::Pass;
+use super::pass::{Content, Pass};
 use crate::connection::Connection;
+use crate::session::SessionTopic;
 
 impl Connection {
     /// A fetch can wait for longer than a lease.
@@ -14,6 +17,38 @@ impl Connection {
         let forks = topics.flat_map(|topic| &topic.target).filter(|target| target.is_fork());
         let uses = &self.client.access.directory.uses;
         forks.map(|fork| uses.track_request(ForkUse::from_id(fork.get_id()))).collect()
+    }
+
+    pub(super) fn has_fork_records(&self, pass: &Pass) -> bool {
+        let session = &self.fetch_session;
+        self.client.has_fork_traffic
+            && pass.contents.iter().any(|(slot_index, content)| {
+                let topic = &session.topics[session.slots[*slot_index as usize].topic_index];
+                content.count_bytes() > 0 && topic.target.as_ref().is_ok_and(Target::is_fork)
+            })
+    }
+
+    /// Fails the slots whose fork was dropped or became unreadable since the request arrived, because
+    /// their records can have been appended after that.
+    pub(super) async fn reauthorize_contents(&mut self, pass: &mut Pass) {
+        let get_id = |topic: &SessionTopic| topic.target.as_ref().ok().map(Target::get_id);
+        let read_ids = Vec::from_iter(self.fetch_session.topics.iter().map(get_id));
+        self.resolve_session_topics().await;
+        let (session, mut failed_indexes) = (&mut self.fetch_session, HashSet::default());
+        for (slot_index, content) in &mut pass.contents {
+            let topic_index = session.slots[*slot_index as usize].topic_index;
+            let topic = &session.topics[topic_index];
+            if get_id(topic) != read_ids[topic_index] && !matches!(content, Content::Failed(_)) {
+                let error = topic.target.as_ref().err().cloned();
+                *content = Content::Failed(error.unwrap_or_else(|| {
+                    RequestError::not_leader("the name now denotes another topic or fork")
+                }));
+                pass.has_failure_or_surplus = true;
+                failed_indexes.insert(*slot_index);
+            }
+        }
+        // A failed slot is queued again with the response.
+        session.dirty_slots.retain(|slot_index| !failed_indexes.contains(slot_index));
     }
 
     /// The first fetch at the end of a stopped fork is empty, because librdkafka needs that to report

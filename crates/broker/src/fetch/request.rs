@@ -120,6 +120,10 @@ impl Connection {
         if ticket.is_some() {
             Box::pin(self.confirm_reached_ends(&mut pass)).await;
         }
+        if self.has_fork_records(&pass) {
+            Box::pin(self.reauthorize_contents(&mut pass)).await;
+        }
+        self.client.check_principal().await?;
         if pass.has_failure_or_surplus {
             Box::pin(self.announce_lost_positions(&pass)).await;
         }
@@ -154,7 +158,7 @@ impl Connection {
         pass
     }
 
-    async fn resolve_session_topics(&mut self) {
+    pub(super) async fn resolve_session_topics(&mut self) {
         let map = self.client.access.cluster.map.load_full();
         let (mut topic_indexes, mut keys) = (SmallVec::<[usize; 4]>::new(), Vec::new());
         for (index, topic) in
@@ -172,6 +176,9 @@ impl Connection {
                 .into_iter()
                 .zip(Box::pin(self.client.resolve_all(keys, Permission::Use)).await)
             {
+                let authorize =
+                    |target| self.client.principal.authorize_consumer(&target).map(|()| target);
+                let target = target.and_then(authorize);
                 if let Ok(target) = &target {
                     let name = self.client.principal.get_visible_name(target);
                     self.fetch_session.set_resolved_name(index, name);

@@ -108,8 +108,15 @@ async fn describe_group(
     group_id: &str,
     output: &mut Output,
 ) -> anyhow::Result<()> {
-    let group = client.describe_group(group_id).await?.context(MISSING_GROUP_MESSAGE)?;
+    let group = client.describe_group(group_id).await?;
     let offsets = execute_admin!(client, GetGroupLag { group_id: group_id.to_owned() })?;
+    // The coordinator does not know a group whose offsets a branch has only copied.
+    let copied_group = (!offsets.is_empty()).then(|| GroupDescription {
+        state: "Empty".into(),
+        assignor: String::new(),
+        members: Vec::new(),
+    });
+    let group = group.or(copied_group).context(MISSING_GROUP_MESSAGE)?;
     let members = group.members.iter().map(|member| {
         json!({
             "member_id": member.member_id,

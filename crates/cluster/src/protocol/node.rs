@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use forklog_api::TrafficCounts;
@@ -63,7 +64,20 @@ define_requests! {
         /// Like [`GetMap`], but only a storage node answers it, and only to a replay node with its own
         /// `requires_authentication`. Since protocol version 4.
         GetMapForReplayNode { requires_authentication: bool } -> Arc<ClusterMap>;
+        /// Since protocol version 5.
+        GetMapState -> MapState;
     }
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct MapState {
+    pub version: u64,
+    /// A storage node starts with at least this version.
+    pub stored_version: u64,
+    /// Of the process.
+    pub uptime: Duration,
+    /// Most storage nodes report to it.
+    pub has_majority: bool,
 }
 
 pub fn encode_request<R: PeerRequest<Service: Into<Request>>>(request: R) -> Bytes {

@@ -19,8 +19,8 @@ use crate::traffic_class::TrafficClass;
 define_requests! {
     pub enum ReplayNodeRequest {
         RegisterReplayNode { cluster_uid: u64, node_id: NodeId, addresses: ReplayAddresses } -> ();
-        /// Says that the node can serve. After a final refusal, the node must stop. Returns the version
-        /// of a map that routes clients to it, and that no earlier failure of the node will change.
+        /// Says that the node can serve. After a final refusal, the process must end. Returns the
+        /// version of a map that routes clients to it, and that no earlier failure of the node will change.
         ReplayHeartbeat {
             cluster_uid: u64,
             node_id: NodeId,

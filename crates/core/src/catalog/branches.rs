@@ -117,7 +117,7 @@ impl Catalog {
         lease: Lease,
     ) {
         self.expirations.extend(lease.get_expiry_ms().map(|expiry_ms| (expiry_ms, branch.id)));
-        self.charge_fork(&branch.owner);
+        self.charge_fork(branch.id, &branch.owner);
         self.branch_ids.insert(branch.name.clone(), branch.id);
         self.branches.insert(
             branch.id,

@@ -33,6 +33,7 @@ pub(super) enum Key {
     /// By the digest of its subject.
     RequestHistory(u64),
     Stops,
+    AuditShares,
 }
 
 fn encode_fork(descriptor: &ForkDescriptor) -> Bytes {
@@ -65,7 +66,8 @@ impl Catalog {
                     .branches
                     .get(id)
                     .map(|entry| encode(&(&entry.branch, &entry.copied_offsets))),
-                Key::TailUsage(id) => self.forks.get(id).map(|fork| encode(&fork.tail_usage)),
+                Key::TailUsage(id) => self.get_tail_usage(*id).map(encode),
+                Key::AuditShares => Some(encode(&self.audit_shares)),
                 Key::AuditPage(key) => self.audit_pages.get(key).map(encode),
                 Key::Baseline(key) => self.baselines.get(key).map(|(baseline, _)| encode(baseline)),
                 Key::Fork(fork_id) => {
@@ -90,6 +92,7 @@ impl Catalog {
                 Key::RequestHistory(key) => {
                     catalog.request_history.insert_entry(key, decode(&value)?)
                 }
+                Key::AuditShares => catalog.audit_shares = decode(&value)?,
                 Key::Stops => catalog.stops = decode(&value)?,
                 Key::Map => catalog.map = decode(&value)?,
                 Key::StartOffsets(topic_id) => {

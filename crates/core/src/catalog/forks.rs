@@ -7,7 +7,9 @@ use forklog_api::{AuditEvent, FORK_PARTITIONS, parse_partition_ranges};
 use serde::{Deserialize, Serialize};
 
 use super::checkpoint::Key;
-use super::{Catalog, CatalogError, CatalogResult, NewFork, Subject, TailUsage, UserReference};
+use super::{
+    Catalog, CatalogError, CatalogResult, ForkScope, NewFork, Subject, TailUsage, UserReference,
+};
 use crate::fork::{FollowedSource, ForkDescriptor, PrefixTable};
 use crate::{Placement, TopicId};
 
@@ -55,6 +57,31 @@ pub struct ForkEntry {
     /// This and the next field are derived once, since a list or a tick handles thousands of forks.
     pub(super) follower_id: Option<TopicId>,
     pub inherited_partition_count: u32,
+}
+
+/// Who could see an expired fork. One in a branch never expires by itself.
+pub(super) struct ExpiredFork {
+    id: TopicId,
+    name: String,
+    owner: String,
+    shared_user_ids: Vec<u64>,
+}
+
+impl ExpiredFork {
+    fn from_descriptor(fork: &ForkDescriptor) -> Self {
+        let shared_user_ids = fork.shared_with.iter().map(|user| user.id).collect();
+        Self { id: fork.id, name: fork.name.clone(), owner: fork.owner.clone(), shared_user_ids }
+    }
+
+    fn is_in_scope(&self, scope: &ForkScope) -> bool {
+        match scope {
+            ForkScope::All => true,
+            ForkScope::User(user) => {
+                user.is_owner(&self.owner, self.id) || self.shared_user_ids.contains(&user.id)
+            }
+            ForkScope::Branch(_) => false,
+        }
+    }
 }
 
 /// What a new fork takes from its parent.
@@ -139,9 +166,9 @@ impl Catalog {
         Some(lease.covered_until_ms.saturating_sub(self.counters.clock_ms))
     }
 
-    /// Best effort, for error messages.
-    pub fn has_recently_expired(&self, name: &str) -> bool {
-        self.recently_expired_names.iter().any(|expired| expired == name)
+    /// Whether `scope` contained a fork `name` that has expired. Best effort, for error messages.
+    pub fn has_recently_expired(&self, name: &str, scope: &ForkScope) -> bool {
+        self.recently_expired_forks.iter().any(|fork| fork.name == name && fork.is_in_scope(scope))
     }
 
     pub(super) fn create_fork(&mut self, mut fork: NewFork) -> CatalogResult {
@@ -256,7 +283,8 @@ impl Catalog {
         self.fork_bytes += descriptor.estimate_memory_bytes();
         self.expirations.extend(lease.get_expiry_ms().map(|expiry_ms| (expiry_ms, descriptor.id)));
         self.add_to_user_index(&descriptor);
-        self.charge_fork(&descriptor.owner);
+        self.charge_fork(descriptor.id, &descriptor.owner);
+        self.add_tail_reader(&descriptor);
         if let Some(branch) = descriptor.branch_id.and_then(|id| self.branches.get_mut(&id)) {
             branch.fork_ids.insert(descriptor.id);
         }
@@ -303,7 +331,7 @@ impl Catalog {
         self.fork_bytes -= descriptor.estimate_memory_bytes();
         self.remove_from_user_index(&descriptor);
         self.update_followers(&descriptor);
-        self.release_fork(fork_id, &descriptor.owner, tail_usage);
+        self.release_dropped_fork(&descriptor, tail_usage);
         if let Some(branch) = descriptor.branch_id.and_then(|id| self.branches.get_mut(&id)) {
             branch.fork_ids.remove(&fork_id);
         }
@@ -316,6 +344,12 @@ impl Catalog {
         self.release_index = self.counters.index;
         self.last_change_index = self.counters.index;
         self.fork_ids.remove_entry(&descriptor.name).expect("a fork has its name").0
+    }
+
+    /// `id` is that of a fork or a branch.
+    fn find_owner(&self, id: TopicId) -> Option<&str> {
+        let fork_owner = self.forks.get(&id).map(|fork| &*fork.descriptor.owner);
+        fork_owner.or_else(|| Some(&self.branches.get(&id)?.branch.owner))
     }
 
     /// Returns the names that have expired.
@@ -333,6 +367,7 @@ impl Catalog {
         let ids = Vec::from_iter(expired.take(MAX_EXPIRATIONS_PER_TICK).map(|(_, id)| *id));
         let names = ids.iter().filter_map(|&id| self.find_name(id)).collect();
         for id in ids {
+            let owner = self.find_owner(id).map(str::to_owned).unwrap_or_default();
             let (action, resource) = match self.branches.get(&id) {
                 Some(entry) => {
                     let name = entry.branch.name.clone();
@@ -340,18 +375,16 @@ impl Catalog {
                     ("branch.expire", name)
                 }
                 None => {
+                    let fork = ExpiredFork::from_descriptor(&self.forks[&id].descriptor);
+                    self.recently_expired_forks.truncate(MAX_RECENTLY_EXPIRED_NAMES - 1);
+                    self.recently_expired_forks.push_front(fork);
                     let name = self.drop_fork(id);
-                    self.recently_expired_names.truncate(MAX_RECENTLY_EXPIRED_NAMES - 1);
-                    self.recently_expired_names.push_front(name.clone());
                     ("fork.expire", name)
                 }
             };
-            self.append_audit_event(AuditEvent {
-                time_ms,
-                action: action.into(),
-                resource,
-                ..AuditEvent::default()
-            });
+            let event =
+                AuditEvent { time_ms, action: action.into(), resource, ..AuditEvent::default() };
+            self.append_owned_audit_event(event, &owner);
         }
         names
     }

@@ -130,5 +130,6 @@ impl Catalog {
         }
         self.map = map;
         self.get_map_mut();
+        self.recount_quota_usages();
     }
 }

@@ -77,11 +77,16 @@ pub struct Catalog {
     user_forks: BTreeSet<(String, TopicId)>,
     /// (one of its followed sources, fork)
     followers: BTreeSet<(TopicId, TopicId)>,
-    /// By owner.
+    /// By [`ClusterMap::get_quota_account`].
     quota_usages: BTreeMap<String, forklog_api::QuotaUsage>,
+    /// (an ancestor whose tails it reads, fork)
+    tail_readers: BTreeSet<(TopicId, TopicId)>,
+    /// Of the dropped forks that are among `tail_readers`' ancestors.
+    dropped_tail_usages: BTreeMap<TopicId, TailUsage>,
     branches: BTreeMap<TopicId, BranchEntry>,
     branch_ids: BTreeMap<String, TopicId>,
     audit_pages: audit::AuditPages,
+    audit_shares: audit::AuditShares,
     /// (expiry on the catalog's clock, fork or branch)
     expirations: BTreeSet<(u64, TopicId)>,
     /// By bucket of names: the root and the epoch base of the last topic or fork dropped there.
@@ -97,7 +102,7 @@ pub struct Catalog {
     last_change_index: u64,
     /// Any fork can have changed up to this index, since checkpoints lack the indexes of changes.
     min_change_index: u64,
-    recently_expired_names: VecDeque<String>,
+    recently_expired_forks: VecDeque<forks::ExpiredFork>,
     /// The index of the last command that can have made data deletable.
     release_index: u64,
     /// No command after this index has lowered a start offset.
@@ -165,6 +170,7 @@ impl Catalog {
             CatalogCommand::RaiseProtocolVersion { version } => {
                 if version > self.map.protocol_version {
                     self.get_map_mut().protocol_version = version;
+                    self.recount_quota_usages();
                 }
             }
             CatalogCommand::Drop { name, expected_id } => {

@@ -47,8 +47,10 @@ impl Catalog {
         if let Some(result) = self.applied_requests.find_result(request_digest) {
             return Ok(result);
         }
+        // Before the command, which can drop the principal's branch.
+        let owner = self.get_audit_owner(&event.principal);
         let result = self.apply(raft_index, command)?;
-        self.append_audit_event(event);
+        self.append_owned_audit_event(event, &owner);
         if let Some(digest) = request_digest {
             let requests = &mut self.applied_requests;
             requests.insert(self.counters.index, (digest, result));

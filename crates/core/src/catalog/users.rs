@@ -43,6 +43,13 @@ impl UserReference {
     pub fn is_owner(&self, owner: &str, fork_or_branch_id: TopicId) -> bool {
         self.name == owner && self.id < fork_or_branch_id
     }
+
+    /// Whether the user can mean `fork` by its name.
+    pub fn has_accepted(&self, fork: &ForkDescriptor) -> bool {
+        fork.is_created_by_admin
+            || fork.accepting_user_ids.contains(&self.id)
+            || self.is_owner(&fork.owner, fork.id)
+    }
 }
 
 /// The forks that a principal can see, read, write, fork and drop.
@@ -82,7 +89,10 @@ impl Catalog {
             )));
         }
         let id = self.allocate_id();
-        self.store_user(User { id, version: self.counters.index, settings, password_hash })
+        let name = settings.name.clone();
+        self.store_user(User { id, version: self.counters.index, settings, password_hash })?;
+        self.merge_quota_accounts(&name);
+        Ok(id)
     }
 
     pub(super) fn alter_user(
@@ -115,6 +125,7 @@ impl Catalog {
     pub(super) fn drop_user(&mut self, name: &str) -> CatalogResult {
         let id = self.map.users.get(name).ok_or(CatalogError::UserNotFound)?.id;
         Arc::make_mut(&mut self.get_map_mut().users).remove(name);
+        self.merge_quota_accounts(name);
         Ok(id)
     }
 

@@ -41,7 +41,9 @@ fn lease_never_ends_before_its_length_has_passed_since_the_last_use() {
         }
         let lifetime_ms = measure_lifetime_ms(&mut cluster);
         assert!((10_000 + MAX_TICK_MS..=12_000).contains(&lifetime_ms), "{lifetime_ms} ms");
-        assert!(cluster.catalog.has_recently_expired("fork"));
+        assert!(
+            cluster.catalog.has_recently_expired("fork", &forklog_core::catalog::ForkScope::All)
+        );
         assert!(!cluster.catalog.has_leases());
     }
 }

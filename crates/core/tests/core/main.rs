@@ -16,6 +16,7 @@ mod planner;
 mod prefixes;
 mod producer_digests;
 mod producers;
+mod quotas;
 mod races;
 mod reads;
 mod replay_nodes;

@@ -149,10 +149,11 @@ impl PageReader {
                 return Ok((page, reservation));
             }
             drop(reservation);
-            self.caller.reauthenticate().await?;
-            let _wait = self.caller.reserve_wait()?;
+            let wait = self.caller.reserve_wait()?;
             let (name, partition) = (self.request.name.clone(), self.request.partition);
             execute_admin!(self.caller, WaitForRecords { name, partition, offset, wait_ms })?;
+            drop(wait);
+            self.caller.reauthenticate().await?;
         }
     }
 

@@ -65,7 +65,9 @@ pub async fn execute_admin(
     let dependence = MapDependence::from_request(&request);
     if dependence != MapDependence::None {
         access.cluster.wait_for_first_map().await?;
+        access.cluster.wait_for_map_lease().await?;
     }
+    principal.check_unchanged(&access.cluster)?;
     let _uses = access.track_admin_request(principal, &request);
     if !is_open_to_all_roles(&request) {
         let check_role = || async { principal.require_admin() };
@@ -167,7 +169,7 @@ async fn dispatch_request(
             AdminResponse::GetGroupLag(get_group_lag(access, principal, group_id).await?)
         }
         AdminRequest::ListForks { root_topic, after_name, limit } => AdminResponse::ListForks(
-            list_forks(&access.cluster, principal, root_topic, after_name, limit).await?,
+            list_forks(access, principal, root_topic, after_name, limit).await?,
         ),
         AdminRequest::DescribeFork { name } => {
             AdminResponse::DescribeFork(describe_fork(access, principal, &name).await?)

@@ -44,7 +44,7 @@ pub(crate) async fn create_or_find_fork(
             _ => return Err(error),
         },
     };
-    let summary = summarize_fork(&access.cluster, principal, fork_id).await?;
+    let summary = summarize_fork(access, principal, fork_id).await?;
     Ok(CreatedFork { summary, is_new })
 }
 

@@ -2,13 +2,18 @@
 
 use forklog_access::{AuditedAction, LogAccess, Permission, Principal, check_name, check_patterns};
 use forklog_api::{
-    CONFIG_ADMIN_NAME, Credential, ForkSummary, Grants, Role, Secret, UserDescription, UserSettings,
+    CONFIG_ADMIN_NAME, Credential, ForkSummary, Grants, PasswordReset, Role, Secret,
+    UserDescription, UserSettings, describe_unconfirmed_revocation,
 };
 use forklog_cluster::protocol::GetQuotaUsage;
 use forklog_cluster::{
-    Cluster, RequestError, Result, TrafficClass, commit_command, wait_for_map_on_replay_nodes,
+    Cluster, RequestError, Result, TrafficClass, commit_command, list_nodes_without_map,
+    wait_for_map_on_replay_nodes,
 };
-use forklog_core::catalog::{CatalogCommand, CatalogError, ForkScope, MAX_SHARES_PER_FORK};
+use forklog_core::NodeId;
+use forklog_core::catalog::{
+    CatalogCommand, CatalogError, CatalogResult, ForkScope, MAX_SHARES_PER_FORK,
+};
 use forklog_kafka::protocol::ResponseError;
 use forklog_logs::Target;
 
@@ -51,6 +56,54 @@ async fn commit_user_change(
     change_map(&access.cluster, access.guards.audit_command(principal, action, command)).await?;
     wait_for_map_on_replay_nodes(&access.cluster).await;
     Ok(())
+}
+
+/// Commits `command`, which can end access. Returns its result, and the nodes on which it may not hold.
+async fn commit_revocation(
+    access: &LogAccess,
+    principal: &Principal,
+    action: AuditedAction<'_>,
+    command: CatalogCommand,
+) -> Result<(CatalogResult, Vec<NodeId>)> {
+    check_user_name(action.resource)?;
+    let command = access.guards.audit_command(principal, action, command);
+    let committed = commit_command(&access.cluster, TrafficClass::Production, command).await?;
+    // "Not found" can answer the repetition of a drop that some nodes have missed.
+    if let Err(error) = &committed.result
+        && *error != CatalogError::UserNotFound
+    {
+        return Err(error.clone().into());
+    }
+    Ok((committed.result, list_nodes_without_map(&access.cluster, committed.map_version).await?))
+}
+
+/// Like [`commit_revocation`], but fails with a retriable error unless all nodes have the change.
+async fn enforce_revocation(
+    access: &LogAccess,
+    principal: &Principal,
+    action: AuditedAction<'_>,
+    command: CatalogCommand,
+) -> Result<()> {
+    let name = action.resource;
+    let (result, node_ids) = commit_revocation(access, principal, action, command).await?;
+    match result {
+        _ if node_ids.is_empty() => Ok(result.map(drop)?),
+        Ok(_) => Err(RequestError::timed_out(describe_unconfirmed_revocation(name, &node_ids))),
+        Err(_) => Err(RequestError::timed_out(format!(
+            "the catalog lacks the user {name}, but the nodes {node_ids:?} have not confirmed \
+             that; repeat the command once they are back or removed"
+        ))),
+    }
+}
+
+/// Whether `new` keeps the role and every pattern of `old`.
+fn keeps_access(old: &UserSettings, new: &UserSettings) -> bool {
+    fn list_patterns(settings: &UserSettings) -> [&Vec<String>; 4] {
+        let Grants { read, write, manage, groups } = &settings.grants;
+        [read, write, manage, groups]
+    }
+    let mut pairs = list_patterns(old).into_iter().zip(list_patterns(new));
+    old.role == new.role && pairs.all(|(old, new)| old.iter().all(|pattern| new.contains(pattern)))
 }
 
 fn describe_change<'a>(action: &'static str, settings: &'a UserSettings) -> AuditedAction<'a> {
@@ -142,8 +195,14 @@ pub(crate) async fn alter_user(
 ) -> Result<UserSettings> {
     check_settings(&settings)?;
     let command = CatalogCommand::AlterUser { settings: settings.clone(), expected_version };
-    commit_user_change(access, principal, describe_change("user.alter", &settings), command)
-        .await?;
+    let action = describe_change("user.alter", &settings);
+    match access.cluster.find_user(&settings.name) {
+        // A request that changes nothing can be the repetition of a revocation.
+        Some(user) if user.settings == settings || !keeps_access(&user.settings, &settings) => {
+            enforce_revocation(access, principal, action, command).await?
+        }
+        _ => commit_user_change(access, principal, action, command).await?,
+    }
     Ok(settings)
 }
 
@@ -152,21 +211,19 @@ pub(crate) async fn reset_password(
     principal: &Principal,
     name: String,
     password: Option<Secret>,
-) -> Result<Credential> {
+) -> Result<PasswordReset> {
     let role = access.cluster.find_user(&name).map_or(Role::Service, |user| user.settings.role);
     let (credential, password_hash) = access
         .security
         .create_credential(TrafficClass::Production, (name.clone(), role), password)
         .await?;
     let command = CatalogCommand::SetPassword { name: name.clone(), password_hash };
-    commit_user_change(
-        access,
-        principal,
-        AuditedAction::new("user.reset_password", &name),
-        command,
-    )
-    .await?;
-    Ok(credential)
+    let action = AuditedAction::new("user.reset_password", &name);
+    let (result, unconfirmed_node_ids) =
+        commit_revocation(access, principal, action, command).await?;
+    result?;
+    // An error would lose a generated password, and so lock the user out.
+    Ok(PasswordReset { credential, unconfirmed_node_ids })
 }
 
 pub(crate) async fn drop_user(
@@ -175,7 +232,7 @@ pub(crate) async fn drop_user(
     name: String,
 ) -> Result<String> {
     let command = CatalogCommand::DropUser { name: name.clone() };
-    commit_user_change(access, principal, AuditedAction::new("user.drop", &name), command).await?;
+    enforce_revocation(access, principal, AuditedAction::new("user.drop", &name), command).await?;
     Ok(name)
 }
 
@@ -215,7 +272,7 @@ pub(crate) async fn share_fork(
     )
     .await?
     .result?;
-    summarize_fork(&access.cluster, principal, target.get_id()).await
+    summarize_fork(access, principal, target.get_id()).await
 }
 
 pub(crate) async fn accept_fork(
@@ -237,5 +294,5 @@ pub(crate) async fn accept_fork(
         let command = access.guards.audit_command(principal, action, command);
         commit_command(&access.cluster, TrafficClass::Fork, command).await?.result?;
     }
-    summarize_fork(&access.cluster, principal, descriptor.id).await
+    summarize_fork(access, principal, descriptor.id).await
 }

@@ -34,7 +34,7 @@ const MAX_BRANCH_BYTES: usize = 2 << 20;
 
 fn list_fork_configs(
     options: &BranchOptions,
-    topic: &str,
+    (topic, parent): (&str, &Target),
     timestamp: Option<i64>,
 ) -> BTreeMap<String, String> {
     let configs = [
@@ -43,6 +43,7 @@ fn list_fork_configs(
         (FORK_HISTORY_MS, options.history_ms.map(|history_ms| history_ms.to_string())),
         (FORK_LEASE_MS, options.lease_ms.map(|lease_ms| lease_ms.to_string())),
         (FORK_MODE, options.mode.clone()),
+        (FORK_PROMOTE_ENABLE, parent.accepts_promotions().then(|| true.to_string())),
     ];
     configs.into_iter().filter_map(|(name, value)| Some((name.into(), value?))).collect()
 }
@@ -136,7 +137,7 @@ async fn prepare_forks(
             principal,
             name,
             parent,
-            &list_fork_configs(options, topic, timestamp),
+            &list_fork_configs(options, (topic, parent), timestamp),
         )
         .await;
         result.map_err(|error| RequestError {

@@ -1,6 +1,6 @@
 //! Lists, describes and renews forks.
 
-use forklog_access::{AuditedAction, LogAccess, NameResolver, Permission, Principal};
+use forklog_access::{AuditedAction, HIDDEN_NAME, LogAccess, NameResolver, Permission, Principal};
 use forklog_api::{ForkDescription, ForkMode, ForkPage, ForkPartition, ForkSummary, ForkUsage};
 use forklog_cluster::protocol::{
     FindStoppedForks, GetForkSummary, ListForks, MeasureForks, PointRequest, RELEASE_0_2_VERSION,
@@ -15,48 +15,66 @@ use super::points::query_prefixes;
 use crate::traffic::get_throttle_state;
 
 pub(crate) async fn list_forks(
-    cluster: &Cluster,
+    access: &LogAccess,
     principal: &Principal,
     root_topic: Option<String>,
     after_name: Option<String>,
     limit: u32,
 ) -> Result<ForkPage> {
+    if root_topic.as_ref().is_some_and(|name| is_topic_hidden(principal, name)) {
+        return Ok(ForkPage { forks: Vec::new(), next_name: None });
+    }
     let after_name = after_name.map(|name| principal.get_stored_name(name)).unwrap_or_default();
     let request = ListForks { scope: principal.get_fork_scope(), root_topic, after_name, limit };
-    let mut page: ForkPage = cluster.query_catalog(request).await?;
-    complete_summaries(cluster, principal, &mut page.forks).await?;
+    let mut page: ForkPage = access.cluster.query_catalog(request).await?;
+    complete_summaries(access, principal, &mut page.forks).await?;
     page.next_name = page.next_name.map(|name| principal.strip_branch_name(&name).into());
     Ok(page)
 }
 
+/// A branch's credential sees the topics that its forks stand for.
+fn is_topic_hidden(principal: &Principal, name: &str) -> bool {
+    principal.get_branch().is_none()
+        && !name.is_empty()
+        && principal.authorize_topic(Permission::Inspect, name).is_err()
+}
+
 /// Renames `forks` for `principal`, and sets `is_stopped`, which the peers' encoding lacks.
 async fn complete_summaries(
-    cluster: &Cluster,
+    access: &LogAccess,
     principal: &Principal,
     forks: &mut [ForkSummary],
 ) -> Result<()> {
+    let cluster = &access.cluster;
     let continuous_forks = forks.iter().filter(|fork| fork.mode == ForkMode::Continuous);
     let fork_ids = Vec::from_iter(continuous_forks.map(|fork| fork.id));
     let mut stopped_ids = std::collections::BTreeSet::<u64>::new();
     if !fork_ids.is_empty() && cluster.map.load().protocol_version >= RELEASE_0_2_VERSION {
         stopped_ids.extend(cluster.query_catalog(FindStoppedForks { fork_ids }).await?);
     }
-    for fork in forks {
+    let parent_names = Vec::from_iter(forks.iter().map(|fork| {
+        let parent = (fork.parent_id, fork.parent_name.as_str());
+        access.names.get_visible_parent_name(principal, (fork.id, &fork.owner), parent)
+    }));
+    let parent_names = futures::future::try_join_all(parent_names).await?;
+    for (fork, parent_name) in forks.iter_mut().zip(parent_names) {
         fork.is_stopped = stopped_ids.contains(&fork.id);
-        for name in [&mut fork.name, &mut fork.parent_name] {
-            *name = principal.strip_branch_name(name).into();
+        fork.name = principal.strip_branch_name(&fork.name).into();
+        if fork.root_topic != parent_name && is_topic_hidden(principal, &fork.root_topic) {
+            fork.root_topic = HIDDEN_NAME.into();
         }
+        fork.parent_name = parent_name;
     }
     Ok(())
 }
 
 pub async fn summarize_fork(
-    cluster: &Cluster,
+    access: &LogAccess,
     principal: &Principal,
     fork_id: u64,
 ) -> Result<ForkSummary> {
-    let mut summary = cluster.query_catalog(GetForkSummary { fork_id }).await?;
-    complete_summaries(cluster, principal, std::slice::from_mut(&mut summary)).await?;
+    let mut summary = access.cluster.query_catalog(GetForkSummary { fork_id }).await?;
+    complete_summaries(access, principal, std::slice::from_mut(&mut summary)).await?;
     Ok(summary)
 }
 
@@ -91,7 +109,7 @@ pub(crate) async fn renew_fork(
     }
     let action = AuditedAction::new("fork.renew", &descriptor.name);
     renew_lease(access, principal, action, (descriptor.id, get_mode(descriptor)), lease_ms).await?;
-    summarize_fork(&access.cluster, principal, descriptor.id).await
+    summarize_fork(access, principal, descriptor.id).await
 }
 
 pub(crate) async fn resolve_fork(
@@ -134,7 +152,7 @@ pub(crate) async fn describe_fork(
     });
     let mut usages = measure_forks(&access.cluster, principal, Some(fork_id), 1).await?;
     Ok(ForkDescription {
-        summary: summarize_fork(&access.cluster, principal, fork_id).await?,
+        summary: summarize_fork(access, principal, fork_id).await?,
         partitions: partitions.collect(),
         usage: usages.pop().unwrap_or_default(),
         throttle: get_throttle_state(&access.cluster, target.get_placement().iter_shard_ids())

@@ -132,9 +132,14 @@ pub(crate) async fn diff_fork(
             .then_some(PartitionDiff { partition, fork_offset, fork, parent })
     };
     let mut changes: Vec<_> = prefixes.into_iter().zip(fork_contents).filter_map(compare).collect();
+    let parent_name = access.names.get_visible_parent_name(
+        principal,
+        (descriptor.id, &descriptor.owner),
+        (descriptor.parent_id, &descriptor.parent_name),
+    );
     let mut diff = ForkDiff {
         name: request.name,
-        parent_name: principal.strip_branch_name(&descriptor.parent_name).into(),
+        parent_name: parent_name.await?,
         is_parent_readable: parent.is_some(),
         fork_record_count: changes.iter().map(|change| change.fork.record_count).sum(),
         parent_record_count: changes.iter().flat_map(|c| &c.parent).map(|p| p.record_count).sum(),

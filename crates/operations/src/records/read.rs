@@ -33,6 +33,9 @@ impl TargetReader<'_> {
         } else {
             self.call_leader(partition, || ScanPartition { scan: scan.clone() }).await?
         };
+        if !page.records.is_empty() {
+            self.access.names.reauthorize_read(self.principal, self.target).await?;
+        }
         if is_replay {
             self.access.security.charge_replay(self.principal, page.scanned_bytes);
         }

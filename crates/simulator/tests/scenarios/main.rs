@@ -26,6 +26,7 @@ mod promotion;
 mod replay_nodes;
 mod requests;
 mod retention;
+mod revocation;
 mod scenario;
 mod security;
 mod upgrades;

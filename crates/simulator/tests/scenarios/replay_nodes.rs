@@ -15,8 +15,8 @@ async fn fetch_records(connection: &Connection, name: &str) -> Result<Vec<i64>> 
     parse_record_ids(&connection.fetch(&get_partition(name), 0, FetchOptions::default()).await?)
 }
 
-/// An agent reads `name` through a replay node, until `revocation` is acknowledged and `delay` has passed.
-fn check_revocation(name: &str, revocation: &Value, delay: Duration) {
+/// An agent reads `name` through a replay node, until `revocation` is acknowledged.
+fn check_revocation(name: &str, revocation: &Value) {
     let settings = ClusterSettings { replay_node_count: 1, ..ClusterSettings::default() };
     for is_isolated in [false, true] {
         run_scenario_with(&settings, async |scenario| {
@@ -34,7 +34,6 @@ fn check_revocation(name: &str, revocation: &Value, delay: Duration) {
                 scenario.cluster.isolate_node(node);
             }
             scenario.client.execute_admin(serde_json::from_value(revocation.clone())?).await?;
-            sleep(delay).await;
             let result = fetch_records(&connection, name).await;
             assert!(result.is_err(), "is_isolated={is_isolated}: {result:?}");
             Ok(())
@@ -44,21 +43,19 @@ fn check_revocation(name: &str, revocation: &Value, delay: Duration) {
 
 #[test]
 fn replay_node_serves_no_dropped_fork() {
-    check_revocation(FORK, &json!({"drop_fork": {"name": FORK}}), Duration::ZERO);
+    check_revocation(FORK, &json!({"drop_fork": {"name": FORK}}));
 }
 
 #[test]
 fn replay_node_serves_no_unshared_fork() {
     let share = json!({"name": FORK, "added_users": [], "removed_users": ["reviewer"]});
-    check_revocation(FORK, &json!({"share_fork": share}), Duration::ZERO);
+    check_revocation(FORK, &json!({"share_fork": share}));
 }
 
 #[test]
 fn replay_node_serves_no_topic_after_its_grant_is_revoked() {
     let settings = json!({"name": "reviewer", "role": "agent"});
-    // A node closes a changed user's connections within 250 ms.
-    let delay = Duration::from_millis(250);
-    check_revocation(TOPIC, &json!({"alter_user": {"settings": settings}}), delay);
+    check_revocation(TOPIC, &json!({"alter_user": {"settings": settings}}));
 }
 
 #[test]

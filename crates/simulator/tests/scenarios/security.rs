@@ -107,7 +107,6 @@ fn each_change_of_a_user_closes_its_connections_during_a_long_poll() {
                 FetchOptions { max_wait: Duration::from_secs(20), ..FetchOptions::default() };
             let fetch = connection.fetch(&partition, 10 * index, options);
             scenario.execute_json(change).await?;
-            sleep(REVOCATION_TIME).await;
             scenario.append_records(TOPIC, 0..10).await?;
             assert!(fetch.await.is_err() && connection.is_closed());
         }

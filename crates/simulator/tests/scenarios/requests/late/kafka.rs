@@ -230,7 +230,15 @@ fn late_group_deletion_through_a_replay_node_is_refused_by_the_next_coordinator(
 
 #[test]
 fn late_group_deletion_through_a_replay_node_is_refused_by_a_restarted_coordinator() {
-    check_forwarded_deletion_after(async |scenario, _| scenario.restart_cluster().await);
+    check_forwarded_deletion_after(async |scenario, coordinator| {
+        // Without any remaining storage process, the replay node would restart and drop the request.
+        let cluster = &scenario.cluster;
+        [coordinator, cluster.list_other_nodes(coordinator)[0]]
+            .iter()
+            .for_each(|node| node.host.cut_power());
+        cluster.start_servers()?;
+        cluster.wait_until_healthy().await
+    });
 }
 
 /// `replace_coordinator` ends the process that has taken the retry.

@@ -1,0 +1,75 @@
+//! Finds out whether any node can still act on an earlier cluster map.
+
+use std::time::Duration;
+
+use forklog_core::NodeId;
+use futures::future::{join, join_all};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
+
+use crate::cluster::Cluster;
+use crate::error::Result;
+use crate::map::wait_for_map;
+use crate::map_lease::MAP_LEASE_DURATION;
+use crate::protocol::{AwaitMap, GetMapState, RELEASE_0_3_VERSION};
+use crate::traffic_class::TrafficClass;
+
+const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(2);
+/// For a node whose reports have ceased.
+const ABSENT_NODE_TIMEOUT: Duration = Duration::from_millis(500);
+const MIN_POLL_INTERVAL: Duration = Duration::from_millis(2);
+const MAX_POLL_INTERVAL: Duration = Duration::from_millis(100);
+
+/// Returns those of `node_ids` for which `has_map` does not become true in time.
+async fn list_lagging_nodes<F: Future<Output = bool>>(
+    cluster: &Cluster,
+    node_ids: Vec<NodeId>,
+    has_map: impl Fn(NodeId) -> F,
+) -> Vec<NodeId> {
+    let has_map = &has_map;
+    let check_node = |node_id| async move {
+        let poll_node = async {
+            let mut interval = MIN_POLL_INTERVAL;
+            while !has_map(node_id).await {
+                sleep(interval).await;
+                interval = MAX_POLL_INTERVAL.min(2 * interval);
+            }
+        };
+        let is_absent = cluster.gossip.get_view().absent_nodes.contains_key(&node_id);
+        let duration = if is_absent { ABSENT_NODE_TIMEOUT } else { CONFIRMATION_TIMEOUT };
+        timeout(duration, poll_node).await.is_err().then_some(node_id)
+    };
+    join_all(Vec::from_iter(node_ids.into_iter().map(check_node)))
+        .await
+        .into_iter()
+        .flatten()
+        .collect()
+}
+
+/// Returns the members that may still serve clients by a map below `version`, now or after a restart.
+pub async fn list_nodes_without_map(cluster: &Cluster, version: u64) -> Result<Vec<NodeId>> {
+    wait_for_map(cluster, version).await?;
+    let (map, class) = (cluster.map.load_full(), TrafficClass::Production);
+    let has_leases = map.protocol_version >= RELEASE_0_3_VERSION;
+    let has_map =
+        |node_id| async move { cluster.call(node_id, class, AwaitMap { version }).await.is_ok() };
+    let has_stored_map = |node_id| async move {
+        if !has_leases {
+            return has_map(node_id).await;
+        }
+        let state = cluster.call(node_id, class, GetMapState).await;
+        state.is_ok_and(|state| state.stored_version >= version)
+    };
+    let storage_ids = Vec::from_iter(map.topology.iter_members().map(|(node_id, _)| node_id));
+    let replay_ids = Vec::from_iter(map.replay.iter_members().map(|(node_id, _)| node_id));
+    let check_storage_nodes =
+        async { (list_lagging_nodes(cluster, storage_ids, has_stored_map).await, Instant::now()) };
+    let ((mut lagging_ids, confirmation_time), lagging_replay_ids) =
+        join(check_storage_nodes, list_lagging_nodes(cluster, replay_ids, has_map)).await;
+    if !has_leases || !lagging_ids.is_empty() {
+        lagging_ids.extend(lagging_replay_ids);
+    } else if !lagging_replay_ids.is_empty() {
+        // No storage node renews a lease on an earlier map. Two clocks can differ by 10%.
+        sleep_until(confirmation_time + MAP_LEASE_DURATION * 11 / 10).await;
+    }
+    Ok(lagging_ids)
+}

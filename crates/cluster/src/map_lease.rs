@@ -1,0 +1,59 @@
+//! A replay node serves clients only under a lease on its cluster map. A storage node grants it by
+//! showing that it has no later map, and has run since the previous lease.
+
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use tokio::time::{sleep, timeout};
+
+use crate::cluster::Cluster;
+use crate::error::{RequestError, Result};
+use crate::protocol::{MapState, RELEASE_0_3_VERSION};
+
+/// From before the request to the storage node, on the time since boot.
+pub const MAP_LEASE_DURATION: Duration = Duration::from_secs(2);
+/// After a pause, the renewal takes less than this.
+const RENEWAL_TIMEOUT: Duration = Duration::from_secs(1);
+const POLL_INTERVAL: Duration = Duration::from_millis(5);
+
+impl Cluster {
+    pub fn get_map_state(&self) -> MapState {
+        MapState {
+            version: self.map.load().version,
+            stored_version: self.stored_map_version.load(Relaxed),
+            uptime: self.environment.get_time_since_boot().saturating_sub(self.start_time),
+            has_majority: self.gossip.get_view().has_majority,
+        }
+    }
+
+    /// Call it once `version` of the map is durable.
+    pub fn record_stored_map(&self, version: u64) {
+        self.stored_map_version.store(version, Relaxed);
+    }
+
+    pub fn renew_map_lease(&self, request_time: Duration) {
+        let end_time = request_time + MAP_LEASE_DURATION;
+        self.map_lease_end_ms.store(end_time.as_millis() as u64, Relaxed);
+    }
+
+    pub fn has_map_lease(&self) -> bool {
+        !self.config.is_replay_node()
+            || self.map.load().protocol_version < RELEASE_0_3_VERSION
+            || (self.environment.get_time_since_boot().as_millis() as u64)
+                < self.map_lease_end_ms.load(Relaxed)
+    }
+
+    pub async fn wait_for_map_lease(&self) -> Result<()> {
+        if self.has_map_lease() {
+            return Ok(());
+        }
+        let poll_lease = async {
+            while !self.has_map_lease() {
+                sleep(POLL_INTERVAL).await;
+            }
+        };
+        Box::pin(timeout(RENEWAL_TIMEOUT, poll_lease)).await.map_err(|_| {
+            RequestError::not_leader("no storage node has confirmed this node's cluster map; retry")
+        })
+    }
+}

@@ -1,0 +1,14 @@
+# An administrator's consumer read an agent's fork under a planned topic's name
+
+**Found by** the review of [fork names](fork-names.md).
+
+**Symptom.** A consumer that waited for a topic got the records of a fork that took the name first.
+
+**Cause.** Only services needed an acceptance to read.
+
+**Fix.** An administrator's Fetch needs one too, except for a branch's fork, whose name no topic can have. Reads over HTTP and MCP need none,
+since the console inspects forks that way. So an HTTP reader that runs as an administrator is still exposed, unless it sends `topic_id`.
+
+**Test.** In `tests/test_access.py`, `test_administrator_consumes_another_users_fork_only_after_accepting_it`.
+
+**Cost.** An administrator runs `fork accept` before it consumes an agent's or a service's fork.
