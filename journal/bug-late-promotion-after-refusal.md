@@ -8,8 +8,14 @@ The fork's records then entered the topic.
 **Fix.** Every final error after the fork is resolved closes the fork's promotions in the catalog and, if any attempt has started, fences all its partitions first.
 A retry that finds the fork dropped has nothing to fence, and a child keeps the fork's tail. So the leader also validates the fork just before it proposes the promotion.
 
-**What remains.** A caller that may no longer read the fork fences nothing, since anybody could then interrupt another user's promotion. An entry that a leader has proposed when the fork is dropped still commits.
+That left a caller who may no longer read the fork, and an entry that was proposed before the drop. The catalog now records who started each fork's
+promotions (`RecordPromotionStart`), and keeps that for the last 4,096 dropped forks. A request that cannot resolve the fork fences the attempts up to its own
+principal's last start, so nobody can interrupt another user's later promotion. An attempt is authorized again after its start, since that can follow the retry.
 
-**Test.** `promotion_that_is_delayed_between_nodes_appends_nothing_after_its_retry_got_a_final_error`.
+**What remains.** A retry that fails to authenticate never reaches the promotion, and fences nothing.
+
+**Tests.** `promotion_that_is_delayed_between_nodes_appends_nothing_after_its_retry_got_a_final_error`, which no longer waits after a drop, and
+`promotion_that_is_delayed_between_nodes_appends_nothing_after_its_caller_lost_the_fork`.
 
 **Cost.** Such an error takes a catalog entry and one entry in each shard, and is retriable while a shard has no leader. Each promoted partition takes one more validation; not measured.
+A catalog command, a checkpoint key and three peer requests are new in protocol 5.

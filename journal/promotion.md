@@ -104,7 +104,7 @@ most. Its cost is not measured, and forks with the parent's partitioner pay it t
 
 It is not atomic with the appends, which are in other shards, so it misses a record that arrives later in the request. It also misses
 explicit and custom partitions, empty keys, and trimmed records of a partition from which the fork inherited nothing.
-[The manual](../docs/continuous-forks.md#different-partitioners) has the exact conditions.
+All partitions are [searched now](bug-promotion-misses-key-conflicts.md).
 
 ### A conflict in another partition during the request
 
@@ -120,3 +120,4 @@ yet, and the report said `promoted`.
 
 Each repetition resumes where the last one ended. A write that precedes the last round refuses the appends. A later one cannot, and the final search
 makes the status `refused` with those partitions `promoted`. That search cannot tell whether the write preceded the append, so it reports both cases.
+That status [has since been split](bug-promotion-misses-key-conflicts.md).

@@ -1,6 +1,7 @@
 """Floods beside production traffic: no production error, and peak memory within the limit."""
 
 import contextlib
+import gzip
 import os
 import re
 import select
@@ -16,9 +17,11 @@ import confluent_kafka
 import confluent_kafka.admin
 import pytest
 from kafka.protocol.metadata import MetadataRequest
+from kafka.record.util import calc_crc32c, encode_varint
 
 from support.clients import ConfluentClient, ConfluentProducer
 from support.cluster import NODE_COUNT, Cluster, run_cluster
+from support.http import HttpClient
 from support.raw import LATEST_TIMESTAMP, Connection, RawClient, build_fetch, is_retriable
 from support.waiting import TIMEOUT_S, wait_until
 
@@ -131,6 +134,26 @@ def test_agents_create_many_wide_forks(cluster: Cluster, confluent: ConfluentCli
 
     run_concurrently(20, create_forks)
     run_concurrently(8, list_forks)
+
+
+def test_promotion_of_a_record_with_millions_of_headers(
+    cluster: Cluster, confluent: ConfluentClient, raw: RawClient, api: HttpClient
+) -> None:
+    header_count = 10_000_000
+    record = bytearray(b"\0\0\0\1\1")
+    encode_varint(header_count, record.append)
+    record += bytes(2 * header_count)
+    length = bytearray()
+    encode_varint(len(record), length.append)
+    content = struct.pack(">hiqqqhii", 1, 0, 0, 0, -1, -1, -1, 1) + gzip.compress(length + record)
+    batch = struct.pack(">qiibI", 0, 9 + len(content), -1, 2, calc_crc32c(content)) + content
+    configs = {"fork.promote.enable": "true", "producer.idempotence.required": "false"}
+    confluent.create_topic("shipments", 1, configs)
+    confluent.create_fork("what-if", "shipments")
+    leader = raw.connect_node(raw.find_leader("what-if"))
+    assert leader.produce_batch("what-if", batch).error_code == 0
+    report = api.send_request("POST", "/v1/forks/what-if/promote", {"dry_run": True}).parse_json()
+    assert report["status"] == "refused"
 
 
 @pytest.mark.parametrize("client_id", [b"agent-large", b"service"])

@@ -72,7 +72,8 @@ class Fork(Topic):
             expected_record_count: Refuses unless the fork has exactly this many own records.
 
         Raises:
-            PromotionError: A partition was refused, or the timeout passed.
+            PromotionError: There is a conflict, a limit is exceeded, or the timeout passed. The
+                status of its report says whether records entered the parent.
         """
         self.flush()
         body = {"check": check, "dry_run": dry_run, "expected_record_count": expected_record_count}
@@ -85,7 +86,7 @@ class Fork(Topic):
             report = decode_model(PromotionReport, result)
             if report.status == "incomplete" and time.monotonic() < deadline:
                 time.sleep(_PROMOTION_RETRY_DELAY_S)
-            elif report.status == "incomplete" or (report.status == "refused" and not dry_run):
+            elif report.status == "incomplete" or (report.status != "promoted" and not dry_run):
                 raise PromotionError(report)
             else:
                 return report

@@ -87,7 +87,9 @@ class PartitionPromotion:
 
 @dataclass(frozen=True)
 class PromotionReport:
-    status: Literal["promoted", "ready", "refused", "incomplete"]
+    status: Literal[
+        "promoted", "ready", "refused", "partial", "promoted_with_conflict", "incomplete"
+    ]
     message: str
     promoted_record_count: int
     pending_record_count: int

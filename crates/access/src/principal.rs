@@ -33,6 +33,11 @@ pub struct RequestAttempt {
 }
 
 impl RequestAttempt {
+    /// The same for all attempts of a request with an ID.
+    pub fn get_digest(&self) -> Option<u64> {
+        self.digest
+    }
+
     /// What tells this request's creation from an equal one.
     pub fn get_creation_digest(&self) -> Option<u64> {
         self.digest.filter(|_| self.is_creation_exclusive)

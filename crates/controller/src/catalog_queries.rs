@@ -6,8 +6,9 @@ use bytes::Bytes;
 use forklog_api::{BRANCH_SEPARATOR, BranchPage, BranchSummary, ForkMode};
 use forklog_cluster::protocol::{
     CatalogQuery, CheckNameNotReused, DescribeBranch, FindBranch, FindDroppedBranches,
-    GetCopiedOffsets, GetMapVersion, GetQuotaUsage, GetUserVersion, GroupOffsets, ListAuditEvents,
-    ListBranches, ListInexactSources, respond_now,
+    GetCopiedOffsets, GetMapVersion, GetQuotaUsage, GetStartedPromotion, GetUserVersion,
+    GroupOffsets, ListAuditEvents, ListBranches, ListInexactSources, ListStartedPromotions,
+    respond_now,
 };
 use forklog_core::catalog::{BranchEntry, Catalog, ForkScope};
 use forklog_core::{TopicId, decode};
@@ -54,6 +55,16 @@ pub(crate) fn answer_query(catalog: &Catalog, query: CatalogQuery, now_ms: i64) 
         CatalogQuery::ListInexactSources(request) => {
             respond_now(request, |ListInexactSources { shard_id, after_id }| {
                 Ok(catalog.list_inexact_sources(shard_id, after_id))
+            })
+        }
+        CatalogQuery::GetStartedPromotion(request) => {
+            respond_now(request, |GetStartedPromotion { fork_id }| {
+                Ok(catalog.get_started_promotion(fork_id).cloned())
+            })
+        }
+        CatalogQuery::ListStartedPromotions(request) => {
+            respond_now(request, |ListStartedPromotions { fork_name }| {
+                Ok(catalog.list_started_promotions(&fork_name))
             })
         }
         CatalogQuery::GetMapVersion(request) => {

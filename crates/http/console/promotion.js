@@ -5,7 +5,14 @@ import { createErrorNotice, html, setChildren, showDialog } from "./dom.js";
 import { formatCount, formatQuantity } from "./format.js";
 
 const MAX_LISTED_CONFLICTS = 8;
-const STATUS_TONES = { promoted: "good", ready: "good", refused: "bad", incomplete: "warning" };
+const STATUS_TONES = {
+  promoted: "good",
+  ready: "good",
+  refused: "bad",
+  partial: "bad",
+  promoted_with_conflict: "bad",
+  incomplete: "warning",
+};
 
 function createReport({ status, message, partitions, conflict_count: conflictCount }) {
   // The first conflict of each partition comes before the second of any.

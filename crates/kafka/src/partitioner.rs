@@ -16,6 +16,11 @@ pub fn select_crc32_partition(key: &[u8], partition_count: usize) -> i32 {
     (crc_fast::crc32_iso_hdlc(key) as usize % partition_count) as i32
 }
 
+/// Stands for `key` between nodes, so its definition is part of the peer protocol.
+pub fn compute_key_hash(key: &[u8]) -> u64 {
+    xxhash_rust::xxh3::xxh3_64(key)
+}
+
 fn hash_murmur2(key: &[u8]) -> u32 {
     const SEED: u32 = 0x9747_b28c;
     const MULTIPLIER: u32 = 0x5bd1_e995;

@@ -2,22 +2,51 @@
 
 use std::hash::Hash;
 use std::ops::Range;
-use std::sync::Mutex;
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
+use forklog_cluster::Cluster;
+use forklog_cluster::protocol::KeyList;
 use forklog_core::LogId;
-use forklog_env::HashMap;
+use forklog_env::{HashMap, Pool};
 use tokio::sync::Semaphore;
 
 /// Each can hold twice the size limit of a partition in memory.
 const CONCURRENT_PARTITION_COUNT: usize = 8;
 
-const MAX_REMEMBERED_SCAN_COUNT: usize = 32_768;
+/// Enough for the checks and the searches of a topic with the most partitions.
+const MAX_REMEMBERED_SCAN_COUNT: usize = 200_000;
+/// The summaries take at most this fraction of `memory_limit_mb`.
+const SUMMARY_MEMORY_DIVISOR: usize = 8;
+const SUMMARY_LIFETIME: Duration = Duration::from_secs(120);
+/// A summary's entry and its timer.
+const SUMMARY_OVERHEAD_BYTES: usize = 512;
 
 /// Identifies the keys of a scan.
-#[derive(PartialEq, Eq, Hash)]
+#[derive(Clone, PartialEq, Eq, Hash)]
 pub(crate) enum ScanId {
     OwnOffsets(LogId, Range<i64>),
     SearchHash(LogId, u64),
+}
+
+/// A fork's log, the own offsets of its pending records, and the parent's `max.message.bytes`.
+pub(crate) type SummaryId = (LogId, Range<i64>, usize);
+
+/// What a check needs to know about pending records that are within the limits.
+#[derive(Clone)]
+pub(crate) struct RecordSummary {
+    pub byte_count: u64,
+    /// The fork had the parent's records below this offset when it wrote the first record.
+    pub parent_offset: Option<i64>,
+    /// The first offset of the parent that can have a conflicting key.
+    pub first_scanned_offset: Option<i64>,
+    pub key_hashes: KeyList,
+}
+
+#[derive(Default)]
+struct Summaries {
+    entries: HashMap<SummaryId, RecordSummary>,
+    byte_count: usize,
 }
 
 pub(crate) struct PromotionResources {
@@ -26,6 +55,8 @@ pub(crate) struct PromotionResources {
     /// The parent's offset below which a scan found no conflict. It resumes there.
     /// Only the fork threads take this lock.
     scanned_offsets: Mutex<HashMap<ScanId, i64>>,
+    /// A repeated request does not read these records again for its check.
+    summaries: Arc<Mutex<Summaries>>,
 }
 
 impl Default for PromotionResources {
@@ -35,11 +66,35 @@ impl Default for PromotionResources {
             partition_permits,
             staging_turn: Default::default(),
             scanned_offsets: Mutex::default(),
+            summaries: Arc::default(),
         }
     }
 }
 
 impl PromotionResources {
+    pub(crate) fn get_summary(&self, id: &SummaryId) -> Option<RecordSummary> {
+        self.summaries.lock().expect("no holder panics").entries.get(id).cloned()
+    }
+
+    /// Keeps `summary` for [`SUMMARY_LIFETIME`], if there is room.
+    pub(crate) fn insert_summary(&self, cluster: &Cluster, id: SummaryId, summary: RecordSummary) {
+        let byte_count = SUMMARY_OVERHEAD_BYTES + summary.key_hashes.get_byte_count();
+        let max_bytes = ((cluster.config.memory_limit_mb as usize) << 20) / SUMMARY_MEMORY_DIVISOR;
+        let mut summaries = self.summaries.lock().expect("no holder panics");
+        if summaries.byte_count + byte_count > max_bytes || summaries.entries.contains_key(&id) {
+            return;
+        }
+        summaries.byte_count += byte_count;
+        summaries.entries.insert(id.clone(), summary);
+        let summaries = self.summaries.clone();
+        cluster.environment.spawn(Pool::Fork, async move {
+            tokio::time::sleep(SUMMARY_LIFETIME).await;
+            let mut summaries = summaries.lock().expect("no holder panics");
+            summaries.byte_count -= byte_count;
+            summaries.entries.remove(&id);
+        });
+    }
+
     pub(crate) fn get_scanned_offset(&self, scan_id: &ScanId) -> Option<i64> {
         self.scanned_offsets.lock().expect("no holder panics").get(scan_id).copied()
     }

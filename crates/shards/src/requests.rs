@@ -5,9 +5,9 @@ use std::sync::atomic::Ordering;
 use bytes::Bytes;
 use forklog_cluster::protocol::{
     AllocateProducerId, CheckLocalCopies, CloseTopic, CountSegments, DescribeSegment,
-    FindLostForks, GetGroupOffsets, GetHoldings, GetShardSnapshot, GetStops, ListGroupOffsets,
-    ListInheritedExtents, Promote, ReadObjectLengths, ReadSegment, ShardRequest, StopForks,
-    encode_error, respond, respond_now,
+    FencePromotions, FindLostForks, GetGroupOffsets, GetHoldings, GetShardSnapshot, GetStops,
+    ListGroupOffsets, ListInheritedExtents, Promote, PromoteWithKeyScope, ReadObjectLengths,
+    ReadSegment, ShardRequest, StopForks, encode_error, respond, respond_now,
 };
 use forklog_cluster::{RequestError, Result};
 use forklog_core::shard::{ShardCommand, ShardOutput};
@@ -19,7 +19,7 @@ use crate::group_offsets::{list_committed_offsets, read_group_offsets};
 use crate::holdings::get_holdings;
 use crate::moves::Direction;
 use crate::points::answer_point_query;
-use crate::promotion::answer_promotion_query;
+use crate::promotion::{answer_promotion_query, fence_promotions};
 use crate::reclamation::{get_live_chunks, get_live_ordinals, list_live_segments};
 use crate::segment_identity::check_segment_identity;
 use crate::service::ShardService;
@@ -42,6 +42,19 @@ impl ShardService {
             }
             ShardRequest::Promote(request) => {
                 respond(request, |Promote { query }| answer_promotion_query(self, query)).await
+            }
+            ShardRequest::PromoteWithKeyScope(request) => {
+                respond(request, |PromoteWithKeyScope { mut query, fencing, key_scope }| {
+                    (query.fencing, query.key_scope) = (fencing, Some(key_scope));
+                    answer_promotion_query(self, query)
+                })
+                .await
+            }
+            ShardRequest::FencePromotions(request) => {
+                respond(request, |FencePromotions { shard_id, catalog_index, fork_log_ids }| {
+                    fence_promotions(self, shard_id, catalog_index, fork_log_ids)
+                })
+                .await
             }
             ShardRequest::CloseTopic(request) => {
                 respond(request, |CloseTopic { shard_id, topic_id }| async move {

@@ -18,7 +18,7 @@ pub const MAX_LISTED_KEY_BYTES: usize = 256;
 #[serde(rename_all = "snake_case")]
 pub enum ConflictCheck {
     /// A record with a key that the fork wrote, unless the fork had that record when it last wrote
-    /// the key.
+    /// the key. The parent's other partitions are searched from their fork points.
     #[default]
     Keys,
     /// Any record that the fork did not have when it wrote the first of these records.
@@ -53,11 +53,15 @@ pub enum PromotionStatus {
     Promoted,
     /// The dry run found no conflict and no exceeded limit.
     Ready,
-    /// A conflict or a limit stops at least one partition.
+    /// A conflict or a limit stops the promotion, and none of its records entered the parent.
     Refused,
     /// Time ran out, or a leader was unavailable. The same request resumes the promotion.
     #[default]
     Incomplete,
+    /// Some of the promotion's records entered the parent. A conflict or a limit stops the others.
+    Partial,
+    /// All records entered the parent. A check, such as that of another partition, failed meanwhile.
+    PromotedWithConflict,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

@@ -69,6 +69,12 @@ pub async fn promote_fork(
         PromotionStatus::Refused => {
             bail!("the promotion of {} is refused: {}", report.name, report.message)
         }
+        PromotionStatus::Partial => {
+            bail!("the promotion of {} is partial: {}", report.name, report.message)
+        }
+        PromotionStatus::PromotedWithConflict => {
+            bail!("{} is promoted, but has a conflict: {}", report.name, report.message)
+        }
         PromotionStatus::Incomplete => {
             bail!("the promotion of {} is incomplete: {}", report.name, report.message)
         }
@@ -122,7 +128,7 @@ fn format_report(report: &PromotionReport) -> String {
             "Dry run of {}: {}. The fork's ID is {}.",
             report.name, report.message, report.fork_id
         )),
-        PromotionStatus::Refused | PromotionStatus::Incomplete => {}
+        _ => {}
     }
     sections.join("\n")
 }

@@ -9,7 +9,7 @@ use forklog_api::{
 };
 use forklog_core::catalog::{
     Branch, CatalogCommand, CatalogError, CatalogResult, ForkScope, MergedPin, RequestOrigin,
-    StoppedPin,
+    StartedPromotion, StoppedPin,
 };
 use forklog_core::shard::{LogSource, PinnedRanges};
 use forklog_core::{LogId, NodeId, ShardId, TopicId};
@@ -106,6 +106,10 @@ define_requests! {
             shard_id: ShardId,
             after_id: TopicId,
         } -> (Vec<LogSource>, Option<TopicId>);
+        /// This and the next exist since protocol version 5.
+        GetStartedPromotion { fork_id: TopicId } -> Option<StartedPromotion>;
+        /// Those of the live and the dropped forks named `fork_name`.
+        ListStartedPromotions { fork_name: String } -> Vec<StartedPromotion>;
     }
 }
 

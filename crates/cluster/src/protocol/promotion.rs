@@ -1,5 +1,6 @@
 //! What a promotion's coordinator and the partitions' leaders exchange.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -14,6 +15,7 @@ use crate::error::Result;
 /// A search of one partition of the parent for keys that the fork wrote to other partitions.
 #[derive(Serialize, Deserialize)]
 pub struct KeySearch {
+    /// Empty in a query with a [`KeyScope`].
     pub keys: KeyList,
     pub partition_counts: PartitionCounts,
     /// The search starts at the end of its prefix.
@@ -42,7 +44,20 @@ pub struct PromotionQuery {
     /// `PromoteWithFencing` carries it.
     #[serde(skip)]
     pub fencing: Option<Fencing>,
+    /// `PromoteWithKeyScope` carries it.
+    #[serde(skip)]
+    pub key_scope: Option<KeyScope>,
     pub shards: Vec<(ShardId, Vec<PartitionTask>)>,
+}
+
+/// The keys that all searches of a query look for. Since protocol version 5.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct KeyScope {
+    /// Of the own end of each partition. With equal digests, a later scope has no new key.
+    pub digest: u64,
+    /// The hashes of the pending keys, by partition of the fork. Without them, a search of a
+    /// partition that has records to examine answers `Unchecked`.
+    pub key_hashes: Option<BTreeMap<u32, KeyList>>,
 }
 
 /// Keeps a delayed query from promoting after its request was refused.
@@ -63,6 +78,7 @@ pub struct PartitionResult {
     /// The own offset after the records that the report is about.
     pub own_end: i64,
     /// The sorted keys of those records, if the task only checked them, with `ConflictCheck::Keys`.
+    /// A query with a [`KeyScope`] gets their hashes.
     pub keys: KeyList,
 }
 
@@ -82,12 +98,6 @@ impl PartitionCounts {
         let counts = [self.fork as usize, self.parent as usize];
         counts.into_iter().flat_map(select).map(|partition| partition as u32)
     }
-
-    /// Whether a default partitioner can map `key` to `partition`. librdkafka maps an empty key
-    /// to a random one.
-    pub fn is_default_partition(self, key: &[u8], partition: u32) -> bool {
-        key.is_empty() || self.select_partitions(key).any(|selected| selected == partition)
-    }
 }
 
 /// Keys in one allocation, since a promotion can have millions.
@@ -99,6 +109,20 @@ impl KeyList {
         Self(postcard::to_allocvec(keys).expect("byte slices are serializable").into())
     }
 
+    pub fn from_hashes(hashes: &[u64]) -> Self {
+        Self(hashes.iter().flat_map(|hash| hash.to_le_bytes()).collect())
+    }
+
+    /// For the result of [`Self::from_hashes`].
+    pub fn get_hashes(&self) -> &[[u8; 8]] {
+        self.0.as_chunks().0
+    }
+
+    pub fn get_byte_count(&self) -> usize {
+        self.0.len()
+    }
+
+    /// For the result of [`Self::new`].
     pub fn decode_keys(&self) -> Vec<&[u8]> {
         match self.0.is_empty() {
             true => Vec::new(),

@@ -88,6 +88,15 @@ define_requests! {
         /// The forks of `sources` that inherit records which are missing from the state that a forced
         /// recovery would continue from. Since protocol version 5.
         FindLostForks { shard_id: ShardId, sources: Vec<LogSource> } -> Vec<TopicId>;
+        /// Replaces `Promote` and `PromoteWithFencing`. Since protocol version 5.
+        PromoteWithKeyScope {
+            query: PromotionQuery,
+            fencing: Option<super::Fencing>,
+            key_scope: super::KeyScope,
+        } -> Vec<PartitionAnswer>;
+        /// Stops the attempts that started up to `catalog_index`, also of a dropped fork. Since
+        /// protocol version 5.
+        FencePromotions { shard_id: ShardId, catalog_index: u64, fork_log_ids: Vec<LogId> } -> ();
     }
 }
 

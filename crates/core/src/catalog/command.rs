@@ -191,6 +191,8 @@ pub enum CatalogCommand {
         /// The wall time, for the audit log.
         time_ms: i64,
     },
+    /// Replaces `StartPromotion`, and keeps the start. Since protocol version 5.
+    RecordPromotionStart(Box<super::PromotionStart>),
 }
 
 impl CatalogCommand {

@@ -57,6 +57,7 @@ impl CatalogCommand {
             | Self::NoChange
             | Self::CloseRequest { .. }
             | Self::StartPromotion { .. }
+            | Self::RecordPromotionStart(_)
             | Self::StopForks
             | Self::FinishStop { .. } => None,
         }

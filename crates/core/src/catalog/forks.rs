@@ -332,6 +332,7 @@ impl Catalog {
         self.remove_from_user_index(&descriptor);
         self.update_followers(&descriptor);
         self.release_dropped_fork(&descriptor, tail_usage);
+        self.retire_promotion(fork_id);
         if let Some(branch) = descriptor.branch_id.and_then(|id| self.branches.get_mut(&id)) {
             branch.fork_ids.remove(&fork_id);
         }

@@ -124,6 +124,9 @@ impl Catalog {
                 users.chain([use_id(id), change(Subject::Shares(*id))]).collect()
             }
             StartPromotion { fork_id: id } => vec![use_id(id), change(Subject::Promotions(*id))],
+            RecordPromotionStart(start) => {
+                vec![use_id(&start.fork_id), change(Subject::Promotions(start.fork_id))]
+            }
             AlterUser { settings, .. } => change_user(&settings.name, Subject::Settings),
             SetPassword { name, .. } => change_user(name, Subject::Password),
             AdvanceStarts { starts, .. } => {

@@ -14,6 +14,7 @@ mod late_requests;
 mod membership;
 mod object_store;
 mod pins;
+mod promotions;
 mod quotas;
 mod request_history;
 mod requests;
@@ -38,6 +39,7 @@ pub use self::forks::{ForkEntry, MAX_TICK_MS};
 pub use self::late_requests::RequestGuard;
 pub use self::object_store::{PrefixClaim, StoreBinding, StoreCommand};
 pub use self::pins::{CatalogSnapshot, MergedPin, PinTable, StoppedPin, add_pinned_range};
+pub use self::promotions::{PromotionStart, StartedPromotion};
 pub use self::quotas::TailUsage;
 pub use self::request_history::{CatalogTime, RequestOrigin, Subject};
 pub use self::rewind::{RECOVERY_DROP_ACTION, ShardRewind};
@@ -96,6 +98,7 @@ pub struct Catalog {
     reserved_names: BTreeMap<String, u64>,
     applied_requests: requests::AppliedRequests,
     request_history: request_history::RequestHistory,
+    promotions: promotions::StartedPromotions,
     dirty_keys: BTreeSet<Key>,
     baselines: Baselines,
     /// The index of the last command that dropped or changed a fork, or set the length of its lease.
@@ -225,6 +228,7 @@ impl Catalog {
             CatalogCommand::DropUser { name } => return self.drop_user(&name),
             CatalogCommand::NoChange => {}
             CatalogCommand::StartPromotion { .. } => return Ok(self.counters.index),
+            CatalogCommand::RecordPromotionStart(start) => return self.start_promotion(*start),
             CatalogCommand::Guarded { guard, command } => {
                 return self.apply_guarded(index, guard, *command);
             }

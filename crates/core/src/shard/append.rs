@@ -64,13 +64,24 @@ impl Shard {
     }
 
     /// The end offset of the parent, if the item is of a continuous fork.
-    fn get_parent_end(&self, item: &AppendItem) -> Result<Option<i64>, AppendError> {
+    pub(super) fn get_parent_end(&self, item: &AppendItem) -> Result<Option<i64>, AppendError> {
         let Some(TailOrigin { followed: Some(followed), catalog_index, .. }) = &item.tail_origin
         else {
             return Ok(None);
         };
         let parent_end = self.get_followed_end(followed, item.log_id, *catalog_index);
         parent_end.map(Some).ok_or(AppendError::StaleCatalog)
+    }
+
+    pub(super) fn check_run_count(
+        &self,
+        log_id: LogId,
+        parent_end: Option<i64>,
+    ) -> Result<(), AppendError> {
+        match parent_end.zip(self.merge_lists.get(log_id)) {
+            Some((end, list)) if list.is_full(end) => Err(AppendError::TooManyRuns),
+            _ => Ok(()),
+        }
     }
 
     pub(super) fn check_end_offset(
@@ -171,11 +182,7 @@ impl Shard {
         if item.is_lookup() {
             return self.look_up_batch(item.log_id, produced);
         }
-        if parent_end.is_some_and(|end| {
-            self.merge_lists.get(item.log_id).is_some_and(|list| list.is_full(end))
-        }) {
-            return Err(AppendError::TooManyRuns);
-        }
+        self.check_run_count(item.log_id, parent_end)?;
         if evidence.is_none()
             && let Some(last_batch) =
                 self.list_earlier_epoch_batches(item.log_id, &header, SessionId::default()).last()

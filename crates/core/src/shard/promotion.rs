@@ -117,6 +117,23 @@ impl Shard {
         Some(last.map_or(log.base_offset, |promotion| promotion.own_end)..log.end_offset)
     }
 
+    fn check_promotion_count(&self, fork_log_id: LogId) -> Result<(), AppendError> {
+        match self.get_promotions(fork_log_id).len() < MAX_PROMOTION_COUNT {
+            true => Ok(()),
+            false => Err(AppendError::TooManyPromotions),
+        }
+    }
+
+    /// Checks the limits at which apply would now refuse a promotion into `parent`.
+    pub fn check_promotion_limits(
+        &self,
+        fork_log_id: LogId,
+        parent: &AppendItem,
+    ) -> Result<(), AppendError> {
+        self.check_promotion_count(fork_log_id)?;
+        self.check_run_count(parent.log_id, self.get_parent_end(parent)?)
+    }
+
     pub(super) fn remove_promotions(&mut self, fork_log_id: LogId) {
         if self.promotions.remove(&fork_log_id).is_some() {
             self.changes.remove(&Key::Promotions(fork_log_id));
@@ -177,9 +194,7 @@ impl Shard {
         if unpromoted.start != own_offsets.start {
             return Err(AppendError::AlreadyPromoted);
         }
-        if self.get_promotions(fork_log_id).len() >= MAX_PROMOTION_COUNT {
-            return Err(AppendError::TooManyPromotions);
-        }
+        self.check_promotion_count(fork_log_id)?;
         if let Some(expected_offset) = command.expected_offset {
             self.check_end_offset(parent, expected_offset)?;
         }

@@ -43,7 +43,7 @@ enum ReportOrError {
 #[utoipa::path(post, path = "/v1/forks/{name}/promote", tag = "forks", params(NamePath),
     request_body = Option<PromotionOptions>, responses(
     (status = OK, body = PromotionReport, description = "Promoted, or ready after a dry run"),
-    (status = CONFLICT, body = ReportOrError, description = "Refused; the report lists conflicts"),
+    (status = CONFLICT, body = ReportOrError, description = "A conflict or a limit; `status` says whether records entered the parent"),
     (status = SERVICE_UNAVAILABLE, body = ReportOrError, description = "Incomplete; repeat it"),
 ))]
 pub(super) async fn promote_fork(
@@ -58,7 +58,9 @@ pub(super) async fn promote_fork(
     let report = execute_admin!(caller, PromoteFork(request))?;
     let status = match report.status {
         PromotionStatus::Promoted | PromotionStatus::Ready => StatusCode::OK,
-        PromotionStatus::Refused => StatusCode::CONFLICT,
+        PromotionStatus::Refused
+        | PromotionStatus::Partial
+        | PromotionStatus::PromotedWithConflict => StatusCode::CONFLICT,
         PromotionStatus::Incomplete => StatusCode::SERVICE_UNAVAILABLE,
     };
     Ok((status, Json(report)))

@@ -76,20 +76,31 @@ impl BatchBuilder {
         value: Option<&[u8]>,
         headers: &[RecordHeader<'_>],
     ) {
+        self.append_record_from(timestamp, key, value, headers.iter().copied());
+    }
+
+    /// Like [`Self::append_record`], without a list of the headers in memory.
+    #[inline]
+    pub fn append_record_from<'a>(
+        &mut self,
+        timestamp: i64,
+        key: Option<&[u8]>,
+        value: Option<&[u8]>,
+        headers: impl Iterator<Item = RecordHeader<'a>> + Clone,
+    ) {
         if self.is_empty() {
             (self.base_timestamp, self.max_timestamp) = (timestamp, timestamp);
         }
         let timestamp_delta = timestamp.wrapping_sub(self.base_timestamp);
-        let headers_size: usize = headers
-            .iter()
-            .map(|header| get_field_size(Some(header.key)) + get_field_size(header.value))
-            .sum();
+        let (header_count, headers_size) = headers.clone().fold((0, 0), |(count, size), header| {
+            (count + 1, size + get_field_size(Some(header.key)) + get_field_size(header.value))
+        });
         let size = 1
             + varint::get_signed_size(timestamp_delta)
             + varint::get_signed_size(self.record_count.into())
             + get_field_size(key)
             + get_field_size(value)
-            + varint::get_signed_size(headers.len() as i64)
+            + varint::get_signed_size(header_count)
             + headers_size;
 
         let output = &mut self.buffer;
@@ -100,7 +111,7 @@ impl BatchBuilder {
         varint::put_signed(output, self.record_count.into());
         put_field(output, key);
         put_field(output, value);
-        varint::put_signed(output, headers.len() as i64);
+        varint::put_signed(output, header_count);
         for header in headers {
             put_field(output, Some(header.key));
             put_field(output, header.value);

@@ -1,29 +1,95 @@
 //! Records a promotion's start and its final answer, so that no attempt appends after that answer.
 
-use forklog_access::AuditedAction;
-use forklog_api::{AdminError, AdminErrorKind, PartitionState, PromotionReport, PromotionStatus};
-use forklog_cluster::protocol::{Fencing, PartitionResult};
-use forklog_cluster::{RequestError, Result, TrafficClass, commit_command};
-use forklog_core::catalog::{CatalogCommand, CatalogError, CatalogResult, Subject};
+use std::collections::BTreeMap;
 
-use super::coordinator::Coordinator;
+use forklog_access::{AuditedAction, LogAccess, Permission, Principal};
+use forklog_api::{AdminError, AdminErrorKind, PartitionState, PromotionReport, PromotionStatus};
+use forklog_cluster::protocol::{
+    FencePromotions, Fencing, ListStartedPromotions, PartitionResult, RELEASE_0_3_VERSION,
+};
+use forklog_cluster::{RequestError, Result, TrafficClass, commit_command, wait_for_map};
+use forklog_core::LogId;
+use forklog_core::catalog::{CatalogCommand, CatalogError, CatalogResult, PromotionStart, Subject};
+use futures::future::try_join_all;
+
+use super::coordinator::{Coordinator, resolve_parent};
+use crate::forks::resolve_fork;
+
+/// If `error` of the resolution of `name` is final, stops the attempts that `principal` has started
+/// while it had such a fork. No attempt that another principal has started since is affected.
+pub(crate) async fn fence_own_attempts(
+    access: &LogAccess,
+    principal: &Principal,
+    name: &str,
+    error: &RequestError,
+) -> Result<()> {
+    let cluster = &access.cluster;
+    let Some(Subject::LogName(fork_name)) = principal.create_log_subject(name) else {
+        return Ok(());
+    };
+    if AdminError::from(error.clone()).kind.is_retriable()
+        || cluster.map.load().protocol_version < RELEASE_0_3_VERSION
+    {
+        return Ok(());
+    }
+    for promotion in cluster.query_catalog(ListStartedPromotions { fork_name }).await? {
+        let Some(catalog_index) = promotion.find_start_index(&principal.name) else { continue };
+        let mut shards = BTreeMap::<_, Vec<_>>::new();
+        for partition in 0..promotion.placement.partition_count {
+            let log_id = LogId { owner_id: promotion.fork_id, partition };
+            shards.entry(promotion.placement.get_shard_id(partition)).or_default().push(log_id);
+        }
+        let calls = shards.into_iter().map(|(shard_id, fork_log_ids)| {
+            let request = FencePromotions { shard_id, catalog_index, fork_log_ids };
+            cluster.call_shard_leader(TrafficClass::Fork, shard_id, request)
+        });
+        try_join_all(Vec::from_iter(calls)).await?;
+    }
+    Ok(())
+}
 
 impl Coordinator<'_> {
     /// Call it after the records to promote are chosen. They then precede any answer to a retry.
     pub(crate) async fn start_promotion(&mut self) -> Result<CatalogResult> {
         let is_guarded = self.access.guards.guards_requests();
         let command = match is_guarded {
+            true if self.has_recorded_starts() => {
+                let promoted_record_count = self.count_promoted_records();
+                let pending = self.results.values().map(|r| r.report.pending_record_count);
+                CatalogCommand::RecordPromotionStart(Box::new(PromotionStart {
+                    fork_id: self.fork.get_id(),
+                    sender_name: self.principal.name.to_string(),
+                    request_digest: self.principal.attempt.get_digest(),
+                    promoted_record_count,
+                    final_record_count: promoted_record_count + pending.sum::<i64>(),
+                }))
+            }
             true => CatalogCommand::StartPromotion { fork_id: self.fork.get_id() },
             false => CatalogCommand::NoChange,
         };
         let action = AuditedAction::new("fork.promote", self.fork.get_name())
             .with_detail(format!("parent={}", self.parent.get_name()));
         let command = self.access.guards.audit_command(self.principal, action, command);
-        let result =
-            commit_command(&self.access.cluster, TrafficClass::Fork, command).await?.result;
+        let committed = commit_command(&self.access.cluster, TrafficClass::Fork, command).await?;
+        let result = committed.result;
+        if result.is_ok() {
+            self.authorize_again(committed.map_version).await?;
+        }
         let start_index = result.as_ref().ok().filter(|_| is_guarded);
         self.fencing = start_index.map(|&start_index| Fencing::Check { start_index });
         Ok(result)
+    }
+
+    /// A retry that lost its access before this attempt started has found nothing to fence.
+    async fn authorize_again(&self, map_version: u64) -> Result<()> {
+        let Self { access, principal, .. } = *self;
+        wait_for_map(&access.cluster, map_version).await?;
+        if principal.identity.is_revoked(&access.cluster) {
+            return Err(RequestError::not_leader(format!("{} has changed; retry", principal.name)));
+        }
+        let fork =
+            resolve_fork(&access.names, principal, &self.request.name, Permission::Use).await?;
+        resolve_parent(&access.directory, principal, &fork).await.map(drop)
     }
 
     pub(crate) async fn finish_request(
@@ -34,7 +100,9 @@ impl Coordinator<'_> {
         let report = self.create_report(refusal.clone(), interruption);
         let outcome = match report.status {
             PromotionStatus::Promoted => Ok(()),
-            PromotionStatus::Refused => Err(AdminErrorKind::Refused),
+            PromotionStatus::Refused
+            | PromotionStatus::Partial
+            | PromotionStatus::PromotedWithConflict => Err(AdminErrorKind::Refused),
             PromotionStatus::Ready | PromotionStatus::Incomplete => return Ok(report),
         };
         let is_recorded = self.has_started && outcome.is_ok();
@@ -81,17 +149,15 @@ impl Coordinator<'_> {
         &mut self,
         outcome: Result<(), AdminErrorKind>,
     ) -> Result<PromotionReport> {
-        let (status, message) = match outcome {
-            Ok(()) => (
-                PromotionStatus::Promoted,
-                "an earlier attempt with this request ID promoted the records that the fork had then",
-            ),
-            Err(_) => {
-                self.fence_attempts().await?;
-                (PromotionStatus::Refused, "an earlier attempt with this request ID was refused")
-            }
-        };
-        Ok(PromotionReport { status, message: message.into(), ..self.create_report(None, None) })
+        if outcome.is_err() {
+            self.fence_attempts().await?;
+            let cause = "an earlier attempt with this request ID met a conflict or a limit";
+            return Ok(self.create_report(Some(cause.into()), None));
+        }
+        let message =
+            "an earlier attempt with this request ID promoted the records that the fork had then";
+        let (status, message) = (PromotionStatus::Promoted, message.into());
+        Ok(PromotionReport { status, message, ..self.create_report(None, None) })
     }
 
     /// Stops the attempts that have started, and learns what they have promoted.

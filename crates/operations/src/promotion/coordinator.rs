@@ -5,22 +5,25 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use forklog_access::{LogAccess, Permission, Principal};
+use forklog_admission::MemoryUse;
 use forklog_api::{
     FORK_PROMOTE_ENABLE, PartitionState, PromotionReport, PromotionRequest, PromotionStatus,
 };
 use forklog_cluster::protocol::{
-    Fencing, KeyList, KeySearch, PartitionAnswer, PartitionCounts, PartitionResult, PartitionTask,
-    Promote, PromoteWithFencing, PromotionQuery, RELEASE_0_3_VERSION,
+    Fencing, GetStartedPromotion, KeyList, KeyScope, KeySearch, PartitionAnswer, PartitionCounts,
+    PartitionResult, PartitionTask, Promote, PromoteWithFencing, PromoteWithKeyScope,
+    PromotionQuery, RELEASE_0_3_VERSION,
 };
 use forklog_cluster::{RequestError, Result, TrafficClass};
-use forklog_core::catalog::CatalogError;
-use forklog_core::{NodeId, ShardId};
+use forklog_core::catalog::{CatalogError, StartedPromotion};
+use forklog_core::{NodeId, ShardId, compute_digest};
 use forklog_env::Pool;
 use forklog_kafka::protocol::ResponseError;
 use forklog_logs::{LogDirectory, Target};
 use futures::future::join_all;
 use tokio::time::{Instant, sleep, timeout_at};
 
+use super::closure::fence_own_attempts;
 use super::partitioners::plan_key_searches;
 use super::report::{create_report, find_refusal};
 use crate::forks::resolve_fork;
@@ -35,6 +38,10 @@ const CONCURRENT_REQUEST_TIMEOUT: Duration = Duration::from_secs(1);
 /// A more recent request is not compared with its records, so a busy fork cannot refuse every retry.
 const MAX_RECENT_REQUEST_AGE_US: i64 = 1_000_000;
 const RETRY_DELAY: Duration = Duration::from_millis(25);
+/// More bytes of key hashes are sent only for partitions that have records to examine.
+const MAX_UNREQUESTED_HASH_BYTES: usize = 256 << 10;
+/// The copies of a partition's task and result, on this node and on the leader.
+const QUERY_BYTES_PER_PARTITION: usize = 1024;
 
 /// The partitions to ask about. With an own offset, the records below it are promoted.
 type Selection = Vec<(u32, Option<i64>)>;
@@ -42,7 +49,7 @@ type Selection = Vec<(u32, Option<i64>)>;
 pub(crate) struct Coordinator<'a> {
     pub access: &'a LogAccess,
     pub principal: &'a Principal,
-    request: &'a PromotionRequest,
+    pub request: &'a PromotionRequest,
     pub fork: Target,
     pub parent: Target,
     deadline: Instant,
@@ -51,7 +58,15 @@ pub(crate) struct Coordinator<'a> {
     pub fencing: Option<Fencing>,
     /// The partitions in which the fork has own records, or whose search has not passed.
     pub results: BTreeMap<u32, PartitionResult>,
-    /// By partition.
+    /// The last promotion that had started when this attempt checked the partitions.
+    earlier_promotion: Option<StartedPromotion>,
+    /// The promoted records at that check.
+    checked_promoted_count: i64,
+    /// Absent below protocol version 5.
+    key_scope: Option<KeyScope>,
+    /// Whether the current search sends the hashes of `key_scope`.
+    sends_key_hashes: bool,
+    /// By partition. With a `key_scope`, the lists are empty.
     planned_searches: BTreeMap<u32, KeyList>,
     /// Those of them that the current search has no answer for.
     searches: BTreeMap<u32, KeyList>,
@@ -66,7 +81,7 @@ fn accepts_promotions(target: &Target) -> bool {
     }
 }
 
-async fn resolve_parent(
+pub(crate) async fn resolve_parent(
     directory: &LogDirectory,
     principal: &Principal,
     fork: &Target,
@@ -110,8 +125,20 @@ pub(crate) async fn promote_fork(
     principal.attempt.expected_id = request.expected_fork_id.or(principal.attempt.expected_id);
     let promote = async move {
         let access = &task_access;
-        let fork = resolve_fork(&access.names, &principal, &request.name, Permission::Use).await?;
+        let fork = resolve_fork(&access.names, &principal, &request.name, Permission::Use).await;
+        if let Err(error) = &fork
+            && !request.is_dry_run
+        {
+            fence_own_attempts(access, &principal, &request.name, error).await?;
+        }
+        let fork = fork?;
         let parent = resolve_parent(&access.directory, &principal, &fork).await;
+        let partition_count = parent.as_ref().unwrap_or(&fork).get_placement().partition_count;
+        let byte_count = partition_count as usize * QUERY_BYTES_PER_PARTITION;
+        let reservation =
+            access.reserve_memory_if_large(&principal, MemoryUse::PartitionQuery, byte_count);
+        let _permit = timeout_at(deadline, reservation).await?;
+        let has_key_scope = access.cluster.map.load().protocol_version >= RELEASE_0_3_VERSION;
         let mut coordinator = Coordinator {
             access,
             principal: &principal,
@@ -123,6 +150,10 @@ pub(crate) async fn promote_fork(
             has_started: false,
             fencing: None,
             results: BTreeMap::new(),
+            earlier_promotion: None,
+            checked_promoted_count: 0,
+            key_scope: has_key_scope.then(KeyScope::default),
+            sends_key_hashes: false,
             planned_searches: BTreeMap::new(),
             searches: BTreeMap::new(),
         };
@@ -159,23 +190,67 @@ impl Coordinator<'_> {
         self.fencing = self.create_age_check();
         let partitions = 0..self.fork.get_placement().partition_count;
         self.query_with_retries(partitions.map(|partition| (partition, None)).collect()).await?;
+        self.checked_promoted_count = self.count_promoted_records();
+        if self.has_recorded_starts() && self.checked_promoted_count > 0 {
+            let query = GetStartedPromotion { fork_id: self.fork.get_id() };
+            self.earlier_promotion = self.access.cluster.query_catalog(query).await?;
+        }
         let refusal =
             find_refusal(self.request, &self.results).or_else(|| self.find_quota_refusal());
         if refusal.is_none() && !self.is_stopped() {
-            let own_keys =
-                self.results.iter().map(|(partition, r)| (*partition, r.keys.decode_keys()));
-            self.planned_searches =
-                plan_key_searches(own_keys.collect(), self.get_partition_counts()).await;
+            self.plan_searches().await;
             self.search_other_partitions().await?;
         }
         Ok(refusal)
     }
 
-    /// Only pending records are refused, since an earlier attempt can have filled the quota.
+    /// Whether the catalog keeps each promotion's start, which it does from protocol version 5.
+    pub(crate) fn has_recorded_starts(&self) -> bool {
+        self.key_scope.is_some()
+    }
+
+    pub(crate) fn count_promoted_records(&self) -> i64 {
+        self.results.values().map(|result| result.report.count_promoted_records()).sum()
+    }
+
+    /// Whether an earlier request has left its promotion partial.
+    fn is_resumption(&self) -> bool {
+        self.earlier_promotion.as_ref().is_some_and(|p| p.is_partial(self.checked_promoted_count))
+    }
+
+    /// Whether this request, or one that it repeats or resumes, has put records into the parent.
+    fn has_appended(&self) -> bool {
+        let promoted_count = self.count_promoted_records();
+        let earlier = self.earlier_promotion.as_ref().zip(self.principal.attempt.get_digest());
+        promoted_count > self.checked_promoted_count
+            || self.is_resumption()
+            || earlier.is_some_and(|(p, digest)| p.has_appended_for(digest, promoted_count))
+    }
+
+    /// A promotion that has begun can finish, since its own records can have filled the quota.
     fn find_quota_refusal(&self) -> Option<String> {
         let error = self.access.directory.owners_over_quota.check_append(&self.parent).err()?;
         let mut reports = self.results.values().map(|result| &result.report);
-        reports.any(|report| report.state != PartitionState::Promoted).then_some(error.message)
+        let has_pending_records = reports.any(|report| report.state != PartitionState::Promoted);
+        (has_pending_records && !self.is_resumption()).then_some(error.message)
+    }
+
+    async fn plan_searches(&mut self) {
+        let counts = self.get_partition_counts();
+        let Some(scope) = &mut self.key_scope else {
+            let own_keys =
+                self.results.iter().map(|(partition, r)| (*partition, r.keys.decode_keys()));
+            self.planned_searches = plan_key_searches(own_keys.collect(), counts).await;
+            return;
+        };
+        let own_ends = Vec::from_iter(self.results.iter().map(|(index, r)| (*index, r.own_end)));
+        let keyed = self.results.iter().filter(|(_, result)| result.keys.get_byte_count() > 0);
+        let lists = BTreeMap::from_iter(keyed.map(|(index, result)| (*index, result.keys.clone())));
+        let has_other_keys = |partition: &u32| lists.keys().any(|other| other != partition);
+        let partitions = (0..counts.parent).filter(has_other_keys);
+        self.planned_searches = partitions.map(|index| (index, KeyList::default())).collect();
+        let digest = u64::from_le_bytes(compute_digest(&own_ends));
+        *scope = KeyScope { digest, key_hashes: Some(lists) };
     }
 
     async fn run(&mut self) -> Result<PromotionReport> {
@@ -241,6 +316,7 @@ impl Coordinator<'_> {
             &self.results,
             refusal,
             interruption,
+            self.has_appended(),
         )
     }
 
@@ -251,13 +327,21 @@ impl Coordinator<'_> {
         }
     }
 
-    /// Searches for the fork's keys in the partitions that other default partitioners select. A
-    /// repetition reads only the records since the last search.
+    /// Searches for the fork's keys in the parent's other partitions. A repetition reads only the
+    /// records since the last search.
     async fn search_other_partitions(&mut self) -> Result<()> {
         self.searches = self.planned_searches.clone();
-        let selection = self.searches.keys().map(|partition| (*partition, None)).collect();
-        let result = self.query_with_retries(selection).await;
+        let lists = self.key_scope.iter().flat_map(|scope| &scope.key_hashes).flatten();
+        let hash_bytes: usize = lists.map(|(_, list)| list.get_byte_count()).sum();
+        self.sends_key_hashes = hash_bytes <= MAX_UNREQUESTED_HASH_BYTES;
+        let mut result = Ok(());
+        while !self.searches.is_empty() && result.is_ok() {
+            let selection = self.searches.keys().map(|partition| (*partition, None)).collect();
+            result = self.query_with_retries(selection).await;
+            self.sends_key_hashes = true;
+        }
         self.searches.clear();
+        self.sends_key_hashes = false;
         result
     }
 
@@ -370,15 +454,23 @@ impl Coordinator<'_> {
             check: self.request.check,
             timeout: self.deadline.saturating_duration_since(Instant::now()),
             fencing: self.fencing,
+            key_scope: None,
             shards: shards.iter().map(create_tasks).collect(),
         };
         let (cluster, class) = (&self.access.cluster, TrafficClass::Fork);
         let call = async {
-            match self.fencing {
-                Some(fencing) => {
+            match (&self.key_scope, self.fencing) {
+                (Some(scope), fencing) => {
+                    let key_hashes = scope.key_hashes.as_ref().filter(|_| self.sends_key_hashes);
+                    let key_scope =
+                        KeyScope { digest: scope.digest, key_hashes: key_hashes.cloned() };
+                    let request = PromoteWithKeyScope { query, fencing, key_scope };
+                    cluster.call(leader, class, request).await
+                }
+                (None, Some(fencing)) => {
                     cluster.call(leader, class, PromoteWithFencing { query, fencing }).await
                 }
-                None => cluster.call(leader, class, Promote { query }).await,
+                (None, None) => cluster.call(leader, class, Promote { query }).await,
             }
         };
         timeout_at(self.deadline + ANSWER_TIMEOUT, call).await?
@@ -390,6 +482,9 @@ impl Coordinator<'_> {
         }
         if self.searches.contains_key(&partition) {
             if let Some(search) = answer?.filter(|s| s.report.state != PartitionState::Ready) {
+                if !self.sends_key_hashes && search.report.state == PartitionState::Unchecked {
+                    return Ok(());
+                }
                 if self.has_started && search.report.state == PartitionState::Unchecked {
                     return Err(RequestError::timed_out("a search for keys did not finish"));
                 }

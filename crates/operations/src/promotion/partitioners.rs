@@ -1,7 +1,7 @@
 //! Selects the other partitions in which the parent's producers can have written a fork's keys.
 //!
 //! The Java client maps keys by Murmur2 and librdkafka by CRC32, and both mappings change when a
-//! topic gains partitions.
+//! topic gains partitions. From protocol version 5, all partitions are searched instead.
 
 use std::collections::{BTreeMap, BTreeSet};
 

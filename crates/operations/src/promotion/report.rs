@@ -29,7 +29,24 @@ pub(crate) fn find_refusal(
     })
 }
 
-/// `interruption` is why some partition has no answer to the order to promote it.
+fn describe_failure(
+    cause: &str,
+    progress: &str,
+    has_appended: bool,
+    pending_record_count: i64,
+) -> (PromotionStatus, String) {
+    match (has_appended, pending_record_count) {
+        (false, _) => (PromotionStatus::Refused, format!("{cause}; {progress}")),
+        (true, 0) => (
+            PromotionStatus::PromotedWithConflict,
+            format!("{cause}; all own records of the fork had already entered the parent"),
+        ),
+        (true, _) => (PromotionStatus::Partial, format!("{cause}; {progress}")),
+    }
+}
+
+/// `interruption` is why some partition has no answer to the order to promote it. `has_appended` is
+/// whether this promotion, which earlier requests can have begun, has put records into the parent.
 pub(crate) fn create_report(
     request: &PromotionRequest,
     fork_id: u64,
@@ -37,6 +54,7 @@ pub(crate) fn create_report(
     results: &BTreeMap<u32, PartitionResult>,
     refusal: Option<String>,
     interruption: Option<RequestError>,
+    has_appended: bool,
 ) -> PromotionReport {
     let mut partitions = Vec::from_iter(results.values().map(|result| result.report.clone()));
     truncate_conflicts(partitions.iter_mut());
@@ -49,7 +67,7 @@ pub(crate) fn create_report(
         Some(format!("in partition {}, {}", p.partition, p.reason.as_ref()?))
     };
     let (status, message) = match refusal.or_else(|| partitions.iter().find_map(describe_refusal)) {
-        Some(cause) => (PromotionStatus::Refused, format!("{cause}; {progress}")),
+        Some(cause) => describe_failure(&cause, &progress, has_appended, pending_record_count),
         None if done_count == total_count => (
             PromotionStatus::Promoted,
             format!("all {promoted_record_count} own records of the fork are in {parent_name}"),

@@ -1,12 +1,14 @@
 //! Finds the parent's records that conflict with a fork's.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use forklog_api::{Blob, Conflict, MAX_LISTED_CONFLICTS, MAX_LISTED_KEY_BYTES};
-use forklog_cluster::protocol::PartitionCounts;
+use forklog_cluster::protocol::KeyList;
 use forklog_cluster::{Result, convert_batch_error};
+use forklog_kafka::partitioner::compute_key_hash;
 use forklog_kafka::records::StoredBatch;
 
 /// The fork's last record with a key.
@@ -17,6 +19,48 @@ pub(crate) struct KeyWrite {
     pub parent_offset: i64,
 }
 
+/// Keys that are known by their hashes. A collision causes a false conflict.
+pub(crate) struct HashedKeys {
+    /// Sorted.
+    hashes: Arc<Vec<u64>>,
+    /// Sorted. The check of the partition's own records covers these.
+    excluded_hashes: KeyList,
+    found_hashes: BTreeSet<u64>,
+}
+
+impl HashedKeys {
+    pub fn new(hashes: Arc<Vec<u64>>, excluded_hashes: KeyList) -> Self {
+        Self { hashes, excluded_hashes, found_hashes: BTreeSet::new() }
+    }
+
+    /// Whether `key` is one of the keys, and was not found before.
+    fn take_key(&mut self, key: &[u8]) -> bool {
+        let (hash, excluded) = (compute_key_hash(key), self.excluded_hashes.get_hashes());
+        self.hashes.binary_search(&hash).is_ok()
+            && excluded.binary_search_by_key(&hash, |bytes| u64::from_le_bytes(*bytes)).is_err()
+            && self.found_hashes.insert(hash)
+    }
+}
+
+pub(crate) fn merge_hashes<'a>(lists: impl IntoIterator<Item = &'a KeyList>) -> Arc<Vec<u64>> {
+    let hashes = lists.into_iter().flat_map(KeyList::get_hashes);
+    sort_hashes(hashes.map(|bytes| u64::from_le_bytes(*bytes))).into()
+}
+
+pub(crate) fn sort_hashes(hashes: impl Iterator<Item = u64>) -> Vec<u64> {
+    let mut hashes = Vec::from_iter(hashes);
+    hashes.sort_unstable();
+    hashes
+}
+
+/// Returns the first offset from `offset` that is in none of the ascending `promoted_offsets`.
+pub(crate) fn skip_promoted_offsets(promoted_offsets: &[Range<i64>], offset: i64) -> i64 {
+    let later = &promoted_offsets[promoted_offsets.partition_point(|range| range.end <= offset)..];
+    later
+        .iter()
+        .fold(offset, |offset, range| if range.start <= offset { range.end } else { offset })
+}
+
 /// A tree, since clients choose the keys and the node's hash maps have a fixed seed.
 #[derive(Default)]
 pub(crate) struct ConflictFinder {
@@ -24,9 +68,8 @@ pub(crate) struct ConflictFinder {
     pub writes: BTreeMap<Box<[u8]>, KeyWrite>,
     /// The parent's offsets of the fork's earlier promotions, ascending.
     pub promoted_offsets: Vec<Range<i64>>,
-    /// Set if the fork wrote the keys to other partitions than this one. A batch is then ignored
-    /// if one of its keys shows that its partition is explicit or custom.
-    pub other_partition: Option<(u32, PartitionCounts)>,
+    /// Keys with which every examined record conflicts.
+    pub hashed_keys: Option<HashedKeys>,
     pub conflicts: Vec<Conflict>,
     pub conflict_count: u64,
 }
@@ -37,37 +80,33 @@ impl ConflictFinder {
         self.writes.values().map(|write| write.parent_offset).min()
     }
 
-    /// Records the conflicts in a committed batch of the parent.
-    pub fn examine_batch(&mut self, batch: &StoredBatch) -> Result<()> {
+    /// Whether a later record can still add a conflict.
+    pub fn has_keys(&self) -> bool {
+        !self.writes.is_empty() || self.hashed_keys.is_some()
+    }
+
+    /// Records the conflicts in a committed batch of the parent, from `first_offset`.
+    pub fn examine_batch(&mut self, batch: &StoredBatch, first_offset: i64) -> Result<()> {
         let index = self.promoted_offsets.partition_point(|range| range.end <= batch.base_offset);
         if self.promoted_offsets.get(index).is_some_and(|range| range.contains(&batch.base_offset))
         {
             return Ok(());
         }
-        let decoded = batch.decode().map_err(convert_batch_error)?;
-        let mut unverified_partition = self.other_partition;
-        for record in decoded.iter() {
+        for record in batch.decode().map_err(convert_batch_error)?.iter() {
             let record = record.map_err(convert_batch_error)?;
-            if let Some(key) = record.key
-                && let Some(&KeyWrite { fork_offset, parent_offset }) = self.writes.get(key)
-                && record.offset >= parent_offset
-            {
-                if let Some((partition, counts)) = unverified_partition.take() {
-                    let mut keys = decoded.iter().map_while(|r| r.ok()).filter_map(|r| r.key);
-                    if !keys.all(|key| counts.is_default_partition(key, partition)) {
-                        return Ok(());
-                    }
+            let Some(key) = record.key.filter(|_| record.offset >= first_offset) else { continue };
+            let fork_offset = match self.writes.get(key).copied() {
+                Some(write) if record.offset >= write.parent_offset => {
+                    self.writes.remove(key);
+                    write.fork_offset
                 }
-                self.writes.remove(key);
-                self.conflict_count += 1;
-                if self.conflicts.len() < MAX_LISTED_CONFLICTS {
-                    let key = Blob::copy_prefix(key, MAX_LISTED_KEY_BYTES);
-                    self.conflicts.push(Conflict {
-                        key,
-                        fork_offset,
-                        parent_offset: record.offset,
-                    });
-                }
+                _ if self.hashed_keys.as_mut().is_some_and(|keys| keys.take_key(key)) => -1,
+                _ => continue,
+            };
+            self.conflict_count += 1;
+            if self.conflicts.len() < MAX_LISTED_CONFLICTS {
+                let key = Blob::copy_prefix(key, MAX_LISTED_KEY_BYTES);
+                self.conflicts.push(Conflict { key, fork_offset, parent_offset: record.offset });
             }
         }
         Ok(())

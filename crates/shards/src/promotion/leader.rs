@@ -1,53 +1,60 @@
 //! Checks or promotes the partitions of a fork that this node leads.
 
-use std::hash::{DefaultHasher, Hash, Hasher};
 use std::ops::Range;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use bytes::Bytes;
 use forklog_api::{
     ConflictCheck, MAX_PROMOTED_BYTES, OffsetRange, PartitionPromotion, PartitionState,
 };
 use forklog_cluster::protocol::{
-    END_LEASE_DURATION, Fencing, KeyList, KeySearch, PartitionAddress, PartitionAnswer,
-    PartitionResult, PartitionTask, PromotionQuery, truncate_conflicts,
+    END_LEASE_DURATION, Fencing, KeyList, PartitionAddress, PartitionAnswer, PartitionResult,
+    PartitionTask, PromotionQuery, truncate_conflicts,
 };
 use forklog_cluster::{RequestError, Result, TrafficClass};
 use forklog_core::fork::Prefix;
 use forklog_core::shard::{
-    AppendError, AppendItem, LogSource, Promotion, PromotionCommand, Shard, ShardCommand,
+    AppendError, AppendItem, LogSource, PromotionCommand, Shard, ShardCommand,
 };
 use forklog_core::{LogId, ShardId, TopicId};
+use forklog_kafka::partitioner::compute_key_hash;
 use forklog_kafka::protocol::ResponseError;
 use forklog_logs::{PartitionReader, ShardAccess};
 use futures::future::{join_all, try_join_all};
 use tokio::time::{Instant, timeout_at};
 
 use super::commit::Committer;
-use super::conflicts::{ConflictFinder, KeyWrite};
+use super::conflicts::{ConflictFinder, HashedKeys, merge_hashes, sort_hashes};
 use super::own_records::OwnRecords;
 use super::scan::ParentScan;
 use crate::machine::ShardMachine;
-use crate::promotion_resources::ScanId;
+use crate::promotion_resources::{RecordSummary, ScanId};
 use crate::service::ShardService;
+
+/// A check that has run this long may not finish in its request, so it keeps its summaries.
+const MIN_SUMMARIZED_CHECK_DURATION: Duration = Duration::from_millis(500);
 
 /// A fork's tail at one moment.
 #[derive(Clone)]
 struct TailState {
     pending_offsets: Range<i64>,
-    promotions: Vec<Promotion>,
+    /// The parent's offsets of each promotion.
+    promoted_offsets: Vec<Range<i64>>,
     last_pending_time_ms: Option<i64>,
 }
 
-struct PartitionWork<'a> {
-    service: &'a ShardService,
-    query: &'a PromotionQuery,
+pub(super) struct PartitionWork<'a> {
+    pub service: &'a ShardService,
+    pub query: &'a PromotionQuery,
     shard_id: ShardId,
-    task: &'a PartitionTask,
-    deadline: Instant,
+    pub task: &'a PartitionTask,
+    pub deadline: Instant,
     /// The pending bytes that all tasks of the query have read.
     pending_bytes: &'a AtomicU64,
+    /// The sorted hashes of the query's key scope.
+    pub scope_hashes: &'a OnceLock<Arc<Vec<u64>>>,
 }
 
 fn get_own_source(fork_id: TopicId, parent: &LogSource) -> LogSource {
@@ -58,29 +65,31 @@ fn get_own_source(fork_id: TopicId, parent: &LogSource) -> LogSource {
 fn read_tail(shard: &Shard, source: &LogSource, catalog_index: u64) -> Result<Option<TailState>> {
     // It tells a deleted tail from one that was never written.
     shard.get_offsets(source, catalog_index)?;
-    let promotions = shard.get_promotions(source.log_id).to_vec();
+    let promotions = shard.get_promotions(source.log_id);
     let tail = shard.get_unpromoted_offsets(source.log_id);
     let tail = tail.filter(|offsets| !offsets.is_empty() || !promotions.is_empty());
     let last_pending_time_ms = shard.get_last_unpromoted_time_ms(source.log_id);
-    Ok(tail.map(|pending_offsets| TailState { pending_offsets, promotions, last_pending_time_ms }))
+    let promoted_offsets = promotions.iter().map(|p| p.parent_offsets.clone()).collect();
+    Ok(tail.map(|pending_offsets| TailState {
+        pending_offsets,
+        promoted_offsets,
+        last_pending_time_ms,
+    }))
 }
 
 fn convert_offsets(offsets: &Range<i64>) -> OffsetRange {
     OffsetRange { start_offset: offsets.start, end_offset: offsets.end }
 }
 
-async fn fence_promotions(
+/// Stops the attempts that started up to `catalog_index`.
+pub(crate) async fn fence_promotions(
     service: &ShardService,
-    query: &PromotionQuery,
+    shard_id: ShardId,
     catalog_index: u64,
+    fork_log_ids: Vec<LogId>,
 ) -> Result<()> {
-    let get_log_id = |task: &PartitionTask| get_own_source(query.fork_id, &task.parent).log_id;
-    let commits = query.shards.iter().map(|(shard_id, tasks)| async move {
-        let fork_log_ids = tasks.iter().map(get_log_id).collect();
-        let command = ShardCommand::FencePromotions { catalog_index, fork_log_ids };
-        service.commit_to_shard(TrafficClass::Fork.get_priority(), *shard_id, &command).await
-    });
-    try_join_all(Vec::from_iter(commits)).await.map(drop)
+    let command = ShardCommand::FencePromotions { catalog_index, fork_log_ids };
+    service.commit_to_shard(TrafficClass::Fork.get_priority(), shard_id, &command).await.map(drop)
 }
 
 pub async fn answer_promotion_query(
@@ -89,18 +98,29 @@ pub async fn answer_promotion_query(
 ) -> Result<Vec<PartitionAnswer>> {
     let (query, deadline) = (&query, Instant::now() + query.timeout);
     if let Some(Fencing::Raise { catalog_index }) = query.fencing {
-        fence_promotions(service, query, catalog_index).await?;
+        let get_log_id = |task: &PartitionTask| get_own_source(query.fork_id, &task.parent).log_id;
+        let commits = query.shards.iter().map(|(shard_id, tasks)| {
+            let fork_log_ids = tasks.iter().map(get_log_id).collect();
+            fence_promotions(service, *shard_id, catalog_index, fork_log_ids)
+        });
+        try_join_all(Vec::from_iter(commits)).await?;
     }
     let answer_shard = |(shard_id, tasks): (ShardId, &'_ Vec<PartitionTask>)| {
-        let sources =
-            Vec::from_iter(tasks.iter().map(|task| get_own_source(query.fork_id, &task.parent)));
-        let catalog_index = query.fork_catalog_index;
+        let parents = Vec::from_iter(tasks.iter().map(|task| task.parent.clone()));
+        let PromotionQuery { fork_id, fork_catalog_index, parent_catalog_index, .. } = *query;
         let read_tails = move |machine: &mut ShardMachine, _| {
-            Vec::from_iter(sources.iter().map(|s| read_tail(&machine.shard, s, catalog_index)))
+            let read_partition = |parent: &LogSource| {
+                let own_source = get_own_source(fork_id, parent);
+                let parent_offsets = machine.shard.get_offsets(parent, parent_catalog_index).ok();
+                // An unresolved prefix has only a bound of its end.
+                let parent_end = parent_offsets.map(|offsets| offsets.end);
+                Ok((read_tail(&machine.shard, &own_source, fork_catalog_index)?, parent_end))
+            };
+            Vec::<Result<_>>::from_iter(parents.iter().map(read_partition))
         };
         service.host.read_confirmed(TrafficClass::Fork.get_priority(), shard_id, read_tails)
     };
-    let pending_bytes = &AtomicU64::new(0);
+    let (pending_bytes, scope_hashes) = (&AtomicU64::new(0), &OnceLock::new());
     let mut answers = Vec::new();
     let reads =
         join_all(query.shards.iter().map(|(shard_id, tasks)| answer_shard((*shard_id, tasks))));
@@ -114,12 +134,14 @@ pub async fn answer_promotion_query(
                 task,
                 deadline,
                 pending_bytes,
+                scope_hashes,
             };
+            let (tail, parent_end) = tail?;
             if let Some(search) = &task.search {
-                let promotions = tail?.map(|tail| tail.promotions).unwrap_or_default();
-                return Box::pin(work.run_search(search, &promotions)).await.map(Some);
+                let promoted_offsets = tail.map(|tail| tail.promoted_offsets).unwrap_or_default();
+                return work.run_search(search, promoted_offsets, parent_end).await.map(Some);
             }
-            let Some(tail) = tail? else { return Ok(None) };
+            let Some(tail) = tail else { return Ok(None) };
             Box::pin(work.run(tail)).await.map(Some)
         }));
     }
@@ -133,7 +155,7 @@ pub async fn answer_promotion_query(
 }
 
 impl<'a> PartitionWork<'a> {
-    fn create_reader(&self, source: LogSource) -> PartitionReader<'a> {
+    pub fn create_reader(&self, source: LogSource) -> PartitionReader<'a> {
         let catalog_index = match source.log_id.owner_id == self.query.fork_id {
             true => self.query.fork_catalog_index,
             false => self.query.parent_catalog_index,
@@ -147,7 +169,7 @@ impl<'a> PartitionWork<'a> {
         })
     }
 
-    fn create_scan(
+    pub fn create_scan(
         &self,
         parent: PartitionReader<'a>,
         finder: ConflictFinder,
@@ -158,12 +180,13 @@ impl<'a> PartitionWork<'a> {
             reader: parent,
             continuous_fork_id: self.task.is_continuous.then_some(self.query.fork_id),
             finder,
+            stops_at_conflict: false,
             offset,
             deadline: self.deadline,
         }
     }
 
-    async fn get_parent_offsets(&self, parent: &PartitionReader<'_>) -> Result<Range<i64>> {
+    pub async fn get_parent_offsets(&self, parent: &PartitionReader<'_>) -> Result<Range<i64>> {
         let get_offsets = |access: ShardAccess, log: &PartitionAddress| {
             Ok(access.shard.get_offsets(&log.source, log.catalog_index)?)
         };
@@ -184,11 +207,7 @@ impl<'a> PartitionWork<'a> {
         let own_offsets = start..self.task.own_end.unwrap_or(end).max(start);
         let mut report = PartitionPromotion {
             partition: self.task.parent.log_id.partition,
-            promoted_ranges: tail
-                .promotions
-                .iter()
-                .map(|p| convert_offsets(&p.parent_offsets))
-                .collect(),
+            promoted_ranges: tail.promoted_offsets.iter().map(convert_offsets).collect(),
             pending_record_count: own_offsets.end - start,
             ..PartitionPromotion::default()
         };
@@ -208,73 +227,6 @@ impl<'a> PartitionWork<'a> {
                 };
         }
         Ok(PartitionResult { report, own_end: own_offsets.end, keys })
-    }
-
-    async fn run_search(
-        &self,
-        search: &KeySearch,
-        promotions: &[Promotion],
-    ) -> Result<PartitionResult> {
-        let partition = self.task.parent.log_id.partition;
-        let mut report = PartitionPromotion { partition, ..PartitionPromotion::default() };
-        let permits = &self.service.promotions.partition_permits;
-        if let Ok(_permit) = timeout_at(self.deadline, permits.acquire()).await {
-            report.state = match self.search_keys(search, promotions, &mut report).await {
-                Err(error) if error.is(ResponseError::PolicyViolation) => {
-                    report.reason = Some(error.message);
-                    PartitionState::Refused
-                }
-                state => state?,
-            };
-        }
-        Ok(PartitionResult { report, own_end: 0, keys: KeyList::default() })
-    }
-
-    /// A refusal is the error POLICY_VIOLATION.
-    async fn search_keys(
-        &self,
-        search: &KeySearch,
-        promotions: &[Promotion],
-        report: &mut PartitionPromotion,
-    ) -> Result<PartitionState> {
-        let fork_point = self
-            .create_reader(search.fork.clone())
-            .resolve_source()
-            .await?
-            .address
-            .source
-            .prefix
-            .end;
-        let parent = self.create_reader(self.task.parent.clone()).resolve_source().await?;
-        let mut hasher = DefaultHasher::new();
-        (&search.keys, search.partition_counts).hash(&mut hasher);
-        let scan_id = ScanId::SearchHash(search.fork.log_id, hasher.finish());
-        let mut offset = self.service.promotions.get_scanned_offset(&scan_id).unwrap_or(fork_point);
-        if fork_point == 0 && !self.task.is_continuous {
-            // A partition that was not inherited can have been trimmed before the fork existed.
-            offset = offset.max(self.get_parent_offsets(&parent).await?.start);
-        }
-        // Partitions have no common order, so a write has seen only the records below `fork_point`.
-        let write = KeyWrite { fork_offset: -1, parent_offset: fork_point };
-        let finder = ConflictFinder {
-            writes: search.keys.decode_keys().into_iter().map(|key| (key.into(), write)).collect(),
-            promoted_offsets: promotions.iter().map(|p| p.parent_offsets.clone()).collect(),
-            other_partition: Some((report.partition, search.partition_counts)),
-            ..ConflictFinder::default()
-        };
-        let mut scan = self.create_scan(parent, finder, offset);
-        let is_complete = scan.check_committed().await?;
-        if let Some(conflict) = scan.finder.conflicts.first() {
-            report.conflict_count = scan.finder.conflict_count;
-            return Err(RequestError::refused(format!(
-                "the parent has since received {} of the keys that the fork wrote to other partitions, first \"{}\" at offset {}: their writers use different partitioners or partition counts",
-                report.conflict_count,
-                conflict.key.escape_ascii(),
-                conflict.parent_offset
-            )));
-        }
-        self.service.promotions.set_scanned_offset(scan_id, scan.offset);
-        Ok(if is_complete { PartitionState::Ready } else { PartitionState::Unchecked })
     }
 
     /// Another request's promotion of the same records looks like a conflict.
@@ -303,31 +255,53 @@ impl<'a> PartitionWork<'a> {
         keys: &mut KeyList,
     ) -> Result<PartitionState> {
         let fork = self.create_reader(get_own_source(self.query.fork_id, &self.task.parent));
+        let fork_log_id = fork.address.source.log_id;
+        let parent = self.create_reader(self.task.parent.clone()).resolve_source().await?;
+        let parent_item =
+            AppendItem::new(&parent.address.source, self.query.parent_catalog_index, &Bytes::new());
+        self.check_limits(fork_log_id, parent_item.clone()).await?;
         let target = self.service.directory.revalidate(self.task.parent.log_id.owner_id).await?;
+        let scan_id = ScanId::OwnOffsets(fork_log_id, own_offsets.clone());
+        let summary_id = (fork_log_id, own_offsets.clone(), target.get_max_batch_size());
+        let (resources, is_check) = (&self.service.promotions, self.task.own_end.is_none());
+        let is_summarized = is_check && self.query.key_scope.is_some();
+        if let Some(summary) = resources.get_summary(&summary_id).filter(|_| is_summarized)
+            && let Some(state) = self.resume_check(&summary, tail, &parent, &scan_id).await?
+        {
+            if self.add_pending_bytes(report, summary.byte_count) {
+                *keys = summary.key_hashes;
+            }
+            return Ok(state);
+        }
+
         let mut records =
             OwnRecords::read(self.service, &fork, own_offsets.clone(), &target).await?;
-        report.pending_bytes = records.get_byte_count();
-        let earlier_bytes = self.pending_bytes.fetch_add(report.pending_bytes, Ordering::Relaxed);
-        // Above `MAX_PROMOTED_BYTES`, the coordinator refuses the promotion and needs no keys.
-        if self.query.check == ConflictCheck::Keys
-            && self.task.own_end.is_none()
-            && earlier_bytes <= MAX_PROMOTED_BYTES
-        {
-            *keys = KeyList::new(&Vec::from_iter(records.finder.writes.keys().map(|key| &**key)));
+        let needs_keys = self.add_pending_bytes(report, records.get_byte_count());
+        let own_keys = records.finder.writes.keys().map(|key| &**key);
+        if is_summarized {
+            let key_hashes = KeyList::from_hashes(&sort_hashes(own_keys.map(compute_key_hash)));
+            if needs_keys {
+                *keys = key_hashes.clone();
+            }
+            if Instant::now() + self.query.timeout > self.deadline + MIN_SUMMARIZED_CHECK_DURATION {
+                let summary = RecordSummary {
+                    byte_count: records.get_byte_count(),
+                    parent_offset: records.parent_offset,
+                    first_scanned_offset: records.finder.get_first_offset(),
+                    key_hashes,
+                };
+                resources.insert_summary(&self.service.cluster, summary_id, summary);
+            }
+        } else if is_check && needs_keys {
+            *keys = KeyList::new(&Vec::from_iter(own_keys));
         }
-        let parent = self.create_reader(self.task.parent.clone()).resolve_source().await?;
-        records.finder.promoted_offsets =
-            tail.promotions.iter().map(|p| p.parent_offsets.clone()).collect();
+        records.finder.promoted_offsets = tail.promoted_offsets.clone();
         let command = PromotionCommand {
             append_time_ms: self.service.cluster.gossip.get_view().clock.get_append_time_ms(),
-            fork_log_id: fork.address.source.log_id,
+            fork_log_id,
             own_offsets,
-            parent: AppendItem::new(
-                &parent.address.source,
-                self.query.parent_catalog_index,
-                &Bytes::new(),
-            ),
-            expected_offset: self.check_unchanged(&parent, &records).await?,
+            parent: parent_item,
+            expected_offset: self.check_unchanged(&parent, records.parent_offset, tail).await?,
             staged: None,
         };
         let first_offset = records.finder.get_first_offset();
@@ -336,7 +310,6 @@ impl<'a> PartitionWork<'a> {
             return self.promote(command, records, None, report).await;
         };
 
-        let scan_id = ScanId::OwnOffsets(command.fork_log_id, command.own_offsets.clone());
         let offset = self.service.promotions.get_scanned_offset(&scan_id).unwrap_or(first_offset);
         let mut scan = self.create_scan(parent, std::mem::take(&mut records.finder), offset);
         let state = match scan.check_committed().await {
@@ -357,19 +330,68 @@ impl<'a> PartitionWork<'a> {
         state
     }
 
+    /// Returns whether the coordinator needs the partition's keys. Above `MAX_PROMOTED_BYTES`, it
+    /// refuses the promotion.
+    fn add_pending_bytes(&self, report: &mut PartitionPromotion, byte_count: u64) -> bool {
+        report.pending_bytes = byte_count;
+        let earlier_bytes = self.pending_bytes.fetch_add(byte_count, Ordering::Relaxed);
+        self.query.check == ConflictCheck::Keys && earlier_bytes <= MAX_PROMOTED_BYTES
+    }
+
+    async fn check_limits(&self, fork_log_id: LogId, parent: AppendItem) -> Result<()> {
+        let check = move |machine: &mut ShardMachine| {
+            machine.shard.check_promotion_limits(fork_log_id, &parent)
+        };
+        let priority = TrafficClass::Fork.get_priority();
+        self.service.access_shard(priority, self.shard_id, check).await?.map_err(convert_refusal)
+    }
+
+    /// Checks records by their summary. Returns `None` if the parent has one of their keys, since
+    /// only the records tell whether that is a conflict.
+    async fn resume_check(
+        &self,
+        summary: &RecordSummary,
+        tail: &TailState,
+        parent: &PartitionReader<'a>,
+        scan_id: &ScanId,
+    ) -> Result<Option<PartitionState>> {
+        self.check_unchanged(parent, summary.parent_offset, tail).await?;
+        let Some(first_offset) =
+            summary.first_scanned_offset.filter(|_| self.query.check == ConflictCheck::Keys)
+        else {
+            return Ok(Some(PartitionState::Ready));
+        };
+        let hashes = merge_hashes([&summary.key_hashes]);
+        let finder = ConflictFinder {
+            hashed_keys: Some(HashedKeys::new(hashes, KeyList::default())),
+            promoted_offsets: tail.promoted_offsets.clone(),
+            ..ConflictFinder::default()
+        };
+        let offset = self.service.promotions.get_scanned_offset(scan_id).unwrap_or(first_offset);
+        let parent = self.create_reader(LogSource::clone(&parent.address.source));
+        let mut scan = self.create_scan(parent, finder, offset);
+        scan.stops_at_conflict = true;
+        let is_complete = scan.check_committed().await?;
+        if scan.finder.conflict_count > 0 {
+            return Ok(None);
+        }
+        self.service.promotions.set_scanned_offset(scan_id.clone(), scan.offset);
+        Ok(Some(if is_complete { PartitionState::Ready } else { PartitionState::Unchecked }))
+    }
+
     /// Returns the offset at which the parent must end, if the check is for an unchanged one.
     async fn check_unchanged(
         &self,
         parent: &PartitionReader<'_>,
-        records: &OwnRecords,
+        seen_offset: Option<i64>,
+        tail: &TailState,
     ) -> Result<Option<i64>> {
         let Some(seen_offset) =
-            records.parent_offset.filter(|_| self.query.check == ConflictCheck::Unchanged)
+            seen_offset.filter(|_| self.query.check == ConflictCheck::Unchanged)
         else {
             return Ok(None);
         };
-        let promoted =
-            records.finder.promoted_offsets.iter().filter(|range| range.start >= seen_offset);
+        let promoted = tail.promoted_offsets.iter().filter(|range| range.start >= seen_offset);
         let expected_offset =
             seen_offset + promoted.map(|range| range.end - range.start).sum::<i64>();
         let offsets = self.get_parent_offsets(parent).await?;
@@ -411,12 +433,20 @@ impl<'a> PartitionWork<'a> {
             Err(AppendError::UnexpectedOffset { expected_offset, end_offset }) => {
                 return Err(create_change_refusal(expected_offset, end_offset));
             }
-            result => result?.base_offset,
+            result => result.map_err(convert_refusal)?.base_offset,
         };
         let end_offset = start_offset + std::mem::take(&mut report.pending_record_count);
         report.promoted_ranges.push(OffsetRange { start_offset, end_offset });
         report.pending_bytes = 0;
         Ok(PartitionState::Promoted)
+    }
+}
+
+/// No repetition of a promotion passes the limit on runs.
+fn convert_refusal(error: AppendError) -> RequestError {
+    match error {
+        AppendError::TooManyRuns => RequestError::refused(format!("in the parent, {error}")),
+        error => error.into(),
     }
 }
 

@@ -5,5 +5,7 @@ mod conflicts;
 mod leader;
 mod own_records;
 mod scan;
+mod search;
 
 pub use self::leader::answer_promotion_query;
+pub(crate) use self::leader::fence_promotions;

@@ -54,6 +54,13 @@ fn create_size_error(size: String) -> RequestError {
     RequestError::refused(message)
 }
 
+/// A lower bound of the encoded size of `record`.
+fn get_min_size(record: &Record) -> u64 {
+    let get_length = |field: Option<&[u8]>| 1 + field.map_or(0, <[u8]>::len);
+    let headers = record.headers.clone().map(|h| get_length(Some(h.key)) + get_length(h.value));
+    (get_length(record.key) + get_length(record.value) + headers.sum::<usize>()) as u64
+}
+
 impl OwnRecords {
     /// The source of `reader` has no prefix, so it reads the tail at its own offsets.
     pub async fn read(
@@ -97,6 +104,11 @@ impl OwnRecords {
         for record in decoded.iter() {
             let record = record.map_err(convert_batch_error)?;
             let fork_offset = run.fork_offset + (record.offset - run.own_offsets.start);
+            // A record can have 64 MiB, which must not be copied.
+            let byte_count = self.byte_count + get_min_size(&record);
+            if byte_count > MAX_PROMOTED_PARTITION_BYTES {
+                return Err(create_size_error(format!("at least {byte_count} bytes")));
+            }
             if let Some(key) = record.key {
                 self.finder.writes.insert(key.into(), KeyWrite { fork_offset, parent_offset });
             }
@@ -115,18 +127,17 @@ impl OwnRecords {
 
     fn add_record(&mut self, record: Record, codec: Compression, parent: &Target) -> Result<()> {
         let Record { timestamp, key, value, headers, .. } = record;
-        let headers = Vec::from_iter(headers);
         let max_size = parent.get_max_batch_size().saturating_sub(MAX_CODEC_OVERHEAD_BYTES);
         let max_size = max_size.min(BATCH_BYTES);
         let mut single = BatchBuilder::new();
-        single.append_record(timestamp, key, value, &headers);
+        single.append_record_from(timestamp, key, value, headers.clone());
         match self.builders.last_mut() {
             Some((builder, _))
                 if builder.get_size() + single.get_size() <= max_size
                     && builder.accepts_timestamp(timestamp) =>
             {
                 let earlier_size = builder.get_size();
-                builder.append_record(timestamp, key, value, &headers);
+                builder.append_record_from(timestamp, key, value, headers);
                 self.byte_count += (builder.get_size() - earlier_size) as u64;
             }
             _ => {

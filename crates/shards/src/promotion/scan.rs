@@ -18,7 +18,7 @@ use forklog_logs::{PartitionReader, PendingOutput, ReadPlan};
 use forklog_replication::{ReplicaError, Replicas};
 use tokio::time::{Instant, sleep};
 
-use super::conflicts::ConflictFinder;
+use super::conflicts::{ConflictFinder, skip_promoted_offsets};
 use super::own_records::{READ_BYTES, read_paced};
 use crate::appender::propose_entry;
 use crate::machine::ShardMachine;
@@ -55,6 +55,8 @@ pub(crate) struct ParentScan<'a> {
     /// The fork, if it is continuous. It pins what retention has passed, up to where it was stopped.
     pub continuous_fork_id: Option<forklog_core::TopicId>,
     pub finder: ConflictFinder,
+    /// Whether the first conflict ends the scan. Otherwise it counts them.
+    pub stops_at_conflict: bool,
     /// The parent's committed records below it were examined.
     pub offset: i64,
     pub deadline: Instant,
@@ -104,13 +106,15 @@ impl ParentScan<'_> {
     async fn examine_committed(&mut self) -> Result<Option<LogPosition>> {
         let mut target = None;
         while Instant::now() < self.deadline {
+            self.offset = skip_promoted_offsets(&self.finder.promoted_offsets, self.offset);
             let (offsets, position, plan) = self.plan_read().await?;
             let (end_offset, position) = *target.get_or_insert((offsets.end, position));
             for batch in read_paced(&self.reader, plan).await? {
-                self.finder.examine_batch(&batch)?;
+                self.finder.examine_batch(&batch, self.offset)?;
                 self.offset = batch.get_end_offset();
             }
-            if self.offset >= end_offset || self.finder.writes.is_empty() {
+            let is_stopped = self.stops_at_conflict && self.finder.conflict_count > 0;
+            if self.offset >= end_offset || !self.finder.has_keys() || is_stopped {
                 return Ok(Some(position));
             }
             tokio::task::yield_now().await;

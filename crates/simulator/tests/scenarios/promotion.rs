@@ -1,5 +1,7 @@
 //! Promotion of a fork's own records into its parent.
 
+mod checks;
+
 use std::cell::Cell;
 use std::time::Duration;
 
@@ -502,7 +504,7 @@ fn conflict_between_writers_with_different_default_partitioners_is_refused() {
 }
 
 #[test]
-fn key_in_another_partition_is_no_conflict_if_either_writer_uses_explicit_partitions() {
+fn key_in_another_partition_is_a_conflict_if_either_writer_uses_explicit_partitions() {
     let [murmur2, crc32] = select_default_partitions();
     for explicit_name in [FORK, "wide"] {
         run_scenario(async |scenario| {
@@ -513,7 +515,7 @@ fn key_in_another_partition_is_no_conflict_if_either_writer_uses_explicit_partit
                 let records = if name == explicit_name { &records[..] } else { &records[..1] };
                 scenario.append_keyed_to(&TopicPartition::new(name, index), records).await?;
             }
-            scenario.expect_status(FORK, ConflictCheck::Keys, PromotionStatus::Promoted).await?;
+            scenario.expect_status(FORK, ConflictCheck::Keys, PromotionStatus::Refused).await?;
             Ok(())
         });
     }

@@ -3,11 +3,12 @@
 use std::time::Duration;
 
 use forklog_api::{
-    AdminRequest, AdminResponse, FORK_PROMOTE_ENABLE, PromotionReport, PromotionRequest,
-    PromotionStatus,
+    AdminErrorKind, AdminRequest, AdminResponse, FORK_PROMOTE_ENABLE, PromotionReport,
+    PromotionRequest, PromotionStatus,
 };
 use forklog_client::{Client, ClientConfig, Connection, OffsetQuery, TopicPartition};
 use futures::future::join;
+use serde_json::json;
 use tokio::time::sleep;
 
 use super::Sender;
@@ -93,7 +94,12 @@ fn promotion_that_is_delayed_between_nodes_appends_nothing_after_its_retry_was_r
                 report
             };
             let report = join(promote_fork(&sender.connection, name, None), refuse_retry).await.1?;
-            assert_eq!(report.status, PromotionStatus::Refused);
+            // The delayed attempt can append between the retry's check and its fence.
+            if (report.status, report.promoted_record_count)
+                != (PromotionStatus::PromotedWithConflict, 1)
+            {
+                assert_eq!(report.status, PromotionStatus::Refused);
+            }
             expected_count += report.promoted_record_count as usize;
             scenario.check_records(TOPIC, vec![0; expected_count]).await?;
         }
@@ -128,8 +134,53 @@ fn promotion_that_is_delayed_between_nodes_appends_nothing_after_its_retry_got_a
                 let request = PromotionRequest { name: name.into(), ..Default::default() };
                 let error = client.promote_fork(&request).await.unwrap_err();
                 assert!(!error.is_retriable(), "{error}");
-                // An entry that was proposed before a drop is not fenced.
-                sleep(Duration::from_millis(if is_dropped { MAX_DELAY_MS } else { 0 })).await;
+                let record_ids = scenario.read_records(TOPIC).await;
+                network.heal_links(0.0);
+                record_ids
+            };
+            let expected =
+                join(promote_fork(&sender.connection, name, None), refuse_retry).await.1?;
+            sleep(Duration::from_secs(1)).await;
+            scenario.check_records(TOPIC, expected).await?;
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn promotion_that_is_delayed_between_nodes_appends_nothing_after_its_caller_lost_the_fork() {
+    run_scenario(async |scenario| {
+        scenario.enable_promotion(TOPIC).await?;
+        let settings = json!({"role": "service", "grants": {"read": [TOPIC], "write": [TOPIC]}});
+        let reviewer = scenario.create_user("reviewer", settings).await?;
+        let (leader, [coordinator, other_node]) = scenario.get_roles().await?;
+        let network = scenario.cluster.get_network();
+        for delay_ms in 0..MAX_DELAY_MS {
+            let name = &format!("{FORK}-{delay_ms}");
+            let change_shares = async |added: &[&str], removed: &[&str]| {
+                let request = json!({"name": name, "added_users": added, "removed_users": removed});
+                let request = serde_json::from_value(json!({"share_fork": request}))?;
+                forklog_simulator::wait_until(TIMEOUT, async || {
+                    Ok(scenario.connect(other_node).await?.execute_admin(&request).await?)
+                })
+                .await
+            };
+            scenario.create_fork(name, TOPIC).await?;
+            scenario.append_records(name, 0..1).await?;
+            change_shares(&["reviewer"], &[]).await?;
+            let sender = Sender::connect(&reviewer, coordinator).await?;
+            let refuse_retry = async {
+                sleep(Duration::from_millis(delay_ms)).await;
+                network.block_link(&coordinator.host, &leader.host);
+                change_shares(&[], &["reviewer"]).await?;
+                forklog_simulator::wait_until(TIMEOUT, async || {
+                    let result =
+                        promote_fork(&reviewer.connect(other_node).await?, name, None).await;
+                    let error = anyhow::Error::from(result.unwrap_err());
+                    let is_final = get_error_kind(&error) == Some(AdminErrorKind::NotFound);
+                    if is_final { Ok(()) } else { Err(error) }
+                })
+                .await?;
                 let record_ids = scenario.read_records(TOPIC).await;
                 network.heal_links(0.0);
                 record_ids
@@ -168,7 +219,9 @@ fn promotion_reports_each_conflict_in_another_partition_that_precedes_its_append
                 join(promote_fork(&connection, name, None), write_conflict).await;
             let report = report?;
             if later_end_offset? == end_offset {
-                assert_eq!((report.status, report.conflict_count), (PromotionStatus::Refused, 1));
+                let statuses = [PromotionStatus::Refused, PromotionStatus::PromotedWithConflict];
+                let expected_status = statuses[report.promoted_record_count as usize];
+                assert_eq!((report.status, report.conflict_count), (expected_status, 1));
             }
             assert_eq!(read_end().await?, end_offset + report.promoted_record_count);
         }

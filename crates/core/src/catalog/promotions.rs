@@ -1,0 +1,128 @@
+//! The last promotion that has started in each fork. With the shards' counts of promoted records, it
+//! tells whether that promotion is partial, and it names the attempts that a final error must stop.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+
+use super::checkpoint::Key;
+use super::{Catalog, CatalogResult};
+use crate::{Placement, TopicId};
+
+/// Of dropped forks. Their attempts can be in flight only for seconds.
+const MAX_DROPPED_COUNT: usize = 4096;
+const MAX_SENDER_COUNT: usize = 8;
+
+/// An attempt that is about to append.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PromotionStart {
+    pub fork_id: TopicId,
+    pub sender_name: String,
+    pub request_digest: Option<u64>,
+    /// The fork's own records that are in the parent.
+    pub promoted_record_count: i64,
+    /// Those that are once the attempt has finished.
+    pub final_record_count: i64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct StartedPromotion {
+    pub fork_id: TopicId,
+    pub placement: Placement,
+    fork_name: String,
+    request_digest: Option<u64>,
+    /// The promoted records before its first attempt, and after its last.
+    record_counts: (i64, i64),
+    /// The latest principals that have started an attempt, with its catalog index, ascending.
+    senders: Vec<(String, u64)>,
+}
+
+impl StartedPromotion {
+    /// Whether only some of its records are among the fork's `promoted_record_count`.
+    pub fn is_partial(&self, promoted_record_count: i64) -> bool {
+        (self.record_counts.0 + 1..self.record_counts.1).contains(&promoted_record_count)
+    }
+
+    /// Whether an attempt of the request with `request_digest` has appended records.
+    pub fn has_appended_for(&self, request_digest: u64, promoted_record_count: i64) -> bool {
+        self.request_digest == Some(request_digest) && self.record_counts.0 < promoted_record_count
+    }
+
+    /// The catalog index of the last attempt of `sender_name`.
+    pub fn find_start_index(&self, sender_name: &str) -> Option<u64> {
+        self.senders.iter().find(|(name, _)| name == sender_name).map(|(_, index)| *index)
+    }
+
+    fn get_eviction_key(&self) -> (u64, TopicId) {
+        (self.senders.last().map_or(0, |(_, index)| *index), self.fork_id)
+    }
+}
+
+#[derive(Default)]
+pub(super) struct StartedPromotions {
+    by_fork: BTreeMap<TopicId, StartedPromotion>,
+    /// (last start index, fork) of the dropped forks.
+    dropped: BTreeSet<(u64, TopicId)>,
+}
+
+impl Catalog {
+    pub fn get_started_promotion(&self, fork_id: TopicId) -> Option<&StartedPromotion> {
+        self.promotions.by_fork.get(&fork_id)
+    }
+
+    /// Those of the live and the dropped forks named `fork_name`.
+    pub fn list_started_promotions(&self, fork_name: &str) -> Vec<StartedPromotion> {
+        let dropped_ids = self.promotions.dropped.iter().map(|(_, fork_id)| fork_id);
+        let fork_ids = dropped_ids.chain(self.fork_ids.get(fork_name));
+        let promotions = fork_ids.filter_map(|fork_id| self.get_started_promotion(*fork_id));
+        promotions.filter(|promotion| promotion.fork_name == fork_name).cloned().collect()
+    }
+
+    pub(super) fn start_promotion(&mut self, start: PromotionStart) -> CatalogResult {
+        let PromotionStart { fork_id, sender_name, request_digest, .. } = start;
+        let fork = &self.forks.get(&fork_id).ok_or(super::CatalogError::NotFound)?.descriptor;
+        let mut record_counts = (start.promoted_record_count, start.final_record_count);
+        let mut senders = Vec::new();
+        if let Some(earlier) = self.promotions.by_fork.remove(&fork_id) {
+            // The attempt resumes the earlier promotion, or runs beside it.
+            if record_counts.0 < earlier.record_counts.1 {
+                let (first_count, final_count) = earlier.record_counts;
+                record_counts = (first_count, final_count.max(record_counts.1));
+            }
+            senders = earlier.senders;
+        }
+        senders.retain(|(name, _)| *name != sender_name);
+        senders.push((sender_name, self.counters.index));
+        senders.drain(..senders.len().saturating_sub(MAX_SENDER_COUNT));
+        let (placement, fork_name) = (fork.placement, fork.name.clone());
+        self.insert_promotion(StartedPromotion {
+            fork_id,
+            placement,
+            fork_name,
+            request_digest,
+            record_counts,
+            senders,
+        });
+        self.dirty_keys.insert(Key::Promotion(fork_id));
+        Ok(self.counters.index)
+    }
+
+    pub(super) fn insert_promotion(&mut self, promotion: StartedPromotion) {
+        if !self.forks.contains_key(&promotion.fork_id) {
+            self.promotions.dropped.insert(promotion.get_eviction_key());
+        }
+        self.promotions.by_fork.insert(promotion.fork_id, promotion);
+    }
+
+    /// Keeps the promotion of the dropped fork `fork_id`, in place of the oldest such one.
+    pub(super) fn retire_promotion(&mut self, fork_id: TopicId) {
+        let StartedPromotions { by_fork, dropped } = &mut self.promotions;
+        dropped.extend(by_fork.get(&fork_id).map(StartedPromotion::get_eviction_key));
+        if dropped.len() > MAX_DROPPED_COUNT
+            && let Some((_, oldest_id)) = dropped.pop_first()
+        {
+            by_fork.remove(&oldest_id);
+            self.dirty_keys.insert(Key::Promotion(oldest_id));
+        }
+    }
+}

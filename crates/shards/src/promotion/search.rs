@@ -1,0 +1,138 @@
+//! Searches one partition of the parent for the keys that the fork wrote to other partitions.
+
+use std::hash::{DefaultHasher, Hash, Hasher};
+use std::ops::Range;
+
+use forklog_api::{PartitionPromotion, PartitionState};
+use forklog_cluster::protocol::{KeyList, KeySearch, PartitionAddress, PartitionResult};
+use forklog_cluster::{RequestError, Result};
+use forklog_kafka::partitioner::compute_key_hash;
+use forklog_kafka::protocol::ResponseError;
+use forklog_logs::{PartitionReader, ShardAccess, Target, list_inherited_partitions};
+use tokio::time::timeout_at;
+
+use super::conflicts::{
+    ConflictFinder, HashedKeys, merge_hashes, skip_promoted_offsets, sort_hashes,
+};
+use super::leader::PartitionWork;
+use crate::promotion_resources::ScanId;
+
+impl PartitionWork<'_> {
+    /// `max_parent_end` bounds the parent's end when the query arrived.
+    pub async fn run_search(
+        &self,
+        search: &KeySearch,
+        promoted_offsets: Vec<Range<i64>>,
+        max_parent_end: Option<i64>,
+    ) -> Result<PartitionResult> {
+        let partition = self.task.parent.log_id.partition;
+        let mut report = PartitionPromotion { partition, ..PartitionPromotion::default() };
+        let (resources, prefix) = (&self.service.promotions, &search.fork.prefix);
+        let offset = resources.get_scanned_offset(&self.get_scan_id(search));
+        let offset = offset.or(prefix.end_timestamp.is_none().then_some(prefix.end));
+        let offset = offset.map(|offset| skip_promoted_offsets(&promoted_offsets, offset));
+        if offset.zip(max_parent_end).is_some_and(|(offset, end)| offset >= end) {
+            report.state = PartitionState::Ready;
+        } else if let Ok(_permit) =
+            timeout_at(self.deadline, resources.partition_permits.acquire()).await
+        {
+            let state = Box::pin(self.search_keys(search, promoted_offsets, &mut report)).await;
+            report.state = match state {
+                Err(error) if error.is(ResponseError::PolicyViolation) => {
+                    report.reason = Some(error.message);
+                    PartitionState::Refused
+                }
+                state => state?,
+            };
+        }
+        Ok(PartitionResult { report, own_end: 0, keys: KeyList::default() })
+    }
+
+    fn get_scan_id(&self, search: &KeySearch) -> ScanId {
+        let mut hasher = DefaultHasher::new();
+        (&search.keys, self.query.key_scope.as_ref().map(|scope| scope.digest)).hash(&mut hasher);
+        ScanId::SearchHash(search.fork.log_id, hasher.finish())
+    }
+
+    /// Returns `None` if the query lacks the keys.
+    fn get_searched_keys(&self, search: &KeySearch) -> Option<HashedKeys> {
+        let Some(scope) = &self.query.key_scope else {
+            let hashes = sort_hashes(search.keys.decode_keys().into_iter().map(compute_key_hash));
+            return Some(HashedKeys::new(hashes.into(), KeyList::default()));
+        };
+        let lists = scope.key_hashes.as_ref()?;
+        let hashes = self.scope_hashes.get_or_init(|| merge_hashes(lists.values()));
+        let own_hashes = lists.get(&search.fork.log_id.partition).cloned();
+        Some(HashedKeys::new(hashes.clone(), own_hashes.unwrap_or_default()))
+    }
+
+    /// Whether `fork.partitions` excludes the partition, and its records below `start_offset` are
+    /// known to be older than the fork.
+    async fn is_trimmed_before_fork(
+        &self,
+        parent: &PartitionReader<'_>,
+        start_offset: i64,
+    ) -> Result<bool> {
+        let fork = self.service.directory.revalidate(self.query.fork_id).await?;
+        let Target::Fork { descriptor, .. } = fork else { return Ok(false) };
+        let partition = parent.address.source.log_id.partition;
+        if list_inherited_partitions(&descriptor).contains(&partition) {
+            return Ok(false);
+        }
+        let find_append_time = move |access: ShardAccess, log: &PartitionAddress| {
+            let contents = access.shard.get_contents(&log.source, log.catalog_index)?;
+            let (_, first) =
+                access.shard.find_append_candidate(&log.source, &contents, start_offset, 0)?;
+            Ok(first.map(|(_, time_ms)| time_ms))
+        };
+        let append_time_ms = parent.logs.query_shard(&parent.address, find_append_time).await?;
+        Ok(append_time_ms.is_some_and(|time_ms| time_ms < descriptor.created_at_ms))
+    }
+
+    /// A refusal is the error POLICY_VIOLATION.
+    async fn search_keys(
+        &self,
+        search: &KeySearch,
+        promoted_offsets: Vec<Range<i64>>,
+        report: &mut PartitionPromotion,
+    ) -> Result<PartitionState> {
+        // Partitions have no common order, so a write has seen only the records below the fork point.
+        let fork = self.create_reader(search.fork.clone()).resolve_source().await?;
+        let fork_point = fork.address.source.prefix.end;
+        let parent = self.create_reader(self.task.parent.clone()).resolve_source().await?;
+        let (scan_id, offsets) =
+            (self.get_scan_id(search), self.get_parent_offsets(&parent).await?);
+        let mut offset = self.service.promotions.get_scanned_offset(&scan_id).unwrap_or(fork_point);
+        // The start of a parent that is a fork never moves.
+        if offset == 0
+            && offsets.start > 0
+            && !self.task.is_continuous
+            && (self.task.parent.is_fork()
+                || self.is_trimmed_before_fork(&parent, offsets.start).await?)
+        {
+            offset = offsets.start;
+        }
+        if skip_promoted_offsets(&promoted_offsets, offset) >= offsets.end {
+            self.service.promotions.set_scanned_offset(scan_id, offset);
+            return Ok(PartitionState::Ready);
+        }
+        let Some(keys) = self.get_searched_keys(search) else {
+            return Ok(PartitionState::Unchecked);
+        };
+        let finder =
+            ConflictFinder { hashed_keys: Some(keys), promoted_offsets, ..Default::default() };
+        let mut scan = self.create_scan(parent, finder, offset);
+        let is_complete = scan.check_committed().await?;
+        if let Some(conflict) = scan.finder.conflicts.first() {
+            report.conflict_count = scan.finder.conflict_count;
+            return Err(RequestError::refused(format!(
+                "the parent has since received {} of the keys that the fork wrote to other partitions, first \"{}\" at offset {}: their writers use different partitioners or partition counts",
+                report.conflict_count,
+                conflict.key.escape_ascii(),
+                conflict.parent_offset
+            )));
+        }
+        self.service.promotions.set_scanned_offset(scan_id, scan.offset);
+        Ok(if is_complete { PartitionState::Ready } else { PartitionState::Unchecked })
+    }
+}
