@@ -28,4 +28,6 @@ pub trait ObjectStore: Send + Sync {
     async fn delete_objects(&self, keys: Vec<String>) -> io::Result<()>;
     /// Yields the last component of each key under `directory`, in any order.
     fn list_names(&self, directory: &str) -> BoxStream<'static, io::Result<String>>;
+    /// Returns the names of the directories that are directly under `directory`.
+    async fn list_directories(&self, directory: &str) -> io::Result<Vec<String>>;
 }

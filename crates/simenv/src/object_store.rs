@@ -10,7 +10,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use forklog_env::{ObjectStore, ObjectStores};
 use futures::stream::{self, BoxStream};
-use futures::{StreamExt, TryFutureExt};
+use futures::{StreamExt, TryFutureExt, TryStreamExt};
 use parking_lot::{Mutex, MutexGuard};
 use rand::Rng;
 use tokio::time::{Instant, sleep};
@@ -253,5 +253,11 @@ impl ObjectStore for Client {
             Ok(stream::iter(Vec::from_iter(names)))
         };
         list.try_flatten_stream().boxed()
+    }
+
+    async fn list_directories(&self, directory: &str) -> io::Result<Vec<String>> {
+        let keys: Vec<String> = self.list_names(directory).try_collect().await?;
+        let names = keys.iter().filter_map(|key| Some(key.split_once('/')?.0.to_owned()));
+        Ok(BTreeSet::from_iter(names).into_iter().collect())
     }
 }

@@ -18,6 +18,7 @@ use object_store::prefix::PrefixStore;
 use object_store::{Error, GetOptions, ObjectStoreExt, PutMode, PutPayload, RetryConfig};
 use tokio::runtime::Handle;
 
+use super::directory_store::DirectoryStore;
 use super::runtime::start_pool;
 use super::staged_files::{delete_staged_files, list_names_with_staged};
 use crate::{ObjectStore, ObjectStores};
@@ -26,8 +27,9 @@ use crate::{ObjectStore, ObjectStores};
 const MAX_RETRY_COUNT: usize = 3;
 const RETRY_TIMEOUT: Duration = Duration::from_secs(3);
 
-/// A request's signature hashes the whole object without yielding, for tens of milliseconds.
-static UPLOAD_POOL: LazyLock<Handle> =
+/// A request's signature hashes the whole object without yielding, for tens of milliseconds. It also
+/// runs all requests to a directory, so that a hung mount blocks no thread of the node's own disk.
+pub(super) static UPLOAD_POOL: LazyLock<Handle> =
     LazyLock::new(|| start_pool("upload", 2, || ()).expect("cannot start the upload threads"));
 
 pub(super) struct SystemObjectStores;
@@ -59,19 +61,21 @@ fn open_bucket(bucket: &str) -> io::Result<AmazonS3> {
 impl ObjectStores for SystemObjectStores {
     fn open_store(&self, url: &str) -> io::Result<Arc<dyn ObjectStore>> {
         let parse_prefix = |prefix| Path::parse(prefix).map_err(io::Error::other);
-        Ok(Arc::new(match url.split_once("://") {
+        Ok(match url.split_once("://") {
             Some(("s3", location)) => {
                 let (bucket, prefix) = location.split_once('/').unwrap_or((location, ""));
                 let store = open_bucket(bucket)?;
-                SystemObjectStore(Arc::new(PrefixStore::new(store, parse_prefix(prefix)?)), None)
+                let store = Arc::new(PrefixStore::new(store, parse_prefix(prefix)?));
+                Arc::new(SystemObjectStore(store, None))
             }
             Some(("file", directory)) => {
                 let store = LocalFileSystem::new().with_fsync(true);
                 let store = Arc::new(PrefixStore::new(store, parse_prefix(directory)?));
-                SystemObjectStore(store, Some(directory.into()))
+                let store = Arc::new(SystemObjectStore(store, Some(directory.into())));
+                Arc::new(DirectoryStore::new(store))
             }
             _ => return Err(io::Error::other("expected an s3:// or a file:// URL")),
-        }))
+        })
     }
 }
 
@@ -145,5 +149,11 @@ impl ObjectStore for SystemObjectStore {
         }
         let objects = self.0.list(Some(&directory.into())).map_err(convert_error);
         objects.map_ok(|object| object.location.filename().unwrap_or_default().to_owned()).boxed()
+    }
+
+    async fn list_directories(&self, directory: &str) -> io::Result<Vec<String>> {
+        let listing = self.0.list_with_delimiter(Some(&directory.into())).await;
+        let paths = listing.map_err(convert_error)?.common_prefixes;
+        Ok(paths.iter().filter_map(|path| Some(path.filename()?.to_owned())).collect())
     }
 }
