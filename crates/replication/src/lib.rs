@@ -19,5 +19,5 @@ pub use machine::{GroupFiles, GroupId, NodeId, ReplicaError, StateMachine};
 pub use replica::{Lease, Replica, ReplicaSummary};
 pub use transport::{
     ANY_NODE, Channel, Dialer, HANDSHAKE_TIMEOUT, LocalProcess, PeerConnection, ProcessIdentity,
-    RpcClient, RpcError, RpcHandler, VersionRange, accept_peer, serve_rpc,
+    RequestPermit, RpcClient, RpcError, RpcHandler, VersionRange, accept_peer, serve_rpc,
 };

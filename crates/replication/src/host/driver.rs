@@ -315,6 +315,10 @@ impl<M: StateMachine> Replicas<M> {
                 self.context.peer_silences.record_disconnection(peer, self.context.now);
                 self.replicas.values_mut().for_each(|replica| replica.advance_election(peer));
             }
+            LinkEvent::Progress { peer } => {
+                let (replicas, context) = (self.replicas.values_mut(), &self.context);
+                replicas.for_each(|replica| replica.handle_link_progress(context, peer));
+            }
             LinkEvent::Frame { peer, generation, frame } => {
                 // A frame of the peer's previous boot may acknowledge entries that it has lost.
                 if self.inbound_links.get(&peer).is_some_and(|(current, _)| *current == generation)

@@ -1,5 +1,7 @@
 //! Filters messages on their way into and out of raft-rs.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use raft::SnapshotStatus;
 use raft::eraftpb::{Message, MessageType};
@@ -10,7 +12,25 @@ use super::{Context, Replica};
 use crate::transport::GroupMessage;
 use crate::{NodeId, StateMachine};
 
+/// A batch of 16 MiB takes this long at 2.2 Mbit/s. The limit lets a group replace a leader that has
+/// stepped down, while its node keeps sending slow frames for other groups.
+const MAX_ELECTION_POSTPONEMENT: Duration = Duration::from_secs(60);
+
 impl<M: StateMachine> Replica<M> {
+    /// Heartbeats or their responses are queued behind a slow frame to or from `peer`. That postpones
+    /// elections and a leader's stepping down, but renews neither a promise nor a lease.
+    pub(crate) fn handle_link_progress(&mut self, context: &Context, peer: NodeId) {
+        if self.leadership.is_some() {
+            if let Some(progress) = self.raft.raft.mut_prs().get_mut(peer.into()) {
+                progress.recent_active = true;
+            }
+        } else if self.raft.raft.leader_id == u64::from(peer)
+            && context.now < self.last_leader_contact + MAX_ELECTION_POSTPONEMENT
+        {
+            self.schedule_election(context, context.now);
+        }
+    }
+
     pub(crate) fn handle_message(
         &mut self,
         context: &mut Context,

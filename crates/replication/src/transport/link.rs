@@ -7,15 +7,18 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
+use bytes::Bytes;
 use forklog_env::{Pool, Stream};
 use forklog_kafka::wire::{FrameReader, OutputBuffer};
 use raft::eraftpb::Message;
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::sync::{mpsc, oneshot};
+use tokio::io::{AsyncRead, AsyncWriteExt};
+use tokio::sync::{Notify, mpsc, oneshot};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::raft_frame::{MessageHeader, encode_header, encode_raft_frame, encode_raft_message};
-use super::{Channel, Dialer, MAX_FRAME_SIZE, PeerConnection, RaftFrame, encode_frame};
+use super::{
+    Channel, Dialer, MAX_FRAME_SIZE, PeerConnection, RaftFrame, decode_frame, encode_frame,
+};
 use crate::identity::DiskPosition;
 use crate::replica::recovery::RecoveryReport;
 use crate::{GroupId, NodeId};
@@ -25,6 +28,11 @@ const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(1);
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(3);
 const RECONNECT_DELAY: Duration = Duration::from_millis(100);
 const MAX_QUEUED_BYTES: usize = 64 << 20;
+/// A larger frame can take longer than an election timeout on a slow link.
+const MAX_UNMONITORED_FRAME_SIZE: usize = 32 << 10;
+const PROGRESS_INTERVAL: Duration = Duration::from_millis(100);
+/// The content of a keepalive that reports a partly received frame. Any other keepalive is empty.
+const PROGRESS_REPORT: Bytes = Bytes::from_static(&[1]);
 
 pub(crate) enum LinkEvent {
     /// An outbound connection is up, and the peer remembers this disk at `remembered`.
@@ -41,6 +49,10 @@ pub(crate) enum LinkEvent {
     },
     /// The peer has closed its current inbound connection, as the end of its process does.
     Closed {
+        peer: NodeId,
+    },
+    /// More of a slow frame to or from the peer has arrived. Heartbeats are queued behind it.
+    Progress {
         peer: NodeId,
     },
     Frame {
@@ -221,8 +233,13 @@ impl LinkSender {
     async fn send_frames(&mut self, stream: Box<dyn Stream>) -> io::Result<()> {
         let (mut reader, mut writer) = tokio::io::split(stream);
         let watch_keepalives = async {
-            while timeout(SILENCE_TIMEOUT, reader.read(&mut [0; 64])).await?? > 0 {}
-            Err(io::ErrorKind::UnexpectedEof.into())
+            let mut keepalives = FrameReader::new(MAX_UNMONITORED_FRAME_SIZE);
+            loop {
+                let frame = timeout(SILENCE_TIMEOUT, keepalives.read_frame(&mut reader)).await??;
+                if decode_frame::<()>(frame)?.1 == PROGRESS_REPORT {
+                    let _ = self.events.try_send(LinkEvent::Progress { peer: self.peer });
+                }
+            }
         };
         let write_frames = async {
             while let Some(mut output) = self.frames.recv().await {
@@ -242,6 +259,25 @@ impl LinkSender {
     }
 }
 
+/// Calls `report_progress` after each [`PROGRESS_INTERVAL`] in which only a part of the frame arrived.
+async fn read_monitored_frame(
+    frames: &mut FrameReader,
+    reader: &mut (impl AsyncRead + Unpin),
+    report_progress: impl Fn(),
+) -> io::Result<Option<Bytes>> {
+    if frames.peek_frame_size(reader).await?.is_none_or(|size| size <= MAX_UNMONITORED_FRAME_SIZE) {
+        return frames.read_frame(reader).await;
+    }
+    loop {
+        let received_size = frames.get_received_size();
+        match timeout(PROGRESS_INTERVAL, frames.read_frame(reader)).await {
+            Ok(frame) => return frame,
+            Err(_) if frames.get_received_size() > received_size => report_progress(),
+            Err(_) => {}
+        }
+    }
+}
+
 /// Passes a peer's frames to the host until the connection fails or a newer one replaces it.
 pub(crate) async fn serve_inbound_link(
     connection: PeerConnection,
@@ -252,9 +288,16 @@ pub(crate) async fn serve_inbound_link(
     let _ = events.send(LinkEvent::Accepted { peer, reply, close }).await;
     let (generation, remembered) = accepted.await.map_err(io::Error::other)?;
     let (mut reader, mut writer) = tokio::io::split(connection.greet(remembered).await?);
+    let progress = Notify::new();
+    let report_progress = || {
+        let _ = events.try_send(LinkEvent::Progress { peer });
+        progress.notify_one();
+    };
     let read_frames = async {
         let mut frames = FrameReader::new(MAX_FRAME_SIZE);
-        while let Some(frame) = frames.read_frame(&mut reader).await? {
+        while let Some(frame) =
+            read_monitored_frame(&mut frames, &mut reader, report_progress).await?
+        {
             let _ = events
                 .send(LinkEvent::Frame { peer, generation, frame: RaftFrame::decode(&frame)? })
                 .await;
@@ -264,8 +307,8 @@ pub(crate) async fn serve_inbound_link(
     let send_keepalives = async {
         let mut output = OutputBuffer::default();
         loop {
-            sleep(KEEPALIVE_INTERVAL).await;
-            encode_frame(&mut output, &(), std::iter::empty());
+            let has_progress = timeout(KEEPALIVE_INTERVAL, progress.notified()).await.is_ok();
+            encode_frame(&mut output, &(), has_progress.then_some(PROGRESS_REPORT).iter());
             output.write_to(&mut writer).await?;
         }
     };

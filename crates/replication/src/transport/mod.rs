@@ -22,7 +22,7 @@ use serde::{Deserialize, Serialize};
 pub(crate) use link::{LinkEvent, Outbox, serve_inbound_link};
 pub use process::{LocalProcess, ProcessIdentity};
 pub(crate) use raft_frame::{GroupMessage, RaftFrame};
-pub use rpc::{RpcClient, RpcError, RpcHandler, serve_rpc};
+pub use rpc::{RequestPermit, RpcClient, RpcError, RpcHandler, serve_rpc};
 pub use version::VersionRange;
 
 use crate::NodeId;

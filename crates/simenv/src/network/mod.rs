@@ -36,6 +36,8 @@ pub struct NetworkProfile {
     /// The probability that a read returns only a part of the bytes that have arrived.
     pub short_read_probability: f64,
     pub frame_faults: FrameFaults,
+    /// Limits each direction of a connection to a framed port, whose frames then have no faults.
+    pub bytes_per_second: Option<u32>,
 }
 
 impl Default for NetworkProfile {
@@ -45,6 +47,7 @@ impl Default for NetworkProfile {
             buffer_bytes: 256 * 1024,
             short_read_probability: 0.05,
             frame_faults: FrameFaults::default(),
+            bytes_per_second: None,
         }
     }
 }

@@ -15,6 +15,8 @@ const FRAME_HEADER_LENGTH: usize = 4;
 /// The first body byte of a frame that the protocol treats as a datagram.
 const DATAGRAM_FRAME_KIND: u8 = 1;
 
+const PACED_PACKET_LENGTH: usize = 16 << 10;
+
 struct Packet {
     arrival_time: Instant,
     /// Empty at the end of the stream.
@@ -59,6 +61,13 @@ impl Pipe {
         };
         partial_frame.extend_from_slice(data);
         while let Some(frame) = self.partial_frame.as_mut().and_then(split_frame) {
+            if let Some(rate) = profile.bytes_per_second {
+                for packet in frame.chunks(PACED_PACKET_LENGTH) {
+                    self.ordered_arrival_time += Duration::from_secs(packet.len() as u64) / rate;
+                    self.insert_packet(frame.slice_ref(packet), Duration::ZERO);
+                }
+                continue;
+            }
             if frame.get(FRAME_HEADER_LENGTH) != Some(&DATAGRAM_FRAME_KIND) {
                 self.insert_packet(frame, Duration::ZERO);
                 continue;

@@ -1,0 +1,35 @@
+//! One frame between nodes takes several election timeouts.
+
+use std::time::Duration;
+
+use forklog_client::FetchOptions;
+use forklog_simenv::NetworkProfile;
+use futures::future::join;
+use tokio::time::{Instant, sleep};
+
+use crate::scenario::*;
+
+#[test]
+fn a_large_batch_on_a_slow_link_deposes_no_leader_and_extends_no_lease() {
+    run_scenario(async |scenario| {
+        let ((leader, followers), partition) = (scenario.get_roles().await?, get_partition(TOPIC));
+        let (_, epoch) = scenario.query_leader(leader).await?;
+        let (writer, reader) = (scenario.connect(leader).await?, scenario.connect(leader).await?);
+        // It takes about 4 s.
+        let batch = scenario.prepare_batch(0..5000).await?;
+        let profile = NetworkProfile { bytes_per_second: Some(250_000), ..Default::default() };
+        scenario.cluster.get_network().set_profile(profile);
+        let start_time = Instant::now();
+        let fetch_at_end = async {
+            sleep(Duration::from_secs(2)).await;
+            let options = FetchOptions { max_wait: Duration::ZERO, ..FetchOptions::default() };
+            (reader.fetch(&partition, 0, options).await, start_time.elapsed())
+        };
+        let (offset, (records, fetch_time)) =
+            join(writer.produce(&partition, batch), fetch_at_end).await;
+        assert_eq!(offset?, 0);
+        assert!(records.is_err() || fetch_time > Duration::from_secs(4), "{fetch_time:?}");
+        assert_eq!(scenario.query_leader(followers[0]).await?.1, epoch);
+        Ok(())
+    });
+}
