@@ -7,13 +7,11 @@ corruption", on an intact disk.
 
 **Cause.** Freeing a chunk punches a hole under a read that was planned earlier, which then fails its checksum.
 
-**Fix.** After a failed read of a chunk, the reader plans the read again. If the shard no longer has the record, the
-client gets that error instead.
+**Fix.** After a failed read of a chunk or manifest, the reader asks the shard whether it still has it. If not, the client gets a
+retriable error instead. The first fix left out searches and lookups by time, and an object that was deleted during a read still counted in
+`forklog_object_damaged_reads_total`. A deleted manifest still does.
 
-**Not covered.** Searches and lookups by time still return the chunk's error. An object that is deleted during a read
-still counts in `forklog_object_damaged_reads_total`.
-
-**Test.** `test_read_that_outlasts_its_records_reports_no_damage`, which delays the store instead of the disk. A simulator
+**Test.** `a_search_and_a_lookup_by_time_that_outlast_their_topic_report_no_damage`, and `test_read_that_outlasts_its_records_reports_no_damage`, which delays the store instead of the disk. A simulator
 scenario with a Kafka fetch passed without the fix too, and was discarded.
 
 **Cost.** No format or protocol change. One query of the shard for each failed read of a chunk.

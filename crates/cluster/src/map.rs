@@ -102,3 +102,10 @@ pub async fn wait_for_map_on_replay_nodes(cluster: &Cluster) {
     let map = cluster.map.load_full();
     wait_for_map_on_nodes(cluster, map.version, map.replay.iter_available_ids().collect()).await;
 }
+
+impl Cluster {
+    /// A replay node without `object_store_url` knows it from the map.
+    pub fn has_object_store(&self) -> bool {
+        self.config.object_store_url.is_some() || self.map.load().object_store.is_some()
+    }
+}

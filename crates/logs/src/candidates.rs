@@ -79,7 +79,7 @@ impl PartitionReader<'_> {
         let Some((chunk, shift)) = sealed else { return Ok(None) };
         let (reader, source) = self.logs.open_chunk(self.get_read_class(), chunk);
         let blocks = reader.select_summarized_blocks(&*source, query, read_bytes).await;
-        let blocks = blocks.map_err(|error| self.logs.report_chunk_error(chunk, error))?;
+        let blocks = self.check_chunk_read(chunk, blocks).await?;
         Ok(blocks.map(|blocks| (clip_blocks(blocks, shift, &offsets), offsets.end)))
     }
 
@@ -92,7 +92,7 @@ impl PartitionReader<'_> {
         let Some((chunk, shift)) = sealed else { return Ok((vec![offsets.clone()], offsets.end)) };
         let (reader, source) = self.logs.open_chunk(self.get_read_class(), chunk);
         let blocks = reader.select_blocks(&*source, part, query, read_bytes).await;
-        let blocks = blocks.map_err(|error| self.logs.report_chunk_error(chunk, error))?;
+        let blocks = self.check_chunk_read(chunk, blocks).await?;
         Ok((clip_blocks(blocks, shift, &offsets), offsets.end))
     }
 

@@ -19,7 +19,11 @@ impl PartitionReader<'_> {
         shift: i64,
         offsets: &Range<i64>,
     ) -> Result<Vec<(Range<i64>, Chunk)>> {
-        let chunks = self.logs.read_manifest(self.get_read_class(), manifest).await?;
+        let chunks = self.logs.read_manifest(self.get_read_class(), manifest).await;
+        if chunks.is_err() {
+            self.check_not_deleted(manifest).await?;
+        }
+        let chunks = chunks?;
         let clip_chunk = |chunk: &Chunk| {
             let start = offsets.start.max(chunk.base_offset + shift);
             (start..offsets.end.min(chunk.end_offset + shift), *chunk)

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use forklog_admission::{Admission, ForkWork};
 use forklog_cluster::protocol::{ChunkAddress, PartitionAddress};
-use forklog_cluster::{RequestError, Result, TrafficClass, convert_batch_error};
+use forklog_cluster::{Result, TrafficClass, convert_batch_error};
 use forklog_core::fork::Prefix;
 use forklog_core::shard::{Location, LogSource, ReadError};
 use forklog_kafka::records::{RecordPosition, StoredBatch};
@@ -74,20 +74,25 @@ impl PartitionReader<'_> {
         join_batches(join_all(reads).await, piece.max_bytes)
     }
 
-    /// A chunk that is deleted during a read looks missing or corrupt, so `error` is returned only
-    /// if the shard still has the record at `offset`.
-    async fn explain_error(
+    /// A chunk or manifest that is deleted during a read looks missing or corrupt. So after a failed
+    /// read, this fails with a retriable error if the shard no longer has `address`.
+    pub(crate) async fn check_not_deleted(&self, address: ChunkAddress) -> Result<()> {
+        let find_chunk = move |access: ShardAccess, _: &PartitionAddress| {
+            let chunk = access.shard.find_chunk(address.log_id, address.chunk.base_offset);
+            Ok(chunk.map(drop).ok_or(ReadError::Unavailable)?)
+        };
+        Box::pin(self.logs.query_shard(&self.address, find_chunk)).await
+    }
+
+    pub(crate) async fn check_chunk_read<T>(
         &self,
-        offset: i64,
         chunk: ChunkAddress,
-        error: SegmentError,
-    ) -> RequestError {
-        let is_overloaded = matches!(error, SegmentError::Overloaded);
-        let error = self.logs.report_chunk_error(chunk, error);
-        if is_overloaded {
-            return error;
+        result: std::result::Result<T, SegmentError>,
+    ) -> Result<T> {
+        if result.as_ref().is_err_and(|error| !matches!(error, SegmentError::Overloaded)) {
+            self.check_not_deleted(chunk).await?;
         }
-        self.plan_read(offset..offset + 1, 1).await.err().unwrap_or(error)
+        result.map_err(|error| self.logs.report_chunk_error(chunk, error))
     }
 
     /// `piece` is not in a manifest.
@@ -99,12 +104,7 @@ impl PartitionReader<'_> {
                 let (reader, source) = self.logs.open_chunk(self.get_read_class(), chunk);
                 let offsets = piece.offset - shift..piece.end_offset - shift;
                 let batches = reader.read_batches(&*source, offsets, piece.max_bytes).await;
-                let mut batches = match batches {
-                    Ok(batches) => batches,
-                    Err(error) => {
-                        return Err(Box::pin(self.explain_error(piece.offset, chunk, error)).await);
-                    }
-                };
+                let mut batches = self.check_chunk_read(chunk, batches).await?;
                 batches.iter_mut().for_each(|batch| batch.base_offset += shift);
                 // A provisional chunk lacks the records that were deleted before it was fetched.
                 if batches.first().is_none_or(|first| first.base_offset > piece.offset) {
@@ -182,8 +182,7 @@ impl PartitionReader<'_> {
                     let (reader, source) = self.logs.open_chunk(self.get_read_class(), chunk);
                     let offsets = offsets.start - shift..offsets.end - shift;
                     let record = reader.find_timestamp(&*source, offsets, timestamp).await;
-                    let record =
-                        record.map_err(|error| self.logs.report_chunk_error(chunk, error))?;
+                    let record = self.check_chunk_read(chunk, record).await?;
                     record.map(|record| RecordPosition { offset: record.offset + shift, ..record })
                 }
             };

@@ -1,6 +1,6 @@
 //! Where a run of batches is: in the write cache or in sealed chunks.
 
-use forklog_cluster::Result;
+use forklog_cluster::{Cluster, Result};
 use forklog_core::shard::{Chunk, Location, LogSource, ReadError, Shard};
 use forklog_kafka::records::StoredBatch;
 use forklog_storage::MAX_BLOCK_LENGTH;
@@ -34,6 +34,8 @@ pub struct ReadPlan {
     pub is_full: bool,
     /// The end offset that came with it rests on a lease of a replay node.
     pub is_end_unconfirmed: bool,
+    /// The shard has no local copy of one of its uploaded chunks.
+    has_evicted_chunk: bool,
 }
 
 impl ReadPlan {
@@ -71,11 +73,30 @@ impl ReadPlan {
                 break;
             }
             plan.byte_count += byte_count;
+            plan.has_evicted_chunk |= matches!(&location, Location::Sealed { chunk, .. }
+                if chunk.object.is_some() && !shard.has_local_copy(chunk));
             plan.pieces.push(Piece { location, offset, end_offset, max_bytes });
             offset = next_offset.min(end_offset);
         }
         plan.is_full = offset < offsets.end || plan.byte_count >= max_bytes;
         Ok(plan)
+    }
+
+    /// Whether reading it can wait for the object store. A mirror does not know of every upload.
+    pub fn may_need_store(&self, cluster: &Cluster) -> bool {
+        let is_sealed = |piece: &Piece| {
+            matches!(&piece.location, Location::Sealed { chunk, .. }
+                if chunk.get_provisional_offsets().is_none())
+        };
+        self.has_evicted_chunk
+            || cluster.config.is_replay_node()
+                && cluster.has_object_store()
+                && self.pieces.iter().any(is_sealed)
+    }
+
+    pub fn limit_to_first_batch(&mut self) {
+        self.pieces.truncate(1);
+        self.pieces.iter_mut().for_each(|piece| piece.max_bytes = 1);
     }
 
     /// The memory that reading takes, if no batch exceeds `max_batch_bytes`. Cached batches take none.

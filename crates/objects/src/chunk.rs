@@ -140,7 +140,13 @@ impl ObjectChunk {
     ) -> Result<T, SegmentError> {
         let (key, range, decode) = (self.get_object_key(), &range, &decode);
         let read = |is_first| async move {
-            decode(self.reader.buffer.read_range(key, range.clone(), is_first).await?)
+            let parts = self.reader.buffer.read_range(key, range.clone(), is_first).await;
+            if parts.as_ref().is_err_and(|error| error.kind() == io::ErrorKind::NotFound)
+                && self.locator.is_deleted(self.address).await
+            {
+                return Err(SegmentError::Missing);
+            }
+            decode(parts?)
         };
         self.reader.read_verified(key, read).await
     }

@@ -20,7 +20,7 @@ use crate::marker::{Marker, check_marker, read_marker};
 use crate::metrics::{RequestKind, StoreMetrics};
 
 const MAX_CONCURRENT_REQUESTS: usize = 128;
-const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
+const REQUEST_TIMEOUT: Duration = forklog_storage::STORE_READ_TIMEOUT;
 /// An upload and its verification each have this much longer for each byte: 1 MB/s.
 const TIMEOUT_PER_BYTE: Duration = Duration::from_micros(1);
 /// While the store answers nothing, requests fail at once for this long after each timeout. A fetch
@@ -108,8 +108,12 @@ impl StoreClient {
     }
 
     /// Two clusters on one prefix share no key, even in a store that ignores write conditions.
+    fn get_cluster_directory(&self) -> String {
+        format!("{:016x}", self.cluster.map.load().cluster_uid)
+    }
+
     fn get_directory(&self, shard_id: ShardId) -> String {
-        format!("{:016x}/{shard_id}", self.cluster.map.load().cluster_uid)
+        format!("{}/{shard_id}", self.get_cluster_directory())
     }
 
     pub fn get_key(&self, shard_id: ShardId, object_id: ObjectId) -> String {
@@ -172,6 +176,13 @@ impl StoreClient {
     pub async fn delete_objects(&self, shard_id: ShardId, ids: &[ObjectId]) -> io::Result<()> {
         let keys = ids.iter().map(|&object_id| self.get_key(shard_id, object_id)).collect();
         self.send_request(RequestKind::Delete, self.store.delete_objects(keys)).await
+    }
+
+    /// Returns the shards that have a directory.
+    pub async fn list_shards(&self) -> io::Result<Vec<ShardId>> {
+        let directory = self.get_cluster_directory();
+        let names = self.send_request(RequestKind::List, self.store.list_directories(&directory));
+        Ok(names.await?.iter().filter_map(|name| name.parse().ok()).collect())
     }
 
     /// Returns the sorted IDs of a shard's objects. It ignores a key that no upload can have.

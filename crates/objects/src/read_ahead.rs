@@ -31,6 +31,9 @@ pub trait ChunkLocator: Send + Sync {
         log_id: LogId,
         offset: i64,
     ) -> Result<Vec<Chunk>>;
+
+    /// Whether the chunk's shard is known to have deleted it.
+    async fn is_deleted(&self, address: ChunkAddress) -> bool;
 }
 
 /// The object that holds an uploaded chunk, and the range of its header and blocks.

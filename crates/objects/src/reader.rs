@@ -12,6 +12,7 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use crate::client::StoreClient;
+use crate::peer_chunk::PeerReader;
 use crate::range_buffer::{MAX_RANGE_LENGTH, ObjectKey, RangeBuffer};
 use crate::streams::Streams;
 
@@ -24,6 +25,7 @@ const ERROR_LOG_INTERVAL: Duration = Duration::from_secs(10);
 /// Use it only on the pool of its class.
 pub struct ObjectReader {
     pub(crate) client: Arc<StoreClient>,
+    pub peers: Arc<PeerReader>,
     pub(crate) pool: Pool,
     pub(crate) buffer: RangeBuffer,
     pub(crate) streams: Mutex<Streams>,
@@ -41,7 +43,8 @@ impl ObjectReader {
         let get_weight = |chunks: &Arc<[Chunk]>| size_of_val(&**chunks);
         let manifests = create_cache(buffer.capacity / MANIFEST_CACHE_DIVISOR, 8 << 10, get_weight);
         let (streams, next_log_time) = (Mutex::new(Streams::new()), Mutex::default());
-        Arc::new(Self { client, pool, buffer, streams, manifests, next_log_time })
+        let peers = PeerReader::new(client.cluster.clone());
+        Arc::new(Self { client, peers, pool, buffer, streams, manifests, next_log_time })
     }
 
     /// A store's errors name its endpoint, its bucket and its access key, so the client gets only

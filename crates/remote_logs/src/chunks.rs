@@ -11,7 +11,7 @@ use forklog_cluster::protocol::{ChunkAddress, HistoryId};
 use forklog_core::shard::{Chunk, ChunkChanges};
 use forklog_core::{LogId, ShardId};
 use forklog_env::{HashMap, Pool};
-use forklog_objects::{FallbackChunk, ObjectService};
+use forklog_objects::{ObjectService, PeerChunk, PeerReader};
 use forklog_storage::{
     BlockIndex, CachedChunk, ChunkBatch, ChunkCache, ChunkKey, ChunkReader, ChunkSource, Lifetime,
     ReadClass, SegmentError, SharedIndex, StoredSummaries, VerifiedBlock, encode_chunk,
@@ -20,7 +20,7 @@ use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
 use crate::object_chunks::ObjectOrigin;
-use crate::peer_chunks::{PeerChunk, ProvisionalChunk, get_provisional_key, list_uploaded_chunks};
+use crate::peer_chunks::{ProvisionalChunk, get_provisional_key};
 
 const CONCURRENT_REBUILD_COUNT: usize = 4;
 pub(crate) const PREFETCH_CLASS: ReadClass = ReadClass::Fork { principal: 0, fork_id: 0 };
@@ -53,6 +53,7 @@ pub(crate) struct ChunkStore {
     cluster: Arc<Cluster>,
     pub cache: ChunkCache,
     pub reader: Arc<ChunkReader>,
+    peers: Arc<PeerReader>,
     /// Present with `object_store_url`.
     objects: Option<Arc<ObjectOrigin>>,
     /// By the key of each real chunk that waits to be rebuilt.
@@ -73,6 +74,10 @@ impl ChunkStore {
         });
         let rebuild_permits = Arc::new(Semaphore::new(CONCURRENT_REBUILD_COUNT));
         Self {
+            peers: objects.as_ref().map_or_else(
+                || PeerReader::new(cluster.clone()),
+                |objects| objects.reader.peers.clone(),
+            ),
             cluster,
             cache,
             reader: reader.into(),
@@ -83,21 +88,13 @@ impl ChunkStore {
     }
 
     fn open_peer_chunk(&self, address: ChunkAddress) -> PeerChunk {
-        PeerChunk { cluster: self.cluster.clone(), address }
+        self.peers.open_chunk(address, None)
     }
 
     /// Without the store, or if that fails, a storage node reads the manifest.
     pub async fn read_manifest(&self, address: ChunkAddress) -> Result<Arc<[Chunk]>, SegmentError> {
-        if let Some(objects) = &self.objects
-            && let Ok(chunks) = objects.reader.read_manifest(address).await
-        {
-            return Ok(chunks);
-        }
-        let ChunkAddress { shard_id, log_id, chunk } = address;
-        let chunks =
-            list_uploaded_chunks(&self.cluster, shard_id, log_id, chunk.base_offset).await?;
-        let manifest = chunk.object.and_then(|range| Chunk::create_manifest(&chunks, range));
-        if manifest == Some(chunk) { Ok(chunks.into()) } else { Err(SegmentError::Missing) }
+        let store_reader = self.objects.as_ref().map(|objects| &*objects.reader);
+        self.peers.read_manifest(store_reader, address).await
     }
 
     pub fn open_real_chunk(&self, class: ReadClass, address: ChunkAddress) -> CachedChunk {
@@ -106,11 +103,10 @@ impl ChunkStore {
         let origin: Arc<dyn ChunkSource> = match self.superseded.lock().get(&key).cloned() {
             Some(superseded) => Arc::new(RebuiltChunk { store: self.clone(), peer, superseded }),
             None => match &self.objects {
-                Some(objects) => Arc::new(FallbackChunk::new(
-                    address.chunk,
-                    objects.open_chunk(class, address),
-                    peer,
-                )),
+                Some(objects) => {
+                    let object = Box::new(objects.open_chunk(class, address));
+                    Arc::new(self.peers.open_chunk(address, Some(object)))
+                }
                 None => Arc::new(peer),
             },
         };
@@ -242,5 +238,9 @@ impl ChunkSource for RebuiltChunk {
 
     async fn read_summaries(&self) -> Result<StoredSummaries, SegmentError> {
         self.peer.read_summaries().await
+    }
+
+    fn may_need_store(&self) -> bool {
+        self.peer.may_need_store()
     }
 }

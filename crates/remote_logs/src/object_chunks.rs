@@ -16,8 +16,6 @@ use forklog_storage::{
 };
 use tokio::sync::OnceCell;
 
-use crate::peer_chunks::list_uploaded_chunks;
-
 const CACHED_LOCATION_COUNT: u64 = 65_536;
 
 pub(crate) struct ObjectOrigin {
@@ -40,7 +38,7 @@ impl ObjectOrigin {
         log_id: LogId,
         offset: i64,
     ) -> Result<Vec<(ChunkKey, Chunk)>, SegmentError> {
-        let chunks = list_uploaded_chunks(&self.cluster, shard_id, log_id, offset).await?;
+        let chunks = self.reader.peers.list_uploaded_chunks(shard_id, log_id, offset).await?;
         let remember_chunk = |chunk| {
             let key = get_chunk_key(&self.cluster, ChunkAddress { shard_id, log_id, chunk });
             self.locations.insert(key, chunk);
@@ -65,6 +63,12 @@ impl ChunkLocator for ObjectOrigin {
     ) -> Result<Vec<Chunk>> {
         let chunks = self.fetch_locations(shard_id, log_id, offset).await?.into_iter();
         Ok(chunks.take_while(|(key, _)| !self.cache.has_chunk(*key)).map(|entry| entry.1).collect())
+    }
+
+    async fn is_deleted(&self, ChunkAddress { shard_id, log_id, chunk }: ChunkAddress) -> bool {
+        let chunks = self.fetch_locations(shard_id, log_id, chunk.base_offset).await;
+        chunks
+            .is_ok_and(|chunks| chunks.iter().all(|(_, next)| next.base_offset > chunk.base_offset))
     }
 }
 

@@ -1,4 +1,5 @@
-//! Serves the cache misses of replay nodes, on any replica, as fork work.
+//! Serves the cache misses of replay nodes, on any replica, as fork work. Another replica that cannot
+//! read an object asks in the same way, and gets only local copies.
 
 use std::sync::Arc;
 
@@ -10,11 +11,11 @@ use forklog_cluster::protocol::{
 };
 use forklog_cluster::{Result, TrafficClass};
 use forklog_core::fork::Prefix;
-use forklog_core::shard::{Chunk, LogSource, ReadError};
+use forklog_core::shard::{Chunk, Location, LogSource, ReadError, Shard};
 use forklog_core::{LogId, NodeId};
-use forklog_logs::{LogReader, Piece};
+use forklog_logs::{LogReader, PartitionReader, Piece};
 use forklog_replication::{Priority, ReplicaError, Replicas};
-use forklog_storage::{ReadClass, StoredSummaries};
+use forklog_storage::{ReadClass, StoredSummaries, read_with_permit};
 
 use crate::machine::ShardMachine;
 use crate::service::ShardService;
@@ -28,27 +29,49 @@ fn get_principal_key(peer: NodeId, log_id: LogId) -> u64 {
     !(log_id.owner_id << 16 | u64::from(peer))
 }
 
+fn is_storage_node(service: &ShardService, peer: NodeId) -> bool {
+    service.cluster.map.load().topology.iter_members().any(|(node_id, _)| node_id == peer)
+}
+
+/// Returns `chunk` without its object, so that its read uses neither the store nor another replica.
+fn select_local_copy(shard: &Shard, chunk: Chunk) -> Option<Chunk> {
+    (chunk.object.is_none() || shard.has_local_copy(&chunk)).then(|| chunk.get_identity())
+}
+
 pub(crate) async fn read_records(
     service: &ShardService,
     peer: NodeId,
-    ReadRecords { shard_id, log_id, mut offsets, byte_count, history_id }: ReadRecords,
+    request: ReadRecords,
 ) -> Result<Bytes> {
+    let ReadRecords { shard_id, log_id, byte_count, .. } = request;
     let source =
         Arc::new(LogSource { log_id, root_id: log_id.owner_id, prefix: Prefix::default() });
     let (class, principal_key) = (TrafficClass::Fork, get_principal_key(peer, log_id));
     let address = PartitionAddress { class, principal_key, shard_id, source, catalog_index: 0 };
-    let (reader, process_id) = (service.open_partition(address), service.mirrors.process_id);
+    let (reader, is_local_only) = (service.open_partition(address), is_storage_node(service, peer));
     let byte_count = (byte_count as usize).min(forklog_logs::MAX_BATCH_BYTES as usize);
     service.admission.pacer.admit_work(principal_key, ForkWork::Request).await;
     for admitted_bytes in (0..byte_count).step_by(MAX_ADMITTED_BYTES) {
         let byte_count = (byte_count - admitted_bytes).min(MAX_ADMITTED_BYTES);
         service.admission.pacer.admit_work(principal_key, ForkWork::Response { byte_count }).await;
     }
-    let _permit = service
-        .admission
-        .memory
-        .reserve_bytes(principal_key, MemoryUse::ForkResponse, byte_count)
-        .await;
+    let memory = &service.admission.memory;
+    let reserve = || memory.reserve_bytes(principal_key, MemoryUse::ForkResponse, byte_count);
+    let read = || collect_records(service, &reader, &request, byte_count, is_local_only);
+    let (_permit, records) =
+        read_with_permit(service.cluster.has_object_store(), reserve, read).await?;
+    service.mirrors.sent_bytes.inc_by(records.len() as u64);
+    Ok(records)
+}
+
+async fn collect_records(
+    service: &ShardService,
+    reader: &PartitionReader<'_>,
+    &ReadRecords { shard_id, log_id, ref offsets, history_id, .. }: &ReadRecords,
+    byte_count: usize,
+    is_local_only: bool,
+) -> Result<Bytes> {
+    let (mut offsets, process_id) = (offsets.clone(), service.mirrors.process_id);
     let mut records = Vec::with_capacity(byte_count);
     while !offsets.is_empty() && records.len() < byte_count {
         let (source, start, max_bytes) =
@@ -62,7 +85,10 @@ pub(crate) async fn read_records(
             }
             let shard = &replica.get_machine().shard;
             let offset = shard.skip_deleted_offsets(log_id, start);
-            let (location, end_offset) = shard.locate_batches(&source, offset, max_bytes)?;
+            let (mut location, end_offset) = shard.locate_batches(&source, offset, max_bytes)?;
+            if is_local_only && let Location::Sealed { chunk, .. } = &mut location {
+                *chunk = select_local_copy(shard, *chunk).ok_or(ReadError::Unavailable)?;
+            }
             Ok(Piece { location, offset, end_offset, max_bytes })
         };
         let piece = service.host.call(Priority::Low, locate_piece).await?;
@@ -73,7 +99,6 @@ pub(crate) async fn read_records(
             offsets.start = batch.get_end_offset();
         }
     }
-    service.mirrors.sent_bytes.inc_by(records.len() as u64);
     Ok(records.into())
 }
 
@@ -87,12 +112,15 @@ async fn admit_read(service: &ShardService, peer: NodeId, log_id: LogId) -> Read
 /// Fails unless this replica has exactly that chunk. Returns it with its present object, if any.
 async fn find_own_chunk(
     service: &ShardService,
+    peer: NodeId,
     class: ReadClass,
     address: ChunkAddress,
 ) -> Result<ChunkAddress> {
     let ChunkAddress { shard_id, log_id, chunk: Chunk { base_offset, .. } } = address;
-    let find_chunk = move |machine: &mut ShardMachine| {
-        machine.shard.find_durable_chunk(log_id, base_offset, machine.durable_index)
+    let is_local_only = is_storage_node(service, peer);
+    let find_chunk = move |ShardMachine { shard, durable_index, .. }: &mut ShardMachine| {
+        let chunk = shard.find_durable_chunk(log_id, base_offset, *durable_index)?;
+        if is_local_only { select_local_copy(shard, chunk) } else { Some(chunk) }
     };
     let mut own = service.access_shard(Priority::Low, shard_id, find_chunk).await?;
     if let Some(chunk) = own.filter(Chunk::is_manifest) {
@@ -118,7 +146,7 @@ pub(crate) async fn read_chunk_index(
     ReadChunkIndex { address }: ReadChunkIndex,
 ) -> Result<Bytes> {
     let class = admit_read(service, peer, address.log_id).await;
-    let address = find_own_chunk(service, class, address).await?;
+    let address = find_own_chunk(service, peer, class, address).await?;
     let (reader, source) = service.open_chunk(class, address);
     let index = reader.read_index(&*source).await;
     Ok(index.map_err(|error| service.report_chunk_error(address, error))?.encode())
@@ -130,7 +158,7 @@ pub(crate) async fn read_chunk_summaries(
     ReadChunkSummaries { address }: ReadChunkSummaries,
 ) -> Result<StoredSummaries> {
     let class = admit_read(service, peer, address.log_id).await;
-    let address = find_own_chunk(service, class, address).await?;
+    let address = find_own_chunk(service, peer, class, address).await?;
     let (_, source) = service.open_chunk(class, address);
     Ok(source.read_summaries().await?)
 }

@@ -112,8 +112,9 @@ impl LogReader for ShardService {
     ) -> (&ChunkReader, Box<dyn ChunkSource + '_>) {
         let local = self.segments.open_chunk(class, address.get_chunk_id());
         let object = self.tiering.as_ref().and_then(|tiering| {
-            let reader = tiering.objects.get_reader(class).clone();
-            ObjectChunk::open(reader, tiering.clone(), class, address)
+            let reader = tiering.objects.get_reader(class);
+            let object = ObjectChunk::open(reader.clone(), tiering.clone(), class, address)?;
+            Some(reader.peers.open_chunk(address, Some(Box::new(object))))
         });
         let source: Box<dyn ChunkSource> = match object {
             Some(object) => Box::new(FallbackChunk::new(address.chunk, local, object)),

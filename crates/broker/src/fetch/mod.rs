@@ -2,6 +2,7 @@
 
 mod announcements;
 mod confirmation;
+mod delayed_reads;
 mod forks;
 mod pass;
 mod read_ahead;
@@ -9,3 +10,5 @@ mod replays;
 mod request;
 mod response;
 mod workers;
+
+pub(crate) use self::delayed_reads::DelayedReads;

@@ -35,6 +35,8 @@ pub(crate) struct Pass {
     pub byte_count: usize,
     /// A slot has failed, or has records that the response cannot hold. Either ends the wait.
     pub has_failure_or_surplus: bool,
+    /// The read of a slot goes on without this pass.
+    pub has_delayed_read: bool,
 }
 
 impl Pass {

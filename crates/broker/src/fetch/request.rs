@@ -75,48 +75,59 @@ impl Connection {
             is_final: false,
         };
         let mut pass = self.read_dirty_slots(context.clone()).await;
-        let mut has_waited = false;
-        while pass.byte_count < min_bytes.min(max_bytes.max(1)) && !pass.has_failure_or_surplus {
-            if pass.byte_count > 0 {
-                if Instant::now() >= deadline {
-                    break;
-                }
-                sleep_until(deadline.min(Instant::now() + MIN_BYTES_POLL_INTERVAL)).await;
-            } else if self.fetch_session.dirty_slots.is_empty() {
-                has_waited |= Instant::now() < deadline;
-                match self.wait_for_change(deadline).await {
-                    Some(change) => self.fetch_session.accept_change(change),
-                    _ if std::mem::take(&mut has_waited) => {
-                        // After a wait that is longer than a lease, a valid lease shows a quorum
-                        // round since the request, even if this machine's clocks were frozen before.
-                        self.fetch_session.check_leases(&self.client.access.cluster.environment);
-                        // A fork's drop ends no wait, and the next fetch may go to its successor's leader.
-                        if self.client.has_fork_traffic
-                            && self.fetch_session.has_exposed_fork_position()
-                        {
-                            self.resolve_session_topics().await
-                        }
+        loop {
+            let mut has_waited = false;
+            while pass.byte_count < min_bytes.min(max_bytes.max(1)) && !pass.has_failure_or_surplus
+            {
+                if pass.byte_count > 0 {
+                    if Instant::now() >= deadline {
+                        break;
                     }
-                    _ => break,
+                    sleep_until(deadline.min(Instant::now() + MIN_BYTES_POLL_INTERVAL)).await;
+                } else if self.fetch_session.has_only_delayed_slots() {
+                    Box::pin(self.wait_for_delayed_reads(deadline, &mut pass)).await;
+                } else if self.fetch_session.dirty_slots.is_empty() {
+                    has_waited |= Instant::now() < deadline;
+                    match self.wait_for_change(deadline).await {
+                        Some(change) => self.fetch_session.accept_change(change),
+                        _ if std::mem::take(&mut has_waited) => {
+                            // After a wait that is longer than a lease, a valid lease shows a quorum
+                            // round since the request, even if this machine's clocks were frozen before.
+                            self.fetch_session
+                                .check_leases(&self.client.access.cluster.environment);
+                            // A fork's drop ends no wait, and the next fetch may go to its successor's leader.
+                            if self.client.has_fork_traffic
+                                && self.fetch_session.has_exposed_fork_position()
+                            {
+                                self.resolve_session_topics().await
+                            }
+                        }
+                        _ => break,
+                    }
                 }
+                pass = self.repeat_pass(pass, context.clone()).await;
             }
-            pass = self.repeat_pass(pass, context.clone()).await;
+            if let Some(ticket) = ticket
+                && Box::pin(self.confirm_watched_slots(ticket)).await
+            {
+                context.is_final = true;
+                pass = self.repeat_pass(pass, context.clone()).await;
+            }
+            if [pool_class, self.client.get_class()] == [TrafficClass::Fork; 2]
+                && !Box::pin(self.wait_for_replay_turn(&pass)).await
+            {
+                // After an error a client asks for metadata, and it can take an empty response for the
+                // end of the log. So a replay that still waits gets one batch.
+                (max_bytes, context.remaining_bytes, context.is_final) = (1, 1, true);
+                pass = Box::pin(self.repeat_pass(pass, context.clone())).await;
+            }
+            self.read_planned_batches(&mut pass, max_bytes).await;
+            if !self.release_if_delayed(&pass) {
+                break;
+            }
+            context.is_final = false;
+            pass = Box::pin(self.repeat_pass(pass, context.clone())).await;
         }
-        if let Some(ticket) = ticket
-            && Box::pin(self.confirm_watched_slots(ticket)).await
-        {
-            context.is_final = true;
-            pass = self.repeat_pass(pass, context.clone()).await;
-        }
-        if [pool_class, self.client.get_class()] == [TrafficClass::Fork; 2]
-            && !Box::pin(self.wait_for_replay_turn(&pass)).await
-        {
-            // After an error a client asks for metadata, and it can take an empty response for the
-            // end of the log. So a replay that still waits gets one batch.
-            (max_bytes, context.remaining_bytes, context.is_final) = (1, 1, true);
-            pass = Box::pin(self.repeat_pass(pass, context)).await;
-        }
-        self.read_planned_batches(&mut pass, max_bytes).await;
         if ticket.is_some() {
             Box::pin(self.confirm_reached_ends(&mut pass)).await;
         }
@@ -207,7 +218,12 @@ impl Connection {
         let session = &mut self.fetch_session;
         session.accept_changes();
         let (mut pass, mut deferred, mut unknown) = (Pass::default(), Vec::new(), Vec::new());
+        let mut delayed = Vec::new();
         while let Some(slot_index) = session.dirty_slots.pop_front() {
+            if session.is_slot_delayed(slot_index) {
+                delayed.push(slot_index);
+                continue;
+            }
             let slot = &mut session.slots[slot_index as usize];
             match slot.read_tail(slot.max_bytes.min(context.remaining_bytes)) {
                 None => unknown.push(slot_index),
@@ -239,7 +255,7 @@ impl Connection {
             }
         }
         pass.has_failure_or_surplus |= !deferred.is_empty();
-        self.fetch_session.dirty_slots.extend(deferred);
+        self.fetch_session.dirty_slots.extend(deferred.into_iter().chain(delayed));
         pass
     }
 

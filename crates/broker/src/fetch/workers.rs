@@ -11,9 +11,11 @@ use forklog_env::Pool;
 use forklog_groups::LogEpoch;
 use forklog_kafka::protocol::ResponseError;
 use forklog_logs::{MAX_BATCH_BYTES, PartitionReader, ReadPlan, SlotRead};
+use forklog_storage::DELAYED_READ_THRESHOLD;
 use futures::future::RemoteHandle;
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout_at};
 
+use super::delayed_reads::ReadTask;
 use super::pass::{Content, Pass, count_bytes};
 use crate::client::Client;
 use crate::connection::Connection;
@@ -137,7 +139,8 @@ impl Connection {
             let (_, source) = slot.source.clone()?;
             let target = session.topics[slot.topic_index].target.as_ref().ok()?;
             let address = principal.create_address(target, source);
-            let (fetch_offset, max_bytes) = (slot.fetch_offset, slot.max_bytes);
+            let (fetch_offset, max_bytes) =
+                (slot.fetch_offset, session.get_max_read_bytes(slot_index));
             let watch_token = (!slot.is_watched).then(|| Arc::downgrade(&slot.watch_token));
             let is_continuation = slot.continuation_offset == Some(fetch_offset);
             Some(SlotRead {
@@ -221,6 +224,56 @@ impl Connection {
             access.reserve_memory_if_large(&self.client.principal, memory_use, byte_count).await;
     }
 
+    /// Also returns whether the read can be delayed. It returns `None` if the slot needs no read in
+    /// this pass: its delayed read has failed, or it is delayed at once.
+    fn start_planned_read(
+        &mut self,
+        (slot_index, content): &mut (u32, Content),
+        mut plan: ReadPlan,
+    ) -> Option<(ReadTask, bool)> {
+        let session = &mut self.fetch_session;
+        let may_need_store = match session.take_delayed_outcome(*slot_index) {
+            Some(Err(error)) => {
+                *content = Content::Failed(error);
+                return None;
+            }
+            // Its blocks are cached, and it must make progress if they no longer are.
+            Some(Ok(_)) => false,
+            None => plan.may_need_store(&self.client.access.cluster),
+        };
+        // Further reads would each hold the fetch up, and together overflow the block cache.
+        let is_delayed =
+            may_need_store && session.delayed_reads.has_pending_count(MAX_CONCURRENT_READS);
+        if is_delayed {
+            plan.limit_to_first_batch();
+        }
+        let (_, source) =
+            session.slots[*slot_index as usize].source.clone().expect("the slot was read");
+        let task = self.spawn_reader(*slot_index, source, |reader| {
+            Box::pin(async move { reader.read_batches(plan).await })
+        });
+        // Fork work beside production has a shorter deadline.
+        let is_shared = task.0 == TrafficClass::Fork && self.client.has_production_traffic;
+        if is_delayed && !is_shared {
+            self.delay_read(*slot_index, task, true);
+            return None;
+        }
+        Some((task, may_need_store && !is_shared))
+    }
+
+    /// Whether `pass` has nothing to send because its reads were delayed. It then frees what the
+    /// fetch has reserved for them.
+    pub(super) fn release_if_delayed(&mut self, pass: &Pass) -> bool {
+        let has_news = |(_, content): &(u32, Content)| {
+            content.count_bytes() > 0 || matches!(content, Content::Failed(_))
+        };
+        let is_delayed = pass.has_delayed_read && !pass.contents.iter().any(has_news);
+        if is_delayed {
+            (self.response_permit, self.replay_turn) = (None, None);
+        }
+        is_delayed
+    }
+
     /// A plan only estimates sealed bytes, and a batch is never split. So reads run in windows, and
     /// those that would pass `max_bytes` are left for the next fetch.
     pub(crate) async fn read_planned_batches(&mut self, pass: &mut Pass, max_bytes: usize) {
@@ -251,23 +304,23 @@ impl Connection {
         }
         self.max_read_batch_bytes = None;
         while !plans.is_empty() && (byte_count == 0 || byte_count < max_bytes) {
-            let start_read = |(position, plan): (usize, ReadPlan)| {
-                let slot_index = pass.contents[position].0;
-                let (_, source) = self.fetch_session.slots[slot_index as usize]
-                    .source
-                    .clone()
-                    .expect("the slot was read");
-                (
-                    position,
-                    self.spawn_reader(slot_index, source, |reader| {
-                        Box::pin(async move { reader.read_batches(plan).await })
-                    }),
-                )
-            };
-            let reads: Vec<_> =
-                plans.drain(..plans.len().min(MAX_CONCURRENT_READS)).map(start_read).collect();
-            for (position, task) in reads {
-                let result = self.client.join_reader(task, fork_deadline).await;
+            let (mut reads, delay_time) = (Vec::new(), Instant::now() + DELAYED_READ_THRESHOLD);
+            for (position, plan) in plans.drain(..plans.len().min(MAX_CONCURRENT_READS)) {
+                match self.start_planned_read(&mut pass.contents[position], plan) {
+                    Some(read) => reads.push((position, read)),
+                    None => pass.has_delayed_read = true,
+                }
+            }
+            for (position, (mut task, can_be_delayed)) in reads {
+                let result = if !can_be_delayed {
+                    self.client.join_reader(task, fork_deadline).await
+                } else if let Ok(result) = timeout_at(delay_time, &mut task.1).await {
+                    result
+                } else {
+                    self.delay_read(pass.contents[position].0, task, false);
+                    pass.has_delayed_read = true;
+                    continue;
+                };
                 let batch_sizes = result.iter().flatten().map(|batch| batch.bytes.len());
                 self.max_read_batch_bytes = self.max_read_batch_bytes.max(batch_sizes.max());
                 match result {

@@ -20,6 +20,7 @@ use uuid::Uuid;
 
 use super::announcer::Announcer;
 use super::positions::{Position, RetiredPositions};
+use crate::fetch::DelayedReads;
 
 const MAX_TAIL_BATCHES: usize = 256;
 const INITIAL_EPOCH: i32 = 0;
@@ -129,6 +130,7 @@ pub(crate) struct FetchSession {
     /// The members, in the order of the last full request.
     pub(crate) full_request: Vec<u32>,
     pub(crate) dirty_slots: VecDeque<u32>,
+    pub(crate) delayed_reads: DelayedReads,
     /// The lease under which each shard's slots are watched. They are current while it holds.
     pub(crate) leases: BTreeMap<ShardId, Arc<dyn ReadLease>>,
     /// By slot, for the continuous forks that are watched.
@@ -155,6 +157,7 @@ impl Default for FetchSession {
             announcer: None,
             full_request,
             dirty_slots,
+            delayed_reads: DelayedReads::default(),
             leases,
             change_flags: HashMap::default(),
             stopped_slots: BTreeMap::new(),

@@ -4,6 +4,8 @@ use forklog_access::{LogAccess, Principal};
 use forklog_cluster::protocol::{PartitionAddress, PartitionRequest, PeerRequest, RecordRequest};
 use forklog_cluster::{Result, TrafficClass};
 use forklog_logs::Target;
+use forklog_storage::STORE_READ_TIMEOUT;
+use tokio::time::Instant;
 
 use crate::forks::retry_on_target;
 
@@ -41,8 +43,14 @@ impl TargetReader<'_> {
             let (router, own_id) =
                 (cluster.map.load().replay.create_router(), cluster.config.node_id);
             let node_id = router.find_leader(address.source.root_id, log_id).unwrap_or(own_id);
+            // After the store's timeout, this node would only wait as long again.
+            let deadline = Instant::now() + STORE_READ_TIMEOUT;
             match call_node(node_id).await {
-                Err(error) if error.is_retriable() && node_id != own_id => call_node(own_id).await,
+                Err(error)
+                    if error.is_retriable() && node_id != own_id && Instant::now() < deadline =>
+                {
+                    call_node(own_id).await
+                }
                 result => result,
             }
         };

@@ -11,7 +11,7 @@ use forklog_cluster::{RequestError, Result, TrafficClass, convert_batch_error};
 use forklog_kafka::protocol::ResponseError;
 use forklog_kafka::records::{Record, StoredBatch};
 use forklog_logs::PartitionReader;
-use forklog_storage::BlockQuery;
+use forklog_storage::{BlockQuery, read_with_permit, release_permit_if_delayed};
 use tokio::time::Instant;
 
 /// A page ends once this many bytes of records were examined, or after [`MAX_SCAN_TIME`].
@@ -129,6 +129,7 @@ impl PageBuilder {
 
 struct Scanner<'a> {
     reader: PartitionReader<'a>,
+    has_object_store: bool,
     deadline: Instant,
     step_bytes: usize,
     /// Only the deadline bounds these, so that they cannot end a page before it has advanced.
@@ -162,9 +163,12 @@ impl Scanner<'_> {
                 return Ok(false);
             }
             let (offsets, max_bytes) = (self.builder.offsets.start..end_offset, self.step_bytes);
-            let permit = self.reader.admission.admit_scan_step(self.reader.address.class).await;
+            let admit_step = || self.reader.admission.admit_scan_step(self.reader.address.class);
+            let read = || self.reader.read_offsets(offsets.clone(), max_bytes);
+            let (permit, batches) =
+                read_with_permit(self.has_object_store, admit_step, read).await?;
             let earlier_cost = self.builder.get_cost();
-            for batch in self.reader.read_offsets(offsets, max_bytes).await? {
+            for batch in batches {
                 if self.builder.is_complete() || batch.base_offset >= end_offset {
                     break;
                 }
@@ -204,8 +208,9 @@ impl Scanner<'_> {
             }
             let permit = self.reader.admission.admit_scan_step(self.reader.address.class).await;
             let offsets = self.builder.offsets.clone();
-            let selection = self.reader.select_candidates(offsets, &query, self.deadline).await?;
-            drop(permit);
+            let select = self.reader.select_candidates(offsets, &query, self.deadline);
+            let selection =
+                release_permit_if_delayed(self.has_object_store, permit, select).await.1?;
             self.admit_work(selection.read_bytes).await;
             self.summarized_bytes += selection.read_bytes as u64;
             for candidate in selection.candidates {
@@ -239,7 +244,9 @@ pub(crate) async fn scan_partition(
     let builder = PageBuilder::new(scan, reader.address.source.log_id.partition, readable)?;
     let (step_bytes, end_offset) =
         (step_bytes.clamp(MIN_STEP_BYTES, MAX_STEP_BYTES), builder.offsets.end);
-    let mut scanner = Scanner { reader, deadline, step_bytes, summarized_bytes: 0, builder };
+    let has_object_store = access.cluster.has_object_store();
+    let mut scanner =
+        Scanner { reader, has_object_store, deadline, step_bytes, summarized_bytes: 0, builder };
     match query {
         _ if scanner.builder.scan.is_own_only
             && scanner.reader.address.source.prefix.is_continuous =>

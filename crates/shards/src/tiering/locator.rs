@@ -50,4 +50,9 @@ impl ChunkLocator for Tiering {
     ) -> Result<Vec<Chunk>> {
         self.list_uploaded_chunks(class, shard_id, log_id, offset, true).await
     }
+
+    async fn is_deleted(&self, ChunkAddress { shard_id, log_id, chunk }: ChunkAddress) -> bool {
+        let find_chunk = move |shard: &Shard| shard.find_chunk(log_id, chunk.base_offset);
+        matches!(self.query_shard(shard_id, find_chunk).await, Ok(None))
+    }
 }

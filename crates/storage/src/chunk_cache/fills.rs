@@ -12,12 +12,16 @@ use futures::FutureExt;
 use futures::future::{RemoteHandle, Shared};
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
+use tokio::time::timeout;
 
 use super::Lifetime;
 use super::entries::count_bytes;
 use super::format::{Head, MAX_PART_LENGTH, get_entry_key};
 use super::store::EntryStore;
-use crate::{ChunkSource, SegmentError, SharedIndex, VerifiedBlock};
+use crate::{
+    ChunkSource, STORE_READ_TIMEOUT, SegmentError, SharedIndex, VerifiedBlock,
+    release_permit_if_delayed,
+};
 
 /// A miss beyond these fails as overloaded.
 const MAX_QUEUED_FILL_COUNT: usize = 16_384;
@@ -124,17 +128,29 @@ impl Fills {
             active.insert(key, self.store.environment.spawn_with_handle(Pool::Fork, task).shared());
         }
         let result = active.get(&key).cloned().ok_or(SegmentError::Overloaded);
-        Some(async { result?.await.map_err(|error| clone_error(&error)) })
+        let may_need_store = fill.origin.may_need_store();
+        Some(async move {
+            let result = match may_need_store {
+                true => timeout(STORE_READ_TIMEOUT, result?).await.map_err(io::Error::from)?,
+                false => result?.await,
+            };
+            result.map_err(|error| clone_error(&error))
+        })
     }
 
     async fn run_fill(self: Arc<Self>, fill: Fill) -> FillResult {
-        let _permit = self.permits[fill.lifetime as usize].acquire().await;
-        let (key, result) = (fill.get_entry_key(), fill.fetch_pieces().await);
+        let permit = self.permits[fill.lifetime as usize].acquire().await;
+        let (key, may_need_store) = (fill.get_entry_key(), fill.origin.may_need_store());
+        let (permit, result) =
+            release_permit_if_delayed(may_need_store, permit, fill.fetch_pieces()).await;
         if let Ok(pieces) = &result {
             let is_prefetch = fill.cause == FillCause::Prefetch;
             let counter = if is_prefetch { &self.prefetched_bytes } else { &self.missed_bytes };
             counter.fetch_add(count_bytes(pieces) as u64, Relaxed);
-            self.store.wait_for_write_queue().await;
+            // Without a permit nothing bounds the waiting entries, so a full queue drops this one.
+            if permit.is_some() {
+                self.store.wait_for_write_queue().await;
+            }
             self.store.insert_entry(key, pieces.clone(), fill.lifetime);
             if !is_prefetch {
                 self.store.record_miss(count_bytes(pieces), fill.lifetime);

@@ -91,6 +91,11 @@ pub trait ChunkSource: Send + Sync {
         Ok(StoredSummaries::default())
     }
 
+    /// Whether a read can wait for the object store, here or on another node.
+    fn may_need_store(&self) -> bool {
+        false
+    }
+
     /// Reports a block that the reader found in memory.
     fn record_memory_hit(&self, _byte_count: usize) {}
 }
