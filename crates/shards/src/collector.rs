@@ -208,7 +208,7 @@ async fn resolve_merged_pins(
 
 /// The pins of stopped forks end where this shard has committed, and its merge lists place those
 /// below a continuous fork.
-async fn fetch_pins(
+pub(crate) async fn fetch_pins(
     service: &ShardService,
     shard_id: ShardId,
     topic_logs: Vec<LogId>,

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use forklog_cluster::protocol::GetDeletionDelay;
-use forklog_cluster::{RequestError, Result, TrafficClass};
+use forklog_cluster::protocol::{GetDeletionDelay, GetMapVersion};
+use forklog_cluster::{RequestError, Result, TrafficClass, wait_for_map};
 use forklog_core::shard::{ObjectCommand, ObjectId, ObjectState, ObjectTable, Shard};
 use forklog_core::{NodeId, ShardId};
 use forklog_storage::SegmentError;
@@ -64,6 +64,51 @@ async fn query_peer_delay(tiering: &Tiering, shard_id: ShardId) -> Result<Option
     longest.map(Some).ok_or_else(|| RequestError::timed_out("no other replica answers"))
 }
 
+async fn delete_objects(tiering: &Tiering, shard_id: ShardId, ids: &[ObjectId]) -> Result<()> {
+    tiering.objects.ownership.check_no_suspended_copy().await?;
+    tiering.objects.ownership.refresh_marker().await;
+    tiering.check_ownership()?;
+    Ok(tiering.objects.client.delete_objects(shard_id, ids).await.map_err(SegmentError::Io)?)
+}
+
+/// A restored cluster lacks the shards that were added after its backup. The operator's claim gives
+/// their objects up, and starts their grace period. The leader of shard 0 calls it.
+/// `cleared_epoch` is that of the last claim for which it has finished.
+pub(super) async fn delete_unknown_shards(
+    tiering: &Tiering,
+    cleared_epoch: &mut u32,
+) -> Result<()> {
+    let (cluster, client) = (&tiering.cluster, &tiering.objects.client);
+    let takeover_epoch = tiering.get_takeover_epoch();
+    let now_ms = cluster.gossip.get_view().clock.get_expiry_time_ms().unwrap_or(0);
+    let age_ms = now_ms - (i64::from(takeover_epoch) + 1) * 1000;
+    if takeover_epoch == *cleared_epoch
+        || age_ms < cluster.config.object_deletion_delay_ms as i64
+        || query_peer_delay(tiering, 0).await?.is_some_and(|(delay_ms, _)| age_ms < delay_ms)
+    {
+        return Ok(());
+    }
+    let is_unknown = |shard_id| shard_id as usize >= cluster.map.load().topology.shards.len();
+    let shard_ids = client.list_shards().await.map_err(SegmentError::Io)?;
+    for shard_id in shard_ids.into_iter().filter(|&shard_id| is_unknown(shard_id)) {
+        let mut object_ids = client.list_objects(shard_id).await.map_err(SegmentError::Io)?;
+        object_ids.retain(|object_id| object_id.epoch <= takeover_epoch);
+        if object_ids.is_empty() {
+            continue;
+        }
+        // A shard that does not exist after the listing has uploaded none of these.
+        let version = cluster.call_controller(TrafficClass::Production, GetMapVersion).await?;
+        wait_for_map(cluster, version).await?;
+        if is_unknown(shard_id) {
+            for object_ids in object_ids.chunks(OBJECTS_PER_ENTRY) {
+                delete_objects(tiering, shard_id, object_ids).await?;
+            }
+        }
+    }
+    *cleared_epoch = takeover_epoch;
+    Ok(())
+}
+
 pub(super) async fn delete_unused_objects(tiering: &Tiering, shard_id: ShardId) -> Result<()> {
     let mut delay_ms = tiering.cluster.config.object_deletion_delay_ms as i64;
     loop {
@@ -89,11 +134,7 @@ pub(super) async fn delete_unused_objects(tiering: &Tiering, shard_id: ShardId) 
                 delay_ms = peer_delay_ms;
                 continue;
             }
-            tiering.objects.ownership.check_no_suspended_copy().await?;
-            tiering.objects.ownership.refresh_marker().await;
-            tiering.check_ownership()?;
-            let deletion = tiering.objects.client.delete_objects(shard_id, &object_ids);
-            deletion.await.map_err(SegmentError::Io)?;
+            delete_objects(tiering, shard_id, &object_ids).await?;
             tiering.commit_command(shard_id, ObjectCommand::ForgetObjects { object_ids }).await?;
         }
         if is_complete {

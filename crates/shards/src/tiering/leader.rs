@@ -16,7 +16,7 @@ use forklog_replication::{Channel, Priority};
 use futures::{StreamExt, stream};
 use tokio::time::{Instant, sleep};
 
-use super::deletion::delete_unused_objects;
+use super::deletion::{delete_unknown_shards, delete_unused_objects};
 use super::folding::fold_old_chunks;
 use super::planning::{PlannedObject, plan_objects};
 use super::state::Tiering;
@@ -44,7 +44,8 @@ struct ShardLeader {
     service: Arc<ShardService>,
     tiering: Arc<Tiering>,
     shard_id: ShardId,
-    /// No sweep has completed since this leader's last fence.
+    /// No sweep has completed since this leader's last fence or its election. Only a sweep counts
+    /// missing objects.
     is_sweep_due: AtomicBool,
 }
 
@@ -163,7 +164,8 @@ impl ShardLeader {
             if !self.is_sweep_due.swap(false, Relaxed) {
                 continue;
             }
-            let Err(error) = sweep_objects(&self.tiering, self.shard_id).await else {
+            let Err(error) = sweep_objects(&self.service, &self.tiering, self.shard_id).await
+            else {
                 delay = PASS_INTERVAL;
                 continue;
             };
@@ -176,11 +178,16 @@ impl ShardLeader {
 
     async fn repeat_deletion_and_folding(&self) {
         let (tiering, shard_id, mut folding_time) = (&self.tiering, self.shard_id, Instant::now());
-        let mut lost_ids = Arc::default();
+        let (mut lost_ids, mut cleared_epoch) = (Arc::default(), 0);
         loop {
             self.wait_until_owner(DELETION_INTERVAL).await;
             if let Err(error) = delete_unused_objects(tiering, shard_id).await {
                 tiering.record_error(shard_id, "delete objects", error);
+            }
+            if shard_id == 0
+                && let Err(error) = delete_unknown_shards(tiering, &mut cleared_epoch).await
+            {
+                tiering.record_error(shard_id, "delete the objects of unknown shards", error);
             }
             if folding_time.elapsed() >= FOLDING_INTERVAL {
                 folding_time = Instant::now();
@@ -201,7 +208,7 @@ pub(crate) async fn lead_shards(service: Arc<ShardService>, tiering: Arc<Tiering
         tiering.missing_counts.lock().retain(|shard_id, _| shard_ids.contains(shard_id));
         for shard_id in shard_ids {
             tasks.entry(shard_id).or_insert_with(|| {
-                let (service, is_sweep_due) = (service.clone(), false.into());
+                let (service, is_sweep_due) = (service.clone(), true.into());
                 let leader =
                     ShardLeader { service, tiering: tiering.clone(), shard_id, is_sweep_due };
                 tiering.cluster.environment.spawn_with_handle(Pool::Background, async move {

@@ -1,17 +1,21 @@
 //! Compares a shard's objects in the store with those that its state refers to. That finds abandoned
 //! uploads, the objects of deleted manifests, and lost objects. See `journal/object-deletion.md`.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 use forklog_api::NodeConfig;
 use forklog_cluster::Result;
-use forklog_core::ShardId;
-use forklog_core::shard::{Chunk, ObjectCommand, ObjectId, ObjectState, Shard};
+use forklog_cluster::protocol::Pins;
+use forklog_core::shard::{Chunk, ObjectCommand, ObjectId, ObjectState, PinnedRanges, Shard};
+use forklog_core::{LogId, ShardId};
 use forklog_storage::SegmentError;
 use futures::{StreamExt, stream};
 
 use super::deletion::queue_objects;
 use super::state::Tiering;
+use crate::collector::fetch_pins;
+use crate::service::ShardService;
 
 const SWEEPS_PER_GRACE_PERIOD: u64 = 4;
 const SWEEP_INTERVALS_MS: [u64; 2] = [5000, 6 * 3_600_000];
@@ -22,6 +26,8 @@ const MANIFEST_ATTEMPTS: usize = 3;
 const OBJECTS_PER_QUERY: usize = 1024;
 const MAX_LOGGED_OBJECTS: u64 = 100;
 
+type LogRange = (LogId, Range<i64>);
+
 pub(super) fn get_sweep_interval_ms(config: &NodeConfig, manifest_count: usize) -> u64 {
     let folded_count = (manifest_count * config.object_manifest_chunks) as u64;
     (config.object_deletion_delay_ms / SWEEPS_PER_GRACE_PERIOD)
@@ -29,13 +35,13 @@ pub(super) fn get_sweep_interval_ms(config: &NodeConfig, manifest_count: usize) 
         .max(folded_count * INTERVAL_MS_PER_FOLDED_CHUNK)
 }
 
-/// Returns the objects that a manifest lists, or none if the shard has deleted it meanwhile. It fails
+/// Returns the chunks that a manifest lists, each with its object, or none if the shard has deleted it meanwhile. It fails
 /// unless the store's response matches the shard's summary of the manifest.
 async fn read_manifest_objects(
     tiering: &Tiering,
     shard_id: ShardId,
     manifest_id: ObjectId,
-) -> Result<Vec<ObjectId>> {
+) -> Result<Vec<(ObjectId, LogRange)>> {
     let (log_id, chunks) = tiering.objects.client.read_manifest(shard_id, manifest_id).await?;
     let list_objects = move |shard: &Shard| {
         if shard.get_objects().get_state(manifest_id) != Some(ObjectState::Manifest) {
@@ -43,8 +49,11 @@ async fn read_manifest_objects(
         }
         let summary = shard.find_chunk(log_id, chunks.first()?.base_offset)?;
         let range = summary.object.filter(|range| range.object_id == manifest_id)?;
+        let locate_chunk = |chunk: &Chunk| {
+            Some((chunk.object?.object_id, (log_id, chunk.base_offset..chunk.end_offset)))
+        };
         (Chunk::create_manifest(&chunks, range) == Some(summary))
-            .then(|| chunks.iter().filter_map(|chunk| Some(chunk.object?.object_id)).collect())
+            .then(|| chunks.iter().filter_map(locate_chunk).collect())
     };
     tiering.query_shard(shard_id, list_objects).await?.ok_or_else(|| {
         let key = tiering.objects.client.get_key(shard_id, manifest_id);
@@ -52,13 +61,13 @@ async fn read_manifest_objects(
     })
 }
 
-/// Calls `mark_object` with each object that a readable manifest lists, and with that manifest. It
-/// fails afterwards if any manifest was unreadable.
+/// Calls `mark_object` with the object, the manifest and the records of each chunk that a readable
+/// manifest lists. It fails afterwards if any manifest was unreadable.
 async fn mark_manifest_objects(
     tiering: &Tiering,
     shard_id: ShardId,
     manifest_ids: Vec<ObjectId>,
-    mut mark_object: impl FnMut(ObjectId, ObjectId),
+    mut mark_object: impl FnMut(ObjectId, ObjectId, LogRange),
 ) -> Result<()> {
     let read_with_retries = |manifest_id| async move {
         let mut result = read_manifest_objects(tiering, shard_id, manifest_id).await;
@@ -74,16 +83,55 @@ async fn mark_manifest_objects(
     let mut result = Ok(());
     while let Some((manifest_id, object_ids)) = reads.next().await {
         match object_ids {
-            Ok(ids) => ids.into_iter().for_each(|object_id| mark_object(object_id, manifest_id)),
+            Ok(ids) => ids.into_iter().for_each(|(id, range)| mark_object(id, manifest_id, range)),
             Err(error) => result = Err(error),
         }
     }
     result
 }
 
+/// A manifest is deleted as a whole, so it can list chunks that no topic retains and no fork pins.
+/// This removes those from `missing`, unless the controller does not answer.
+async fn remove_unreadable_chunks(
+    service: &ShardService,
+    shard_id: ShardId,
+    missing: &mut Vec<(ObjectId, ObjectId, Option<LogRange>)>,
+) {
+    let log_ids = BTreeSet::from_iter(missing.iter().filter_map(|entry| Some(entry.2.as_ref()?.0)));
+    if log_ids.is_empty() {
+        return;
+    }
+    let (map, owner_ids) = (
+        service.cluster.map.load_full(),
+        BTreeSet::from_iter(log_ids.iter().map(|id| id.owner_id)),
+    );
+    let topic_logs = log_ids.into_iter().filter(|id| map.get_topic_by_id(id.owner_id).is_some());
+    let pins = fetch_pins(service, shard_id, topic_logs.collect(), Vec::from_iter(owner_ids));
+    let Ok(Pins { topic_logs, dropped_owners, .. }) = pins.await else { return };
+    let topic_logs = BTreeMap::from_iter(topic_logs.iter().map(|log| (log.0, log)));
+    let dropped_owners = BTreeMap::from_iter(dropped_owners);
+    let is_readable = |(log_id, offsets): &LogRange| {
+        let is_pinned = |pins: &PinnedRanges| {
+            pins.iter().any(|pin| pin.start < offsets.end && offsets.start < pin.end)
+        };
+        match (topic_logs.get(log_id), dropped_owners.get(&log_id.owner_id)) {
+            (Some((_, start, pins)), _) => offsets.end > *start || is_pinned(pins),
+            (_, Some(logs)) => {
+                logs.iter().any(|log| log.0 == log_id.partition && is_pinned(&log.1))
+            }
+            (None, None) => true,
+        }
+    };
+    missing.retain(|(_, _, range)| range.as_ref().is_none_or(is_readable));
+}
+
 /// An object below the fence that nothing refers to now can never be referred to, so the state is
 /// read once, and the result stays valid however long the sweep takes.
-pub(super) async fn sweep_objects(tiering: &Tiering, shard_id: ShardId) -> Result<()> {
+pub(super) async fn sweep_objects(
+    service: &ShardService,
+    tiering: &Tiering,
+    shard_id: ShardId,
+) -> Result<()> {
     let copy_table = |shard: &Shard| {
         let table = shard.get_objects();
         (table.get_first_epoch(), table.get_fence(), Vec::from_iter(table.iter_objects()))
@@ -91,19 +139,19 @@ pub(super) async fn sweep_objects(tiering: &Tiering, shard_id: ShardId) -> Resul
     let (first_epoch, fence, table) = tiering.query_shard(shard_id, copy_table).await?;
     let stored_ids =
         tiering.objects.client.list_objects(shard_id).await.map_err(SegmentError::Io)?;
-    // Each missing object, with the entry of the table that needs it.
+    // Each missing object, with the entry of the table that needs it, and its records in a manifest.
     let (mut is_known, mut missing) = (vec![false; stored_ids.len()], Vec::new());
-    let mut mark_object = |object_id, holder_id| match stored_ids.binary_search(&object_id) {
+    let mut mark_object = |object_id, holder_id, range| match stored_ids.binary_search(&object_id) {
         Ok(index) => is_known[index] = true,
-        Err(_) => missing.push((object_id, holder_id)),
+        Err(_) => missing.push((object_id, holder_id, range)),
     };
-    table.iter().for_each(|&(object_id, _)| mark_object(object_id, object_id));
+    table.iter().for_each(|&(object_id, _)| mark_object(object_id, object_id, None));
     let manifests = table.iter().filter(|(_, state)| *state == ObjectState::Manifest);
     let manifest_ids = Vec::from_iter(manifests.map(|(object_id, _)| *object_id));
     // A sweep of release 0.2 can have queued an object that a manifest lists.
     let mut live_queued_ids = BTreeSet::new();
-    let mark_listed_object = |object_id, manifest_id| {
-        mark_object(object_id, manifest_id);
+    let mark_listed_object = |object_id, manifest_id, range| {
+        mark_object(object_id, manifest_id, Some(range));
         let index = table.binary_search_by_key(&object_id, |(id, _)| *id);
         if index.is_ok_and(|index| table[index].1.is_garbage()) {
             live_queued_ids.insert(object_id);
@@ -115,6 +163,8 @@ pub(super) async fn sweep_objects(tiering: &Tiering, shard_id: ShardId) -> Resul
         let command = ObjectCommand::ForgetObjects { object_ids: object_ids.to_vec() };
         tiering.commit_command(shard_id, command).await?;
     }
+    remove_unreadable_chunks(service, shard_id, &mut missing).await;
+    let mut missing = Vec::from_iter(missing.into_iter().map(|(id, holder_id, _)| (id, holder_id)));
     missing.sort_unstable();
     missing.dedup_by_key(|(object_id, _)| *object_id);
     let mut missing_count = 0;
@@ -144,7 +194,7 @@ pub(super) async fn sweep_objects(tiering: &Tiering, shard_id: ShardId) -> Resul
     tiering.kept_objects.lock().insert(shard_id, (kept_ids.len(), first_epoch));
     if !unused_ids.is_empty() {
         // An abandoned manifest of the same chunks matches the summary too, but can list other objects.
-        let keep_object = |object_id, _| _ = unused_ids.remove(&object_id);
+        let keep_object = |object_id, _, _| _ = unused_ids.remove(&object_id);
         mark_manifest_objects(tiering, shard_id, manifest_ids, keep_object).await?;
     }
     queue_objects(tiering, shard_id, &Vec::from_iter(unused_ids)).await

@@ -2,7 +2,9 @@
 
 mod deletion;
 mod failures;
+mod lost_objects;
 mod ownership;
+mod stalls;
 mod tiering;
 
 use std::ops::Range;

@@ -1,0 +1,159 @@
+//! What goes on while the store hangs or fails.
+
+use std::time::Duration;
+
+use forklog_api::{AdminRequest, AdminResponse, LOCAL_RETENTION_MS, PageLimits, ReadRequest};
+use forklog_client::protocol::messages::FetchRequest;
+use forklog_client::protocol::messages::fetch_request::{FetchPartition, FetchTopic};
+use forklog_client::{Connection, FetchOptions};
+use forklog_simenv::ObjectStoreFaults;
+use futures::future::{join, join_all};
+use tokio::time::{Instant, sleep, timeout};
+
+use super::*;
+
+const LOCAL_TOPIC: &str = "local";
+/// Well below the store's timeout.
+const LOCAL_READ_TIMEOUT: Duration = Duration::from_secs(4);
+const STORE_READ_TIMEOUT: Duration = Duration::from_millis(10_500);
+
+/// Evicts the first records of [`TOPIC`], keeps those of [`LOCAL_TOPIC`] on the disks, empties the
+/// caches, and makes the store hang. Returns the leader.
+async fn prepare_outage(scenario: &Scenario) -> Result<&Node> {
+    scenario.client.create_topic(LOCAL_TOPIC, 1, &[]).await?;
+    let config = [(LOCAL_RETENTION_MS.into(), Some("-1".into()))];
+    scenario.client.alter_configs(LOCAL_TOPIC, &config).await?;
+    scenario.append_evicted_records(0..4000).await?;
+    scenario.append_records(LOCAL_TOPIC, 0..300).await?;
+    scenario.wait_until_uploaded().await?;
+    scenario.restart_cluster().await?;
+    let (leader, _) = scenario.get_roles().await?;
+    let faults = ObjectStoreFaults { hang_probability: 1.0, ..Default::default() };
+    scenario.get_store().set_faults(faults);
+    Ok(leader)
+}
+
+/// The replay node starts during the outage, so its cache is empty.
+fn create_replay_settings() -> ClusterSettings {
+    ClusterSettings { spare_replay_node_count: 1, ..create_settings(|_| ()) }
+}
+
+async fn start_replay_node(scenario: &Scenario) -> Result<&Node> {
+    let node = scenario.cluster.start_spare_replay_node()?.expect("it has a spare replay node");
+    scenario.cluster.wait_for_replay_nodes().await?;
+    Ok(node)
+}
+
+async fn read_record(node: &Node, name: &str, offset: i64) -> Result<()> {
+    let limits = PageLimits { record_count: 1, byte_count: 1000, max_value_bytes: None };
+    let request = ReadRequest { offset: Some(offset), ..ReadRequest::new(name.into(), 0, limits) };
+    match node.execute_admin(AdminRequest::ReadRecords(request)).await? {
+        AdminResponse::ReadRecords(page) => assert_eq!(page.records[0].offset, offset),
+        response => panic!("expected a page, but got {response:?}"),
+    }
+    Ok(())
+}
+
+/// Fetches both topics from offset 0, and returns the bytes of [`LOCAL_TOPIC`].
+async fn fetch_both_topics(connection: &Connection, max_bytes: i32) -> Result<usize> {
+    let partition = FetchPartition::default().with_partition_max_bytes(1 << 20);
+    let topics = [TOPIC, LOCAL_TOPIC].map(|name| {
+        let topic = FetchTopic::default().with_topic(create_topic_name(name));
+        topic.with_partitions(vec![partition.clone()])
+    });
+    let request = FetchRequest::default().with_max_wait_ms(500).with_min_bytes(1);
+    let request = request.with_max_bytes(max_bytes).with_topics(topics.into());
+    let response = connection.send(&request.with_session_epoch(-1)).await?;
+    Ok(response.responses[1].partitions[0].records.as_ref().map_or(0, |records| records.len()))
+}
+
+#[test]
+fn a_hung_store_delays_no_local_partition_of_a_fetch() {
+    run_store_scenario(async |scenario| {
+        let leader = prepare_outage(scenario).await?;
+        // With the lower limit, the evicted partition alone would fill the response.
+        for max_bytes in [8 << 20, 1000] {
+            let connection = scenario.connect(leader).await?;
+            let fetch = timeout(LOCAL_READ_TIMEOUT, fetch_both_topics(&connection, max_bytes));
+            assert!(fetch.await?? > 0, "max_bytes={max_bytes}");
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn a_slow_store_still_serves_a_fetch() {
+    run_store_scenario(async |scenario| {
+        prepare_outage(scenario).await?;
+        let fixed_delay = Duration::from_secs(3);
+        scenario.get_store().set_faults(ObjectStoreFaults { fixed_delay, ..Default::default() });
+        let partition = &get_partition(TOPIC);
+        let fetch = async |leader: Connection| leader.fetch(partition, 0, Default::default()).await;
+        let records = scenario.retry_on_leader(partition, fetch).await?;
+        assert_eq!(parse_record_ids(&records)?[..10], Vec::from_iter(0..10));
+        Ok(())
+    });
+}
+
+/// Reads the local topic through `node`, beside 40 reads of evicted records.
+async fn check_local_read(node: &Node) -> Result<()> {
+    let stalled_reads = join_all((0..40).map(|index| read_record(node, TOPIC, index * 90)));
+    let local_read = async {
+        sleep(Duration::from_millis(100)).await;
+        timeout(LOCAL_READ_TIMEOUT, read_record(node, LOCAL_TOPIC, 0)).await
+    };
+    let (results, local_result) = join(stalled_reads, local_read).await;
+    assert!(results.iter().all(Result::is_err));
+    local_result?
+}
+
+#[test]
+fn reads_of_a_hung_store_delay_no_read_of_a_local_copy() {
+    run_store_scenario(async |scenario| check_local_read(prepare_outage(scenario).await?).await);
+}
+
+#[test]
+fn a_replay_node_reads_the_replicas_copies_while_the_store_hangs() {
+    run_scenario_with(&create_replay_settings(), async |scenario| {
+        prepare_outage(scenario).await?;
+        check_local_read(start_replay_node(scenario).await?).await
+    });
+}
+
+#[test]
+fn a_replay_node_reports_a_hung_store_within_its_timeout() {
+    run_scenario_with(&create_replay_settings(), async |scenario| {
+        prepare_outage(scenario).await?;
+        let node = start_replay_node(scenario).await?;
+        let (connection, start_time) = (scenario.connect(node).await?, Instant::now());
+        let partition = get_partition(TOPIC);
+        let fetch = connection.fetch(&partition, 2000, FetchOptions::default());
+        let (fetched, read) = join(fetch, read_record(node, TOPIC, 0)).await;
+        assert!(fetched.is_err() && read.is_err());
+        assert!(start_time.elapsed() < STORE_READ_TIMEOUT, "{:?}", start_time.elapsed());
+        Ok(())
+    });
+}
+
+#[test]
+fn a_rebuilt_leader_reads_its_followers_copies_while_the_store_is_down() {
+    let defaults = ObjectStoreFaults::default;
+    for faults in [
+        ObjectStoreFaults { hang_probability: 1.0, ..defaults() },
+        ObjectStoreFaults { refusal_probability: 1.0, ..defaults() },
+    ] {
+        run_store_scenario(async |scenario| {
+            scenario.set_topic_config(LOCAL_RETENTION_MS, -1).await?;
+            scenario.append_records(TOPIC, 0..2000).await?;
+            scenario.wait_until_uploaded().await?;
+            let (leader, _) = scenario.get_roles().await?;
+            leader.host.erase_disk();
+            leader.start_server()?;
+            sleep(COLLECTION_TIMEOUT).await;
+            assert_eq!(scenario.get_roles().await?.0.get_id(), leader.get_id());
+            assert!(leader.get_segment_bytes() < 50_000);
+            scenario.get_store().set_faults(faults.clone());
+            scenario.check_records(TOPIC, 0..2000).await
+        });
+    }
+}
