@@ -16,6 +16,7 @@ use forklog_groups::ConnectionLogs;
 use forklog_kafka::protocol::messages::ApiKey;
 use forklog_kafka::protocol::protocol::Encodable;
 use forklog_kafka::wire::decode_request;
+use forklog_replication::RequestPermit;
 use tokio::time::Instant;
 
 use crate::broker::Broker;
@@ -38,6 +39,7 @@ impl Broker {
     pub async fn answer_forwarded_request(
         self: &Arc<Self>,
         request: ForwardGroupRequest,
+        permit: RequestPermit,
     ) -> Result<ForwardedResponse> {
         let (access, client) = (&self.operations.access, &request.client);
         let principal =
@@ -45,7 +47,7 @@ impl Broker {
         access.admit_fork_work(&principal, ForkWork::Request).await;
         // A thread of idle priority must not hold the locks of production's coordinator.
         let pool = if principal.is_agent() { Pool::Fork } else { Pool::Production };
-        let task = self.clone().coordinate_request(principal, request);
+        let task = self.clone().coordinate_request(principal, request, permit);
         access.cluster.environment.spawn_with_handle(pool, task).await
     }
 
@@ -53,6 +55,7 @@ impl Broker {
         self: Arc<Self>,
         principal: Principal,
         request: ForwardGroupRequest,
+        permit: RequestPermit,
     ) -> Result<ForwardedResponse> {
         let ForwardGroupRequest { client, api_key, version, mut body } = request;
         let (cluster, connection_logs) =
@@ -74,6 +77,10 @@ impl Broker {
             ($request:ty) => {{
                 let request: $request =
                     decode_request(&mut body, version).map_err(RequestError::invalid_request)?;
+                drop(body);
+                // These wait for other members' requests, and the group's quota covers them meanwhile.
+                let is_long_poll = [ApiKey::JoinGroup, ApiKey::SyncGroup].map(|key| key as i16).contains(&api_key);
+                let _permit = permit.filter(|_| !is_long_poll);
                 request.coordinate(&caller).await.encode(&mut response, version)
             }};
         }

@@ -2,11 +2,13 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use forklog_cluster::{change_topology, store_cluster_uid, store_map};
 use forklog_controller::CONTROLLER_GROUP_ID;
+use forklog_core::NodeId;
 use forklog_core::catalog::ClusterMap;
 use forklog_core::membership::{Assignment, Group, TopologyCommand};
 use forklog_env::Pool;
@@ -120,24 +122,42 @@ fn is_latest_map(membership: &Membership, map: &ClusterMap) -> bool {
         && membership.cluster.map.load().version == map.version
 }
 
+/// `applied_addresses` are those of the last call, with their map's version.
+fn apply_addresses(
+    membership: &Membership,
+    map: &ClusterMap,
+    applied_addresses: &mut Option<(u64, BTreeMap<NodeId, String>)>,
+) {
+    let addresses = membership.cluster.peers.list_addresses(&membership.cluster.config, map);
+    let current_addresses = Some((map.version, addresses.clone()));
+    if map.version > 0 && *applied_addresses != current_addresses {
+        *applied_addresses = current_addresses;
+        membership.cluster.peers.set_addresses(&membership.cluster.config, map);
+        if let Some(controller) = membership.controller.get_replica() {
+            controller.host.set_peer_addresses(addresses.clone());
+        }
+        membership.shards.host.set_peer_addresses(addresses);
+    }
+}
+
 pub(crate) async fn follow_maps(membership: Arc<Membership>) {
     let (mut reconciler, mut applied_addresses) = (Reconciler::default(), None);
     loop {
         let map = membership.cluster.map.load_full();
-        let addresses = membership.cluster.peers.list_addresses(&membership.cluster.config, &map);
-        let current_addresses = Some((map.version, addresses.clone()));
-        if map.version > 0 && applied_addresses != current_addresses {
-            applied_addresses = current_addresses;
-            membership.cluster.peers.set_addresses(&membership.cluster.config, &map);
-            if let Some(controller) = membership.controller.get_replica() {
-                controller.host.set_peer_addresses(addresses.clone());
+        apply_addresses(&membership, &map, &mut applied_addresses);
+        let mut reconciliation = pin!(async {
+            match (map.version, membership.formation.is_requested()) {
+                (0, false) => Ok(()),
+                (0, true) => membership.controller.create_initial_replica().await,
+                _ => reconciler.reconcile(&membership, &map).await,
             }
-            membership.shards.host.set_peer_addresses(addresses);
-        }
-        let result = match (map.version, membership.formation.is_requested()) {
-            (0, false) => Ok(()),
-            (0, true) => membership.controller.create_initial_replica().await,
-            _ => reconciler.reconcile(&membership, &map).await,
+        });
+        // It waits for the disk, which can hang.
+        let result = loop {
+            if let Ok(result) = timeout(RETRY_DELAY, &mut reconciliation).await {
+                break result;
+            }
+            apply_addresses(&membership, &membership.cluster.map.load(), &mut applied_addresses);
         };
         if let Err(error) = result {
             tracing::error!(%error, "cannot act on the cluster map; retrying");

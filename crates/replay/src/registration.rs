@@ -142,20 +142,35 @@ async fn maintain_registration(cluster: Arc<Cluster>, is_connected: impl Fn() ->
     }
 }
 
-/// The stored map only supplies addresses, for a restart after the seeds have left the cluster.
 async fn follow_maps(cluster: Arc<Cluster>) {
-    let mut stored_version = 0;
+    let mut applied_version = 0;
     loop {
         check_protocol_version(&cluster).await;
         let map = cluster.map.load_full();
-        if map.version > stored_version {
+        if map.version > applied_version {
             cluster.peers.set_addresses(&cluster.config, &map);
-            match store_map(&cluster.environment, &cluster.config, &map).await {
-                Ok(()) => stored_version = map.version,
-                Err(error) => tracing::error!(%error, "cannot store the cluster map; retrying"),
-            }
+            applied_version = map.version;
         }
         let _ = timeout(STORE_RETRY_DELAY, cluster.gossip.map_changed.notified()).await;
+    }
+}
+
+/// The stored map only supplies addresses, for a restart after the seeds have left the cluster. It has
+/// its own task, since the disk can hang.
+async fn store_maps(cluster: Arc<Cluster>) {
+    let mut stored_version = 0;
+    loop {
+        let map = cluster.map.load_full();
+        if map.version > stored_version {
+            match store_map(&cluster.environment, &cluster.config, &map).await {
+                Ok(()) => stored_version = map.version,
+                Err(error) => {
+                    tracing::error!(%error, "cannot store the cluster map; retrying");
+                    sleep(STORE_RETRY_DELAY).await;
+                }
+            }
+        }
+        sleep(CHECK_INTERVAL).await;
     }
 }
 
@@ -167,4 +182,5 @@ pub(crate) fn spawn_membership_tasks(
     let environment = &cluster.environment;
     environment.spawn(Pool::Background, maintain_registration(cluster.clone(), is_connected));
     environment.spawn(Pool::Background, follow_maps(cluster.clone()));
+    environment.spawn(Pool::Background, store_maps(cluster.clone()));
 }

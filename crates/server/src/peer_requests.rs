@@ -21,7 +21,7 @@ use forklog_cluster::{
 use forklog_core::{NodeId, decode};
 use forklog_env::{Pool, Stream};
 use forklog_operations::handle_record_request;
-use forklog_replication::{Channel, RpcHandler, serve_rpc};
+use forklog_replication::{Channel, RequestPermit, RpcHandler, serve_rpc};
 use forklog_shards::answer_promotion_query;
 use futures::FutureExt;
 use futures::future::OptionFuture;
@@ -32,6 +32,15 @@ use crate::services::{Services, StorageServices};
 #[async_trait]
 impl RpcHandler for Services {
     async fn handle_request(self: Arc<Self>, peer: NodeId, encoded: Bytes) -> io::Result<Bytes> {
+        self.handle_reserved_request(peer, encoded, None).await
+    }
+
+    async fn handle_reserved_request(
+        self: Arc<Self>,
+        peer: NodeId,
+        encoded: Bytes,
+        mut permit: RequestPermit,
+    ) -> io::Result<Bytes> {
         let cluster = &self.cluster;
         let (peer, decoded) = match decode(&encoded)? {
             Request::Relay(Relay { sender, receiver, request, .. })
@@ -46,7 +55,9 @@ impl RpcHandler for Services {
                 handle_report(cluster, peer, report, wall_time_ms);
                 Bytes::new()
             }
-            Request::Relay(Relay { receiver, channel, .. }) => {
+            Request::Relay(Relay { receiver, channel, request, .. }) => {
+                // A group request can wait for later ones.
+                drop((request, permit.take_if(|_| channel == Channel::GroupRpc)));
                 let response = cluster.peers.call_encoded(receiver, channel, encoded).await;
                 response.unwrap_or_else(encode_error)
             }
@@ -76,7 +87,10 @@ impl RpcHandler for Services {
                 })
             }
             request => match self.get_storage() {
-                Some(storage) => self.handle_storage_request(storage, peer, request).await,
+                Some(storage) => {
+                    drop(encoded);
+                    self.handle_storage_request(storage, peer, request, permit).await
+                }
                 None => encode_error(RequestError::not_leader("a replay node has no replica")),
             },
         })
@@ -114,6 +128,7 @@ impl Services {
         storage: &StorageServices,
         peer: NodeId,
         request: Request,
+        permit: RequestPermit,
     ) -> Bytes {
         match request {
             Request::PromoteWithFencing(request) => {
@@ -140,7 +155,8 @@ impl Services {
                 respond(request, |message| receiver.append_message(appender, message)).await
             }
             Request::ForwardGroupRequest(request) => {
-                respond(request, |request| self.broker.answer_forwarded_request(request)).await
+                respond(request, |request| self.broker.answer_forwarded_request(request, permit))
+                    .await
             }
             Request::GetMapForReplayNode(request) => respond_now(request, |request| {
                 self.cluster.check_replay_authentication(request.requires_authentication)?;

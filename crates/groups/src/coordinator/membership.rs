@@ -8,8 +8,8 @@ use bytes::Bytes;
 use kafka_protocol::ResponseError;
 use kafka_protocol::messages::leave_group_response::MemberResponse;
 use kafka_protocol::messages::{
-    HeartbeatRequest, HeartbeatResponse, JoinGroupRequest, JoinGroupResponse, LeaveGroupRequest,
-    LeaveGroupResponse, SyncGroupRequest, SyncGroupResponse,
+    GroupId, HeartbeatRequest, HeartbeatResponse, JoinGroupRequest, JoinGroupResponse,
+    LeaveGroupRequest, LeaveGroupResponse, SyncGroupRequest, SyncGroupResponse,
 };
 use tokio::time::{Instant, timeout};
 
@@ -54,6 +54,7 @@ impl<B: GroupBackend> Coordinator<B> {
         context: &RequestContext<B::Principal>,
         mut request: SyncGroupRequest,
     ) -> SyncGroupResponse {
+        let group_id = GroupId(request.group_id.to_string().into());
         let result = async {
             let (key, shard) = self.locate_joinable_group(context, &request.group_id).await?;
             let scope = Scope::from_member_id(&request.member_id);
@@ -74,10 +75,12 @@ impl<B: GroupBackend> Coordinator<B> {
                     group.classic.handle_sync(&request, is_assignment_stale, now)
                 })
             })?;
+            // No quota covers the request's buffer.
+            drop(request);
             wait_for_reply(reply).await
         };
         let result = result.await;
-        let result = self.confirm_fencing(context, &request.group_id, result).await;
+        let result = self.confirm_fencing(context, &group_id, result).await;
         result.unwrap_or_else(|error| SyncGroupResponse::default().with_error_code(error.code()))
     }
 

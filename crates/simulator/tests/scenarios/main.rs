@@ -24,6 +24,7 @@ mod partitions;
 mod producers;
 mod promotion;
 mod replay_nodes;
+mod replay_stalls;
 mod requests;
 mod retention;
 mod revocation;
