@@ -60,6 +60,19 @@ def wait_until(predicate, timeout_s, description):
     return result
 
 
+def create_volume_image(image):
+    with open(image, "wb") as file:
+        file.truncate(4 << 30)
+    options = "lazy_itable_init=1,lazy_journal_init=1"
+    subprocess.run(["mkfs.ext4", "-q", "-E", options, image], check=True)
+
+
+def mount_image(cluster, image, mount_point):
+    mount_point.mkdir(exist_ok=True)
+    subprocess.run(["mount", "-o", "loop", image, mount_point], check=True)
+    cluster.cleanup.callback(subprocess.run, ["umount", mount_point], stderr=subprocess.DEVNULL)
+
+
 class Cluster:
     """With `use_namespaces`, the caller must run in its own network namespace."""
 

@@ -11,6 +11,8 @@ import time
 
 from known_support import encode_array, encode_string, run_scenario
 
+NOT_CONTROLLER = 41
+
 
 def run_test(cluster, is_control):
     cluster.create_topic("pipelined", 1)
@@ -31,6 +33,8 @@ def run_test(cluster, is_control):
         (response_size,) = struct.unpack(">i", connection.receive_exactly(4))
         errors += struct.unpack(">h", connection.receive_exactly(response_size)[-2:])
     status = cluster.call_http("GET", "/v1/topics/pipelined")[0]
+    assert errors[0] == NOT_CONTROLLER, f"the first deletion was not refused: {errors}"
+    assert (errors[1], status) in ((0, 404), (NOT_CONTROLLER, 200)), (errors, status)
     return status == 404, f"error codes {errors}; the new topic has the status {status}"
 
 
