@@ -9,7 +9,7 @@ import time
 
 from confluent_kafka import Producer
 
-from history_harness import run_scenario
+from known_support import run_scenario
 from routing_harness import Client, get_time_ms
 
 PARTITION_COUNT = 2000

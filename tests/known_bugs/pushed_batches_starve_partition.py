@@ -14,7 +14,7 @@ import time
 from confluent_kafka import Producer
 from kafka import KafkaConsumer, TopicPartition
 
-from history_harness import encode_array, encode_string, run_scenario
+from known_support import encode_array, encode_string, run_scenario
 from routing_harness import Client
 
 FETCH_MAX_BYTES = 1 << 20

@@ -1,8 +1,8 @@
-"""A Kafka client on top of history_harness.py that routes and repeats its requests."""
+"""A Kafka client on top of known_support.py that routes and repeats its requests."""
 
 import time
 
-from history_harness import build_batch
+from known_support import build_batch
 
 RETRIABLE_ERRORS = {3, 5, 6, 7, 14, 19, 56, 74}
 

@@ -9,7 +9,7 @@ import threading
 import time
 from collections import Counter
 
-from history_harness import run_scenario
+from known_support import run_scenario
 from routing_harness import Client, get_time_ms
 
 RECORD_COUNT = 100_000
