@@ -6,9 +6,9 @@
 
 **Cause.** Only services needed an acceptance to read.
 
-**Fix.** An administrator's Fetch needs one too, except for a branch's fork, whose name no topic can have. Reads over HTTP and MCP need none,
-since the console inspects forks that way. So an HTTP reader that runs as an administrator is still exposed, unless it sends `topic_id`.
+**Fix.** An administrator's Fetch, HTTP read and stream need one too, except for a branch's fork, whose name no topic can have. A read that
+names the ID needs none. Neither does a search or a read with `low_priority`, which is how the console and MCP inspect forks.
 
-**Test.** In `tests/test_access.py`, `test_administrator_consumes_another_users_fork_only_after_accepting_it`.
+**Test.** In `tests/test_access.py`, `test_administrator_consumes_another_users_fork_only_after_accepting_it`, and the authorization matrix.
 
 **Cost.** An administrator runs `fork accept` before it consumes an agent's or a service's fork.

@@ -57,6 +57,10 @@ pub(crate) async fn read_records(
     if request.expected_id.is_some_and(|id| id != target.get_id()) {
         return Err(ReadError::Dropped.into());
     }
+    // The console and MCP inspect forks with low priority, and an ID shows which log is meant.
+    if !request.is_low_priority && request.expected_id.or(principal.attempt.expected_id).is_none() {
+        principal.authorize_consumer(target)?;
+    }
     target.check_partition(partition)?;
     let class = match request.is_low_priority || filter != Filter::ALL {
         true => TrafficClass::Fork,

@@ -56,7 +56,9 @@ fn expect_refusal(
         (_, Anonymous, _) => Some(Outcome::Unauthenticated),
         // It has not accepted these forks of the agent.
         (Rule::Target(Access::Write), Admin, Fork | BranchFork)
-        | (Rule::TargetOrId(Access::Read), Admin, Fork) => FORBIDDEN,
+        | (Rule::Target(Access::Consume) | Rule::TargetOrId(Access::Consume), Admin, Fork) => {
+            FORBIDDEN
+        }
         (Rule::Authenticated, ..) | (_, Admin, _) | (Rule::Production, Service, _) => ALLOWED,
         (Rule::Admin | Rule::Production, ..) => FORBIDDEN,
         (Rule::Target(access) | Rule::TargetOrId(access), ..) => {

@@ -6,6 +6,8 @@ use forklog_client::protocol::messages::ApiKey;
 pub enum Access {
     Inspect,
     Read,
+    /// Reads the records of whatever has the name.
+    Consume,
     Write,
     Manage,
 }
@@ -57,7 +59,7 @@ pub const ROWS: &[(Operation, Rule)] = &[
     (KafkaVariant(ApiKey::Metadata), Authenticated),
     (Kafka(ApiKey::Metadata), TargetOrId(Inspect)),
     (Kafka(ApiKey::DescribeConfigs), Target(Inspect)),
-    (Kafka(ApiKey::Fetch), TargetOrId(Read)),
+    (Kafka(ApiKey::Fetch), TargetOrId(Consume)),
     (Kafka(ApiKey::ListOffsets), Target(Read)),
     (Kafka(ApiKey::OffsetForLeaderEpoch), Target(Read)),
     (KafkaVariant(ApiKey::CreateTopics), Target(Read)),
@@ -95,7 +97,7 @@ pub const ROWS: &[(Operation, Rule)] = &[
     (Operation::Admin("list_branches"), Authenticated),
     (Operation::Admin("describe_topic"), Target(Inspect)),
     (Operation::Admin("describe_fork"), Target(Inspect)),
-    (Operation::Admin("read_records"), Target(Read)),
+    (Operation::Admin("read_records"), Target(Consume)),
     (Operation::Admin("wait_for_records"), Target(Read)),
     (Operation::Admin("search_records"), Target(Read)),
     (Operation::Admin("create_fork"), Target(Read)),
@@ -134,8 +136,8 @@ pub const ROWS: &[(Operation, Rule)] = &[
     (Http("get", "/v1/topics/{name}", None), Target(Inspect)),
     (Http("get", "/v1/forks/{name}", None), Target(Inspect)),
     (Http("get", "/v1/topics/{name}/search", None), Target(Read)),
-    (Http("get", "/v1/topics/{name}/partitions/{index}/records", None), Target(Read)),
-    (Http("get", "/v1/topics/{name}/partitions/{index}/records/stream", None), Target(Read)),
+    (Http("get", "/v1/topics/{name}/partitions/{index}/records", None), Target(Consume)),
+    (Http("get", "/v1/topics/{name}/partitions/{index}/records/stream", None), Target(Consume)),
     (Http("get", "/v1/forks/{name}/diff", None), Target(Read)),
     (Http("post", "/v1/forks", Some("create_fork")), Target(Read)),
     (Http("post", "/v1/topics/{name}/records", Some("append_records")), Target(Write)),
