@@ -14,7 +14,9 @@ answer, or the controller lacks an index that it has seen, it executes its progr
 **Rejected.** A history ID in the catalog, or a list of earlier boots on each disk: a snapshot of a running cluster has the same ID as the
 abandoned history. Resetting the state in place: it is in the map, the view, the descriptors, the mirrors and every fetch session.
 
+**Failed attempt.** The first version closed Kafka connections without the lease. `test_no_end_is_reported_without_a_leader` expects retriable errors.
+
 **Test.** `test_replay_nodes_forget_what_a_restore_has_undone`, which expected an exit, and `scenarios::replay_node_restarts_only_if_no_storage_process_remains`.
 
 **Cost.** Protocol 5, and four small calls a second for each replay node. A plain restart of all storage nodes restarts the replay nodes too.
-A replay node that reaches no storage node for 2 s closes its Kafka connections.
+A replay node that reaches no storage node for 2 s delays each request by a second.

@@ -50,10 +50,16 @@ impl NameResolver {
                 directory.look_up(key, scope).await
             }))
         };
+        // Metadata is only a hint, and its other uses have the controller confirm the map.
+        let lease = match permission {
+            Permission::Inspect => Ok(()),
+            _ => self.cluster.check_map_lease(),
+        };
         let principal = principal.clone();
         let is_read = permission.is_use() && permission != Permission::Write;
         let directory = is_read.then(|| self.directory.clone());
         async move {
+            lease?;
             let result = match (lookup.await, unscoped_name) {
                 // Only a lookup with a scope shows whether the principal may learn of the expiry.
                 (Err(error), Some((name, directory))) if error == create_expired_error(&name) => {
@@ -81,7 +87,8 @@ impl NameResolver {
         if target.is_fork() {
             self.resolve(principal, TopicKey::Id(target.get_id()), Permission::Use).await?;
         }
-        principal.check_current(&self.cluster).await
+        self.cluster.wait_for_map_lease().await?;
+        principal.check_unchanged(&self.cluster)
     }
 
     /// Returns the name of the parent of the fork `fork_id` of `owner`, as `principal` may see it.

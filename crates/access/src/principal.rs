@@ -109,12 +109,6 @@ impl Principal {
         Ok(())
     }
 
-    /// Like [`Self::check_unchanged`], but a replay node first waits for a lease on its map.
-    pub async fn check_current(&self, cluster: &Cluster) -> Result<()> {
-        cluster.wait_for_map_lease().await?;
-        self.check_unchanged(cluster)
-    }
-
     /// Whether some forks are hidden from it.
     pub(crate) fn has_fork_scope(&self) -> bool {
         self.is_authenticated() && self.role != Role::Admin

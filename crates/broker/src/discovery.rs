@@ -14,10 +14,11 @@ use crate::client::Client;
 const MINORITY_DISCOVERY_TIME: Duration = Duration::from_secs(1);
 
 impl Client {
-    /// Fails while the client's routes do not lead to this node.
+    /// Fails while the client's routes do not lead to this node, or it has no lease on its map.
     pub(crate) fn check_route(&self) -> Result<()> {
         let cluster = &self.access.cluster;
         if cluster.config.is_replay_node() {
+            cluster.check_map_lease()?;
             let map = cluster.map.load();
             if !map.replay.nodes.get(&cluster.config.node_id).is_some_and(ReplayNode::is_serving) {
                 return Err(RequestError::not_leader("this replay node is out of service; retry"));

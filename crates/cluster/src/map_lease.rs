@@ -43,6 +43,11 @@ impl Cluster {
                 < self.map_lease_end_ms.load(Relaxed)
     }
 
+    pub fn check_map_lease(&self) -> Result<()> {
+        let message = "no storage node has confirmed this node's cluster map; retry";
+        self.has_map_lease().then_some(()).ok_or_else(|| RequestError::not_leader(message))
+    }
+
     pub async fn wait_for_map_lease(&self) -> Result<()> {
         if self.has_map_lease() {
             return Ok(());
@@ -52,8 +57,7 @@ impl Cluster {
                 sleep(POLL_INTERVAL).await;
             }
         };
-        Box::pin(timeout(RENEWAL_TIMEOUT, poll_lease)).await.map_err(|_| {
-            RequestError::not_leader("no storage node has confirmed this node's cluster map; retry")
-        })
+        let _ = Box::pin(timeout(RENEWAL_TIMEOUT, poll_lease)).await;
+        self.check_map_lease()
     }
 }

@@ -76,6 +76,7 @@ impl Connection {
             topic
                 .filter(|topic| client.principal.authorize(Permission::Write, topic).is_ok())
                 .or_else(|| known_forks.get(name).cloned())
+                .filter(|_| client.access.cluster.has_map_lease())
         };
         let known: Vec<_> =
             request.topic_data.iter().map(|topic| find_known(&topic.name)).collect();
