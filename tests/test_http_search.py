@@ -177,3 +177,29 @@ def test_first_search_of_compressed_records_skips_blocks(
     page = wait_until(search_segment, "a search of the segment")
     assert (page["next_offset"], page["scanned_bytes"]) == (800, 0)
     assert list_positions(api.search_records(topic, key="key-7")) == [(0, 7)]
+
+
+def test_search_by_partitioner_finds_a_key_from_before_partitions_were_added(
+    cluster: Cluster, confluent: ConfluentClient, api: HttpClient, name: str, fork: str
+) -> None:
+    confluent.create_topic(name, 3)
+    keys = [f"shipment-{index}" for index in range(10)]
+    for key in keys:
+        api.fetch_json("POST", f"/v1/topics/{name}/records", {"records": [{"key": key}]})
+    cluster.run_command("topic", "add-partitions", name, "--total", "7")
+    api.create_fork(fork, name)
+    for log in (name, fork):
+        counts = [len(api.search_records(log, key=key, partitioner="murmur2")) for key in keys]
+        assert counts == [1] * len(keys)
+
+
+def test_diff_counts_the_records_of_partitions_that_the_parent_has_gained(
+    cluster: Cluster, confluent: ConfluentClient, api: HttpClient, name: str, fork: str
+) -> None:
+    confluent.create_topic(name, 1)
+    api.create_fork(fork, name)
+    cluster.run_command("topic", "add-partitions", name, "--total", "3")
+    api.append_values(name, ["later"], 2)
+    diff = api.fetch_json("GET", f"/v1/forks/{fork}/diff")
+    assert diff["parent_record_count"] == 1
+    assert [change["partition"] for change in diff["partitions"]] == [2]

@@ -15,8 +15,8 @@ use futures::future::try_join_all;
 use super::coordinator::{Coordinator, resolve_parent};
 use crate::forks::resolve_fork;
 
-/// If `error` of the resolution of `name` is final, stops the attempts that `principal` has started
-/// while it had such a fork. No attempt that another principal has started since is affected.
+/// If `error` is a final denial of the fork `name` or its parent, stops the attempts that `principal`
+/// started while it had access. No attempt that another principal has started since is affected.
 pub(crate) async fn fence_own_attempts(
     access: &LogAccess,
     principal: &Principal,

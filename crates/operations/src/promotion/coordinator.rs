@@ -157,6 +157,15 @@ pub(crate) async fn promote_fork(
             planned_searches: BTreeMap::new(),
             searches: BTreeMap::new(),
         };
+        // A caller without access to the parent must not stop the attempts of others.
+        if let Err(error) = &parent
+            && has_key_scope
+            && !request.is_dry_run
+            && !error.is(ResponseError::PolicyViolation)
+        {
+            fence_own_attempts(access, &principal, &request.name, error).await?;
+            return Err(error.clone());
+        }
         let result = async {
             parent?;
             coordinator.run().await

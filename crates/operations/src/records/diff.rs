@@ -114,7 +114,10 @@ pub(crate) async fn diff_fork(
     let query_fork = |point| query_prefixes(access, principal, fork, partitions.clone(), point);
     let query_parent = async {
         let Some(parent) = &parent else { return Ok(BTreeMap::new()) };
-        let inherited = list_inherited_partitions(descriptor);
+        let mut inherited = list_inherited_partitions(descriptor);
+        if inherited.len() == partitions.len() {
+            inherited.extend(partitions.end..parent.get_placement().partition_count);
+        }
         query_offsets(access, principal, parent, inherited).await
     };
     let (prefixes, fork_contents, parent_ranges) = futures::try_join!(
@@ -131,7 +134,10 @@ pub(crate) async fn diff_fork(
         (fork.record_count > 0 || parent.as_ref().is_some_and(|side| side.record_count > 0))
             .then_some(PartitionDiff { partition, fork_offset, fork, parent })
     };
-    let mut changes: Vec<_> = prefixes.into_iter().zip(fork_contents).filter_map(compare).collect();
+    // The fork has nothing of a partition that its parent has gained.
+    let added = parent_ranges.range(partitions.end..).map(|(index, _)| (*index, Prefix::default()));
+    let rows = prefixes.into_iter().zip(fork_contents).chain(added.clone().zip(added));
+    let mut changes: Vec<_> = rows.filter_map(compare).collect();
     let parent_name = access.names.get_visible_parent_name(
         principal,
         (descriptor.id, &descriptor.owner),

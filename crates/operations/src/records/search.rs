@@ -8,6 +8,7 @@ use forklog_access::{LogAccess, Permission, Principal};
 use forklog_api::{PageLimits, Partitioner, SearchPage, SearchRequest, parse_partitions};
 use forklog_cluster::protocol::{Filter, Scan};
 use forklog_cluster::{RequestError, Result, TrafficClass};
+use forklog_core::catalog::ClusterMap;
 use forklog_core::{TopicId, decode, encode};
 use forklog_kafka::partitioner::{select_crc32_partition, select_partition};
 use forklog_logs::Target;
@@ -47,7 +48,21 @@ impl Cursor {
     }
 }
 
-fn select_partitions(request: &SearchRequest, partition_count: u32) -> Result<Vec<u32>> {
+/// Whether producers may have mapped keys with another partition count than that of `target`.
+fn may_have_grown(map: &ClusterMap, target: &Target) -> bool {
+    let placement = target.get_placement();
+    map.get_topic_by_id(placement.root_id).is_none_or(|topic| {
+        !topic.earlier_partition_counts.is_empty()
+            || topic.placement.partition_count != placement.partition_count
+    })
+}
+
+fn select_partitions(
+    request: &SearchRequest,
+    map: &ClusterMap,
+    target: &Target,
+) -> Result<Vec<u32>> {
+    let partition_count = target.get_placement().partition_count;
     let select = match (&request.partitions, request.partitioner) {
         (None, None) => return Ok((0..partition_count).collect()),
         (Some(text), None) => {
@@ -62,6 +77,9 @@ fn select_partitions(request: &SearchRequest, partition_count: u32) -> Result<Ve
     };
     let key = request.filter.key.as_ref();
     let key = key.ok_or_else(|| RequestError::invalid_request("partitioner needs a key"))?;
+    if may_have_grown(map, target) {
+        return Ok((0..partition_count).collect());
+    }
     Ok(vec![select(key, partition_count as usize) as u32])
 }
 
@@ -140,7 +158,7 @@ pub(crate) async fn search_records(
             offsets: None,
         },
     };
-    let mut partitions = select_partitions(&request, target.get_placement().partition_count)?;
+    let mut partitions = select_partitions(&request, &access.cluster.map.load(), target)?;
     partitions.retain(|&partition| partition >= cursor.partition);
     let later_partitions = partitions.split_off(partitions.len().min(MAX_PAGE_PARTITIONS));
     let filter = Filter::parse(request.filter, cursor.now_ms)?;

@@ -3,7 +3,7 @@
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::ops::Range;
 
-use forklog_api::{PartitionPromotion, PartitionState};
+use forklog_api::{FORK_PARTITIONS, FORK_TIMESTAMP, PartitionPromotion, PartitionState};
 use forklog_cluster::protocol::{KeyList, KeySearch, PartitionAddress, PartitionResult};
 use forklog_cluster::{RequestError, Result};
 use forklog_kafka::partitioner::compute_key_hash;
@@ -16,6 +16,9 @@ use super::conflicts::{
 };
 use super::leader::PartitionWork;
 use crate::promotion_resources::ScanId;
+
+/// Two nodes' estimates of the cluster's time differ by the network's delay.
+const CLOCK_SLACK_MS: i64 = 1000;
 
 impl PartitionWork<'_> {
     /// `max_parent_end` bounds the parent's end when the query arrived.
@@ -66,27 +69,37 @@ impl PartitionWork<'_> {
         Some(HashedKeys::new(hashes.clone(), own_hashes.unwrap_or_default()))
     }
 
-    /// Whether `fork.partitions` excludes the partition, and its records below `start_offset` are
-    /// known to be older than the fork.
-    async fn is_trimmed_before_fork(
+    /// For a partition that `fork.partitions` excludes, returns an offset below which the parent's
+    /// records precede the fork. Returns 0 otherwise, and if a later record can have been trimmed.
+    async fn skip_earlier_records(
         &self,
         parent: &PartitionReader<'_>,
-        start_offset: i64,
-    ) -> Result<bool> {
+        offsets: &Range<i64>,
+    ) -> Result<i64> {
         let fork = self.service.directory.revalidate(self.query.fork_id).await?;
-        let Target::Fork { descriptor, .. } = fork else { return Ok(false) };
+        let Target::Fork { descriptor, .. } = fork else { return Ok(0) };
+        let find_config = |name| descriptor.configs.iter().find(|(key, _)| key == name);
         let partition = parent.address.source.log_id.partition;
-        if list_inherited_partitions(&descriptor).contains(&partition) {
-            return Ok(false);
+        if find_config(FORK_PARTITIONS).is_none()
+            || list_inherited_partitions(&descriptor).contains(&partition)
+        {
+            return Ok(0);
         }
-        let find_append_time = move |access: ShardAccess, log: &PartitionAddress| {
+        let timestamp = find_config(FORK_TIMESTAMP).and_then(|(_, text)| text.parse().ok());
+        let time_ms = timestamp.unwrap_or(i64::MAX).min(descriptor.created_at_ms) - CLOCK_SLACK_MS;
+        let start_offset = offsets.start;
+        let find_offset = move |access: ShardAccess, log: &PartitionAddress| {
             let contents = access.shard.get_contents(&log.source, log.catalog_index)?;
-            let (_, first) =
-                access.shard.find_append_candidate(&log.source, &contents, start_offset, 0)?;
-            Ok(first.map(|(_, time_ms)| time_ms))
+            let (later, _) = access.shard.find_append_candidate(
+                &log.source,
+                &contents,
+                start_offset,
+                time_ms,
+            )?;
+            Ok(later.start)
         };
-        let append_time_ms = parent.logs.query_shard(&parent.address, find_append_time).await?;
-        Ok(append_time_ms.is_some_and(|time_ms| time_ms < descriptor.created_at_ms))
+        let offset = parent.logs.query_shard(&parent.address, find_offset).await?;
+        Ok(if offset > start_offset { offset } else { 0 })
     }
 
     /// A refusal is the error POLICY_VIOLATION.
@@ -103,14 +116,10 @@ impl PartitionWork<'_> {
         let (scan_id, offsets) =
             (self.get_scan_id(search), self.get_parent_offsets(&parent).await?);
         let mut offset = self.service.promotions.get_scanned_offset(&scan_id).unwrap_or(fork_point);
-        // The start of a parent that is a fork never moves.
-        if offset == 0
-            && offsets.start > 0
-            && !self.task.is_continuous
-            && (self.task.parent.is_fork()
-                || self.is_trimmed_before_fork(&parent, offsets.start).await?)
-        {
-            offset = offsets.start;
+        if offset == 0 && offsets.end > 0 && !self.task.is_continuous {
+            offset = self.skip_earlier_records(&parent, &offsets).await?;
+            // The start of a fork never moves.
+            offset = offset.max(if self.task.parent.is_fork() { offsets.start } else { 0 });
         }
         if skip_promoted_offsets(&promoted_offsets, offset) >= offsets.end {
             self.service.promotions.set_scanned_offset(scan_id, offset);

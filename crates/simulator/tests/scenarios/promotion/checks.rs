@@ -4,9 +4,10 @@ use std::time::Duration;
 
 use anyhow::Result;
 use forklog_api::ConflictCheck::{self, Keys};
-use forklog_api::PromotionStatus::{Promoted, Ready, Refused};
+use forklog_api::PromotionStatus::{Partial, Promoted, Ready, Refused};
 use forklog_api::{PromotionReport, PromotionRequest};
-use forklog_client::{ForkOptions, TopicPartition};
+use forklog_client::{Client, ForkOptions, TopicPartition};
+use futures::future::join;
 use serde_json::json;
 use tokio::time::sleep;
 
@@ -23,6 +24,36 @@ impl Scenario {
     async fn check_promotion(&self, name: &str) -> Result<PromotionReport> {
         let request = PromotionRequest { is_dry_run: true, ..create_request(name, Keys) };
         Ok(self.client.promote_fork(&request).await?)
+    }
+
+    /// Writes the key `a` to partition 1 of `parent` while a new fork of it is promoted, until that
+    /// write refuses only the second of the fork's two partitions. Returns that fork's name.
+    async fn create_partial_promotion(&self, parent: &str) -> Result<String> {
+        // A connection answers its requests in order.
+        let client =
+            Client::new(self.client.get_environment().clone(), self.client.get_config().clone());
+        let writer = Scenario { cluster: self.cluster.clone(), client };
+        for delay_ms in 0..200 {
+            let name = format!("{FORK}-{delay_ms}");
+            self.create_fork(&name, parent).await?;
+            self.append_key(&name, 0, "b").await?;
+            self.append_key(&name, 1, "a").await?;
+            let batch = create_keyed_batch(self.client.init_producer_id().await?, 0, &[("a", 0)]);
+            let write_conflict = async {
+                sleep(Duration::from_millis(delay_ms)).await;
+                writer.append_batch(&TopicPartition::new(parent, 1), &batch).await.map(drop)
+            };
+            let (report, result) = join(self.promote_fork(&name, Keys), write_conflict).await;
+            let (report, ()) = (report?, result?);
+            assert_eq!(
+                report.status,
+                [Refused, Partial, Promoted][report.promoted_record_count as usize]
+            );
+            if report.status == Partial {
+                return Ok(name);
+            }
+        }
+        anyhow::bail!("no write fell between the two appends of a promotion")
     }
 }
 
@@ -53,10 +84,10 @@ fn check_is_refused_if_another_partition_has_lost_records_that_can_follow_the_fo
         let other = TopicPartition::new("wide", 1);
         scenario.create_fork("empty", "wide").await?;
         for _ in 0..2 {
-            scenario.append_key("wide", 1, "old").await?;
+            scenario.append_key("wide", 1, "a").await?;
         }
         scenario.client.delete_records(&other, 1).await?;
-        sleep(Duration::from_secs(1)).await;
+        sleep(Duration::from_secs(2)).await;
         let options = ForkOptions { partitions: Some(vec![0]), ..ForkOptions::new("wide") };
         scenario.client.create_fork("selective", &options).await?;
         for name in ["empty", "selective"] {
@@ -64,6 +95,7 @@ fn check_is_refused_if_another_partition_has_lost_records_that_can_follow_the_fo
         }
         assert_eq!(scenario.check_promotion("selective").await?.status, Ready);
         scenario.append_key("wide", 1, "a").await?;
+        assert_eq!(scenario.check_promotion("selective").await?.conflict_count, 1);
         scenario.client.delete_records(&other, 3).await?;
         for name in ["empty", "selective"] {
             let report = scenario.expect_status(name, Keys, Refused).await?;
@@ -89,6 +121,61 @@ fn dry_run_and_promotion_refuse_all_partitions_at_the_limit_on_promotions() {
         }
         assert_eq!(scenario.check_promotion(FORK).await?.status, Refused);
         assert_eq!(scenario.expect_status(FORK, Keys, Refused).await?.pending_record_count, 2);
+        Ok(())
+    });
+}
+
+#[test]
+fn promotion_is_reported_as_partial_until_it_is_finished() {
+    run_scenario(async |scenario| {
+        scenario.create_wide_forks(2, &[]).await?;
+        let name = &scenario.create_partial_promotion("wide").await?;
+        scenario.restart_cluster().await?;
+        scenario.expect_status(name, Keys, Partial).await?;
+        scenario.expect_status(name, ConflictCheck::None, Promoted).await?;
+        scenario.append_key(name, 1, "a").await?;
+        scenario.expect_status(name, Keys, Refused).await.map(drop)
+    });
+}
+
+#[test]
+fn partial_promotion_finishes_although_its_destination_has_no_quota_left() {
+    run_scenario(async |scenario| {
+        scenario.create_wide_forks(2, &[]).await?;
+        let settings =
+            json!({"role": "agent", "grants": {"read": ["wide"]}, "quotas": {"tail_mb": 1}});
+        let agent = scenario.create_user("planner", settings).await?;
+        let options = ForkOptions { accepts_promotions: true, ..ForkOptions::new("wide") };
+        agent.client.create_fork("staging", &options).await?;
+        let name = &agent.create_partial_promotion("staging").await?;
+        agent.create_fork("later", "staging").await?;
+        agent.append_key("later", 0, "c").await?;
+        agent.append_batch(&get_partition("staging"), &agent.prepare_batch(0..6000).await?).await?;
+        sleep(Duration::from_secs(3)).await;
+        let report = agent.expect_status("later", ConflictCheck::None, Refused).await?;
+        assert!(report.message.contains("tail_mb"), "{report:?}");
+        agent.expect_status(name, ConflictCheck::None, Promoted).await.map(drop)
+    });
+}
+
+#[test]
+fn forbidden_request_does_not_stop_the_promotion_of_another_principal() {
+    run_scenario(async |scenario| {
+        scenario.create_wide_forks(2, &[]).await?;
+        let settings = json!({"role": "agent", "grants": {"read": ["wide"]}});
+        let agent = scenario.create_user("planner", settings).await?;
+        for delay_ms in 0..40 {
+            let name = &format!("{FORK}-{delay_ms}");
+            agent.create_fork(name, "wide").await?;
+            for partition in 0..2 {
+                agent.append_key(name, partition, "a").await?;
+            }
+            let send_forbidden_request = async {
+                sleep(Duration::from_millis(delay_ms)).await;
+                assert!(agent.promote_fork(name, Keys).await.is_err());
+            };
+            join(scenario.expect_status(name, Keys, Promoted), send_forbidden_request).await.0?;
+        }
         Ok(())
     });
 }
