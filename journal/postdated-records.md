@@ -36,8 +36,7 @@ The search skips all that was appended more than a minute before the time, by su
 block with a postdated record before the point, and bisects a run of more than 1,024 of them. So a backfill with an outlier
 in every block is read up to the point. No summary can avoid that.
 
-Known and left: the resident summary of an evicted chunk has only the time of its last append, and a slow log's chunk spans up to 10
-minutes. An outlier that is less than a minute after that last append is not noticed, and can move a point to itself.
+The resident summary of an evicted chunk has only the time of its last append, so each log also [lists its postdated batches](bug-fork-by-time-outlier.md).
 
 ## Equal parents
 

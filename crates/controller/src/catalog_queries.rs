@@ -6,9 +6,9 @@ use bytes::Bytes;
 use forklog_api::{BRANCH_SEPARATOR, BranchPage, BranchSummary, ForkMode};
 use forklog_cluster::protocol::{
     CatalogQuery, CheckNameNotReused, DescribeBranch, FindBranch, FindDroppedBranches,
-    GetCopiedOffsets, GetMapVersion, GetQuotaUsage, GetStartedPromotion, GetUserVersion,
-    GroupOffsets, ListAuditEvents, ListBranches, ListInexactSources, ListStartedPromotions,
-    respond_now,
+    GetCopiedOffsets, GetMapVersion, GetQuotaUsage, GetStartOffsets, GetStartedPromotion,
+    GetUserVersion, GroupOffsets, HasUnfinishedStop, ListAuditEvents, ListBranches,
+    ListInexactSources, ListStartedPromotions, respond_now,
 };
 use forklog_core::catalog::{BranchEntry, Catalog, ForkScope};
 use forklog_core::{TopicId, decode};
@@ -65,6 +65,17 @@ pub(crate) fn answer_query(catalog: &Catalog, query: CatalogQuery, now_ms: i64) 
         CatalogQuery::ListStartedPromotions(request) => {
             respond_now(request, |ListStartedPromotions { fork_name }| {
                 Ok(catalog.list_started_promotions(&fork_name))
+            })
+        }
+        CatalogQuery::GetStartOffsets(request) => {
+            respond_now(request, |GetStartOffsets { topic_id }| {
+                Ok(catalog.get_start_offsets(topic_id).to_vec())
+            })
+        }
+        CatalogQuery::HasUnfinishedStop(request) => {
+            respond_now(request, |HasUnfinishedStop { fork_ids }| {
+                let mut forks = fork_ids.iter().filter_map(|id| catalog.get_fork_by_id(*id));
+                Ok(forks.any(|fork| catalog.is_stop_unfinished(fork)))
             })
         }
         CatalogQuery::GetMapVersion(request) => {

@@ -7,6 +7,7 @@ use forklog_access::{
     AuditedAction, LogAccess, MapDependence, Permission, Principal, check_reference,
 };
 use forklog_api::LOCAL_RETENTION_MS;
+use forklog_api::{RETENTION_BYTES, RETENTION_MS};
 use forklog_cluster::protocol::RELEASE_0_2_VERSION;
 use forklog_cluster::protocol::{ADD_PARTITIONS_VERSION, TopicKey};
 use forklog_cluster::{
@@ -19,6 +20,7 @@ use forklog_logs::Target;
 use tokio::time::{sleep, timeout};
 
 use crate::branches::create_private_topic;
+use crate::forks::confirm_topic_starts;
 use crate::topic_configs::set_config;
 
 const MAX_PARTITION_COUNT: u32 = 100_000;
@@ -105,6 +107,16 @@ pub async fn create_topic(
     change_map(&access.cluster, access.guards.audit_command(principal, action, command)).await
 }
 
+/// Whether a limit of `config` is below that of `earlier`, and none is above.
+fn is_retention_lowered(earlier: &TopicConfig, config: &TopicConfig) -> bool {
+    let get_limits = |config: &TopicConfig| {
+        let time_limit = config.get_retention_ms().unwrap_or(i64::MAX);
+        (time_limit, config.get_retention_bytes().unwrap_or(u64::MAX))
+    };
+    let (earlier, limits) = (get_limits(earlier), get_limits(config));
+    limits != earlier && limits.0 <= earlier.0 && limits.1 <= earlier.1
+}
+
 /// With `is_incremental`, configs that are not named keep their values.
 pub async fn alter_topic(
     access: &LogAccess,
@@ -127,9 +139,16 @@ pub async fn alter_topic(
     if !is_dry_run {
         let (topic_id, expected) = (topic.placement.root_id, topic.config.clone());
         let action = AuditedAction::new("topic.alter", name).with_detail(format!("{config:?}"));
+        let sets_retention = !is_incremental
+            || changes.iter().any(|(name, _)| [RETENTION_MS, RETENTION_BYTES].contains(name));
+        // The retry of a rise finds its own configs.
+        let may_raise_retention = sets_retention && !is_retention_lowered(&expected, &config);
         let command = CatalogCommand::AlterTopic { topic_id, expected, config };
         change_map(&access.cluster, access.guards.audit_command(principal, action, command))
             .await?;
+        if may_raise_retention {
+            confirm_topic_starts(access, principal, topic_id).await?;
+        }
     }
     Ok(())
 }

@@ -41,6 +41,12 @@ impl Cut {
         let end_time_ms = match self.point {
             PointRequest::Timestamp(time_ms) => Some(time_ms),
             PointRequest::End => None,
+            PointRequest::BeforeTimestamp(time_ms) => {
+                let (mut prefix, start) = (contents.clone(), contents.start);
+                let candidate = shard.find_timestamp_candidate(source, contents, start, time_ms)?;
+                prefix.restrict(start..candidate.map_or(prefix.end, |(offsets, _)| offsets.start));
+                return Ok(Some(prefix));
+            }
             _ => return Ok(None),
         };
         let mut prefix = contents.clone();
@@ -63,10 +69,6 @@ impl Cut {
         reader: &PartitionReader<'_>,
         contents: Prefix,
     ) -> Result<Prefix> {
-        let contents = match self.point {
-            PointRequest::ResolvedForkPoint => reader.address.source.prefix.clone(),
-            _ => contents,
-        };
         let mut prefix = reader.resolve_prefix(contents).await?;
         let (partition, start, end) =
             (reader.address.source.log_id.partition, prefix.start, prefix.end);
@@ -147,7 +149,13 @@ pub(crate) async fn answer_point_query(
         let mut prefixes = Vec::new();
         for (partition, mut prefix, pending_cut) in read.await?? {
             if let Some((cut, source)) = pending_cut {
-                prefix = Box::pin(cut.resolve_prefix(&create_reader(source), prefix)).await?;
+                let reader = create_reader(source);
+                prefix = match cut.point {
+                    PointRequest::ResolvedForkPoint => {
+                        Box::pin(reader.resolve_source()).await?.address.source.prefix.clone()
+                    }
+                    _ => Box::pin(cut.resolve_prefix(&reader, prefix)).await?,
+                };
             }
             prefixes.push((partition, prefix));
         }

@@ -128,6 +128,9 @@ pub enum PointRequest {
     ResolvedEnd,
     /// The fork's own prefix, with any timestamps resolved.
     ResolvedForkPoint,
+    /// Records that are certain to precede the fork point at this time. It reads none. Since
+    /// protocol version 5.
+    BeforeTimestamp(i64),
 }
 
 pub type PartitionQuery = (LogSource, PointRequest);

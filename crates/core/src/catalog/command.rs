@@ -193,6 +193,12 @@ pub enum CatalogCommand {
     },
     /// Replaces `StartPromotion`, and keeps the start. Since protocol version 5.
     RecordPromotionStart(Box<super::PromotionStart>),
+    /// Applies the creation `command`, also if retention has advanced within `bounds`. Since
+    /// protocol version 5.
+    WithForkPointBounds {
+        bounds: Vec<super::ForkPointBounds>,
+        command: Box<CatalogCommand>,
+    },
 }
 
 impl CatalogCommand {
@@ -203,9 +209,9 @@ impl CatalogCommand {
                 std::slice::from_ref(fork)
             }
             Self::CreateBranch(branch) => &branch.forks,
-            Self::Audited { command, .. } | Self::Guarded { command, .. } => {
-                command.list_new_forks()
-            }
+            Self::Audited { command, .. }
+            | Self::Guarded { command, .. }
+            | Self::WithForkPointBounds { command, .. } => command.list_new_forks(),
             _ => &[],
         }
     }

@@ -47,6 +47,7 @@ impl CatalogCommand {
             | Self::FinishTopicDeletion { .. }
             | Self::AdvanceStarts { .. }
             | Self::CreateFork(_)
+            | Self::WithForkPointBounds { .. }
             | Self::CreateBranch(_)
             | Self::CreatePrivateTopic { .. }
             | Self::ChargeTails(_)

@@ -101,7 +101,9 @@ impl Catalog {
             })
         };
         let effects = match command {
-            Audited { command, .. } => return self.list_effects(command),
+            Audited { command, .. } | WithForkPointBounds { command, .. } => {
+                return self.list_effects(command);
+            }
             CreateTopic { name, .. } => vec![create(Subject::LogName(name.clone()))],
             CreateFork(_) | CreatePrivateTopic { .. } => create_forks().collect(),
             CreateBranch(new_branch) => {

@@ -9,6 +9,7 @@ mod cluster_map;
 mod command;
 mod descriptor_changes;
 mod followers;
+mod fork_point_bounds;
 mod forks;
 mod late_requests;
 mod membership;
@@ -35,6 +36,7 @@ use self::checkpoint::Key;
 pub use self::cluster_map::{ClusterMap, Topic};
 pub use self::command::{CatalogCommand, CatalogError, CatalogResult, NewFork};
 pub use self::descriptor_changes::ForkSelector;
+pub use self::fork_point_bounds::ForkPointBounds;
 pub use self::forks::{ForkEntry, MAX_TICK_MS};
 pub use self::late_requests::RequestGuard;
 pub use self::object_store::{PrefixClaim, StoreBinding, StoreCommand};
@@ -229,6 +231,10 @@ impl Catalog {
             CatalogCommand::NoChange => {}
             CatalogCommand::StartPromotion { .. } => return Ok(self.counters.index),
             CatalogCommand::RecordPromotionStart(start) => return self.start_promotion(*start),
+            CatalogCommand::WithForkPointBounds { bounds, mut command } => {
+                self.raise_bounded_starts(&mut command, &bounds);
+                return self.apply(index, *command);
+            }
             CatalogCommand::Guarded { guard, command } => {
                 return self.apply_guarded(index, guard, *command);
             }
@@ -244,6 +250,11 @@ impl Catalog {
 
     pub fn get_index(&self) -> u64 {
         self.counters.index
+    }
+
+    /// Each partition's committed start. It is empty for a fork, and for a deleted topic.
+    pub fn get_start_offsets(&self, topic_id: TopicId) -> &[i64] {
+        self.start_offsets.get(&topic_id).map_or(&[], Vec::as_slice)
     }
 
     pub fn get_map(&self) -> &Arc<ClusterMap> {

@@ -64,6 +64,12 @@ impl Catalog {
         fork.follower_id.and_then(|id| self.stops.find_stop_id(id)).is_some()
     }
 
+    /// Whether `fork` is stopped, and a shard may still give it records of its topic.
+    pub fn is_stop_unfinished(&self, fork: &ForkEntry) -> bool {
+        let stop_id = fork.follower_id.and_then(|id| self.stops.find_stop_id(id));
+        stop_id.is_some_and(|stop_id| stop_id > self.stops.finished_stop_id)
+    }
+
     /// Returns the last stop if it is unfinished, and for each topic the stops of its live forks.
     #[expect(clippy::type_complexity)]
     pub fn find_unfinished_stop(&self) -> Option<(TopicId, Vec<(Placement, Vec<TopicId>)>)> {

@@ -4,13 +4,15 @@ use std::borrow::Cow;
 use std::ops::Range;
 
 use forklog_kafka::records::StoredBatch;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 use smallvec::SmallVec;
 
 use super::cache::OpenChunk;
 use super::chunks::{Chunk, ChunkList};
+use super::postdated::PostdatedOffsets;
 use super::producer::{ProducedBatch, Producer, ProducerTable};
 use super::{AppendResult, Appended};
+use crate::fork::is_postdated;
 
 /// These bound the time that a read takes to unpack a log.
 const MAX_PACKED_CHUNK_COUNT: usize = 8;
@@ -43,6 +45,16 @@ pub(super) struct LogHeader {
     base_offset: i64,
     end_offset: i64,
     max_expired_producer_id: i64,
+    /// Releases before 0.3 ignore this last field, and do not write it.
+    #[serde(deserialize_with = "decode_postdated_offsets")]
+    postdated_offsets: Option<Box<PostdatedOffsets>>,
+}
+
+/// Without the field, any record can be postdated.
+fn decode_postdated_offsets<'de, D: Deserializer<'de>>(
+    deserializer: D,
+) -> Result<Option<Box<PostdatedOffsets>>, D::Error> {
+    Ok(Deserialize::deserialize(deserializer).unwrap_or_else(|_| Some(Box::default())))
 }
 
 pub struct Log {
@@ -51,6 +63,7 @@ pub struct Log {
     /// The first offset that this log itself was given.
     pub(super) base_offset: i64,
     pub(super) end_offset: i64,
+    postdated_offsets: Option<Box<PostdatedOffsets>>,
     state: StoredState,
 }
 
@@ -69,7 +82,7 @@ impl Log {
     pub(super) fn new(inherited: Range<i64>) -> Self {
         let Range { start: start_offset, end: base_offset } = inherited;
         let state = StoredState::Unpacked(Box::default());
-        Self { start_offset, base_offset, end_offset: base_offset, state }
+        Self { start_offset, base_offset, end_offset: base_offset, postdated_offsets: None, state }
     }
 
     pub(super) fn restore(
@@ -80,10 +93,19 @@ impl Log {
         // Checkpoint keys hold varints, whose byte order is not their numeric order.
         chunks.sort_unstable_by_key(|chunk| chunk.base_offset);
         producers.sort_unstable_by_key(|producer| producer.id);
-        let LogHeader { start_offset, base_offset, end_offset, max_expired_producer_id } = header;
+        let LogHeader {
+            start_offset,
+            base_offset,
+            end_offset,
+            max_expired_producer_id,
+            mut postdated_offsets,
+        } = header;
+        if let Some(unknown) = postdated_offsets.as_mut().filter(|offsets| offsets.is_empty()) {
+            unknown.add_range(base_offset..end_offset);
+        }
         let state = LogState::new(chunks, producers, max_expired_producer_id);
         let state = StoredState::Unpacked(Box::new(state));
-        let mut log = Self { start_offset, base_offset, end_offset, state };
+        let mut log = Self { start_offset, base_offset, end_offset, postdated_offsets, state };
         log.pack_if_small();
         log
     }
@@ -91,7 +113,18 @@ impl Log {
     pub(super) fn get_header(&self) -> LogHeader {
         let Self { start_offset, base_offset, end_offset, .. } = *self;
         let max_expired_producer_id = self.get_state().producers.max_expired_id;
-        LogHeader { start_offset, base_offset, end_offset, max_expired_producer_id }
+        let postdated_offsets = self.postdated_offsets.clone();
+        LogHeader {
+            start_offset,
+            base_offset,
+            end_offset,
+            max_expired_producer_id,
+            postdated_offsets,
+        }
+    }
+
+    pub(super) fn may_have_postdated_records(&self, offsets: &Range<i64>) -> bool {
+        self.postdated_offsets.as_ref().is_some_and(|postdated| postdated.has_overlap(offsets))
     }
 
     pub fn get_start_offset(&self) -> i64 {
@@ -167,8 +200,12 @@ impl Log {
             return Ok(Appended { base_offset, is_retry: true, is_unverified, ..appended });
         }
         batch.base_offset = base_offset;
+        let has_postdated_record = is_postdated(batch.get_max_timestamp(), append_time_ms);
         state.open_chunk.push(batch, append_time_ms);
         self.end_offset += i64::from(produced.header.record_count);
+        if has_postdated_record {
+            self.postdated_offsets.get_or_insert_default().add_range(base_offset..self.end_offset);
+        }
         Ok(appended)
     }
 }

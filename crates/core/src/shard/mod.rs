@@ -14,6 +14,7 @@ mod log;
 mod merge_list;
 mod mirror;
 mod objects;
+mod postdated;
 mod producer;
 mod promotion;
 mod read;

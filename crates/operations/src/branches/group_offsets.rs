@@ -101,6 +101,8 @@ pub async fn clamp_copied_offsets(
     principal: &Principal,
     groups: &mut GroupOffsets,
 ) -> Result<()> {
+    // A negative offset, such as -1, means that the group has none.
+    groups.values_mut().for_each(|offsets| offsets.retain(|(_, offset)| *offset >= 0));
     let mut partitions_by_fork = BTreeMap::<_, Vec<_>>::new();
     for (PartitionId { topic_id, index }, _) in groups.values().flatten() {
         partitions_by_fork.entry(*topic_id).or_default().push(*index);

@@ -6,9 +6,9 @@ use std::time::Duration;
 use forklog_access::{AuditedAction, LogAccess, Permission, Principal};
 use forklog_admission::{MemoryPermit, MemoryUse};
 use forklog_api::{FORK_LEASE_MS, FORK_PARENT, FORK_PARTITIONS, ForkMode, Role, parse_partitions};
-use forklog_cluster::protocol::PointRequest;
+use forklog_cluster::protocol::{PointRequest, RELEASE_0_3_VERSION};
 use forklog_cluster::{Cluster, RequestError, Result, TrafficClass, commit_command};
-use forklog_core::catalog::{CatalogCommand, CatalogError, NewFork};
+use forklog_core::catalog::{CatalogCommand, CatalogError, ForkPointBounds, NewFork};
 use forklog_core::fork::{MAX_CONTINUOUS_DEPTH, Prefix, PrefixTable};
 use forklog_core::{LogId, TopicId, compute_digest};
 use forklog_kafka::protocol::ResponseError;
@@ -18,7 +18,7 @@ use tokio::time::{Instant, sleep};
 
 use super::options::ForkOptions;
 use super::parent_starts::confirm_fork_starts;
-use super::points::query_points;
+use super::points::{query_points, query_prefixes};
 use crate::operations::Operations;
 
 /// A descriptor grows with the partitions in which ancestors have records that the fork reads.
@@ -229,6 +229,31 @@ pub(crate) async fn prepare_fork(
     })
 }
 
+/// Returns how far the topics of `forks` can be trimmed without moving a fork point that is a time.
+async fn query_fork_point_bounds(
+    access: &LogAccess,
+    principal: &Principal,
+    forks: &[NewFork],
+) -> Result<Vec<ForkPointBounds>> {
+    let (map, mut bounds) = (access.cluster.map.load_full(), Vec::new());
+    for fork in forks.iter().filter(|_| map.protocol_version >= RELEASE_0_3_VERSION) {
+        let (mut partitions, mut timestamp) = (Vec::new(), None);
+        fork.prefixes.visit_rows(|partition, prefix| {
+            partitions.extend(prefix.end_timestamp.map(|_| partition));
+            timestamp = timestamp.or(prefix.end_timestamp);
+        });
+        let Some((topic, timestamp)) = map.get_topic_by_id(fork.parent_id).zip(timestamp) else {
+            continue;
+        };
+        let (parent, point) =
+            (Target::Topic(topic.clone()), PointRequest::BeforeTimestamp(timestamp));
+        let rows = query_prefixes(access, principal, &parent, partitions, point).await?;
+        let min_offsets = rows.iter().map(|(partition, prefix)| (*partition, prefix.end)).collect();
+        bounds.push(ForkPointBounds { topic_id: fork.parent_id, timestamp, min_offsets });
+    }
+    Ok(bounds)
+}
+
 /// Commits the creation of a fork or branch, and returns its ID.
 pub(crate) async fn commit_creation<F: Future<Output = Result<CatalogCommand>>>(
     access: &LogAccess,
@@ -236,15 +261,27 @@ pub(crate) async fn commit_creation<F: Future<Output = Result<CatalogCommand>>>(
     prepare_command: impl Fn() -> F,
 ) -> Result<TopicId> {
     let deadline = Instant::now() + RETENTION_RACE_TIMEOUT;
+    let (mut bounds, mut attempt_count) = (Vec::new(), 0);
     loop {
-        let command = prepare_command().await?;
+        attempt_count += 1;
+        let command = prepare_command().await?.with_fork_point_bounds(bounds);
         let forks = command.list_new_forks().to_vec();
         let committed = commit_command(&access.cluster, TrafficClass::Fork, command).await?;
         match committed.result {
             Ok(id) if committed.has_proposed_starts => return Ok(id),
             // The next query sees the new start, and refuses an explicit offset with the new range.
-            Err(CatalogError::BelowStart { .. }) if Instant::now() < deadline => {
-                sleep(RETENTION_RACE_DELAY).await
+            Err(CatalogError::BelowStart { .. })
+                if attempt_count == 1 || Instant::now() < deadline =>
+            {
+                sleep(RETENTION_RACE_DELAY).await;
+                bounds = query_fork_point_bounds(access, principal, &forks).await?;
+            }
+            Err(CatalogError::BelowStart { partition, offset, start_offset })
+                if offset >= start_offset =>
+            {
+                return Err(RequestError::timed_out(format!(
+                    "the start of partition {partition} keeps advancing near the fork point; retry"
+                )));
             }
             result => {
                 let id = result?;

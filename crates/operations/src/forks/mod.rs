@@ -14,7 +14,7 @@ pub use self::management::summarize_fork;
 pub(crate) use self::management::{
     describe_fork, list_forks, measure_forks, renew_fork, renew_lease, resolve_fork,
 };
-pub(crate) use self::parent_starts::confirm_fork_starts;
+pub(crate) use self::parent_starts::{confirm_fork_starts, confirm_topic_starts};
 pub use self::points::resolve_fork_points;
 pub(crate) use self::points::{
     query_offsets, query_prefixes, resolve_inherited_offsets, retry_on_target,

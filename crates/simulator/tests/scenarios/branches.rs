@@ -20,7 +20,7 @@ use crate::scenario::*;
 const OUTPUT: &str = "output";
 
 /// Returns the scenario as the new branch's credential sees it.
-async fn create_branch(parent: &Scenario, mut options: Value) -> Result<Scenario> {
+pub async fn create_branch(parent: &Scenario, mut options: Value) -> Result<Scenario> {
     options["password"] = PASSWORD.into();
     parent.execute_json(json!({"create_branch": options})).await?;
     Ok(parent.log_in(&format!("branch/{}", options["name"].as_str().expect("it has a name"))))
@@ -169,6 +169,20 @@ fn groups_start_from_copied_offsets_capped_at_the_fork_point() {
         assert_eq!(fetch_offsets(&child).await?, [Some(33), Some(25), None]);
         assert_eq!(fetch_offsets(&empty).await?, [None; 3]);
         assert_eq!(fetch_offsets(production).await?, [Some(50), Some(45), Some(9)]);
+        Ok(())
+    });
+}
+
+#[test]
+fn copied_offset_of_minus_one_is_no_offset() {
+    run_scenario(async |production| {
+        production.append_records(TOPIC, 0..5).await?;
+        let offsets = [(get_partition(TOPIC), -1)].into();
+        production.client.commit_group_offsets("router", &offsets).await?;
+        let options = json!({"name": "storm", "topics": [TOPIC], "copy_groups": ["router"]});
+        let branch = create_branch(production, options).await?;
+        let offsets = branch.client.fetch_group_offsets("router", None).await?;
+        assert!(offsets.is_empty(), "{offsets:?}");
         Ok(())
     });
 }

@@ -147,6 +147,59 @@ fn postdated_records_of_a_live_log_count_with_their_append_time() {
 }
 
 #[test]
+fn record_that_is_postdated_only_for_the_start_of_its_chunk_moves_no_fork_point() {
+    run_scenario(async |scenario| {
+        let forker = Forker::new(scenario);
+        forker.append_timestamps(TOPIC, &[forker.start_time_ms + 80_000], 1).await?;
+        let timestamps = [forker.get_time_ms(0) - 1000, forker.get_time_ms(0) + 1000];
+        sleep(Duration::from_secs(30)).await;
+        forker.append_timestamps(TOPIC, &timestamps, 1).await?;
+        for _ in ["cached", "sealed", "restored"] {
+            forker.check_fork(TOPIC, Point::Minute(0), None, 0..2).await?;
+            scenario.append_records(TOPIC, 0..6000).await?;
+            scenario.restart_cluster().await?;
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn fork_by_time_is_created_while_trims_far_below_its_point_never_pause() {
+    run_scenario(async |scenario| {
+        let forker = Forker::new(scenario);
+        forker.append_timestamps(TOPIC, &[0; 20_000], 10_000).await?;
+        forker.append_timestamps(TOPIC, &forker.list_backfill_timestamps(), 7).await?;
+        let (client, partition) = (&scenario.client, get_partition(TOPIC));
+        let next_offset = Cell::new(0);
+        let trim_continuously = async || {
+            let trimmer = forklog_client::Client::new(
+                client.get_environment().clone(),
+                client.get_config().clone(),
+            );
+            while next_offset.get() < 20_000 {
+                let offset = next_offset.replace(next_offset.get() + 1);
+                let _ = trimmer.delete_records(&partition, offset).await;
+            }
+            anyhow::bail!("the forks were not created during the trims")
+        };
+        let create_forks = async {
+            sleep(Duration::from_secs(2)).await;
+            for name in ["first", "second", "third"] {
+                let timestamp = Some(forker.get_time_ms(-20));
+                client
+                    .create_fork(name, &ForkOptions { timestamp, ..ForkOptions::new(TOPIC) })
+                    .await?;
+                let end = client.list_offset(&get_partition(name), OffsetQuery::Latest).await?;
+                assert_eq!(end.offset, 20_580);
+            }
+            Ok(())
+        };
+        let trims = futures::future::try_join_all([(); 4].map(|()| trim_continuously()));
+        tokio::select! { biased; result = create_forks => result, result = trims => result.map(|_: Vec<()>| ()) }
+    });
+}
+
+#[test]
 fn long_run_of_postdated_records_in_a_backfill_moves_no_fork_point() {
     run_scenario(async |scenario| {
         let forker = Forker::new(scenario);

@@ -2,9 +2,13 @@ use std::pin::pin;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
+use forklog_api::RETENTION_MS;
 use forklog_client::protocol::messages::describe_log_dirs_request::DescribableLogDirTopic;
 use forklog_client::protocol::messages::{ApiVersionsRequest, DescribeLogDirsRequest};
-use forklog_client::{ForkOptions, OffsetQuery, PartitionMetadata, ResponseError, TopicPartition};
+use forklog_client::{
+    Client, ClientConfig, ForkOptions, OffsetQuery, PartitionMetadata, ResponseError,
+    TopicPartition,
+};
 use forklog_simenv::FrameFaults;
 use forklog_simulator::ClusterSettings;
 use futures::future::{join, join3};
@@ -80,6 +84,16 @@ fn fork_that_races_retention_is_refused_or_whole_for_its_lifetime() {
 
 #[test]
 fn creation_does_not_succeed_while_the_parent_has_not_applied_its_start() {
+    race_requests_with_an_unapplied_start(None);
+}
+
+#[test]
+fn creation_with_a_history_limit_does_not_succeed_before_the_parent_has_applied_its_start() {
+    race_requests_with_an_unapplied_start(Some(86_400_000));
+}
+
+/// Neither a fork's creation nor a rise of retention may succeed between a start's two commits.
+fn race_requests_with_an_unapplied_start(history_ms: Option<i64>) {
     let mut settings = ClusterSettings { node_count: 7, ..ClusterSettings::default() };
     settings.node_config.initial_shard_count = Some(7);
     run_scenario_with(&settings, async |scenario| {
@@ -106,27 +120,37 @@ fn creation_does_not_succeed_while_the_parent_has_not_applied_its_start() {
             let request = json!({
                 "name": name, "parent": "wide",
                 "partitions": index.to_string(), "offsets": {index.to_string(): 99},
+                "history_ms": history_ms,
             });
             let request = serde_json::from_value(json!({"create_fork": request}))?;
             let admin = scenario.connect(cluster.get_node(voters[0])).await?;
+            let config =
+                ClientConfig::new(&cluster.get_node(voters[0]).config.kafka_address, "service");
+            let alterer = Client::new(client.get_environment().clone(), config);
             let create = async {
                 let mut is_created = false;
                 sleep(Duration::from_millis(30)).await;
                 for _ in 0..2 {
                     is_created |= admin.execute_admin(&request).await.is_ok();
                 }
+                let change = (RETENTION_MS.into(), Some("-1".into()));
+                let is_altered =
+                    timeout(Duration::from_secs(2), alterer.alter_configs("wide", &[change]))
+                        .await
+                        .is_ok_and(|result| result.is_ok());
                 sleep(Duration::from_secs(1)).await;
-                is_created
+                (is_created, is_altered)
             };
             let delete = timeout(Duration::from_secs(1), client.delete_records(&partition, start));
             let pause = run_after(delay_ms, async { set_majority_paused(true) });
-            let (is_created, deletion, ()) = join3(create, delete, pause).await;
+            let ((is_created, is_altered), deletion, ()) = join3(create, delete, pause).await;
             set_majority_paused(false);
             client.delete_records(&partition, start).await?;
             let fork = TopicPartition::new(&name, index);
             let fork_start = client.list_offset(&fork, OffsetQuery::Earliest).await;
             if deletion.is_err() && fork_start.is_ok_and(|listed| listed.offset == start) {
                 assert!(!is_created, "{name} was reported before its parent started at {start}");
+                assert!(!is_altered, "retention was raised before the topic started at {start}");
                 return Ok(());
             }
         }

@@ -66,6 +66,34 @@ impl Shard {
         })
     }
 
+    /// For the chunk or cached batch that holds `offset` of `prefix`, and has `max_timestamp`.
+    fn may_hold_postdated_record(
+        &self,
+        source: &LogSource,
+        prefix: &Prefix,
+        offset: i64,
+        max_timestamp: i64,
+    ) -> Result<bool, ReadError> {
+        let Span { log_id, offsets, .. } =
+            self.find_span(source, prefix, None, offset..prefix.end)?;
+        let log = self.get_log(log_id).ok_or(ReadError::Unavailable)?;
+        let state = log.get_state();
+        Ok(
+            match self.find_chunk_part(log, &state, offsets.start).ok_or(ReadError::Unavailable)? {
+                ChunkPart::Cached(batches, _) => {
+                    is_postdated(max_timestamp, batches[0].append_time_ms)
+                }
+                ChunkPart::Evicted(chunk) => {
+                    // The chunk's first append follows the last one of its predecessor.
+                    let previous = state.chunks.find_chunk(chunk.base_offset - 1);
+                    log.may_have_postdated_records(&(offsets.start..chunk.end_offset))
+                        && previous
+                            .is_none_or(|c| is_postdated(max_timestamp, c.max_append_time_ms))
+                }
+            },
+        )
+    }
+
     /// Whether the first record at or after a timestamp of `prefix` can be a postdated one.
     pub fn may_resolve_to_postdated_record(
         &self,
@@ -78,12 +106,7 @@ impl Shard {
                 let candidate = self.find_timestamp_candidate(source, prefix, offset, timestamp)?;
                 let Some((offsets, location)) = candidate else { return Ok(false) };
                 let Some((whole_offsets, max_timestamp)) = location.get_summary() else { break };
-                let (_, append) =
-                    self.find_append_candidate(source, prefix, offsets.start, i64::MIN)?;
-                // A manifest's last append can be days after that of its latest timestamp.
-                if matches!(location, Location::Sealed { chunk, .. } if chunk.is_manifest())
-                    || append.is_some_and(|(_, time_ms)| is_postdated(max_timestamp, time_ms))
-                {
+                if self.may_hold_postdated_record(source, prefix, offsets.start, max_timestamp)? {
                     break;
                 }
                 if offsets == whole_offsets {

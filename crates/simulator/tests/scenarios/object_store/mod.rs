@@ -2,6 +2,7 @@
 
 mod deletion;
 mod failures;
+mod fork_points;
 mod lost_objects;
 mod ownership;
 mod stalls;

@@ -1,0 +1,27 @@
+# A fork by time depended on what was cached, and read the store
+
+**Found by** the independent check, and by the independent tests of forks and of the object store.
+
+**Symptom.** With one record dated 70 s ahead, the same request gave 90 records, and 5 after a restart. A fork in folded history made 161 store requests for
+48 partitions, and failed while the store was down, with no postdated record at all.
+
+**Cause.** Creation resolves a time only where a postdated record can decide it. For an evicted chunk it compared with the chunk's last append, which misses some.
+For a manifest that would miss most, so it always read.
+
+**Fix.** Apply lists the offsets of postdated batches, in at most 32 ranges for each log, and the log's header stores them. Creation reads only where they overlap.
+A header of an older release has no list, so all of its records count as listed, unless the previous chunk's last append rules that out.
+
+**Not fixed: an outlier that is not postdated.** Of 600 backfilled records, the sixth is dated a minute ago, and a fork at `-20m` has 5. That result is the same every time, and is the documented rule.
+
+| Attempt | Why it fails |
+| --- | --- |
+| Fork after the last older record | One late event then puts later records into the fork. Summaries have no minimum, so it reads to the end. |
+| Skip a record whose successors are much older, at first use | It changes the content of existing forks, and the bound that a fork pins can lie before the new point. |
+| The same at creation, where apply has seen disorder | Apply reads only batch headers, which do not show it. Listing every batch that spans over a minute makes forks of ordinary backfills read the store. |
+
+The last would work if validation passed a flag to apply, in new append commands. It was not built.
+
+**Tests.** `record_that_is_postdated_only_for_the_start_of_its_chunk_moves_no_fork_point`, `fork_by_time_and_copied_group_with_a_known_fork_point_need_no_store`.
+
+**Cost.** 8 bytes of memory for each log, and a trailing field that older releases ignore. A fork by time in records from before the upgrade reads more often. A segment's append
+times are still up to 4 s late, so a record that is 60 to 64 s ahead can count differently after its seal.
