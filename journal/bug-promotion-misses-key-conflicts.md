@@ -11,9 +11,11 @@ that had been empty at the fork point. After a racing write, it was `refused` wi
 `refused` now means that nothing entered the parent; `partial` and `promoted_with_conflict` are new. The shards cannot tell a partial promotion from two
 separate ones, so the catalog records the counts of promoted records before and after the last one that started.
 
-**Not fixed.** `forklog produce`, HTTP and the Python package still put a key where Murmur2 says, also if librdkafka's CRC32 has put its history elsewhere. A lookup
-for each key reads history on the append path. Guessing the partitioner from samples can change between an append and its retry, which an idempotency key
-must find in one partition. Neither was built.
+`forklog produce` also put a key where Murmur2 says, although librdkafka's CRC32 had put its history elsewhere. It now samples the latest keys, and uses the partitioner that explains more of them
+(`pytest::test_command_appends_each_key_to_the_partition_of_its_history`). That takes up to 2 s before the first keyed record.
+
+**Not fixed.** HTTP, MCP and the Python package still use Murmur2. A lookup for each key reads history on the append path. A guess from samples can change between
+an append and its retry, which an idempotency key must find in one partition. Neither was built.
 
 **Tests.** `conflict_is_found_in_every_partition_also_for_the_empty_key`, `check_is_refused_if_another_partition_has_lost_records_that_can_follow_the_fork`,
 `promotion_is_reported_as_partial_until_it_is_finished`. The test that equal keys in explicit partitions are no conflict now expects the opposite.

@@ -156,3 +156,24 @@ def test_conflict_between_default_partitioners_is_refused(
     assert report["pending_record_count"] + report["promoted_record_count"] == 1
     assert (report["status"], report["conflict_count"]) == ("refused", 1)
     assert len(confluent.read_topic(name)) == 1
+
+
+@pytest.mark.parametrize("partitioner", ["consistent_random", "murmur2_random"])
+def test_command_appends_each_key_to_the_partition_of_its_history(
+    cluster: Cluster, confluent: ConfluentClient, name: str, fork: str, partitioner: str
+) -> None:
+    confluent.create_topic(name, 6)
+    keys = [f"truck-{index}" for index in range(20)]
+    config = {"bootstrap.servers": cluster.bootstrap_servers, "enable.idempotence": True}
+    producer = confluent_kafka.Producer({**config, "partitioner": partitioner})
+    for key in keys:
+        producer.produce(name, key.encode(), key.encode())
+    assert producer.flush(TIMEOUT_S) == 0
+    confluent.create_fork(fork, name)
+    command = [cluster.get_node().command[0], "produce", fork, "--key-separator", "="]
+    command += ["--bootstrap-server", cluster.bootstrap_servers]
+    lines = "".join(f"{key}={key}\n" for key in keys)
+    subprocess.run(command, input=lines, text=True, timeout=TIMEOUT_S, check=True)
+    records = confluent.read_topic(fork)
+    assert len(records) == 2 * len(keys)
+    assert len({(record.value, record.partition) for record in records}) == len(keys)

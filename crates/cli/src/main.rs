@@ -14,6 +14,7 @@ mod help;
 mod mcp;
 mod membership;
 mod output;
+mod partitioner;
 mod partitions;
 mod process;
 mod produce;

@@ -8,13 +8,17 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 use clap::builder::NonEmptyStringValueParser;
 use encoding_rs::{Encoding, UTF_8};
-use forklog_api::MAX_MESSAGE_BYTES;
-use forklog_client::{BatchReport, Client, Compression, Producer, ProducerConfig, ProducerRecord};
+use forklog_api::{MAX_MESSAGE_BYTES, Partitioner};
+use forklog_client::{
+    BatchReport, Client, Compression, Producer, ProducerConfig, ProducerRecord,
+    select_crc32_partition,
+};
 use parking_lot::Mutex;
 use serde::Serialize;
 use tokio::time::{Instant, timeout};
 
 use crate::output::Output;
+use crate::partitioner::detect_partitioner;
 use crate::partitions::METADATA_INTERVAL;
 use crate::progress::Progress;
 
@@ -118,6 +122,22 @@ async fn select_batch_size(client: &Client, name: &str) -> usize {
     limit.map_or(usize::MAX, |limit| limit / 10 * 9).min(ProducerConfig::default().batch_size)
 }
 
+/// Murmur2 applies if the records cannot be read in time, since appends must not depend on that.
+async fn select_partitioner(client: &Client, arguments: &ProduceArguments) -> Partitioner {
+    let has_keys = arguments.key.is_some() || arguments.key_separator.is_some();
+    if !has_keys || arguments.partition.is_some() {
+        return Partitioner::Murmur2;
+    }
+    let name = &arguments.name;
+    let detection = timeout(DESCRIPTION_TIMEOUT, detect_partitioner(client, name)).await;
+    detection.unwrap_or_else(|error| Err(error.into())).unwrap_or_else(|error| {
+        eprintln!(
+            "warning: keys are placed by Murmur2, since the partitioner of {name} is unknown: {error:#}"
+        );
+        Partitioner::Murmur2
+    })
+}
+
 /// Returns at the end of the input, or after a failed delivery.
 async fn send_lines(
     arguments: &ProduceArguments,
@@ -125,6 +145,9 @@ async fn send_lines(
     producer: &Producer,
     summary: &Mutex<DeliverySummary>,
 ) -> anyhow::Result<()> {
+    let is_crc32 = select_partitioner(client, arguments).await == Partitioner::Crc32;
+    let mut partition_count =
+        if is_crc32 { producer.prepare_topic(&arguments.name).await? } else { 0 };
     let mut input = io::stdin().lock();
     let (mut buffer, mut metadata_time) = (Vec::new(), Instant::now());
     for line_number in 1u64.. {
@@ -144,7 +167,7 @@ async fn send_lines(
             // Without an answer, the known partitions stay in use.
             let refresh = client.refresh_topic_metadata(&arguments.name);
             if let Ok(Ok(_)) = timeout(DESCRIPTION_TIMEOUT, refresh).await {
-                producer.prepare_topic(&arguments.name).await?;
+                partition_count = producer.prepare_topic(&arguments.name).await?;
             }
             metadata_time = Instant::now();
         }
@@ -164,7 +187,11 @@ async fn send_lines(
             None => (arguments.key.as_deref().map(str::as_bytes), line),
         };
         let record = ProducerRecord::new(&arguments.name, value);
-        producer.send(ProducerRecord { key, partition: arguments.partition, ..record }).await?;
+        let partition = match key.filter(|_| is_crc32) {
+            Some(key) => Some(select_crc32_partition(key, partition_count)),
+            None => arguments.partition,
+        };
+        producer.send(ProducerRecord { key, partition, ..record }).await?;
     }
     Ok(())
 }
