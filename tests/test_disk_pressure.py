@@ -13,7 +13,7 @@ import pytest
 from support.clients import ConfluentClient
 from support.cluster import Cluster, run_cluster
 from support.http import HttpClient, get_records_path
-from support.waiting import wait_until
+from support.waiting import TIMEOUT_S, wait_until
 
 IS_FULL_SIZE = "FORKLOG_FULL_SIZE" in os.environ
 LIMIT_MB, RECORDS_PER_S, RETENTION_MS = (512, 1000, 5000) if IS_FULL_SIZE else (64, 200, 1000)
@@ -108,6 +108,33 @@ def test_stream_of_severed_forks_fails_no_production_append(
     assert refusals
     assert [refusal for refusal in refusals if "pin budget" not in refusal] == []
     print(f"{len(refusals)} forks were refused")
+
+
+def test_stop_reaches_the_readers_of_an_empty_partition(
+    cluster: Cluster, confluent: ConfluentClient, topic: str
+) -> None:
+    """Java's client logs UNKNOWN_SERVER_ERROR, and would throw at POLICY_VIOLATION."""
+    confluent.create_topic("empty", 1)
+    for fork_name, parent in (("shadow", topic), ("idle", "empty")):
+        confluent.create_fork(fork_name, parent, mode="continuous")
+    expected_codes = {
+        "confluent-kafka-python": confluent_kafka.KafkaError.POLICY_VIOLATION,
+        "apache-kafka-java": confluent_kafka.KafkaError.UNKNOWN,
+    }
+    config = {"bootstrap.servers": cluster.bootstrap_servers, "group.id": "reader"}
+    with contextlib.ExitStack() as cleanup:
+        consumers = {}
+        for software_name in expected_codes:
+            consumer = confluent_kafka.Consumer({**config, "client.software.name": software_name})
+            cleanup.callback(consumer.close)
+            consumer.assign([confluent_kafka.TopicPartition("idle", 0, 0)])
+            consumers[software_name] = consumer
+        produce_past_the_limit(cluster, topic, lambda _: None)
+        for software_name, consumer in consumers.items():
+            message = consumer.poll(TIMEOUT_S)
+            error = message.error() if message is not None else None
+            assert error is not None
+            assert error.code() == expected_codes[software_name]
 
 
 def test_python_package_replays_every_partition_of_a_stopped_fork(

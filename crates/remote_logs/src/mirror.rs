@@ -321,6 +321,7 @@ impl Mirror {
         self.shard.set_min_catalog_index(delta.min_catalog_index);
         if let Some(stops) = delta.stops {
             self.shard.set_stops(stops);
+            self.continuous_watchers.remove_all();
         }
         delta.logs.into_iter().for_each(|log| self.apply_log_delta(round, log, chunks));
         for log_id in delta.deferred_log_ids {

@@ -57,6 +57,7 @@ impl StateMachine for ShardMachine {
 
     fn apply(&mut self, _index: u64, term: u64, command: &Bytes) -> ShardOutput {
         self.applied_bytes += command.len() as u64;
+        let stop_count = self.shard.get_applied_stop_count();
         let output = self.shard.apply(term, command, |(log_id, batch)| {
             self.watchers.notify(log_id, batch, command.len());
             self.continuous_watchers.notify(log_id);
@@ -64,6 +65,11 @@ impl StateMachine for ShardMachine {
         });
         if matches!(output, ShardOutput::TopicClosed) {
             self.watchers.remove_all();
+            self.subscriptions.record_change_of_all();
+        }
+        // A partition without a record has no log whose change would wake its readers.
+        if self.shard.get_applied_stop_count() != stop_count {
+            self.continuous_watchers.remove_all();
             self.subscriptions.record_change_of_all();
         }
         output

@@ -4,11 +4,12 @@
 use forklog_cluster::protocol::ForkUse;
 use forklog_cluster::{RequestError, create_stopped_error};
 use forklog_env::HashSet;
+use forklog_kafka::protocol::ResponseError;
 use forklog_logs::{Target, UseGuard};
 
 use super::pass::{Content, Pass};
 use crate::connection::Connection;
-use crate::session::SessionTopic;
+use crate::session::{ClientLibrary, SessionTopic};
 
 impl Connection {
     /// A fetch can wait for longer than a lease.
@@ -63,9 +64,12 @@ impl Connection {
         }
         if !failed_indexes.is_empty() {
             pass.contents.retain(|(index, _)| failed_indexes.binary_search(index).is_err());
-            failed_indexes
-                .into_iter()
-                .for_each(|index| pass.add_failure(index, create_stopped_error()));
+            let mut error = create_stopped_error();
+            // Java's client logs this code, and goes on with the partitions that have records.
+            if self.produce_state.retries.library == ClientLibrary::Java {
+                error = RequestError::new(ResponseError::UnknownServerError, error.message);
+            }
+            failed_indexes.into_iter().for_each(|index| pass.add_failure(index, error.clone()));
         }
     }
 }

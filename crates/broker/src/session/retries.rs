@@ -159,6 +159,8 @@ pub(crate) enum ClientLibrary {
     /// Before 1.61.1 it numbers a record before it knows its batch's epoch, so any failed record
     /// leaves gaps in later epochs. Each refusal would fail more records, and start another epoch.
     Sarama,
+    /// It throws from `poll` at a partition's error that it does not expect.
+    Java,
     #[default]
     Other,
 }
@@ -169,6 +171,8 @@ impl ClientLibrary {
     pub fn identify(software_name: &str, software_version: &str, client_id: &str) -> Self {
         if software_name == "sarama" {
             Self::Sarama
+        } else if software_name == "apache-kafka-java" {
+            Self::Java
         } else if software_name.starts_with("confluent-kafka")
             || software_name == PYTHON_PACKAGE_NAME
             || [software_name, software_version].iter().any(|text| text.contains("rdkafka"))
@@ -195,7 +199,7 @@ impl RetryTracker {
         match self.library {
             ClientLibrary::Librdkafka => history.may_skip_sequences = false,
             ClientLibrary::Sarama => history.may_skip_sequences |= batch.header.producer_epoch > 0,
-            ClientLibrary::Other => {}
+            ClientLibrary::Java | ClientLibrary::Other => {}
         }
         history
     }

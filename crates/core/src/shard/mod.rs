@@ -111,6 +111,8 @@ pub struct Shard {
     idempotency_keys: idempotency::IdempotencyKeys,
     merge_lists: MergeLists,
     stops: StopTable,
+    /// Since the shard was restored.
+    applied_stop_count: u64,
     staged: promotion::StagedBatches,
     /// By the fork's log, oldest first.
     promotions: BTreeMap<LogId, Vec<Promotion>>,

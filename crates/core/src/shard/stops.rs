@@ -45,6 +45,10 @@ impl Shard {
         &self.stops
     }
 
+    pub fn get_applied_stop_count(&self) -> u64 {
+        self.applied_stop_count
+    }
+
     /// The offset of its topic from which the continuous fork `source` receives nothing.
     pub fn find_stop_offset(&self, source: &LogSource) -> Option<i64> {
         let follower_id = source.prefix.get_follower_id(source.log_id.owner_id)?;
@@ -63,6 +67,7 @@ impl Shard {
         stops.retain(|stop| stop_ids.iter().any(|id| stop.follower_ids.contains(id)));
         stops.push(Stop { follower_ids, end_offsets: Arc::new(end_offsets) });
         self.changes.set(&Key::Stops(topic_id), stops);
+        self.applied_stop_count += 1;
     }
 
     /// Call it for a deleted topic. Its stops go with its last log.

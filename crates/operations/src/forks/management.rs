@@ -1,18 +1,25 @@
 //! Lists, describes and renews forks.
 
+use std::time::Duration;
+
 use forklog_access::{AuditedAction, HIDDEN_NAME, LogAccess, NameResolver, Permission, Principal};
 use forklog_api::{ForkDescription, ForkMode, ForkPage, ForkPartition, ForkSummary, ForkUsage};
 use forklog_cluster::protocol::{
-    FindStoppedForks, GetForkSummary, ListForks, MeasureForks, PointRequest, RELEASE_0_2_VERSION,
+    FindStoppedForks, GetForkSummary, HasUnfinishedStop, ListForks, MeasureForks, PointRequest,
+    RELEASE_0_2_VERSION, RELEASE_0_3_VERSION,
 };
 use forklog_cluster::{Cluster, RequestError, Result, TrafficClass, commit_command};
 use forklog_core::catalog::CatalogCommand;
 use forklog_kafka::protocol::ResponseError;
 use forklog_logs::{Target, get_mode};
+use tokio::time::{Instant, sleep};
 
 use super::options::check_lease;
 use super::points::query_prefixes;
 use crate::traffic::get_throttle_state;
+
+const STOP_TIMEOUT: Duration = Duration::from_secs(2);
+const STOP_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 pub(crate) async fn list_forks(
     access: &LogAccess,
@@ -28,6 +35,9 @@ pub(crate) async fn list_forks(
     let request = ListForks { scope: principal.get_fork_scope(), root_topic, after_name, limit };
     let mut page: ForkPage = access.cluster.query_catalog(request).await?;
     complete_summaries(access, principal, &mut page.forks).await?;
+    // A list has no ends, and an operator needs it to free a disk while a shard is down.
+    let stopped_ids = page.forks.iter().filter(|fork| fork.is_stopped).map(|fork| fork.id);
+    let _ = wait_for_stops(&access.cluster, stopped_ids.collect()).await;
     page.next_name = page.next_name.map(|name| principal.strip_branch_name(&name).into());
     Ok(page)
 }
@@ -37,6 +47,22 @@ fn is_topic_hidden(principal: &Principal, name: &str) -> bool {
     principal.get_branch().is_none()
         && !name.is_empty()
         && principal.authorize_topic(Permission::Inspect, name).is_err()
+}
+
+/// Returns once no shard gives the stopped `fork_ids` another record of their topics.
+async fn wait_for_stops(cluster: &Cluster, fork_ids: Vec<u64>) -> Result<()> {
+    if fork_ids.is_empty() || cluster.map.load().protocol_version < RELEASE_0_3_VERSION {
+        return Ok(());
+    }
+    let deadline = Instant::now() + STOP_TIMEOUT;
+    while cluster.query_catalog(HasUnfinishedStop { fork_ids: fork_ids.clone() }).await? {
+        if Instant::now() >= deadline {
+            let message = "the fork is being stopped, and a shard has not committed its end; retry";
+            return Err(RequestError::timed_out(message));
+        }
+        sleep(STOP_POLL_INTERVAL).await;
+    }
+    Ok(())
 }
 
 /// Renames `forks` for `principal`, and sets `is_stopped`, which the peers' encoding lacks.
@@ -75,6 +101,7 @@ pub async fn summarize_fork(
 ) -> Result<ForkSummary> {
     let mut summary = access.cluster.query_catalog(GetForkSummary { fork_id }).await?;
     complete_summaries(access, principal, std::slice::from_mut(&mut summary)).await?;
+    wait_for_stops(&access.cluster, Vec::from_iter(summary.is_stopped.then_some(fork_id))).await?;
     Ok(summary)
 }
 
@@ -136,6 +163,8 @@ pub(crate) async fn describe_fork(
     let target = resolve_fork(&access.names, principal, name, Permission::Inspect).await?;
     let fork_id = target.get_id();
     let partition_count = target.get_placement().partition_count;
+    // It precedes the ends, so that those of a stopped fork are final.
+    let summary = summarize_fork(access, principal, fork_id).await?;
     let query_all = |point| query_prefixes(access, principal, &target, 0..partition_count, point);
     let (prefixes, contents) = (
         query_all(PointRequest::ResolvedForkPoint).await?,
@@ -152,7 +181,7 @@ pub(crate) async fn describe_fork(
     });
     let mut usages = measure_forks(&access.cluster, principal, Some(fork_id), 1).await?;
     Ok(ForkDescription {
-        summary: summarize_fork(access, principal, fork_id).await?,
+        summary,
         partitions: partitions.collect(),
         usage: usages.pop().unwrap_or_default(),
         throttle: get_throttle_state(&access.cluster, target.get_placement().iter_shard_ids())

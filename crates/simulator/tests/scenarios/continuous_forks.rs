@@ -6,7 +6,9 @@ use std::time::Duration;
 use anyhow::Result;
 use forklog_api::{AdminRequest, ForkMode};
 use forklog_client::{FetchOptions, ForkOptions, OffsetQuery, ResponseError};
+use forklog_simulator::ClusterSettings;
 use futures::future::join;
+use serde_json::json;
 use tokio::time::{Instant, sleep};
 
 use crate::scenario::*;
@@ -175,5 +177,34 @@ fn past_fork_point_endless_lease_and_deep_chain_are_refused() {
             scenario.append_records(topic, record_id..record_id + 1).await?;
         }
         scenario.check_records(&parent, 0..3).await
+    });
+}
+
+#[test]
+fn fork_that_is_described_as_stopped_has_its_final_end() {
+    let mut settings = ClusterSettings::default();
+    settings.node_config.disk_limit_mb = Some(4);
+    settings.node_config.segment_size_kb = Some(128);
+    run_scenario_with(&settings, async |scenario| {
+        let describe_fork = || scenario.execute_json(json!({"describe_fork": {"name": FORK}}));
+        scenario.set_topic_config("retention.ms", 1000).await?;
+        scenario.create_continuous_fork(FORK, TOPIC).await?;
+        let append_continuously = async {
+            loop {
+                let _ = scenario.append_records(TOPIC, 0..5).await;
+            }
+        };
+        let describe_until_stopped = async {
+            loop {
+                let description = describe_fork().await?;
+                if description["summary"]["is_stopped"] == true {
+                    sleep(Duration::from_secs(1)).await;
+                    let later = describe_fork().await?;
+                    assert_eq!(description["partitions"], later["partitions"]);
+                    return Ok(());
+                }
+            }
+        };
+        tokio::select! { biased; result = describe_until_stopped => result, () = append_continuously => Ok(()) }
     });
 }
