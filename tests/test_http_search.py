@@ -185,7 +185,8 @@ def test_search_by_partitioner_finds_a_key_from_before_partitions_were_added(
     confluent.create_topic(name, 3)
     keys = [f"shipment-{index}" for index in range(10)]
     for key in keys:
-        api.fetch_json("POST", f"/v1/topics/{name}/records", {"records": [{"key": key}]})
+        body, headers = {"records": [{"key": key}]}, {"Idempotency-Key": key}
+        api.fetch_json("POST", f"/v1/topics/{name}/records", body, headers)
     cluster.run_command("topic", "add-partitions", name, "--total", "7")
     api.create_fork(fork, name)
     for log in (name, fork):

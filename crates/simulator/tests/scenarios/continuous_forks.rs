@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use forklog_api::{AdminRequest, ForkMode};
-use forklog_client::{FetchOptions, ForkOptions, OffsetQuery, ResponseError};
+use forklog_client::{Client, FetchOptions, ForkOptions, OffsetQuery, ResponseError};
 use forklog_simulator::ClusterSettings;
 use futures::future::join;
 use serde_json::json;
@@ -183,17 +183,22 @@ fn past_fork_point_endless_lease_and_deep_chain_are_refused() {
 #[test]
 fn fork_that_is_described_as_stopped_has_its_final_end() {
     let mut settings = ClusterSettings::default();
+    (settings.disk_latency.delay_probability, settings.disk_latency.max_delay_ms) = (1.0, 20);
     settings.node_config.disk_limit_mb = Some(4);
     settings.node_config.segment_size_kb = Some(128);
     run_scenario_with(&settings, async |scenario| {
         let describe_fork = || scenario.execute_json(json!({"describe_fork": {"name": FORK}}));
         scenario.set_topic_config("retention.ms", 1000).await?;
         scenario.create_continuous_fork(FORK, TOPIC).await?;
-        let append_continuously = async {
+        let append_continuously = async |_| {
+            let config = scenario.client.get_config().clone();
+            let client = Client::new(scenario.client.get_environment().clone(), config);
+            let writer = Scenario { cluster: scenario.cluster.clone(), client };
             loop {
-                let _ = scenario.append_records(TOPIC, 0..5).await;
+                let _ = writer.append_records(TOPIC, 0..20).await;
             }
         };
+        let appends = futures::future::join_all((0..8).map(append_continuously));
         let describe_until_stopped = async {
             loop {
                 let description = describe_fork().await?;
@@ -205,6 +210,6 @@ fn fork_that_is_described_as_stopped_has_its_final_end() {
                 }
             }
         };
-        tokio::select! { biased; result = describe_until_stopped => result, () = append_continuously => Ok(()) }
+        tokio::select! { biased; result = describe_until_stopped => result, _ = appends => Ok(()) }
     });
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use forklog_api::ForkMode;
-use forklog_client::{BatchBuilder, Compression, ForkOptions, OffsetQuery};
+use forklog_client::{BatchBuilder, Client, Compression, ForkOptions, OffsetQuery, TopicPartition};
 use tokio::time::sleep;
 
 use crate::scenario::*;
@@ -165,37 +165,42 @@ fn record_that_is_postdated_only_for_the_start_of_its_chunk_moves_no_fork_point(
 
 #[test]
 fn fork_by_time_is_created_while_trims_far_below_its_point_never_pause() {
+    const PARTITION_COUNT: i32 = 16;
+    const OLD_RECORD_COUNT: i64 = 2000;
     run_scenario(async |scenario| {
-        let forker = Forker::new(scenario);
-        forker.append_timestamps(TOPIC, &[0; 20_000], 10_000).await?;
-        forker.append_timestamps(TOPIC, &forker.list_backfill_timestamps(), 7).await?;
-        let (client, partition) = (&scenario.client, get_partition(TOPIC));
-        let next_offset = Cell::new(0);
-        let trim_continuously = async || {
-            let trimmer = forklog_client::Client::new(
-                client.get_environment().clone(),
-                client.get_config().clone(),
-            );
-            while next_offset.get() < 20_000 {
-                let offset = next_offset.replace(next_offset.get() + 1);
-                let _ = trimmer.delete_records(&partition, offset).await;
+        let (client, forker) = (&scenario.client, Forker::new(scenario));
+        client.create_topic("wide", PARTITION_COUNT, &[]).await?;
+        let partitions = (0..PARTITION_COUNT).map(|index| TopicPartition::new("wide", index));
+        for partition in partitions.clone() {
+            scenario
+                .append_batch(&partition, &scenario.prepare_batch(0..OLD_RECORD_COUNT).await?)
+                .await?;
+        }
+        forker.append_timestamps("wide", &forker.list_backfill_timestamps(), 7).await?;
+        let trim_continuously = async |partition: TopicPartition| {
+            let trimmer =
+                Client::new(client.get_environment().clone(), client.get_config().clone());
+            sleep(Duration::from_millis(partition.partition as u64)).await;
+            for offset in 1..OLD_RECORD_COUNT {
+                trimmer.delete_records(&partition, offset).await?;
             }
-            anyhow::bail!("the forks were not created during the trims")
+            Err::<(), _>(anyhow::anyhow!("the forks were not created during the trims"))
         };
         let create_forks = async {
-            sleep(Duration::from_secs(2)).await;
+            sleep(Duration::from_millis(200)).await;
+            let options = ForkOptions {
+                timestamp: Some(forker.get_time_ms(-20)),
+                ..ForkOptions::new("wide")
+            };
             for name in ["first", "second", "third"] {
-                let timestamp = Some(forker.get_time_ms(-20));
-                client
-                    .create_fork(name, &ForkOptions { timestamp, ..ForkOptions::new(TOPIC) })
-                    .await?;
+                client.create_fork(name, &options).await?;
                 let end = client.list_offset(&get_partition(name), OffsetQuery::Latest).await?;
-                assert_eq!(end.offset, 20_580);
+                assert_eq!(end.offset, OLD_RECORD_COUNT + 580);
             }
             Ok(())
         };
-        let trims = futures::future::try_join_all([(); 4].map(|()| trim_continuously()));
-        tokio::select! { biased; result = create_forks => result, result = trims => result.map(|_: Vec<()>| ()) }
+        let trims = futures::future::try_join_all(partitions.map(trim_continuously));
+        tokio::select! { biased; result = create_forks => result, result = trims => result.map(drop) }
     });
 }
 

@@ -150,7 +150,10 @@ fn partial_promotion_finishes_although_its_destination_has_no_quota_left() {
         let name = &agent.create_partial_promotion("staging").await?;
         agent.create_fork("later", "staging").await?;
         agent.append_key("later", 0, "c").await?;
-        agent.append_batch(&get_partition("staging"), &agent.prepare_batch(0..6000).await?).await?;
+        for _ in 0..2 {
+            let batch = agent.prepare_batch(0..3000).await?;
+            agent.append_batch(&get_partition("staging"), &batch).await?;
+        }
         sleep(Duration::from_secs(3)).await;
         let report = agent.expect_status("later", ConflictCheck::None, Refused).await?;
         assert!(report.message.contains("tail_mb"), "{report:?}");
