@@ -179,7 +179,7 @@ def test_shared_fork_names_no_hidden_ancestor(secure: Cluster, events: str) -> N
     secure.run_command("fork", "create", plan, f"--parent={events}", token=token)
     secure.run_command("fork", "create", view, f"--parent={plan}", token=token)
     secure.run_command("fork", "share", view, f"--with={reader['user_name']}")
-    for arguments in (["list"], ["describe", view], ["diff", view]):
+    for arguments in (["list"], ["describe", view], ["diff", view], ["promote", view]):
         result = attempt_command(secure, "fork", *arguments, "--json", token=reader["token"])
         assert view in result.stdout + result.stderr and events not in result.stdout + result.stderr
     assert secure.run_command("fork", "list", f"--topic={events}", token=reader["token"]) == []

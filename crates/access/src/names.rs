@@ -5,7 +5,6 @@ use std::sync::Arc;
 use forklog_cluster::protocol::{ListForksOf, TopicKey};
 use forklog_cluster::{Cluster, RequestError, Result, TrafficClass, create_expired_error};
 use forklog_core::TopicId;
-use forklog_core::catalog::ForkScope;
 use forklog_logs::{LogDirectory, Target};
 use futures::future::Either;
 
@@ -99,10 +98,7 @@ impl NameResolver {
         (parent_id, parent_name): (TopicId, &str),
     ) -> Result<String> {
         // The owner has named the parent itself.
-        if let ForkScope::User(user) = principal.get_fork_scope()
-            && !user.is_owner(owner, fork_id)
-            && !parent_name.is_empty()
-        {
+        if principal.is_sharee_of(fork_id, owner) && !parent_name.is_empty() {
             match self.resolve(principal, TopicKey::Id(parent_id), Permission::Inspect).await {
                 Err(error) if error.is_not_found() => return Ok(HIDDEN_NAME.into()),
                 result => drop(result?),

@@ -109,6 +109,11 @@ impl Principal {
         Ok(())
     }
 
+    /// Whether it can see the fork `fork_id` of `owner` only through a share.
+    pub fn is_sharee_of(&self, fork_id: TopicId, owner: &str) -> bool {
+        matches!(self.get_fork_scope(), ForkScope::User(user) if !user.is_owner(owner, fork_id))
+    }
+
     /// Whether some forks are hidden from it.
     pub(crate) fn has_fork_scope(&self) -> bool {
         self.is_authenticated() && self.role != Role::Admin

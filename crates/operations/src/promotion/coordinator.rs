@@ -72,15 +72,6 @@ pub(crate) struct Coordinator<'a> {
     searches: BTreeMap<u32, KeyList>,
 }
 
-fn accepts_promotions(target: &Target) -> bool {
-    match target {
-        Target::Topic(topic) => topic.config.accepts_promotions,
-        Target::Fork { descriptor, .. } => {
-            descriptor.configs.iter().any(|(name, _)| name == FORK_PROMOTE_ENABLE)
-        }
-    }
-}
-
 pub(crate) async fn resolve_parent(
     directory: &LogDirectory,
     principal: &Principal,
@@ -94,15 +85,26 @@ pub(crate) async fn resolve_parent(
     let parent_name = principal.strip_branch_name(&descriptor.parent_name);
     let parent = directory.revalidate(descriptor.parent_id).await.map_err(|error| {
         match error.is_not_found() {
+            true if principal.is_sharee_of(descriptor.id, &descriptor.owner) => {
+                create_refusal("its parent was dropped".into())
+            }
             true => create_refusal(format!("its parent {parent_name} was dropped")),
             false => error,
         }
     })?;
+    // The errors below name the parent.
+    if principal.is_sharee_of(descriptor.id, &descriptor.owner)
+        && let Err(error) = principal.authorize(Permission::Inspect, &parent)
+    {
+        let name = principal.get_visible_name(fork);
+        let message = format!("{} has no access to the parent of {name}", principal.name);
+        return Err(RequestError { message, ..error });
+    }
     principal.authorize(Permission::Write, &parent)?;
     // A conflict shows which keys the parent has received.
     principal.authorize(Permission::Use, &parent)?;
     principal.authorize_followed_sources(directory, &parent).await?;
-    if !accepts_promotions(&parent) {
+    if !parent.accepts_promotions() {
         return Err(create_refusal(format!(
             "its parent {parent_name} lacks {FORK_PROMOTE_ENABLE}=true"
         )));
