@@ -51,6 +51,8 @@ struct Summaries {
 
 pub(crate) struct PromotionResources {
     pub(crate) partition_permits: Semaphore,
+    /// A partition that may read the object store takes one of these first.
+    pub(crate) store_permits: Semaphore,
     pub(crate) staging_turn: tokio::sync::Mutex<()>,
     /// The parent's offset below which a scan found no conflict. It resumes there.
     /// Only the fork threads take this lock.
@@ -64,6 +66,7 @@ impl Default for PromotionResources {
         let partition_permits = Semaphore::new(CONCURRENT_PARTITION_COUNT);
         Self {
             partition_permits,
+            store_permits: Semaphore::new(CONCURRENT_PARTITION_COUNT / 2),
             staging_turn: Default::default(),
             scanned_offsets: Mutex::default(),
             summaries: Arc::default(),

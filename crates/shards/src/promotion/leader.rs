@@ -23,7 +23,7 @@ use forklog_kafka::partitioner::compute_key_hash;
 use forklog_kafka::protocol::ResponseError;
 use forklog_logs::{PartitionReader, ShardAccess};
 use futures::future::{join_all, try_join_all};
-use tokio::time::{Instant, timeout_at};
+use tokio::time::Instant;
 
 use super::commit::Committer;
 use super::conflicts::{ConflictFinder, HashedKeys, merge_hashes, sort_hashes};
@@ -48,7 +48,7 @@ struct TailState {
 pub(super) struct PartitionWork<'a> {
     pub service: &'a ShardService,
     pub query: &'a PromotionQuery,
-    shard_id: ShardId,
+    pub shard_id: ShardId,
     pub task: &'a PartitionTask,
     pub deadline: Instant,
     /// The pending bytes that all tasks of the query have read.
@@ -211,11 +211,19 @@ impl<'a> PartitionWork<'a> {
             pending_record_count: own_offsets.end - start,
             ..PartitionPromotion::default()
         };
-        let permits = &self.service.promotions.partition_permits;
+        let (parent, checks_keys) =
+            (self.task.parent.clone(), self.query.check == ConflictCheck::Keys);
+        let own_source = get_own_source(self.query.fork_id, &parent);
+        let list_reads = move |shard: &Shard| {
+            let first_run = shard.iter_own_runs(own_source.log_id, start).next();
+            let scan =
+                first_run.filter(|_| checks_keys).map(|run| (parent, Some(run.parent_offset)));
+            scan.into_iter().chain([(own_source, Some(start))]).collect()
+        };
         let mut keys = KeyList::default();
         if own_offsets.is_empty() {
             report.state = PartitionState::Promoted;
-        } else if let Ok(_permit) = timeout_at(self.deadline, permits.acquire()).await {
+        } else if let Some(_permits) = self.acquire_permits(list_reads).await {
             report.state =
                 match self.examine(&tail, own_offsets.clone(), &mut report, &mut keys).await {
                     Err(error) if error.is(ResponseError::PolicyViolation) => {

@@ -4,6 +4,7 @@ mod commit;
 mod conflicts;
 mod leader;
 mod own_records;
+mod permits;
 mod scan;
 mod search;
 

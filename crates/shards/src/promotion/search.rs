@@ -9,7 +9,6 @@ use forklog_cluster::{RequestError, Result};
 use forklog_kafka::partitioner::compute_key_hash;
 use forklog_kafka::protocol::ResponseError;
 use forklog_logs::{PartitionReader, ShardAccess, Target, list_inherited_partitions};
-use tokio::time::timeout_at;
 
 use super::conflicts::{
     ConflictFinder, HashedKeys, merge_hashes, skip_promoted_offsets, sort_hashes,
@@ -34,11 +33,10 @@ impl PartitionWork<'_> {
         let offset = resources.get_scanned_offset(&self.get_scan_id(search));
         let offset = offset.or(prefix.end_timestamp.is_none().then_some(prefix.end));
         let offset = offset.map(|offset| skip_promoted_offsets(&promoted_offsets, offset));
+        let parent = self.task.parent.clone();
         if offset.zip(max_parent_end).is_some_and(|(offset, end)| offset >= end) {
             report.state = PartitionState::Ready;
-        } else if let Ok(_permit) =
-            timeout_at(self.deadline, resources.partition_permits.acquire()).await
-        {
+        } else if let Some(_permits) = self.acquire_permits(move |_| vec![(parent, offset)]).await {
             let state = Box::pin(self.search_keys(search, promoted_offsets, &mut report)).await;
             report.state = match state {
                 Err(error) if error.is(ResponseError::PolicyViolation) => {

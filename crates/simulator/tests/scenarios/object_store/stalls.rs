@@ -2,7 +2,10 @@
 
 use std::time::Duration;
 
-use forklog_api::{AdminRequest, AdminResponse, LOCAL_RETENTION_MS, PageLimits, ReadRequest};
+use forklog_api::{
+    AdminRequest, AdminResponse, LOCAL_RETENTION_MS, PageLimits, PromotionRequest, PromotionStatus,
+    ReadRequest,
+};
 use forklog_client::protocol::messages::FetchRequest;
 use forklog_client::protocol::messages::fetch_request::{FetchPartition, FetchTopic};
 use forklog_client::{Connection, FetchOptions};
@@ -156,4 +159,32 @@ fn a_rebuilt_leader_reads_its_followers_copies_while_the_store_is_down() {
             scenario.check_records(TOPIC, 0..2000).await
         });
     }
+}
+
+#[test]
+fn promotions_that_wait_for_the_store_delay_no_other_promotion() {
+    run_store_scenario(async |scenario| {
+        scenario.create_wide_forks(12, &["evicted"]).await?;
+        scenario.enable_promotion(TOPIC).await?;
+        let leader = prepare_outage(scenario).await?;
+        scenario.create_fork(FORK, TOPIC).await?;
+        scenario.append_keyed_to(&get_partition(FORK), &[("a", 0)]).await?;
+        let promote_fork = async |name: &str| {
+            let request = PromotionRequest { name: name.into(), ..PromotionRequest::default() };
+            match leader.execute_admin(AdminRequest::PromoteFork(request)).await? {
+                AdminResponse::PromoteFork(report) => anyhow::Ok(report),
+                response => panic!("expected a report, but got {response:?}"),
+            }
+        };
+        let local_promotion = async {
+            sleep(Duration::from_millis(500)).await;
+            timeout(LOCAL_READ_TIMEOUT, promote_fork(FORK)).await
+        };
+        tokio::select! {
+            biased;
+            report = local_promotion => assert_eq!(report??.status, PromotionStatus::Promoted),
+            report = promote_fork("evicted") => panic!("it needs the store, but got {report:?}"),
+        }
+        Ok(())
+    });
 }
