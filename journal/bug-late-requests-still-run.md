@@ -14,7 +14,7 @@ so an idle administrator could no longer delete a recreated topic. Refusing unti
 
 Refusing every old promotion, without the leaders' check, was also rejected: a model that takes seconds to repeat an MCP call would never succeed.
 
-**What remains.**
+**What remained.** [A refusal now ends the connection](bug-deletion-after-its-refusal.md), and [evicted history refuses](bug-request-older-than-history.md).
 
 - A pipelined request that arrives after the response to its predecessor. The node sees the same bytes at the same times as from a client that waited for that response.
   Refusing it refuses kafka-python's retry too, and only a new connection tells the two apart.

@@ -34,3 +34,6 @@ These two histories send a node the same requests:
 
 aiokafka, kafkajs and sarama 1.22 have one epoch and send no software name. A refusal would end their appends to that partition for good, and would prevent
 no wrong report, since each of them takes a response for its own batch only. A librdkafka that hides its name, version and client ID is treated like them.
+
+A second review found no part of this that a node can tell apart. Java's client, franz-go and kafka-python send Produce version 9 or later, and a log that knows them accepts their gap only after they have gone on in their epoch.
+Refusing batch 1 when it does arrive would keep the order, but kafkajs reuses its sequence for new records, which would fail too.

@@ -14,12 +14,12 @@ import confluent_kafka
 import kafka
 import pytest
 from kafka.protocol.admin import DeleteTopicsRequest
-from kafka.protocol.metadata import MetadataRequest
+from kafka.protocol.metadata import ApiVersionsRequest, MetadataRequest
 
 from support.clients import ConfluentClient
 from support.cluster import Cluster, Node, run_cluster
 from support.http import HttpClient, get_records_path
-from support.proxy import run_proxy
+from support.proxy import HOST, run_proxy
 from support.raw import (
     Connection,
     ErrorCode,
@@ -67,24 +67,30 @@ def connect_after_failover(node: Node) -> ConfluentClient:
 def test_deletion_that_timed_out_spares_the_recreated_topic(
     cluster: Cluster, confluent: ConfluentClient, api: HttpClient, topic: str
 ) -> None:
-    is_link_restored = threading.Event()
+    is_link_restored, is_answered = threading.Event(), threading.Event()
 
     def delay_deletion(request: bytes) -> None:
         if int.from_bytes(request[:2], "big") == DELETE_TOPICS_API_KEY:
             is_link_restored.wait(TIMEOUT_S)
 
-    with run_proxy(cluster, lambda request, forward: forward(request), delay_deletion) as address:
+    def observe_response(response: bytes) -> bytes:
+        # Only the response to the deletion names the topic and no broker.
+        if topic.encode() in response and HOST.encode() not in response:
+            is_answered.set()
+        return response
+
+    with run_proxy(
+        cluster, lambda request, forward: forward(request), delay_deletion, observe_response
+    ) as address:
         admin = ConfluentClient(address).admin
-        controller_id = admin.list_topics(timeout=TIMEOUT_S).controller_id
+        admin.list_topics(timeout=TIMEOUT_S)
         with pytest.raises(confluent_kafka.KafkaException):
             admin.delete_topics([topic], request_timeout=1)[topic].result()
         confluent.delete_topic(topic)
         confluent.create_topic(topic)
         api.append_values(topic, ["acknowledged"])
         is_link_restored.set()
-        # A connection's requests are answered in order.
-        resource = confluent_kafka.admin.ConfigResource("broker", str(controller_id))
-        admin.describe_configs([resource])[resource].result(TIMEOUT_S)
+        assert is_answered.wait(TIMEOUT_S)
     assert api.read_values(topic) == ["acknowledged"]
 
 
@@ -206,10 +212,28 @@ def test_late_append_without_acks_to_a_fork_keeps_the_connection_of_a_topic(
     assert connection.produce_batch(topic, build_batch([b"next"], producer_id, 1)).error_code == 0
 
 
-def test_deletion_behind_a_refused_one_spares_the_recreated_topic(
+def test_deletion_that_arrives_after_a_refusal_spares_the_recreated_topic(
     cluster: Cluster, confluent: ConfluentClient, api: HttpClient, topic: str
 ) -> None:
     with contextlib.closing(Connection(cluster.get_node().kafka_address)) as connection:
+        connection.call(build_metadata(topic))
+        confluent.delete_topic(topic)
+        confluent.create_topic(topic)
+        request = DeleteTopicsRequest(version=3, topic_names=[topic], timeout_ms=5000)
+        assert is_retriable(connection.call(request).responses[0].error_code)
+        connection.send_requests(request)
+        assert connection.receive_frame() is None
+        time.sleep(0.3)
+    assert api.read_values(topic) == []
+
+
+def test_deletion_behind_a_refused_one_spares_the_recreated_topic(
+    cluster: Cluster, confluent: ConfluentClient, api: HttpClient, topic: str
+) -> None:
+    """kafka-python keeps its connection."""
+    connection = Connection(cluster.get_node().kafka_address, "kafka-python")
+    with contextlib.closing(connection):
+        connection.call(ApiVersionsRequest(version=2))
         connection.call(build_metadata(topic))
         confluent.delete_topic(topic)
         confluent.create_topic(topic)
@@ -266,3 +290,18 @@ def test_old_promotion_takes_no_record_that_may_have_followed_it(
             assert connection.getresponse().status == expected_status
     assert api.read_values(name) == forks[1:]
     assert api.fetch_json("POST", f"/v1/forks/{forks[0]}/promote")["promoted_record_count"] == 2
+
+
+def test_refused_entry_does_not_make_the_client_repeat_the_whole_deletion(
+    cluster: Cluster, confluent: ConfluentClient, topic: str
+) -> None:
+    """Java's client and kafka-python send all names again if one gets NOT_CONTROLLER."""
+    names = [topic, f"{topic}-other"]
+    confluent.create_topic(names[1])
+    with contextlib.closing(Connection(cluster.get_node().kafka_address)) as connection:
+        connection.call(build_metadata(topic))
+        confluent.delete_topic(topic)
+        confluent.create_topic(topic)
+        request = DeleteTopicsRequest(version=5, topic_names=names, timeout_ms=5000)
+        error_codes = [entry.error_code for entry in connection.call(request).responses]
+    assert error_codes == [kafka.errors.ThrottlingQuotaExceededError.errno, 0]

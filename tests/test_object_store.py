@@ -1,5 +1,6 @@
 """History in MinIO, with stock clients. The simulator covers the races and the long outages."""
 
+import contextlib
 import json
 import os
 import random
@@ -28,6 +29,7 @@ from support.object_store import (
     find_minio,
     run_minio,
 )
+from support.raw import RawClient, build_batch
 from support.waiting import TIMEOUT_S, wait_until
 
 PREFIX = "clusters/first"
@@ -198,6 +200,26 @@ def test_production_continues_during_an_outage_that_the_status_names(
     proxy.faults = [None]
     wait_until_evicted(cluster)
     wait_until(lambda: not get_status(cluster)["problems"], "the problems to end")
+
+
+def test_first_batch_of_an_epoch_needs_no_evicted_record(
+    cluster: Cluster, proxy: FaultProxy, confluent: ConfluentClient, name: str
+) -> None:
+    confluent.create_topic(name, configs=EVICTED)
+    # A replay node compares no stored batch.
+    with (
+        mock.patch.object(cluster, "nodes", cluster.storage_nodes),
+        contextlib.closing(RawClient(cluster)) as raw,
+    ):
+        producer_id = raw.allocate_producer_id()
+        stored = build_batch([random.randbytes(1000) for _ in range(100)], producer_id)
+        assert raw.connect_leader(name).produce_batch(name, stored).base_offset == 0
+        produce_records(confluent, name, 10)
+        wait_until(lambda: sum_metric(cluster.storage_nodes, "object_written_bytes"), "uploads")
+        wait_until_evicted(cluster)
+        proxy.faults = [Fault.EXPIRED_TOKEN]
+        batch = build_batch([b"backfill"], producer_id, epoch=1, timestamps=[1])
+        assert raw.connect_leader(name).produce_batch(name, batch).base_offset == 1100
 
 
 def test_failed_read_omits_the_response_of_the_store(

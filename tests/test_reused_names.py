@@ -5,6 +5,7 @@ of NAME in the group NAME, and prints each value. MODE is a group protocol, or `
 """
 
 import contextlib
+import functools
 import json
 import signal
 import subprocess
@@ -12,18 +13,20 @@ import sys
 import threading
 import time
 import uuid
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from typing import Any
 
 import confluent_kafka
 import forklog
 import pytest
+from kafka.protocol.consumer import OffsetCommitRequest, OffsetForLeaderEpochRequest
 
 from support.clients import ConfluentClient
-from support.cluster import Cluster, get_binary
+from support.cluster import Cluster, get_binary, run_cluster
 from support.http import HttpClient, get_records_path
-from support.raw import RawClient
+from support.raw import ErrorCode, RawClient, is_retriable, retry_request, split_batches
 from support.waiting import TIMEOUT_S, wait_until
 
 PARTITIONS = range(3)
@@ -193,3 +196,105 @@ def test_consume_command_skips_no_record(
         output, errors = process.communicate(timeout=TIMEOUT_S)
     assert "dropped and created again" in errors
     assert [json.loads(line)["offset"] for line in output.splitlines()] == [0] * is_in_group
+
+
+def wait_for_error_code(send_request: Callable[[], Any]) -> int:
+    def attempt_request() -> list[int]:
+        error_code = send_request().error_code
+        return [] if is_retriable(error_code) else [error_code]
+
+    return wait_until(attempt_request, "a response without a retriable error")[0]
+
+
+def test_position_outlives_its_connection_and_a_restart_of_each_node(tmp_path: Path) -> None:
+    with run_cluster(tmp_path) as cluster, contextlib.closing(RawClient(cluster)) as raw:
+        admin, topics = ConfluentClient(cluster.bootstrap_servers), ["interrupted", "closed"]
+        for topic in topics:
+            admin.create_topic(topic)
+            raw.append_values(topic, [b"old"] * OLD_RECORD_COUNT)
+            connection = raw.connect_leader(topic)
+            assert connection.fetch_partition(topic, 0).records
+        time.sleep(1.5)
+        connection.close()
+        for node_id in cluster.nodes:
+            time.sleep(1)
+            cluster.kill_nodes([node_id])
+            cluster.restart_nodes([node_id])
+        admin = ConfluentClient(cluster.bootstrap_servers)
+        for topic in topics:
+            admin.delete_topic(topic)
+            admin.create_topic(topic)
+            raw.append_values(topic, [b"new"] * NEW_RECORD_COUNT)
+
+        def commit_position(topic: str) -> int:
+            entry_type = OffsetCommitRequest.OffsetCommitRequestTopic
+            partition = entry_type.OffsetCommitRequestPartition(committed_offset=OLD_RECORD_COUNT)
+            entries = [entry_type(name=topic, partitions=[partition])]
+            request = OffsetCommitRequest(version=3, group_id="billing", topics=entries)
+            return wait_for_error_code(
+                lambda: raw.connect_coordinator("billing").call(request).topics[0].partitions[0]
+            )
+
+        def fetch_position(topic: str) -> int:
+            return wait_for_error_code(
+                lambda: raw.connect_leader(topic).fetch_partition(topic, OLD_RECORD_COUNT)
+            )
+
+        for use_position in (commit_position, fetch_position):
+            assert list(map(use_position, topics)) == [ErrorCode.OFFSET_OUT_OF_RANGE, 0]
+        assert fetch_position(topics[0]) == ErrorCode.NONE
+
+
+@pytest.mark.parametrize("is_new_connection", [False, True])
+def test_offset_inside_the_last_response_continues_only_in_inherited_records(
+    api: HttpClient, raw: RawClient, topic: str, fork: str, is_new_connection: bool
+) -> None:
+    """A paused aiokafka consumer discards the rest of a response."""
+    api.append_values(topic, ["inherited"] * 2)
+    for offset, expected_code in [(2, ErrorCode.NONE), (3, ErrorCode.OFFSET_OUT_OF_RANGE)]:
+        name = f"{fork}-{offset}"
+        api.create_fork(name, topic)
+        api.append_values(name, ["old"] * OLD_RECORD_COUNT)
+        connection = raw.connect_leader(name)
+        assert connection.fetch_partition(name, 2).records
+        api.fetch_json("DELETE", f"/v1/forks/{name}")
+        api.create_fork(name, topic)
+        api.append_values(name, ["new"] * NEW_RECORD_COUNT)
+        if is_new_connection:
+            time.sleep(1.5)
+            connection = raw.connect_leader(name)
+        fetch_offset = functools.partial(connection.fetch_partition, name, offset)
+        assert wait_for_error_code(fetch_offset) == expected_code
+
+
+def test_position_of_a_live_grandparent_is_not_taken_for_that_of_a_dropped_fork(
+    api: HttpClient, raw: RawClient, topic: str, fork: str
+) -> None:
+    api.append_values(topic, ["inherited"] * OLD_RECORD_COUNT)
+    grandparent, parent, epochs = f"{fork}-grandparent", f"{fork}-parent", []
+    for name, source in [(fork, topic), (grandparent, topic), (parent, grandparent)]:
+        api.create_fork(name, source)
+        records = raw.connect_leader(name).fetch_partition(name, 0).records
+        epochs.append(split_batches(records)[0].leader_epoch)
+    api.fetch_json("DELETE", f"/v1/forks/{fork}")
+    api.create_fork(fork, parent)
+    leader, coordinator = raw.connect_leader(fork), raw.connect_coordinator(fork)
+
+    def find_epoch_end(epoch: int) -> int:
+        entry_type = OffsetForLeaderEpochRequest.OffsetForLeaderTopic
+        partition = entry_type.OffsetForLeaderPartition(leader_epoch=epoch)
+        entries = [entry_type(topic=fork, partitions=[partition])]
+        request = OffsetForLeaderEpochRequest(version=3, replica_id=-1, topics=entries)
+        return retry_request(lambda: leader.call(request).topics[0].partitions[0]).end_offset
+
+    def commit_position(epoch: int) -> int:
+        entry_type = OffsetCommitRequest.OffsetCommitRequestTopic
+        partition = entry_type.OffsetCommitRequestPartition(
+            committed_offset=3, committed_leader_epoch=epoch
+        )
+        entries = [entry_type(name=fork, partitions=[partition])]
+        request = OffsetCommitRequest(version=7, group_id=fork, topics=entries)
+        return wait_for_error_code(lambda: coordinator.call(request).topics[0].partitions[0])
+
+    assert list(map(find_epoch_end, epochs[:2])) == [0, OLD_RECORD_COUNT]
+    assert list(map(commit_position, epochs[:2])) == [ErrorCode.OFFSET_OUT_OF_RANGE, 0]

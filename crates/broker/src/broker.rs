@@ -29,7 +29,7 @@ pub struct Broker {
 impl Broker {
     pub fn new(operations: Arc<Operations>, storage: Arc<dyn GroupStorage>) -> Arc<Self> {
         Arc::new(Self {
-            lost_positions: Arc::default(),
+            lost_positions: LostPositions::start(&operations.access.cluster),
             metrics: BrokerMetrics::default(),
             coordinators: Coordinators::new(&operations.access, &storage),
             listing_disconnects: Default::default(),

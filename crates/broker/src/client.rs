@@ -1,6 +1,7 @@
 //! Who is on a connection, and the resolution of the names in its requests.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use forklog_access::{LogAccess, Permission, Principal, check_reference};
 use forklog_cluster::protocol::TopicKey;
@@ -8,12 +9,12 @@ use forklog_cluster::{ClientRoutes, RequestError, Result, TrafficClass};
 use forklog_core::{ShardId, TopicId};
 use forklog_kafka::protocol::ResponseError;
 use forklog_logs::{FORK_WORK_TIMEOUT, Target};
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep_until};
 use uuid::Uuid;
 
 use crate::broker::Broker;
 use crate::deadlines::{SHARED_CONNECTION_TIMEOUT, SHARED_METADATA_TIMEOUT, finish_fork_work};
-use crate::responses::encode_topic_id;
+use crate::responses::{LATE_REFUSAL_DELAY, encode_topic_id, is_refused_as_late};
 
 /// Who is on a connection, and what it has been used for.
 #[derive(Clone)]
@@ -31,6 +32,9 @@ pub(crate) struct Client {
     /// Like `is_forklog_client`, but it stays set for aiokafka.
     pub has_api_versions_0: bool,
     pub accept_time: Instant,
+    /// Set once a request was refused as late. It is absent for a library that needs its connection
+    /// for the retry.
+    pub late_refusal_flag: Option<Arc<AtomicBool>>,
     /// The last silent loss of a node that needs no further error on this connection.
     pub reported_loss_time: Option<Instant>,
     /// Likewise, the last version of the set of replay nodes.
@@ -109,6 +113,29 @@ impl Client {
         } else {
             check.await
         }
+    }
+
+    /// A late request that is further back in the link looks like a retry if it arrives after the
+    /// refusal. So the refusal ends the connection, or else waits for such requests.
+    ///
+    /// `start_time` is that of the whole request, so that its entries share one delay.
+    pub async fn handle_late_refusal<T>(
+        &self,
+        start_time: Instant,
+        result: Result<T>,
+    ) -> Result<T> {
+        if is_refused_as_late(&result) {
+            match &self.late_refusal_flag {
+                Some(flag) => flag.store(true, Ordering::Relaxed),
+                None => sleep_until(start_time + LATE_REFUSAL_DELAY).await,
+            }
+        }
+        result
+    }
+
+    /// Whether the connection ends after the responses that are due.
+    pub fn has_late_refusal(&self) -> bool {
+        self.late_refusal_flag.as_ref().is_some_and(|flag| flag.load(Ordering::Relaxed))
     }
 
     pub fn encode_topic_id(&self, topic_id: TopicId) -> Uuid {

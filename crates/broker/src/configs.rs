@@ -26,7 +26,7 @@ use forklog_operations::{FIXED_CONFIGS, alter_topic, resolve_fork_points, summar
 use tokio::time::Instant;
 
 use crate::client::Client;
-use crate::responses::{delay_late_refusal, split_admin_error, split_error};
+use crate::responses::{split_admin_error, split_error};
 
 /// A wide fork's `fork.offsets` has tens of kilobytes.
 const MAX_DESCRIBED_RESOURCES: usize = 2000;
@@ -279,7 +279,7 @@ impl Client {
             };
             let mut entry = alter_configs_response::AlterConfigsResourceResponse::default()
                 .with_resource_type(resource.resource_type);
-            let result = delay_late_refusal(start_time, alter.await).await;
+            let result = self.handle_late_refusal(start_time, alter.await).await;
             (entry.error_code, entry.error_message) = split_admin_error(&result);
             response.responses.push(entry.with_resource_name(resource.resource_name));
         }
@@ -318,7 +318,7 @@ impl Client {
             let mut entry =
                 incremental_alter_configs_response::AlterConfigsResourceResponse::default()
                     .with_resource_type(resource.resource_type);
-            let result = delay_late_refusal(start_time, alter.await).await;
+            let result = self.handle_late_refusal(start_time, alter.await).await;
             (entry.error_code, entry.error_message) = split_admin_error(&result);
             response.responses.push(entry.with_resource_name(resource.resource_name));
         }

@@ -43,7 +43,7 @@ pub(crate) struct Connection {
     pub fetch_session: FetchSession,
     pub group_logs: Arc<ConnectionLogs>,
     pub produce_state: ProduceState,
-    /// When the node shut down its own direction, to signal a refusal with `acks=0`.
+    /// When the node shut down its own direction, after a late request or a refusal with `acks=0`.
     pub shutdown_time: Option<Instant>,
     /// The memory that `output` holds.
     pub response_permit: Option<MemoryPermit>,
@@ -148,9 +148,10 @@ impl Connection {
         Ok(())
     }
 
-    /// After a shutdown, the client receives no response.
+    /// After a shutdown, the client receives no response. After a late request, none shows that the
+    /// next is recent.
     pub(crate) fn record_response(&mut self) {
-        if self.shutdown_time.is_none() {
+        if self.shutdown_time.is_none() && !self.client.has_late_refusal() {
             self.origin_tracker.record_response(&self.client.access.cluster);
         }
     }

@@ -1,10 +1,14 @@
 //! The requests that a group's coordinator answers.
 
+use forklog_cluster::protocol::TopicKey;
+use forklog_core::compute_digest;
+use forklog_groups::LogEpoch;
 use forklog_kafka::protocol::messages;
 use forklog_kafka::protocol::protocol::Request;
 use futures::future::BoxFuture;
 
 use crate::group_caller::GroupCaller;
+use crate::lost_positions::{compute_client_digest, compute_reader_digest, is_epoch_of_other_name};
 
 pub(crate) trait GroupRequest: Request {
     /// Passes the request to this node's coordinator.
@@ -23,9 +27,71 @@ macro_rules! implement_group_requests {
     )*};
 }
 
+impl GroupRequest for messages::OffsetCommitRequest {
+    fn coordinate<'a>(mut self, caller: &'a GroupCaller<'_>) -> BoxFuture<'a, Self::Response> {
+        Box::pin(async move {
+            if self.generation_id_or_member_epoch < 0 {
+                adopt_reader_logs(&self, caller).await;
+                replace_foreign_epochs(&mut self, caller).await;
+            }
+            let coordinator = caller.broker.coordinators.select(caller.principal);
+            coordinator.commit_offsets(&caller.create_context(true), self).await
+        })
+    }
+}
+
+/// An offset that is copied from a live log of another name counts like one from the fork's parent.
+/// If a lookup fails, the coordinator decides by the epoch alone.
+async fn replace_foreign_epochs(
+    request: &mut messages::OffsetCommitRequest,
+    caller: &GroupCaller<'_>,
+) {
+    let access = &caller.broker.operations.access;
+    for topic in &mut request.topics {
+        let key = TopicKey::Name(caller.principal.get_stored_name(topic.name.to_string()));
+        let has_epoch = topic
+            .partitions
+            .iter()
+            .any(|entry| LogEpoch::identifies_log(entry.committed_leader_epoch));
+        if !has_epoch || access.directory.find_topic(&key).is_some() {
+            continue;
+        }
+        let Ok(target) = access.directory.look_up(key, None).await else { continue };
+        let Some(log_epoch) = target.get_log_epoch(&access.cluster.map.load()) else { continue };
+        for epoch in topic.partitions.iter_mut().map(|entry| &mut entry.committed_leader_epoch) {
+            if log_epoch.supersedes(*epoch) {
+                match is_epoch_of_other_name(access, &target, *epoch).await {
+                    Ok(true) => *epoch = log_epoch.get_ancestor_value(),
+                    _ => break,
+                }
+            }
+        }
+    }
+}
+
+/// Without a membership or an epoch, only the client's fetches show which log a new connection means.
+async fn adopt_reader_logs(request: &messages::OffsetCommitRequest, caller: &GroupCaller<'_>) {
+    let client_digest =
+        compute_client_digest(caller.principal, caller.client_id, caller.remote_address);
+    for topic in &request.topics {
+        if caller.connection_logs.get_log_id(&request.group_id, &topic.name).is_some() {
+            continue;
+        }
+        let name_hash = u64::from_le_bytes(compute_digest(&topic.name.as_str()));
+        let mut log_id = None;
+        for entry in topic.partitions.iter().filter(|entry| entry.committed_leader_epoch < 0) {
+            let digest = compute_reader_digest(client_digest, (name_hash, entry.partition_index));
+            let positions = &caller.broker.lost_positions;
+            log_id = log_id.max(positions.find_log_id(digest, entry.committed_offset).await);
+        }
+        if let Some(log_id) = log_id {
+            caller.connection_logs.set_log_id(&request.group_id, &topic.name, log_id);
+        }
+    }
+}
+
 implement_group_requests! {
     changes_offsets: true,
-    OffsetCommitRequest => commit_offsets,
     OffsetDeleteRequest => delete_offsets,
     DeleteGroupsRequest => delete_groups,
 }

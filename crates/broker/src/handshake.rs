@@ -156,6 +156,12 @@ impl Connection {
             let fork_id = request.client_software_version.strip_prefix("fork-");
             self.produce_state.bound_fork_id = fork_id.and_then(|text| text.parse().ok());
         }
+        // It repeats a refused request at once, and fails if it finds the connection closed.
+        let names =
+            [&*request.client_software_name, header.client_id.as_deref().unwrap_or_default()];
+        if names.iter().any(|name| name.starts_with("kafka-python")) {
+            self.client.late_refusal_flag = None;
+        }
         self.produce_state.retries.library = ClientLibrary::identify(
             &request.client_software_name,
             &request.client_software_version,

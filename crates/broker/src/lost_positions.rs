@@ -1,23 +1,79 @@
 //! The readers' positions whose log is gone, which every node is told. The next log of that name can
 //! have another leader, which would take such a position for a deliberate seek.
 
+mod foreign_epochs;
+mod open_positions;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::future::poll_fn;
+use std::ops::RangeInclusive;
 use std::pin::pin;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::task::{Poll, Waker};
 
-use forklog_cluster::protocol::{PositionChanges, PositionKey};
-use forklog_cluster::{RequestError, Result};
-use forklog_core::TopicId;
+use forklog_access::Principal;
+use forklog_cluster::protocol::{
+    ExchangeOpenPositions, OpenPosition, PositionChanges, PositionKey,
+};
+use forklog_cluster::{Cluster, RequestError, Result};
+use forklog_core::{TopicId, compute_digest};
+use forklog_env::Pool;
 use tokio::sync::{Mutex, mpsc};
 
+pub(crate) use self::foreign_epochs::is_epoch_of_other_name;
+use self::open_positions::copy_open_positions;
+pub(crate) use self::open_positions::{ReaderPositions, SharedPositions};
+
 const MAX_POSITIONS_PER_NODE: usize = 65_536;
+
+/// The hash of a name, and a partition.
+pub(crate) type PartitionKey = (u64, i32);
+
+/// Clients with one principal, client ID and host count as one.
+pub(crate) fn compute_client_digest(
+    principal: &Principal,
+    client_id: &str,
+    remote_address: &str,
+) -> u64 {
+    let host = remote_address.rsplit_once(':').map(|(host, _)| host);
+    u64::from_le_bytes(compute_digest(&(&*principal.name, client_id, host)))
+}
+
+/// The digest under which the nodes keep the copy of an open position.
+pub(crate) fn compute_reader_digest(client_digest: u64, key: PartitionKey) -> u64 {
+    u64::from_le_bytes(compute_digest(&(client_digest, key)))
+}
+
+fn select_keys(digest: u64) -> RangeInclusive<PositionKey> {
+    PositionKey { digest, announcer_id: 0 }..=PositionKey { digest, announcer_id: u64::MAX }
+}
+
+fn change_table<T>(
+    table: &mut BTreeMap<PositionKey, T>,
+    changes: impl IntoIterator<Item = (PositionKey, Option<T>)>,
+) {
+    for (key, value) in changes {
+        if value.is_some() && table.len() >= MAX_POSITIONS_PER_NODE && !table.contains_key(&key) {
+            // Digests are uniform, so this evicts a random position.
+            let next_key = table.range(key..).chain(table.range(..key)).next();
+            let next_key = *next_key.expect("the table is full").0;
+            table.remove(&next_key);
+        }
+        match value {
+            Some(value) => table.insert(key, value),
+            None => table.remove(&key),
+        };
+    }
+}
 
 #[derive(Default)]
 pub struct LostPositions {
     /// The announcements of all nodes.
     log_ids: Mutex<BTreeMap<PositionKey, TopicId>>,
+    /// The copies of all nodes' positions, whether or not their logs exist.
+    copies: Mutex<BTreeMap<PositionKey, OpenPosition>>,
+    new_readers: Option<mpsc::UnboundedSender<SharedPositions>>,
     /// This node's fetching connections, by client digest and announcer ID. Each is sent the logs
     /// that another connection of its client has lost.
     listeners: Mutex<BTreeMap<(u64, u64), mpsc::Sender<TopicId>>>,
@@ -59,6 +115,39 @@ impl LostLogReceiver {
 }
 
 impl LostPositions {
+    pub(crate) fn start(cluster: &Arc<Cluster>) -> Arc<Self> {
+        let (sender, new_readers) = mpsc::unbounded_channel();
+        let positions = Arc::new(Self { new_readers: Some(sender), ..Self::default() });
+        let task = copy_open_positions(cluster.clone(), positions.clone(), new_readers);
+        cluster.environment.spawn(Pool::Background, task);
+        positions
+    }
+
+    pub(crate) fn register_reader(&self, reader: ReaderPositions) -> SharedPositions {
+        let reader = SharedPositions::new(reader.into());
+        self.new_readers.iter().for_each(|sender| _ = sender.send(reader.clone()));
+        reader
+    }
+
+    async fn change_open_positions(
+        &self,
+        changes: impl IntoIterator<Item = (PositionKey, Option<OpenPosition>)>,
+    ) {
+        let mut changes = changes.into_iter().peekable();
+        if changes.peek().is_some() {
+            change_table(&mut *self.copies.lock().await, changes);
+        }
+    }
+
+    pub async fn exchange_open_positions(
+        &self,
+        request: ExchangeOpenPositions,
+    ) -> Vec<(PositionKey, OpenPosition)> {
+        let mut copies = self.copies.lock().await;
+        change_table(&mut copies, request.changes);
+        copies.iter().take_while(|_| request.needs_all).map(|(key, copy)| (*key, *copy)).collect()
+    }
+
     /// Keeps `listener` registered until its receiver is dropped.
     pub async fn serve_listener(&self, key: (u64, u64), listener: mpsc::Sender<TopicId>) {
         self.listeners.lock().await.insert(key, listener.clone());
@@ -74,36 +163,44 @@ impl LostPositions {
             lost_ids.iter().for_each(|&log_id| _ = listener.try_send(log_id));
             self.send_sequence.fetch_add(1, Ordering::SeqCst);
         }
-        let mut log_ids = self.log_ids.lock().await;
-        for (key, log_id) in entries {
-            if log_id.is_some() && log_ids.len() >= MAX_POSITIONS_PER_NODE {
-                // Digests are uniform, so this evicts a random position.
-                let next_key = log_ids.range(key..).chain(log_ids.range(..key)).next();
-                let next_key = *next_key.expect("the table is full").0;
-                log_ids.remove(&next_key);
-            }
-            match log_id {
-                Some(log_id) => log_ids.insert(key, log_id),
-                None => log_ids.remove(&key),
-            };
-        }
+        let withdrawals = entries.iter().filter(|(_, log_id)| log_id.is_none());
+        self.change_open_positions(Vec::from_iter(withdrawals.map(|(key, _)| (*key, None)))).await;
+        change_table(&mut *self.log_ids.lock().await, entries);
     }
 
-    /// Removes and returns an announcement of a position in a log before `log_id`.
-    pub fn claim_position(&self, digest: u64, log_id: TopicId) -> Result<Option<PositionKey>> {
+    /// Removes a position in a log before `log_id`, and returns the ID of its announcer. It is either
+    /// announced under `lost_digest`, or has a copy under `reader_digest` that `is_continued`.
+    pub(crate) fn claim_position(
+        &self,
+        digests @ [lost_digest, reader_digest]: [u64; 2],
+        log_id: TopicId,
+        is_continued: impl Fn(&PositionKey, &OpenPosition) -> bool,
+    ) -> Result<Option<u64>> {
         // A production thread must not wait for a fork thread.
         let mut log_ids = self.log_ids.try_lock().map_err(RequestError::not_leader)?;
-        let keys = PositionKey { digest, announcer_id: 0 }..=PositionKey {
-            digest,
-            announcer_id: u64::MAX,
-        };
-        Ok(log_ids.extract_if(keys, |_, id| *id < log_id).next().map(|(key, _)| key))
+        let mut copies = self.copies.try_lock().map_err(RequestError::not_leader)?;
+        let lost = log_ids.range(select_keys(lost_digest)).find(|&(_, &id)| id < log_id);
+        let copy =
+            copies.range(select_keys(reader_digest)).find(|(key, copy)| is_continued(key, copy));
+        let key = lost.map(|(key, _)| key).or(copy.map(|(key, _)| key));
+        let Some(announcer_id) = key.map(|key| key.announcer_id) else { return Ok(None) };
+        for key in digests.map(|digest| PositionKey { digest, announcer_id }) {
+            log_ids.remove(&key);
+            copies.remove(&key);
+        }
+        Ok(Some(announcer_id))
+    }
+
+    /// The latest log in which the reader is known to be at `offset`.
+    pub(crate) async fn find_log_id(&self, reader_digest: u64, offset: i64) -> Option<TopicId> {
+        let copies = self.copies.lock().await;
+        let copies = copies.range(select_keys(reader_digest)).map(|(_, copy)| copy);
+        copies.filter(|copy| copy.contains_offset(offset)).map(|copy| copy.log_id).max()
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use std::sync::Arc;
     use std::task::{Context, Wake};
 
     use futures::FutureExt;

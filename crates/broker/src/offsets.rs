@@ -32,7 +32,8 @@ use uuid::Uuid;
 
 use crate::client::Client;
 use crate::deadlines::finish_fork_work;
-use crate::responses::{delay_late_refusal, split_error};
+use crate::lost_positions::is_epoch_of_other_name;
+use crate::responses::split_error;
 
 const LATEST: i64 = -1;
 const EARLIEST: i64 = -2;
@@ -225,16 +226,26 @@ impl Client {
             .iter()
             .map(|t| (&t.topic, t.partitions.iter().map(|p| p.partition).collect()))
             .collect();
-        let logs = self.confirm_logs(topics, Permission::ReadOffsets).await;
+        let mut logs = self.confirm_logs(topics, Permission::ReadOffsets).await;
         let partitions = request.topics.iter().flat_map(|topic| &topic.partitions);
-        let (timestamps, epochs): (_, Vec<_>) = (partitions.zip(self.list_log_epochs(&logs)))
-            .map(|(partition, epoch)| match epoch {
-                Some(epoch) if epoch.supersedes(partition.leader_epoch) => {
-                    (EARLIEST, epoch.get_value())
+        let (log_epochs, deadline) = (self.list_log_epochs(&logs), self.get_fork_deadline());
+        let (mut timestamps, mut epochs) = (Vec::new(), Vec::new());
+        for ((partition, log_epoch), log) in partitions.zip(log_epochs).zip(&mut logs) {
+            let mut answer = (LATEST, partition.leader_epoch.max(0));
+            if let (Some(log_epoch), Ok(confirmed)) = (log_epoch, &*log)
+                && log_epoch.supersedes(partition.leader_epoch)
+            {
+                let check =
+                    is_epoch_of_other_name(&self.access, &confirmed.target, partition.leader_epoch);
+                match finish_fork_work(deadline, check).await {
+                    Ok(true) => {}
+                    Ok(false) => answer = (EARLIEST, log_epoch.get_value()),
+                    Err(error) => *log = Err(error),
                 }
-                _ => (LATEST, partition.leader_epoch.max(0)),
-            })
-            .unzip();
+            }
+            timestamps.push(answer.0);
+            epochs.push(answer.1);
+        }
         let mut results = self.look_up_offsets(logs, timestamps).await.into_iter().zip(epochs);
         let mut response = OffsetForLeaderEpochResponse::default();
         for topic in request.topics {
@@ -293,7 +304,7 @@ impl Client {
                 && let Entry::Vacant(entry) = name_checks.entry(target.get_id())
             {
                 let result = self.check_name_not_reused(target).await;
-                entry.insert(delay_late_refusal(start_time, result).await);
+                entry.insert(self.handle_late_refusal(start_time, result).await);
             }
             is_relative |= partition.offset == LATEST;
             results.push(log.and_then(|log| {
@@ -320,7 +331,7 @@ impl Client {
         } else {
             self.access.appender.delete_records(guard, starts).await
         };
-        let commit = delay_late_refusal(start_time, commit).await;
+        let commit = self.handle_late_refusal(start_time, commit).await;
         let commit = commit.map_err(|error| RequestError::timed_out(error.message));
         let mut results = results
             .into_iter()

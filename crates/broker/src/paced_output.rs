@@ -43,6 +43,10 @@ impl Connection {
         window: WindowMonitor,
         class: TrafficClass,
     ) -> io::Result<()> {
+        if self.client.has_late_refusal() {
+            // A client that sees the response before the shutdown can lose its retry.
+            window.cork_socket();
+        }
         // A service's first request for a topic can arrive on the fork pool. Its response is production's.
         let class = class.min(self.client.get_class());
         let is_long_write = self.client.has_fork_traffic && self.output.len() >= MIN_PACED_SIZE;

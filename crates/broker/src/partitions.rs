@@ -10,7 +10,7 @@ use forklog_operations::add_partitions;
 use tokio::time::Instant;
 
 use crate::client::Client;
-use crate::responses::{delay_late_refusal, split_admin_error};
+use crate::responses::{prevent_whole_retry, split_admin_error};
 
 impl Client {
     async fn grow_topic(&self, topic: &CreatePartitionsTopic, is_dry_run: bool) -> Result<()> {
@@ -34,11 +34,12 @@ impl Client {
         let (mut response, start_time) = (CreatePartitionsResponse::default(), Instant::now());
         for topic in request.topics {
             let result = self.grow_topic(&topic, request.validate_only).await;
-            let result = delay_late_refusal(start_time, result).await;
+            let result = self.handle_late_refusal(start_time, result).await;
             let mut entry = CreatePartitionsTopicResult::default().with_name(topic.name);
             (entry.error_code, entry.error_message) = split_admin_error(&result);
             response.results.push(entry);
         }
+        prevent_whole_retry(response.results.iter_mut().map(|entry| &mut entry.error_code));
         response
     }
 }

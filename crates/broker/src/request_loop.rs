@@ -48,6 +48,7 @@ impl Broker {
             is_forklog_client: false,
             has_api_versions_0: false,
             accept_time: Instant::now(),
+            late_refusal_flag: Some(Arc::default()),
             reported_loss_time: access.cluster.gossip.get_view().silent_loss_time,
             reported_replay_version: access.cluster.map.load().replay.version,
         };
@@ -81,11 +82,16 @@ impl Connection {
         });
     }
 
-    fn log_end(&self, error: &io::Error) {
+    fn log_end(&mut self, error: &io::Error) {
+        self.release_open_positions(error);
         if error.kind() == io::ErrorKind::InvalidData {
             self.client.broker.metrics.malformed_requests.inc();
         }
         tracing::debug!(client_id = &*self.client.client_id, self.client.remote_address, %error, "a connection ended");
+    }
+
+    fn is_shutdown_due(&self) -> bool {
+        self.shutdown_time.is_none() && self.client.has_late_refusal()
     }
 
     fn accept_frame(&mut self, frame: Option<Bytes>) -> io::Result<()> {
@@ -106,6 +112,11 @@ impl Connection {
         let (mut reader, mut writer) = tokio::io::split(stream);
         let mut is_shut_down = false;
         loop {
+            if self.is_shutdown_due() {
+                self.drain_pipeline().await?;
+                self.write_response(&mut writer, window, class).await?;
+                self.shutdown_time = Some(Instant::now());
+            }
             if self.shutdown_time.is_some() {
                 if !std::mem::replace(&mut is_shut_down, true) {
                     // After a move to another pool, it is already shut down.
@@ -125,6 +136,9 @@ impl Connection {
                 match self.request_permit {
                     Some(_) => self.write_with_timeout(&mut writer).await?,
                     None => self.write_response(&mut writer, window, class).await?,
+                }
+                if self.is_shutdown_due() {
+                    continue;
                 }
                 if is_misplaced {
                     return Ok(reader.unsplit(writer));
@@ -182,6 +196,9 @@ impl Connection {
                     self.write_response(&mut writer, window, class).await?;
                 }
                 None => {}
+            }
+            if self.is_shutdown_due() {
+                continue;
             }
             if !self.frames.has_buffered_frame() {
                 self.produce_state.forget_targets();

@@ -7,7 +7,6 @@ use forklog_core::TopicId;
 use forklog_core::catalog::CatalogError;
 use forklog_kafka::protocol::ResponseError;
 use forklog_kafka::protocol::protocol::StrBytes;
-use tokio::time::{Instant, sleep_until};
 use uuid::Uuid;
 
 /// Several retransmission timeouts of TCP.
@@ -65,13 +64,12 @@ pub(crate) fn is_refused_as_late<T>(result: &Result<T>) -> bool {
     result.as_ref().is_err_and(|error| error.message == CatalogError::Superseded.to_string())
 }
 
-/// A copy of a late request that is further back in the link looks like its retry if it arrives after
-/// the refusal, and is refused too if it arrives before.
-///
-/// `start_time` is that of the whole request, so that its entries share one delay.
-pub(crate) async fn delay_late_refusal<T>(start_time: Instant, result: Result<T>) -> Result<T> {
-    if is_refused_as_late(&result) {
-        sleep_until(start_time + LATE_REFUSAL_DELAY).await;
+/// After NOT_CONTROLLER for one entry, admin clients send all entries again, which would repeat those
+/// that took effect. After THROTTLING_QUOTA_EXCEEDED, they repeat or report only that entry.
+pub(crate) fn prevent_whole_retry<'a>(error_codes: impl Iterator<Item = &'a mut i16>) {
+    let (refused, others): (Vec<_>, Vec<_>) =
+        error_codes.partition(|code| **code == ResponseError::NotController.code());
+    if others.iter().any(|code| [0, ResponseError::RequestTimedOut.code()].contains(code)) {
+        refused.into_iter().for_each(|code| *code = ResponseError::ThrottlingQuotaExceeded.code());
     }
-    result
 }

@@ -23,7 +23,7 @@ use uuid::Uuid;
 
 use crate::client::Client;
 use crate::configs::require_value;
-use crate::responses::{delay_late_refusal, split_admin_error};
+use crate::responses::{prevent_whole_retry, split_admin_error};
 
 const CONCURRENT_OPERATIONS: usize = 256;
 
@@ -146,7 +146,7 @@ impl Client {
                 .environment
                 .spawn_with_handle(class.get_worker_pool(), creation)
                 .await;
-            let result = delay_late_refusal(start_time, result).await;
+            let result = client.handle_late_refusal(start_time, result).await;
             (entry.error_code, entry.error_message) = split_admin_error(&result);
             if let Ok((topic_id, partition_count)) = result {
                 entry.topic_id =
@@ -160,7 +160,9 @@ impl Client {
             .enumerate()
             .map(create_entry)
             .buffered(CONCURRENT_OPERATIONS);
-        CreateTopicsResponse::default().with_topics(entries.collect().await)
+        let mut response = CreateTopicsResponse::default().with_topics(entries.collect().await);
+        prevent_whole_retry(response.topics.iter_mut().map(|entry| &mut entry.error_code));
+        response
     }
 
     pub(crate) async fn delete_topics(&self, request: DeleteTopicsRequest) -> DeleteTopicsResponse {
@@ -197,7 +199,7 @@ impl Client {
                 .spawn_with_handle(if is_topic { Pool::Background } else { Pool::Fork }, deletion)
                 .await;
             let mut entry = DeletableTopicResult::default().with_name(name).with_topic_id(uuid);
-            let result = delay_late_refusal(start_time, result).await;
+            let result = client.handle_late_refusal(start_time, result).await;
             (entry.error_code, entry.error_message) = split_admin_error(&result);
             if let Ok(target) = result {
                 (entry.name, entry.topic_id) = (
@@ -211,6 +213,8 @@ impl Client {
             .enumerate()
             .map(delete_entry)
             .buffered(CONCURRENT_OPERATIONS);
-        DeleteTopicsResponse::default().with_responses(entries.collect().await)
+        let mut response = DeleteTopicsResponse::default().with_responses(entries.collect().await);
+        prevent_whole_retry(response.responses.iter_mut().map(|entry| &mut entry.error_code));
+        response
     }
 }

@@ -112,6 +112,7 @@ impl From<AppendError> for RequestError {
                 ResponseError::OutOfOrderSequenceNumber
             }
             AppendError::ResentInNewEpoch { .. }
+            | AppendError::Resequenced
             | AppendError::UnexpectedOffset { .. }
             | AppendError::IdempotencyKeyReused => ResponseError::InvalidRecord,
             AppendError::TooManyIdempotencyKeys => ResponseError::NotEnoughReplicas,

@@ -34,6 +34,14 @@ pub trait Stream: AsyncRead + AsyncWrite + Send + Unpin {
 pub struct WindowMonitor(pub(crate) Option<RawFd>);
 
 impl WindowMonitor {
+    /// Holds back a partial packet for up to 200 ms, so that it leaves together with a shutdown.
+    pub fn cork_socket(self) {
+        let Some(descriptor) = self.0 else { return };
+        // SAFETY: the monitor is used only while its stream exists.
+        let descriptor = unsafe { std::os::fd::BorrowedFd::borrow_raw(descriptor) };
+        let _ = socket2::SockRef::from(&descriptor).set_tcp_cork(true);
+    }
+
     /// Whether unsent bytes wait although none is in flight, because the peer does not read.
     pub fn is_closed(self) -> bool {
         let Some(descriptor) = self.0 else { return false };

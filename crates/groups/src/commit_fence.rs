@@ -22,7 +22,7 @@ fn hash_names(group_id: &str, topic_name: &str) -> u64 {
 }
 
 impl ConnectionLogs {
-    pub(crate) fn get_log_id(&self, group_id: &str, topic_name: &str) -> Option<u64> {
+    pub fn get_log_id(&self, group_id: &str, topic_name: &str) -> Option<u64> {
         self.0.lock().get(&hash_names(group_id, topic_name)).copied()
     }
 
@@ -35,7 +35,7 @@ impl ConnectionLogs {
         self.set_log_id(group_id, "", u64::MAX);
     }
 
-    pub(crate) fn set_log_id(&self, group_id: &str, topic_name: &str, log_id: u64) {
+    pub fn set_log_id(&self, group_id: &str, topic_name: &str, log_id: u64) {
         self.insert_entries([(hash_names(group_id, topic_name), log_id)]);
     }
 

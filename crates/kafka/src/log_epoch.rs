@@ -33,6 +33,17 @@ impl LogEpoch {
         self.value
     }
 
+    /// An epoch that a position in this log's parent has.
+    pub fn get_ancestor_value(self) -> i32 {
+        self.ancestor_values[0]
+    }
+
+    /// The highest log ID up to `max_log_id` that has `epoch`, which identifies a log.
+    pub fn decode_log_id(epoch: i32, max_log_id: u64) -> u64 {
+        max_log_id
+            .saturating_sub(max_log_id.wrapping_sub((epoch - FIRST_EPOCH) as u64) % EPOCH_COUNT)
+    }
+
     pub fn identifies_log(epoch: i32) -> bool {
         epoch >= FIRST_EPOCH
     }
@@ -60,6 +71,8 @@ mod tests {
         let log = create_epoch(EPOCH_COUNT + 5);
         for earlier_id in [3, 6, EPOCH_COUNT - 1, EPOCH_COUNT + 4] {
             assert!(log.supersedes(create_epoch(earlier_id).get_value()), "{earlier_id}");
+            let epoch = create_epoch(earlier_id).get_value();
+            assert_eq!(LogEpoch::decode_log_id(epoch, earlier_id + 10), earlier_id);
         }
         for epoch in [-1, 12, log.get_value(), create_epoch(7).get_value(), i32::MAX] {
             assert!(!log.supersedes(epoch), "{epoch}");

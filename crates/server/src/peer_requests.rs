@@ -78,6 +78,10 @@ impl RpcHandler for Services {
                 })
                 .await
             }
+            Request::ExchangeOpenPositions(request) => {
+                let positions = &self.broker.lost_positions;
+                respond(request, |request| positions.exchange_open_positions(request).map(Ok)).await
+            }
             Request::Shard(ShardRequest::Records(request)) => {
                 handle_record_request(&self.access, *request).await
             }
@@ -176,6 +180,7 @@ impl Services {
             | Request::GetMapState(_)
             | Request::GetTraffic(_)
             | Request::RevokeLeases(_)
+            | Request::ExchangeOpenPositions(_)
             | Request::ChangeLostPositions(_) => unreachable!("every node answers it"),
         }
     }

@@ -2,11 +2,14 @@
 //!
 //! A client can move all its partitions to new leaders after one error, so an announcement also
 //! prompts the client's other connections to make theirs. It ends when a node has refused the
-//! position, or when its connection closes.
+//! position, or when its client closes the connection.
 
+use std::io;
 use std::time::Duration;
 
 use forklog_cluster::Result;
+use forklog_cluster::protocol::{OpenPosition, PositionKey};
+use forklog_core::shard::LogSource;
 use forklog_core::{ShardId, TopicId, compute_digest};
 use forklog_logs::{LogChange, Target};
 use forklog_replication::ReplicaError;
@@ -15,12 +18,20 @@ use tokio::time::{Instant, sleep_until, timeout_at};
 
 use super::pass::{Content, Pass};
 use crate::connection::Connection;
+use crate::lost_positions::compute_reader_digest;
 use crate::session::{Announcer, FetchSession};
 
 /// A response waits this long at most for the other nodes.
 const ANNOUNCEMENT_TIMEOUT: Duration = Duration::from_millis(250);
 /// It then waits this long for the announcements of the client's other connections.
 const SIBLING_DELAY: Duration = Duration::from_millis(50);
+
+/// See [`OpenPosition::fork_origin`].
+fn find_fork_origin(target: &Target, source: &LogSource) -> Option<(TopicId, i64)> {
+    let Target::Fork { descriptor, .. } = target else { return None };
+    let is_fixed = !descriptor.prefixes.is_continuous() && source.prefix.is_resolved();
+    is_fixed.then_some((descriptor.parent_id, source.prefix.end))
+}
 
 impl FetchSession {
     /// Returns the ID of a log that another connection of the client has lost. Cancel-safe.
@@ -35,6 +46,32 @@ impl Connection {
         let slot = &self.fetch_session.slots[slot_index as usize];
         let name_hash = self.fetch_session.topics[slot.topic_index].name_hash;
         u64::from_le_bytes(compute_digest(&(client_digest, name_hash, slot.partition, offset)))
+    }
+
+    /// Call it for each slot of a response.
+    pub(crate) fn record_open_position(&mut self, slot_index: u32) {
+        let slot = &mut self.fetch_session.slots[slot_index as usize];
+        let topic = &self.fetch_session.topics[slot.topic_index];
+        if let (Some(position), Some((_, source)), Ok(target)) =
+            (&mut slot.position, &slot.source, &topic.target)
+            && position.log_id == source.log_id.owner_id
+        {
+            position.fork_origin = find_fork_origin(target, source);
+        }
+        let position =
+            slot.position.and_then(|position| position.to_open_position(!topic.uuid.is_nil()));
+        let key = (topic.name_hash, slot.partition);
+        self.open_announcer().set_open_position(key, position);
+    }
+
+    /// Call it when the connection ends with `error`.
+    pub(crate) fn release_open_positions(&mut self, error: &io::Error) {
+        use io::ErrorKind::{BrokenPipe, ConnectionReset, UnexpectedEof};
+        if let Some(announcer) = &mut self.fetch_session.announcer
+            && matches!(error.kind(), UnexpectedEof | ConnectionReset | BrokenPipe)
+        {
+            announcer.withdraw_open_positions();
+        }
     }
 
     pub(crate) fn open_announcer(&mut self) -> &mut Announcer {
@@ -86,17 +123,31 @@ impl Connection {
         }
         let fetch_offset = session.slots[slot_index as usize].fetch_offset;
         let digest = self.compute_position_digest(slot_index, fetch_offset);
-        if self.fetch_session.find_exposed_log_id(slot_index).is_some() {
-            self.fetch_session.slots[slot_index as usize].position = None;
-            let announcer = self.open_announcer();
-            if announcer.digests.remove(&digest) {
-                announcer.add_change(digest, None);
-            }
-            return Ok(true);
-        }
-        let positions = &self.client.broker.lost_positions;
-        let key = positions.claim_position(digest, log_id)?;
-        Ok(key.map(|key| self.open_announcer().unsent_changes.push((key, None))).is_some())
+        let is_exposed = self.fetch_session.find_exposed_log_id(slot_index).is_some();
+        let &mut Announcer { id: own_id, client_digest, .. } = self.open_announcer();
+        let slot = &mut self.fetch_session.slots[slot_index as usize];
+        let topic = &self.fetch_session.topics[slot.topic_index];
+        let digests =
+            [digest, compute_reader_digest(client_digest, (topic.name_hash, slot.partition))];
+        let fork_origin = (topic.target.as_ref().ok())
+            .and_then(|target| find_fork_origin(target, &target.get_source(slot.partition as u32)));
+        let is_outdated =
+            |position: &OpenPosition| position.is_outdated_at(fetch_offset, log_id, fork_origin);
+        let own_position =
+            slot.position.and_then(|position| position.to_open_position(!topic.uuid.is_nil()));
+        let announcer_id = if is_exposed || own_position.as_ref().is_some_and(is_outdated) {
+            slot.position = None;
+            self.open_announcer().digests.remove(&digest);
+            Some(own_id)
+        } else {
+            let is_continued =
+                |key: &PositionKey, copy: &_| key.announcer_id != own_id && is_outdated(copy);
+            self.client.broker.lost_positions.claim_position(digests, log_id, is_continued)?
+        };
+        let Some(announcer_id) = announcer_id else { return Ok(false) };
+        let withdrawals = digests.map(|digest| (PositionKey { digest, announcer_id }, None));
+        self.open_announcer().unsent_changes.extend(withdrawals);
+        Ok(true)
     }
 
     /// Call it before the response tells the client that a log is gone.

@@ -78,6 +78,7 @@ impl Connection {
             }
             Content::Empty | Content::Planned(_) => {}
         }
+        self.record_open_position(slot_index);
         partition
     }
 
@@ -127,6 +128,7 @@ impl Connection {
             .into_iter()
             .map(|(slot_index, content)| self.describe_slot(slot_index, content, &map))
             .collect();
+        self.open_announcer().record_response();
         let mut endpoints = Vec::new();
         if partitions.iter().any(|partition| partition.current_leader.is_some()) {
             endpoints = describe_brokers!(self.client.create_routes(), NodeEndpoint, with_node_id);

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use forklog_admission::ForkWork;
 use forklog_cluster::protocol::PartitionAddress;
 use forklog_cluster::{Result, TrafficClass, convert_batch_error};
-use forklog_core::shard::{AppendError, EarlierBatch, SessionId};
+use forklog_core::shard::{AppendError, EarlierBatch, Location, SessionId};
 use forklog_kafka::records::{BatchError, BatchHeader, Fingerprint, Record, StoredBatch};
 use forklog_logs::{PartitionReader, ShardAccess};
 use tokio::sync::oneshot;
@@ -74,7 +74,14 @@ async fn compare_batches(
                 let (source, timestamp) = (&log.source, header.base_timestamp);
                 let found =
                     shard.find_timestamp_candidate(source, &prefix, prefix.start, timestamp)?;
-                candidates.extend(found.map(|_| stored));
+                // An append must not wait for the object store.
+                let is_local = |(_, location): &(_, Location)| match location {
+                    Location::Sealed { chunk, .. } => {
+                        chunk.object.is_none() || shard.has_local_copy(chunk)
+                    }
+                    Location::Cached(_) => true,
+                };
+                candidates.extend(found.filter(is_local).map(|_| stored));
             }
         }
         Ok((compared_offset, candidates))

@@ -2,39 +2,48 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Duration;
 
 use forklog_cluster::protocol::{
-    ChangeLostPositions, PositionChanges, PositionKey, RELEASE_0_2_VERSION,
+    ChangeLostPositions, OpenPosition, PositionChanges, PositionKey, RELEASE_0_2_VERSION,
 };
 use forklog_cluster::{Cluster, TrafficClass};
-use forklog_core::{NodeId, TopicId, compute_digest};
+use forklog_core::{NodeId, TopicId};
 use futures::future::{RemoteHandle, join_all};
 use tokio::sync::mpsc;
+use tokio::time::Instant;
 
 use crate::client::Client;
-use crate::lost_positions::{LostLogReceiver, LostPositions};
+use crate::lost_positions::{
+    LostLogReceiver, LostPositions, PartitionKey, ReaderPositions, SharedPositions,
+    compute_client_digest,
+};
 
 const MAX_POSITIONS_PER_CONNECTION: usize = 4096;
 
 const MAX_QUEUED_LOG_COUNT: usize = 64;
+/// Libraries close a connection that has been idle for 9 minutes, and keep their positions.
+const MIN_IDLE_DURATION: Duration = Duration::from_secs(300);
 
 /// One connection's announcements.
 pub(crate) struct Announcer {
     cluster: Arc<Cluster>,
     positions: Arc<LostPositions>,
     class: TrafficClass,
-    id: u64,
+    pub id: u64,
     pub client_digest: u64,
     lost_log_ids: LostLogReceiver,
+    /// Present once the client has had a position without an epoch.
+    open_positions: Option<SharedPositions>,
+    last_response_time: Instant,
     pub digests: BTreeSet<u64>,
     pub unsent_changes: Vec<(PositionKey, Option<TopicId>)>,
 }
 
 impl Announcer {
     pub fn new(client: &Client) -> Self {
-        let host = client.remote_address.rsplit_once(':').map(|(host, _)| host);
-        let identity = (&*client.principal.name, &*client.client_id, host);
-        let client_digest = u64::from_le_bytes(compute_digest(&identity));
+        let client_digest =
+            compute_client_digest(&client.principal, &client.client_id, &client.remote_address);
         let (cluster, class) = (client.access.cluster.clone(), client.get_class());
         let positions = client.broker.lost_positions.clone();
         let id = cluster.environment.generate_random_u64();
@@ -45,7 +54,18 @@ impl Announcer {
             task_positions.serve_listener((client_digest, id), listener).await
         });
         let (digests, unsent_changes) = (BTreeSet::new(), Vec::new());
-        Self { cluster, positions, class, id, client_digest, lost_log_ids, digests, unsent_changes }
+        Self {
+            cluster,
+            positions,
+            class,
+            id,
+            client_digest,
+            lost_log_ids,
+            open_positions: None,
+            last_response_time: Instant::now(),
+            digests,
+            unsent_changes,
+        }
     }
 
     pub async fn receive_log_id(&mut self) -> Option<TopicId> {
@@ -54,6 +74,31 @@ impl Announcer {
 
     pub fn add_change(&mut self, digest: u64, log_id: Option<TopicId>) {
         self.unsent_changes.push((PositionKey { digest, announcer_id: self.id }, log_id));
+    }
+
+    pub fn set_open_position(&mut self, key: PartitionKey, position: Option<OpenPosition>) {
+        if position.is_none() && self.open_positions.is_none() {
+            return;
+        }
+        let register =
+            || self.positions.register_reader(ReaderPositions::new(self.client_digest, self.id));
+        self.open_positions.get_or_insert_with(register).lock().set_position(key, position);
+    }
+
+    pub fn record_response(&mut self) {
+        if self.open_positions.is_some() {
+            self.last_response_time = Instant::now();
+        }
+    }
+
+    /// Call it when the client has closed the connection. After any other end, it can come back.
+    pub fn withdraw_open_positions(&mut self) {
+        if let Some(positions) = &self.open_positions
+            && self.last_response_time.elapsed() < MIN_IDLE_DURATION
+        {
+            self.digests.extend(positions.lock().withdraw_positions());
+            self.open_positions = None;
+        }
     }
 
     /// Returns whether the position is new.
@@ -97,6 +142,10 @@ fn list_receivers(cluster: &Cluster, class: TrafficClass) -> BTreeSet<NodeId> {
 
 impl Drop for Announcer {
     fn drop(&mut self) {
+        // A withdrawal would also end the copies of the open positions.
+        if self.open_positions.is_some() {
+            self.digests.clear();
+        }
         for digest in std::mem::take(&mut self.digests) {
             self.add_change(digest, None);
         }

@@ -66,6 +66,12 @@ define_requests! {
         GetMapForReplayNode { requires_authentication: bool } -> Arc<ClusterMap>;
         /// Since protocol version 5.
         GetMapState -> MapState;
+        /// Changes the copies of readers' positions. With `needs_all`, it returns all that the node
+        /// has. Since protocol version 5.
+        ExchangeOpenPositions {
+            changes: Vec<(PositionKey, Option<OpenPosition>)>,
+            needs_all: bool,
+        } -> Vec<(PositionKey, OpenPosition)>;
     }
 }
 
@@ -87,10 +93,42 @@ pub fn encode_request<R: PeerRequest<Service: Into<Request>>>(request: R) -> Byt
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct PositionKey {
-    /// Of the client's identity, the name, the partition and the offset.
+    /// Of the client's identity, the name, the partition and, for a lost position, the offset.
     pub digest: u64,
     /// Distinguishes clients that share an identity.
     pub announcer_id: u64,
+}
+
+/// Where a reader that cannot tell its log can continue in one partition.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OpenPosition {
+    pub log_id: TopicId,
+    /// These bounds are inclusive.
+    pub min_offset: i64,
+    pub max_offset: i64,
+    /// The parent of a severed fork, and its fork point.
+    pub fork_origin: Option<(TopicId, i64)>,
+}
+
+impl OpenPosition {
+    pub fn contains_offset(&self, offset: i64) -> bool {
+        (self.min_offset..=self.max_offset).contains(&offset)
+    }
+
+    /// Whether the reader would skip records if it continued at `offset` in the log `log_id`. It
+    /// would not if both logs have inherited all that precedes `offset` from one parent.
+    pub fn is_outdated_at(
+        &self,
+        offset: i64,
+        log_id: TopicId,
+        fork_origin: Option<(TopicId, i64)>,
+    ) -> bool {
+        let is_inherited = self
+            .fork_origin
+            .zip(fork_origin)
+            .is_some_and(|(old, new)| old.0 == new.0 && offset <= old.1.min(new.1));
+        self.log_id < log_id && self.contains_offset(offset) && !is_inherited
+    }
 }
 
 #[derive(Clone, Serialize, Deserialize)]

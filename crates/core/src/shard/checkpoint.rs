@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::io;
 
 use bytes::Bytes;
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
@@ -51,7 +52,8 @@ pub(super) fn write_chunk(changes: &mut ChangeList, log_id: LogId, chunk: &Chunk
     changes.set_encoded(&Key::Chunk(log_id, chunk.base_offset), Some(value));
 }
 
-fn decode_chunk(value: &[u8]) -> io::Result<Chunk> {
+/// Decodes a value that can lack its last field, which is an `Option`.
+fn decode_extended<T: DeserializeOwned>(value: &[u8]) -> io::Result<T> {
     let mut bytes = SmallVec::<[u8; 128]>::from_slice(value);
     bytes.push(0);
     decode(&bytes)
@@ -127,7 +129,7 @@ impl Shard {
                 Key::Counters => shard.counters = decode(&value)?,
                 Key::Log(log_id) => logs.extend([(log_id, (decode(&value)?, vec![], vec![]))]),
                 Key::Chunk(log_id, _) => {
-                    let chunk = decode_chunk(&value)?;
+                    let chunk: Chunk = decode_extended(&value)?;
                     logs.get_mut(&log_id).ok_or_else(|| missing_log(log_id))?.1.push(chunk);
                     shard.chunk_count += 1;
                     if chunk.object.is_none() {
@@ -145,7 +147,7 @@ impl Shard {
                 Key::Object(id) => shard.objects.restore_state(id, Some(decode(&value)?)),
                 key @ (Key::Producer(log_id, _) | Key::SequenceOnlyProducer(log_id, _)) => {
                     let producer = match key {
-                        Key::Producer(..) => decode(&value)?,
+                        Key::Producer(..) => decode_extended(&value)?,
                         _ => decode::<SequenceOnlyProducer>(&value)?.into(),
                     };
                     logs.get_mut(&log_id).ok_or_else(|| missing_log(log_id))?.2.push(producer);

@@ -153,8 +153,8 @@ pub enum ShardCommand {
     },
     /// Since protocol version 4.
     Object(ObjectCommand),
-    /// Like `Produce`, and remembers an epoch's first record whichever batch is forgotten first.
-    /// Since protocol version 5.
+    /// Like `Produce`, and remembers an epoch's first record whichever batch is forgotten first, and
+    /// the batches that a rewind has displaced. Since protocol version 5.
     ProduceKeepingFirstRecord {
         append_time_ms: i64,
         items: SmallVec<[AppendItem; 2]>,
@@ -266,6 +266,8 @@ pub enum AppendError {
     PromotionFenced,
     #[error("the batch is no retry of a stored one")]
     NotStored,
+    #[error("the batch repeats stored records whose sequence the producer has taken back")]
+    Resequenced,
 }
 
 pub type AppendResult = Result<Appended, AppendError>;

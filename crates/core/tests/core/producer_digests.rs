@@ -426,3 +426,48 @@ fn four_batches_after_one_of_another_session_can_precede_its_response() {
         assert_eq!(appended.may_follow_unanswered_batch, sequence <= 4, "sequence {sequence}");
     }
 }
+
+#[test]
+fn retry_under_a_later_sequence_is_refused_after_a_rewind() {
+    for command in COMMANDS {
+        let mut producer = Producer::with_batches(command, &["a", "b"]);
+        producer.start_session();
+        producer.append_text(0, 1, "c").unwrap();
+        for sequence in 2..100 {
+            producer.append_text(0, sequence, "x").unwrap();
+        }
+        if command == Command::Release0_2 {
+            assert_eq!(producer.send_text(0, 100, "b"), Ok(101));
+            continue;
+        }
+        // The first refusal is lost.
+        for _ in 0..2 {
+            producer.start_session();
+            assert_eq!(producer.send_text(0, 100, "b"), Err(AppendError::Resequenced));
+        }
+        for (sequence, text) in [(100, "a"), (101, "b"), (102, "b")] {
+            assert_eq!(producer.send_text(0, sequence, text), Ok(i64::from(sequence) + 1));
+        }
+    }
+}
+
+#[test]
+fn retry_is_refused_if_its_attempt_failed_after_its_successor() {
+    let mut producer = Producer::with_batches(Command::Current, &["a", "b"]);
+    producer.start_session();
+    producer.send_text(0, 2, "c").unwrap();
+    assert_eq!(producer.send_text(0, 2, "b"), Err(AppendError::Resequenced));
+    producer.cluster.time_ms = 600_001;
+    producer.send_text(0, 3, "d").unwrap();
+    producer.start_session();
+    assert_eq!(producer.send_text(0, 4, "b"), Ok(4));
+}
+
+#[test]
+fn retry_is_refused_if_its_attempt_was_stored_after_its_rival() {
+    let mut producer = Producer::with_batches(Command::Current, &["a", "c"]);
+    producer.start_session();
+    assert_eq!(producer.send_text(0, 1, "b"), Ok(2));
+    producer.start_session();
+    assert_eq!(producer.send_text(0, 2, "b"), Err(AppendError::Resequenced));
+}

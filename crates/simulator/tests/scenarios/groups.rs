@@ -138,11 +138,15 @@ fn change_whose_response_is_lost_does_not_undo_a_later_commit() {
                 }
             };
             // Finds the first delay after which the link holds only the response to the change.
-            for delay_ms in 0.. {
-                assert!(delay_ms < 500, "no response to {kind} was lost");
+            let mut first_attempt = 0;
+            for attempt in 0.. {
+                assert!(attempt < 500, "no response to {kind} was lost");
+                let delay_ms = attempt - first_attempt;
                 scenario.client.commit_group_offsets(GROUP, &create_offsets(50)).await?;
                 let mut change = pin!(change_offsets());
                 if timeout(Duration::from_millis(delay_ms), &mut change).await.is_ok() {
+                    // Latencies vary, so the search can pass that delay.
+                    first_attempt = attempt + 1;
                     continue;
                 }
                 cluster.get_network().block_link(&coordinator.host, &host);

@@ -3,6 +3,7 @@
 //! Stock clients reuse, rewind and skip sequences. So a sequence only selects the stored batches to
 //! compare with, and digests decide. See `journal/content-deduplication.md`.
 
+mod rewinds;
 mod sequence_only;
 mod table;
 
@@ -12,6 +13,7 @@ use forklog_kafka::records::{BatchContent, BatchDigest, BatchHeader, Fingerprint
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
+use self::rewinds::DisplacedBatches;
 pub(super) use self::sequence_only::SequenceOnlyProducer;
 pub(super) use self::table::{ProducedBatch, ProducerTable};
 use super::AppendError;
@@ -158,6 +160,8 @@ pub(super) struct Producer {
     /// Present until a batch comes with [`BatchEvidence`]: how many sequences before the expected
     /// one are in the log.
     sequence_only_count: Option<i32>,
+    /// Since protocol version 5. A checkpoint omits it if it is absent, so it must be the last field.
+    displaced_batches: Option<Box<DisplacedBatches>>,
     #[serde(skip)]
     is_dirty: bool,
     /// It has lost its `sequence_only_count` since the last checkpoint.

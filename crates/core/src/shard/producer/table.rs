@@ -166,6 +166,9 @@ impl ProducerTable {
                 if original.is_some() {
                     return Ok(original);
                 }
+                if produced.keeps_first_record {
+                    producer.check_rewind(&batch, append_time_ms)?;
+                }
                 producer
             }
             Err(index) => {
@@ -200,7 +203,12 @@ impl ProducerTable {
             }
             match producer.to_sequence_only() {
                 Some(value) => changes.set(&Key::SequenceOnlyProducer(log_id, id), &value),
-                None => changes.set(&Key::Producer(log_id, id), producer),
+                None => {
+                    // Without its last field, the value has the encoding of release 0.2.
+                    let mut value = changes.serialize(&*producer);
+                    value.truncate(value.len() - usize::from(producer.displaced_batches.is_none()));
+                    changes.set_encoded(&Key::Producer(log_id, id), Some(value));
+                }
             }
         }
     }
@@ -259,6 +267,7 @@ impl ProducerTable {
             producer.forget_batches(0..producer.batches.len() - 1);
             producer.batches.shrink_to_fit();
             (producer.refused_batch, producer.is_compacted) = (None, true);
+            producer.displaced_batches = None;
             producer.mark_dirty(&mut self.dirty_ids);
             compacted_count += 1;
         }

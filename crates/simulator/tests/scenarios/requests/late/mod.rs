@@ -23,6 +23,8 @@ use crate::scenario::*;
 struct Sender<'a> {
     scenario: &'a Scenario,
     host: Host,
+    process: forklog_env::Environment,
+    config: Arc<ClientConfig>,
     node: &'a Node,
     connection: Connection,
 }
@@ -39,9 +41,10 @@ impl<'a> Sender<'a> {
             login: scenario.client.get_config().login.clone(),
             ..ClientConfig::new("", "service")
         });
+        let process = host.start_process();
         let connection =
-            Connection::open(&host.start_process(), &node.config.kafka_address, config).await?;
-        Ok(Self { scenario, host, node, connection })
+            Connection::open(&process, &node.config.kafka_address, config.clone()).await?;
+        Ok(Self { scenario, host, process, config, node, connection })
     }
 
     /// Sends `request`, but delivers it only after `later_steps`. Returns its result.
@@ -76,7 +79,11 @@ impl<'a> Sender<'a> {
         let is_refused = result.as_ref().is_err_and(|e| e.is_retriable() && !e.is_unknown_topic());
         ensure!(is_refused, "expected a retriable refusal, but got {result:?}");
         assert_eq!(read_state(self.scenario).await?, expected_state);
-        Ok(request(&self.connection).await?)
+        if !self.connection.is_closed() {
+            return Ok(request(&self.connection).await?);
+        }
+        let address = &self.node.config.kafka_address;
+        Ok(request(&Connection::open(&self.process, address, self.config.clone()).await?).await?)
     }
 }
 

@@ -1,0 +1,11 @@
+# The first batch of an epoch waited for the object store
+
+**Found by** the independent test of the core. The [comparison with stored batches](bug-new-epoch-resend-stored-twice.md) caused it.
+
+**Cause.** It read the producer's earlier batches also after their eviction, so an outage of the store failed each retry.
+
+**Fix.** An evicted batch is compared only by the fingerprints of its first and last record, like a deleted one.
+
+**Test.** `test_first_batch_of_an_epoch_needs_no_evicted_record`.
+
+**Cost.** A resent middle part of an evicted batch is not recognized. No stock client was shown to send one.

@@ -1,0 +1,37 @@
+# Consumers skipped the records of a reused name
+
+**Found by** the simulator (seeds 648 and 31048) and by the independent tests of the known bugs and of the clients.
+
+| Trigger | Cause |
+| --- | --- |
+| The consumer's connection ended, or its nodes restarted. Its old commit landed too. | Only the connection knew the position, and announced it only after the drop. |
+| aiokafka paused inside a response, and discarded the rest. | Only the end of a response counted as a position. |
+| Java's client had its first batch in a buffer when the name was reused. | A client that fetches by ID was trusted once a batch was *sent*. It has that epoch only after `poll()`. |
+
+**Fix.** A position that its client cannot validate is copied to all nodes once it has lasted 250 ms, while its log still exists. A node repeats what a peer has missed, and a starting node
+asks its peers. The copy ends when the reader moves on, when it is refused, or when the client closes a connection that it still used. A commit without a membership or an epoch is compared with the copies too.
+
+For a fetch by name, the position covers the whole last response. An offset that two severed forks have inherited from one parent is exempt, since nothing is skipped there.
+A client counts as having an epoch once it has fetched on from the end of a batch.
+
+**Tests.** `test_position_outlives_its_connection_and_a_restart_of_each_node`, `test_offset_inside_the_last_response_continues_only_in_inherited_records`,
+`client_has_an_epoch_only_once_it_has_fetched_on_from_a_batch`.
+
+**Cost.** A peer request at protocol version 5, at most four a second between two nodes, and 65,536 copies on each node; not measured. A deliberate seek into such a position gets
+`OFFSET_OUT_OF_RANGE` once, also from another client with the same principal, client ID and host.
+
+## What remains
+
+A position is unknown if its node fails or is cut off within 500 ms of its last change, if all nodes stop together, or if the client closes its own connection and goes on.
+These histories then send the surviving nodes the same request:
+
+1. A consumer has read the old log up to offset 5, and continues.
+2. A new consumer seeks offset 5 of the new log, or one that has read it follows a failover.
+
+The first needs a refusal, and the second its records. A refusal of both resets every such consumer at each failover, which skips records under the policy `latest`. So the workload's
+consumer still moves on only if its old leader reaches the new one, and the checker still accepts a refusal where the client has read an earlier log.
+
+| Not built | Reason |
+| --- | --- |
+| Commit each position before its response | It closes the first two cases, for a Raft round in every fetch. |
+| Start a recreated log above its predecessor's end | A fork has its parent's offsets, and programs rely on a new topic starting at 0. |
