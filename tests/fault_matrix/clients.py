@@ -64,7 +64,7 @@ def find_clients(build_directory: Path) -> dict[str, Client]:
     if (SOURCE_DIRECTORY / "kafkajs/node_modules").exists():
         command = ["node", str(SOURCE_DIRECTORY / "kafkajs/producer.mjs")]
         arguments = ["--gzip"], ["--request-timeout=2000"], []
-        clients["kafkajs"] = Client(command, *arguments)
+        clients["kafkajs"] = Client(command, *arguments, can_resequence=True)
         mixed_command = [*command, "--mix-partitions"]
         clients["kafkajs-mixed"] = Client(mixed_command, *arguments, can_resequence=True)
         clients["kafkajs-safe"] = Client([*command, "--concurrent-sends=1"], *arguments)
