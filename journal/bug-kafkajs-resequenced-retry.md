@@ -13,8 +13,8 @@ Their offset would be a guess: a batch can also look displaced after its acknowl
 
 ## What remains
 
-- **Overlapping sends can still be stored twice,** so `kafkajs` keeps its exemption. In the matrix's 11 scenarios with seed 1, 3 of 22 logs had 7 duplicates. In the one traced, two rivals both lost their
-  responses, and the first then got its offset under the shared sequence. That retry is a rewind too, but marks nothing.
+- **Overlapping sends may still be stored twice,** so `kafkajs` keeps its exemption. In the matrix's 11 scenarios with seed 1, 3 of 22 logs had 7 duplicates. In the one traced, two rivals both lost their
+  responses, and the first then got its offset under the shared sequence. Such a retry now marks its rivals; the other duplicates were not traced.
 - **A `send()` to several leaders can be stored twice.** When one leader fails, kafkajs sends again to those that have not answered yet. Both attempts succeed, with consecutive sequences, on one connection,
   exactly like two calls with equal records. A refusal of those would fail every producer that repeats a message. So `kafkajs-mixed` keeps its exemption.
 - **Equal batches under one sequence** are one batch to a log: a retry differs from another send only in its timestamps, and kafkajs renews those. Different ones are each stored, at their own offsets.

@@ -471,3 +471,11 @@ fn retry_is_refused_if_its_attempt_was_stored_after_its_rival() {
     producer.start_session();
     assert_eq!(producer.send_text(0, 2, "b"), Err(AppendError::Resequenced));
 }
+
+#[test]
+fn retry_is_refused_after_that_of_its_rival_got_an_offset() {
+    let mut producer = Producer::with_batches(Command::Current, &["a"]);
+    assert_eq!(producer.send_text(0, 0, "b"), Ok(1));
+    assert_eq!(producer.send_text(0, 0, "a"), Ok(0));
+    assert_eq!(producer.send_text(0, 1, "b"), Err(AppendError::Resequenced));
+}

@@ -60,6 +60,18 @@ impl DisplacedBatches {
 }
 
 impl Producer {
+    /// Call it for a retry of `original`. The client has then taken back its rivals' sequence too.
+    pub(super) fn displace_rivals(&mut self, original: &RecentBatch, time_ms: i64) {
+        let is_rival = |stored: &&RecentBatch| {
+            stored.epoch == 0
+                && stored.has_sequence_of(original)
+                && stored.base_offset != original.base_offset
+        };
+        for rival in self.batches.iter().filter(is_rival) {
+            self.displaced_batches.get_or_insert_default().insert_batch(rival, time_ms);
+        }
+    }
+
     /// Call it for a batch that its sequence admits as a new one.
     pub(super) fn check_rewind(
         &mut self,

@@ -163,8 +163,11 @@ impl ProducerTable {
                     }
                     None => producer.check_by_sequence(batch)?,
                 };
-                if original.is_some() {
-                    return Ok(original);
+                if let Some(original) = original {
+                    if produced.keeps_first_record {
+                        producer.displace_rivals(&original, append_time_ms);
+                    }
+                    return Ok(Some(original));
                 }
                 if produced.keeps_first_record {
                     producer.check_rewind(&batch, append_time_ms)?;
