@@ -1,15 +1,14 @@
 #!/usr/bin/env python3
-"""Of two pipelined DeleteTopics for an old topic, the first is refused as late. The link delays the
-second until after that response, and it deletes the new topic of that name. The script delays
-the requests by opening the connection first and writing them later.
+"""A client pipelines Metadata and DeleteTopics for an old topic. The link delays both until the
+name is reused, and the deletion until after the Metadata response. It deletes the new topic. The
+script delays the requests by opening the connection first and writing them later.
 
---control: the second request arrives 200 ms after the first, before its response.
+--control: no Metadata request precedes the deletion.
 """
 
-import struct
 import time
 
-from known_support import encode_array, encode_string, run_scenario
+from known_support import run_scenario
 
 NOT_CONTROLLER = 41
 
@@ -24,18 +23,13 @@ def run_test(cluster, is_control):
     cluster.append_records("pipelined", 0, ["new"])
     time.sleep(0.5)
 
-    request = encode_array([encode_string("pipelined")]) + struct.pack(">i", 5000)
-    connection.send_request(20, 3, request)
-    time.sleep(0.2 if is_control else 1.5)
-    connection.send_request(20, 3, request)
-    errors = []
-    for _ in range(2):
-        (response_size,) = struct.unpack(">i", connection.receive_exactly(4))
-        errors += struct.unpack(">h", connection.receive_exactly(response_size)[-2:])
+    if not is_control:
+        connection.get_metadata("pipelined")
+    time.sleep(1.5)
+    error = connection.delete_topic("pipelined")["error"]
     status = cluster.call_http("GET", "/v1/topics/pipelined")[0]
-    assert errors[0] == NOT_CONTROLLER, f"the first deletion was not refused: {errors}"
-    assert (errors[1], status) in ((0, 404), (NOT_CONTROLLER, 200)), (errors, status)
-    return status == 404, f"error codes {errors}; the new topic has the status {status}"
+    assert (error, status) in ((0, 404), (NOT_CONTROLLER, 200)), (error, status)
+    return status == 404, f"the error code is {error}; the new topic has the status {status}"
 
 
 run_scenario(run_test, settings=["initial_shard_count=1"])

@@ -1,17 +1,14 @@
 #!/usr/bin/env python3
 """An aiokafka consumer with a manual assignment has read 5 records. While its application is
-busy, the topic is dropped and created again with 8 records, and the nodes are restarted one at a
-time. The consumer then skips 5 records without an error, and its old offset is committed on the
-new topic.
+busy, the topic is dropped and created again with 8 records, and all nodes restart together. The
+consumer then skips 5 records without an error, and its old offset is committed on the new topic.
 
---control: no node is restarted.
---idle: no node is restarted, but the nodes close the consumer's idle connections before the drop.
+--control: the nodes restart one at a time.
 """
 
 import asyncio
 import logging
 import signal
-import sys
 import time
 
 from aiokafka import AIOKafkaConsumer, TopicPartition
@@ -19,7 +16,6 @@ from aiokafka import AIOKafkaConsumer, TopicPartition
 from known_support import run_scenario
 
 logging.disable(logging.CRITICAL)
-IS_IDLE = "--idle" in sys.argv
 
 
 async def consume_records(cluster, is_control):
@@ -39,14 +35,15 @@ async def consume_records(cluster, is_control):
     await asyncio.sleep(1)
 
     # These calls block the event loop, as a long computation of the application does.
-    time.sleep(15 if IS_IDLE and not is_control else 0)
     cluster.run_json("topic", "drop", "orders")
     cluster.create_topic("orders", 1)
     expected = [f"new-{index}" for index in range(8)]
     cluster.append_records("orders", 0, expected)
-    for node_id in [] if is_control or IS_IDLE else cluster.node_ids:
-        cluster.stop_node(node_id, signal.SIGTERM)
-        cluster.start_node(node_id)
+    for node_ids in [[1], [2], [3]] if is_control else [cluster.node_ids]:
+        for node_id in node_ids:
+            cluster.stop_node(node_id, signal.SIGTERM)
+        for node_id in node_ids:
+            cluster.start_node(node_id)
         cluster.wait_until_healthy()
     time.sleep(5)
 
@@ -74,5 +71,4 @@ run_scenario(
     lambda cluster, is_control: asyncio.new_event_loop().run_until_complete(
         consume_records(cluster, is_control)
     ),
-    settings=["connection_idle_timeout_ms=10000"] if IS_IDLE else [],
 )
