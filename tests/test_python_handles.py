@@ -1,10 +1,14 @@
 """What a handle of the `forklog` package confirms, and which log it reaches."""
 
+import subprocess
+import sys
+import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 
 import forklog
 import pytest
+from confluent_kafka.admin import AdminClient, NewPartitions
 
 from support.clients import ConfluentClient
 from support.cluster import Cluster
@@ -100,6 +104,78 @@ def test_drop_fails_the_flush_of_another_thread_whose_record_it_discarded(
         other_thread.submit(fork.flush).result()
 
 
+def test_flush_saves_the_records_of_other_handles_in_order(
+    lingering_service: forklog.Client, service: forklog.Client, topic: str
+) -> None:
+    values = [b"%d" % index for index in range(20)]
+    for value in values:
+        lingering_service.get_topic(topic).append_record(value, partition=0)
+    lingering_service.get_topic(topic).flush()
+    assert list_values(service.get_topic(topic)) == values
+
+
+def test_flush_raises_the_failure_of_another_handle(
+    service: forklog.Client, limited_topic: forklog.Topic
+) -> None:
+    service.get_topic(limited_topic.name).append_record(OVERSIZED_VALUE)
+    with pytest.raises(forklog.DeliveryError):
+        limited_topic.flush()
+
+
+def test_closing_the_client_flushes_its_handles(
+    lingering_service: forklog.Client, limited_topic: forklog.Topic
+) -> None:
+    lingering_service.get_topic(limited_topic.name).append_record("queued")
+    lingering_service.close()
+    assert list_values(limited_topic) == [b"queued"]
+    lingering_service.get_topic(limited_topic.name).append_record(OVERSIZED_VALUE)
+    with pytest.raises(forklog.DeliveryError):
+        lingering_service.close()
+
+
+def test_interpreter_exit_flushes_queued_records(
+    cluster: Cluster, service: forklog.Client, topic: str
+) -> None:
+    package_directory = forklog.__path__[0]
+    program = f"""
+import sys
+sys.path.insert(0, {package_directory!r} + "/..")
+import forklog
+client = forklog.Client(
+    {cluster.bootstrap_servers!r}, client_id="service", kafka_config={{"linger.ms": 20_000}}
+)
+client.get_topic({topic!r}).append_record("queued")
+"""
+    subprocess.run([sys.executable, "-c", program], check=True)
+    assert list_values(service.get_topic(topic)) == [b"queued"]
+
+
+def test_following_replay_reads_added_partitions(
+    cluster: Cluster, service: forklog.Client, limited_topic: forklog.Topic
+) -> None:
+    name = limited_topic.name
+    limited_topic.append_record("first")
+    records = limited_topic.replay_records(follow=True)
+    assert next(records).value == b"first"
+    admin = AdminClient({"bootstrap.servers": cluster.bootstrap_servers})
+    admin.create_partitions([NewPartitions(name, 2)])[name].result(30)
+    with service.get_topic(name) as writer:
+        writer.append_record("added", partition=1)
+    deadline = time.monotonic() + 30
+    while (record := append_and_read_record(limited_topic, records)).partition == 0:
+        assert time.monotonic() < deadline
+    assert (record.offset, record.value) == (0, b"added")
+
+
+def append_and_read_record(
+    topic: forklog.Topic, records: Iterator[forklog.Record]
+) -> forklog.Record:
+    """The append to partition 0 keeps `records` from blocking."""
+    topic.append_record("more", partition=0)
+    topic.flush()
+    return next(records)
+
+
 def test_second_fork_of_a_name_is_refused(service: forklog.Client, topic: str, fork: str) -> None:
     service.fork(topic, name=fork)
     with pytest.raises(forklog.AlreadyExistsError):
@@ -181,10 +257,11 @@ def test_replay_replaces_invalid_bytes_in_a_header_name(
     service: forklog.Client, api: HttpClient, topic: str
 ) -> None:
     header = {"key": {"base64": "/w=="}, "value": "x"}
-    records = [{"value": "first", "headers": [header]}, {"value": "second"}]
+    # The interpreter specializes the calls of a loop after its first iterations.
+    records = [{"value": "first", "headers": [header]}, {"value": "second"}] * 50
     api.append_records(topic, records)
     replayed = service.get_topic(topic).replay_records()
     assert [(record.value, record.headers) for record in replayed] == [
         (b"first", [("\ufffd", b"x")]),
         (b"second", []),
-    ]
+    ] * 50

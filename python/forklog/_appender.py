@@ -72,6 +72,9 @@ class Appender:
             except KafkaException as error:
                 raise convert_kafka_error(error.args[0], self._name) from error
 
+    def has_queued_records(self) -> bool:
+        return len(self._producer) > 0
+
     def wait_for_deliveries(self) -> None:
         # `message.timeout.ms` bounds this.
         self._producer.flush()

@@ -45,6 +45,11 @@ class FailureTracker:
             failures.first_error = failures.first_error or error
             self._pending[failures] = None
 
+    def has_failures(self) -> bool:
+        """Whether a thread has not been told about a record that it queued."""
+        with self._lock:
+            return bool(self._pending)
+
     def take_error(self) -> DeliveryError | None:
         """Returns what the calling thread has not been told yet."""
         own = self.get_thread_failures()

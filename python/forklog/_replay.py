@@ -2,10 +2,12 @@
 
 import contextlib
 import math
-from collections.abc import Callable, Generator, Mapping
+import operator
+import time
+from collections.abc import Callable, Generator
 from typing import Any
 
-from confluent_kafka import Consumer, KafkaError, TopicPartition
+from confluent_kafka import Consumer, KafkaError, KafkaException, TopicPartition
 
 from forklog._settings import Settings
 from forklog.errors import ForklogError, UnavailableError, convert_kafka_error
@@ -15,6 +17,7 @@ _BATCH_RECORD_COUNT = 2000
 _POLL_TIMEOUT_S = 1
 # librdkafka reports no error while it looks for a topic that it has read before.
 _EXISTENCE_CHECK_INTERVAL_S = 5
+_PARTITION_CHECK_INTERVAL_S = 5
 _CONSUMER_CONFIG = {
     # librdkafka requires a group ID. The consumer neither joins it nor commits.
     "group.id": "forklog-replay",
@@ -33,17 +36,22 @@ _MISSING_TOPIC_CODES = {
     KafkaError.UNKNOWN_TOPIC_OR_PART,
     KafkaError.UNKNOWN_TOPIC_ID,
 }
+# For a name that is not UTF-8, `headers()` returns a corrupt list and leaves an exception set. The
+# interpreter stops checking for that once it has specialized a direct call.
+_get_headers = operator.methodcaller("headers")
 
 
 def replay_ranges(
     settings: Settings,
     name: str,
-    ranges: Mapping[int, range],
+    ranges: dict[int, range],
     is_following: bool,
+    follows_new_partitions: bool,
     check_existence: Callable[[], object],
     read_record: Callable[[int, int], Record],
 ) -> Generator[Record, None, None]:
-    """With `is_following`, the ranges have no end.
+    """With `is_following`, the ranges have no end. With `follows_new_partitions`, each added
+    partition is inserted into `ranges`.
 
     `check_existence` raises if the log that `ranges` belong to is gone. `read_record` takes a
     partition and an offset, and reads a record that confluent-kafka cannot decode.
@@ -60,7 +68,14 @@ def replay_ranges(
         idle_time_s = 0
         stop_error: ForklogError | None = None
         checked_epochs: set[int | None] = set()
+        partition_check_time = time.monotonic()
         while end_offsets:
+            check_age_s = time.monotonic() - partition_check_time
+            if follows_new_partitions and check_age_s >= _PARTITION_CHECK_INTERVAL_S:
+                for index in _list_partitions(consumer, name) - ranges.keys():
+                    ranges[index], end_offsets[index] = range(0), math.inf
+                    consumer.incremental_assign([TopicPartition(name, index, 0)])
+                partition_check_time = time.monotonic()
             messages: list[Any] = consumer.consume(_BATCH_RECORD_COUNT, 0)
             if not messages and (message := consumer.poll(_POLL_TIMEOUT_S)) is not None:
                 messages = [message]
@@ -104,10 +119,18 @@ def replay_ranges(
             raise stop_error
 
 
+def _list_partitions(consumer: Consumer, name: str) -> set[int]:
+    """Returns no index if the Metadata request fails."""
+    try:
+        return set(consumer.list_topics(name, _POLL_TIMEOUT_S).topics[name].partitions)
+    except KafkaException:
+        return set()
+
+
 def _convert_message(message: Any) -> Record | None:
     """Returns `None` if a header's name is not UTF-8."""
     try:
-        headers = message.headers() or []
+        headers = _get_headers(message) or []
     except (SystemError, UnicodeDecodeError):
         return None
     index, offset, timestamp_ms = message.partition(), message.offset(), message.timestamp()[1]

@@ -1,10 +1,12 @@
 """The entry point."""
 
+import contextlib
 import os
 import secrets
 from collections.abc import Iterable, Iterator, Mapping
 from typing import Any
 
+from forklog._append_queue import flush_client_queues
 from forklog._http import HttpApi
 from forklog._settings import Settings, build_kafka_config
 from forklog._values import (
@@ -17,7 +19,7 @@ from forklog._values import (
     encode_time,
 )
 from forklog.branch import Branch
-from forklog.errors import InvalidArgumentError
+from forklog.errors import ForklogError, InvalidArgumentError
 from forklog.fork import Fork, generate_name
 from forklog.models import ForkMode, ForkSummary
 from forklog.topic import Topic
@@ -62,12 +64,15 @@ class Client:
     def __enter__(self) -> "Client":
         return self
 
-    def __exit__(self, *_: object) -> None:
-        self.close()
+    def __exit__(self, error_type: object, *_: object) -> None:
+        # A failure here must not hide the exception that is leaving the block.
+        with contextlib.suppress(ForklogError) if error_type else contextlib.nullcontext():
+            self.close()
 
     def close(self) -> None:
-        """Closes the idle connections. It drops no fork."""
-        self._api.close()
+        """Flushes every handle, and closes the idle connections. It drops no fork."""
+        with contextlib.closing(self._api):
+            flush_client_queues(self._api)
 
     @property
     def kafka_config(self) -> dict[str, Any]:

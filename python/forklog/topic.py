@@ -1,11 +1,9 @@
 """The operations that topics and forks share."""
 
-import threading
 from collections.abc import Generator, Iterable, Iterator, Mapping
 from typing import Any, Literal
 
-from forklog._appender import Appender
-from forklog._failures import FailureTracker
+from forklog._append_queue import AppendQueue
 from forklog._http import HttpApi, build_path
 from forklog._replay import replay_ranges
 from forklog._resource import Resource
@@ -35,7 +33,7 @@ def _has_header(record: Record, name: str, value: bytes | str | None) -> bool:
 
 
 class Topic(Resource):
-    """A topic or fork. Every read first waits for this object's appends, and so includes them.
+    """A topic or fork. Every read first waits for the client's appends to it, and includes them.
 
     Leaving a `with` block waits for the appends too.
     """
@@ -44,11 +42,9 @@ class Topic(Resource):
         self.name = name
         # With an ID, the handle never reaches a newer log of its name.
         self._id: int | None = None
-        self._failures = FailureTracker()
         self._settings = settings
         self._api = api
-        self._appender: Appender | None = None
-        self._appender_lock = threading.Lock()
+        self._queue = AppendQueue(settings, api, name)
 
     def get_offsets(self) -> dict[int, range]:
         """Returns the readable offsets of each partition."""
@@ -66,7 +62,8 @@ class Topic(Resource):
         Args:
             partitions: The default is all.
             offsets: Where partitions start. The others start at their first record.
-            follow: Also yields later records, and never ends.
+            follow: Also yields later records, and never ends. Without `partitions`, it includes
+                the partitions that are added meanwhile.
         """
         topic_id, ranges = self._describe_log()
         selected = list(ranges if partitions is None else partitions)
@@ -96,8 +93,15 @@ class Topic(Resource):
                 read_page(index, offset=offset, end_offset=offset + 1)["records"][0]
             )
 
+        follows_new_partitions = follow and partitions is None
         return replay_ranges(
-            self._settings, self.name, ranges, follow, check_existence, read_record
+            self._settings,
+            self.name,
+            ranges,
+            follow,
+            follows_new_partitions,
+            check_existence,
+            read_record,
         )
 
     def search_records(
@@ -162,7 +166,8 @@ class Topic(Resource):
         # librdkafka would replace 0 with the present.
         if timestamp_ms is not None and timestamp_ms <= 0:
             raise InvalidArgumentError(f"timestamp_ms must be positive, but is {timestamp_ms}")
-        (self._appender or self._start_appender()).append_record(
+        queue = self._queue = self._queue.select_queue(self._id)
+        queue.append_record(
             value,
             key=key,
             headers=_list_headers(headers) if headers else None,
@@ -171,10 +176,9 @@ class Topic(Resource):
         )
 
     def flush(self) -> None:
-        """Waits until every queued record is acknowledged, or raises `DeliveryError`."""
-        if appender := self._appender:
-            appender.wait_for_deliveries()
-        self._failures.raise_failures()
+        """Waits until every record that the client's handles have queued under this name is
+        acknowledged, or raises `DeliveryError`."""
+        self._queue.flush_log()
 
     def _describe_log(self) -> tuple[int | None, dict[int, range]]:
         """Returns the ID, which a node of release 0.1 omits, and the readable offsets."""
@@ -186,20 +190,8 @@ class Topic(Resource):
         ranges = {e["partition"]: range(e["start_offset"], e["end_offset"]) for e in entries}
         return description.get("topic_id"), ranges
 
-    def _start_appender(self) -> Appender:
-        with self._appender_lock:
-            self._appender = self._appender or Appender(
-                self._settings, self.name, self._id, self._failures
-            )
-            return self._appender
-
     def _stop_appender(self) -> None:
-        """Only the other threads are told about the records that this discards."""
-        with self._appender_lock:
-            if self._appender:
-                self._appender.discard_records()
-            self._appender = None
-        self._failures.take_error()
+        self._queue.select_queue(self._id).discard_records()
 
     def _get_name_for(self, settings: Settings) -> str:
         """Returns the name that denotes this log for the credential of `settings`."""
