@@ -19,6 +19,13 @@ now counts as no change. Waiting out the second instead of refusing would not be
 
 **What remains.** A stock client can still miss a shard that moves between two of its requests that are over 1 s apart, as when it retries only the node
 that failed, or if its list of brokers is old and all its connections are new. ListGroups does not say which other responses the client holds, so the node cannot tell that retry from the first request of a new listing.
+In both of these histories, node A lists its groups at 0 s, a shard moves from B to A at 1 s, and B is asked at 5 s:
+
+1. One listing asked both nodes. It lacks that shard.
+2. The request to A ended an earlier listing. That to B begins a new one, which asks A next and is complete.
+
+Up to B's answer, all nodes have received the same requests, so B answers both alike. Refusing for longer than 1 s only moves that bound. Refusing once does not help, since the client of the first history
+asks B again and keeps A's answer. If B also listed the shard that it has lost, the second listing would have those groups twice.
 
 **Tests.** `group_list_is_complete_while_its_coordinator_is_replaced` and `stock_client_must_reconnect_to_list_groups_after_an_election`.
 

@@ -10,9 +10,13 @@ delivered twice. A reset of the offsets was accepted while the first member ran.
 **Fix.** A classic member counts as a consumer of its subscribed names. The same mistake crossed kinds. A member whose fork is replaced by a topic
 is now evicted at its next heartbeat, and rejoins in the primary scope. If a fork replaces a topic that production is still assigned, a join
 for that fork starts production's rebalance and waits for it. Evicting the first member in the plain case too was rejected: both would consume
-until its next heartbeat. That remains for a topic that replaces a fork, since production's join must not wait for a fork's member.
+until its next heartbeat. At first that remained for a topic that replaces a fork, so that production would wait for no fork's member. Evicting that member
+at production's join does not help, since its fetches name no group. Now production's join gets a retriable error until the member has learnt of its eviction, or its session has ended.
+The member is a service's, has the same group ID, and is by then reading the topic.
 
-**Tests.** `member_that_continues_on_a_recreated_fork_shares_its_scope`, `member_whose_fork_is_replaced_by_a_topic_moves_to_the_primary_scope` and
+**What remains.** A production member that subscribed to the name before the topic existed is not held back, because its heartbeats and rejoins must not fail.
+
+**Tests.** `topic_that_replaces_a_fork_gets_no_second_owner`, `member_that_continues_on_a_recreated_fork_shares_its_scope`, `member_whose_fork_is_replaced_by_a_topic_moves_to_the_primary_scope` and
 `fork_that_replaces_a_topic_is_revoked_from_production_before_another_scope_gets_it`.
 
-**Cost.** A join compares names instead of IDs (not measured).
+**Cost.** A join compares names instead of IDs (not measured). The first join for such a topic waits for one heartbeat interval, or for the session of a dead member.

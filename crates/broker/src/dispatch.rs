@@ -6,6 +6,7 @@ use bytes::{BufMut, Bytes};
 use forklog_admission::{ForkWork, MemoryUse};
 use forklog_api::{ADMIN_API_KEY, AdminError, AdminErrorKind};
 use forklog_cluster::TrafficClass;
+use forklog_groups::ConnectionFlag;
 use forklog_kafka::protocol::ResponseError;
 use forklog_kafka::protocol::messages::{
     ApiKey, RequestHeader, SaslAuthenticateResponse, SaslHandshakeResponse,
@@ -167,6 +168,9 @@ impl Connection {
                 }
                 encode_response(&mut self.output, correlation_id, version, &response)
             }};
+        }
+        if self.client.is_forklog_client {
+            self.group_logs.set_flag(ConnectionFlag::RetriesRefusals);
         }
         if key == ApiKey::ListGroups {
             self.client.check_broker_list()?;

@@ -1,31 +1,38 @@
 //! Connects the group coordinators to the shards. A group's coordinator is its shard's leader.
 
 use std::collections::BTreeSet;
+use std::hash::BuildHasher;
 use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
 use forklog_access::{LogAccess, Permission, Principal};
-use forklog_admission::ForkWork;
-use forklog_cluster::protocol::{GetCopiedOffsets, TopicKey};
+use forklog_admission::{ForkWork, MemoryUse};
+use forklog_cluster::protocol::{GetCopiedOffsets, RELEASE_0_3_VERSION, TopicKey};
 use forklog_cluster::{RequestError, TrafficClass, find_group_shard};
 use forklog_core::catalog::ForkScope;
 use forklog_core::shard::{Shard, ShardCommand};
 use forklog_env::Pool;
 use forklog_groups::{
     BackendError, ConsumerSettings, Coordinator, GroupBackend, GroupCommand, GroupKey, GroupQuota,
-    GroupStore, PartitionId, ResolvedLog, TopicReference,
+    GroupStore, PartitionId, Permit, ResolvedLog, TopicReference,
 };
 use forklog_kafka::protocol::ResponseError;
 use forklog_logs::Target;
 use forklog_operations::clamp_copied_offsets;
 use futures::future::BoxFuture;
 use tokio::sync::oneshot;
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 use uuid::Uuid;
 
 use crate::replicas::{GroupRead, GroupStorage};
 use crate::responses::encode_topic_id;
+
+/// A command up to this size is paid for by the admission of its request, and by `charge_write`.
+const MAX_SMALL_WRITE_BYTES: usize = 16 << 10;
+const BACKLOG_POLL_INTERVAL: Duration = Duration::from_millis(50);
+/// The copies of a subscribed name, and its resolution in progress.
+const RESOLVED_NAME_BYTES: usize = 1024;
 
 pub(crate) struct Backend {
     access: Arc<LogAccess>,
@@ -78,6 +85,21 @@ async fn run_read<T: Send + 'static>(
 }
 
 impl Backend {
+    /// Admits `byte_count` bytes as a fork append. A task of the fork pool holds the permit, because
+    /// production's threads must not take the locks of admission.
+    async fn admit_as_append(&self, namespace: &str, byte_count: usize) -> Permit {
+        let key = forklog_env::HashSet::<()>::default().hasher().hash_one(namespace);
+        let (admission, (sender, receiver)) = (self.access.admission.clone(), oneshot::channel());
+        let holder = self.access.cluster.environment.spawn_with_handle(Pool::Fork, async move {
+            let staged = admission.stage_append(key, 1, byte_count).await;
+            let _permit = admission.admit_append(staged).await;
+            let _ = sender.send(());
+            std::future::pending::<()>().await;
+        });
+        let _ = receiver.await;
+        Box::new(holder)
+    }
+
     /// Returns each target that the principal can see, and whether it has `permission` to it.
     async fn resolve_keys(
         &self,
@@ -179,7 +201,34 @@ impl GroupBackend for Backend {
     }
 
     fn charge_write(&self, principal: &Principal, byte_count: usize) {
-        self.access.admission.pacer.charge_work(principal.key, ForkWork::Append { byte_count });
+        if byte_count <= MAX_SMALL_WRITE_BYTES {
+            self.access.admission.pacer.charge_work(principal.key, ForkWork::Append { byte_count });
+        }
+    }
+
+    async fn admit_write(&self, shard_id: u32, namespace: &str, byte_count: usize) -> Permit {
+        let is_small = byte_count <= MAX_SMALL_WRITE_BYTES;
+        loop {
+            let permit = match is_small {
+                true => Box::new(()),
+                false => self.admit_as_append(namespace, byte_count).await,
+            };
+            if !self.storage.is_backlogged(shard_id, is_small).await {
+                return permit;
+            }
+            drop(permit);
+            sleep(BACKLOG_POLL_INTERVAL).await;
+        }
+    }
+
+    async fn admit_request_part(&self, principal: &Principal) {
+        self.access.admit_fork_work(principal, ForkWork::Request).await;
+    }
+
+    async fn reserve_names(&self, principal: &Principal, name_count: usize) -> Permit {
+        let byte_count = if principal.is_agent() { name_count * RESOLVED_NAME_BYTES } else { 0 };
+        let memory_use = MemoryUse::PartitionQuery;
+        Box::new(self.access.reserve_memory_if_large(principal, memory_use, byte_count).await)
     }
 
     fn list_topic_ids(&self) -> Vec<u64> {
@@ -197,6 +246,10 @@ impl GroupBackend for Backend {
             GroupCommand::ExpireGroups => view.clock.get_expiry_time_ms().unwrap_or(0),
             _ => view.clock.get_append_time_ms(),
         };
+        let command = match self.access.cluster.map.load().protocol_version {
+            RELEASE_0_3_VERSION.. => command,
+            _ => command.convert_to_protocol_4(),
+        };
         let command = ShardCommand::Group { time_ms, command };
         self.storage.commit_command(self.class, shard_id, term, &command)
     }
@@ -205,10 +258,12 @@ impl GroupBackend for Backend {
         self.access.cluster.map.load().version
     }
 
-    fn record_use(&self, principal: &Principal, name: &str) {
-        if self.find_topic_id(&principal.get_stored_name(name.into())).is_none() {
-            self.access.directory.uses.record_use(principal.create_fork_use(Some(name)));
-        }
+    fn record_uses(&self, principal: &Principal, names: &BTreeSet<String>) {
+        let is_fork = |name: &&String| {
+            self.find_topic_id(&principal.get_stored_name((*name).clone())).is_none()
+        };
+        let uses = names.iter().filter(is_fork).map(|name| principal.create_fork_use(Some(name)));
+        self.access.directory.uses.record_uses(principal.get_fork_scope(), uses);
     }
 
     fn find_topic_id(&self, name: &str) -> Option<u64> {

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use forklog_access::Principal;
 use forklog_core::catalog::RequestOrigin;
-use forklog_groups::{ConnectionLogs, RequestContext, SendOrigin};
+use forklog_groups::{ConnectionFlag, ConnectionLogs, RequestContext, SendOrigin};
 use tokio::time::Instant;
 
 use crate::broker::Broker;
@@ -38,8 +38,9 @@ impl GroupCaller<'_> {
             origin: SendOrigin {
                 connection_id: self.origin.connection_id,
                 min_send_instant: self.min_send_instant,
+                is_abandoned: self.connection_logs.has_flag(ConnectionFlag::Closed),
             },
-            retries_refusals: self.is_forklog_client,
+            retries_refusals: self.connection_logs.has_flag(ConnectionFlag::RetriesRefusals),
             connection_logs: self.connection_logs.clone(),
         }
     }

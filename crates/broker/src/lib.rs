@@ -1,5 +1,6 @@
 //! The Kafka front end. It translates requests to reads, appends and operations.
 
+mod abandoned_requests;
 mod authorized_operations;
 mod broker;
 mod call_memory;

@@ -33,6 +33,10 @@ pub trait GroupStorage: LocalReplicas {
     /// Queues `read` for the local replica, which may be behind its group.
     fn read_local(&self, class: TrafficClass, shard_id: ShardId, read: GroupRead);
 
+    /// Whether a fork-class command must wait, because the shard's entries are not committed or flushed
+    /// fast enough. A small one has a higher threshold than fork appends, which would starve it.
+    fn is_backlogged(&self, shard_id: ShardId, is_small: bool) -> BoxFuture<'static, bool>;
+
     /// Queues `command` before it returns. Only the leader of `term` accepts it.
     fn commit_command(
         &self,

@@ -183,6 +183,7 @@ impl Connection {
                     // It can drop a fork that the next request names.
                     self.produce_state.forget_targets();
                     let permit = self.request_permit.take().filter(|_| !is_long_poll(&header));
+                    self.detect_abandonment(&header, &body, &mut reader).await;
                     self.handle_request(header, body).await?;
                     drop(permit);
                     self.record_response();

@@ -19,6 +19,9 @@ use crate::{
 
 const LEADERSHIP_POLL_INTERVAL: Duration = Duration::from_millis(500);
 
+/// Returns its share of a budget when it is dropped.
+pub type Permit = Box<dyn Send + Sync>;
+
 /// The topic or fork that a name currently denotes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TopicReference {
@@ -70,6 +73,11 @@ pub struct RequestContext<P = ()> {
 }
 
 impl<P> RequestContext<P> {
+    /// Whether a wrong refusal harms no waiting sender.
+    pub(crate) fn tolerates_refusal(&self) -> bool {
+        self.retries_refusals || self.origin.is_abandoned
+    }
+
     pub(crate) fn get_stored_client_id(&self) -> &str {
         &self.client_id[..self.client_id.floor_char_boundary(MAX_CLIENT_ID_BYTES)]
     }
@@ -135,6 +143,20 @@ pub trait GroupBackend: Send + Sync + 'static {
     /// Delays the sender's next fork work by the cost of replicating `byte_count` bytes.
     fn charge_write(&self, _principal: &Self::Principal, _byte_count: usize) {}
 
+    /// Waits until a fork-class command of `byte_count` bytes may be enqueued. Hold the result until
+    /// the command is applied. Cancel-safe.
+    async fn admit_write(&self, _shard_id: u32, _namespace: &str, _byte_count: usize) -> Permit {
+        Box::new(())
+    }
+
+    /// Waits until a request may do one more request's worth of work.
+    async fn admit_request_part(&self, _principal: &Self::Principal) {}
+
+    /// Waits for the memory to resolve `name_count` names.
+    async fn reserve_names(&self, _principal: &Self::Principal, _name_count: usize) -> Permit {
+        Box::new(())
+    }
+
     /// Enqueues `command` before it returns, so that commands keep the order of the calls, and
     /// only if this node still leads in `term`. The future resolves once the command is committed
     /// and applied.
@@ -148,8 +170,8 @@ pub trait GroupBackend: Send + Sync + 'static {
     /// Changes whenever a production topic does.
     fn get_topics_version(&self) -> u64;
 
-    /// Renews the lease of `name` if that is a fork.
-    fn record_use(&self, _principal: &Self::Principal, _name: &str) {}
+    /// Renews the lease of each fork among `names`.
+    fn record_uses(&self, _principal: &Self::Principal, _names: &BTreeSet<String>) {}
 
     /// Of the production topics.
     fn list_topic_ids(&self) -> Vec<u64>;

@@ -3,6 +3,7 @@
 //! These types are stored in the WAL and in checkpoints with postcard, which encodes by position:
 //! append new variants, and never reorder variants or change fields.
 
+use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
@@ -101,6 +102,9 @@ pub struct Membership {
 /// Member IDs with their new records. `None` removes the member.
 pub type ConsumerChanges = Vec<(String, Option<Arc<ConsumerRecord>>)>;
 
+/// By member ID, the milliseconds of its session that a member has used without sending a heartbeat.
+pub type Silences = BTreeMap<String, u32>;
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum GroupCommand {
     CommitOffsets {
@@ -128,4 +132,32 @@ pub enum GroupCommand {
         scope: Scope,
         changes: ConsumerChanges,
     },
+    /// Like [`Self::CommitOffsets`], and the group does not expire for `retention_ms`. Since protocol 5.
+    CommitRetainedOffsets {
+        key: GroupKey,
+        offsets: Vec<(PartitionId, CommittedOffset)>,
+        retention_ms: i64,
+    },
+    /// Like [`Self::StoreConsumers`], which clears the scope's `silences`. Since protocol 5.
+    StoreConsumersWithSilences {
+        key: GroupKey,
+        scope: Scope,
+        changes: ConsumerChanges,
+        silences: Silences,
+    },
+}
+
+impl GroupCommand {
+    /// The closest command that a cluster below protocol 5 can apply.
+    pub fn convert_to_protocol_4(self) -> Self {
+        match self {
+            Self::CommitRetainedOffsets { key, offsets, .. } => {
+                Self::CommitOffsets { key, offsets }
+            }
+            Self::StoreConsumersWithSilences { key, scope, changes, .. } => {
+                Self::StoreConsumers { key, scope, changes }
+            }
+            command => command,
+        }
+    }
 }

@@ -4,6 +4,7 @@
 //! decoders of `kafka-protocol` reject unknown versions and allocate by the declared array length.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use bytes::{Buf, Bytes};
 
@@ -12,19 +13,19 @@ use crate::Protocol;
 pub const PROTOCOL_TYPE: &str = "consumer";
 
 /// The topic names that a member subscribes to.
-pub type Subscription = BTreeSet<String>;
+pub type Subscription = Arc<BTreeSet<String>>;
 
 /// Returns `None` if the member is not a consumer or none of its protocols has valid metadata.
 pub fn parse_subscription(protocol_type: &str, protocols: &[Protocol]) -> Option<Subscription> {
     if protocol_type != PROTOCOL_TYPE {
         return None;
     }
-    protocols.iter().filter_map(|protocol| parse_topic_names(&protocol.metadata)).reduce(
-        |mut union, names| {
-            union.extend(names);
-            union
-        },
-    )
+    let names = protocols.iter().filter_map(|protocol| parse_topic_names(&protocol.metadata));
+    let union = names.reduce(|mut union, names| {
+        union.extend(names);
+        union
+    });
+    union.map(Arc::new)
 }
 
 /// Whether the member keeps partitions through this rebalance, which it says since version 1.
@@ -74,7 +75,7 @@ impl<'a> Assignment<'a> {
     }
 }
 
-fn parse_topic_names(mut metadata: &[u8]) -> Option<Subscription> {
+fn parse_topic_names(mut metadata: &[u8]) -> Option<BTreeSet<String>> {
     let topic_count = read_topic_count(&mut metadata)?;
     (0..topic_count).map(|_| read_string(&mut metadata).map(str::to_owned)).collect()
 }

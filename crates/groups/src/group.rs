@@ -63,7 +63,7 @@ impl Group {
     ) -> bool {
         let mut classic_names = (self.classic.list_members())
             .filter(|member| member.record.member_id != excluded_member_id)
-            .flat_map(|member| member.subscription.iter().flatten());
+            .flat_map(|member| member.subscription.as_deref().into_iter().flatten());
         let mut consumer_ids = (self.consumer.list_members())
             .filter(|(member_id, _)| *member_id != excluded_member_id)
             .flat_map(|(_, member)| member.record.list_topic_ids());
@@ -89,6 +89,11 @@ impl Group {
     /// What the quota charges for the members.
     pub fn count_bytes(&self) -> usize {
         self.classic.count_bytes() + self.consumer.count_bytes(None)
+    }
+
+    /// The approximate size of the write that is ready to start, if there is one.
+    pub fn measure_next_write(&self) -> Option<usize> {
+        self.classic.measure_next_write().or_else(|| self.consumer.measure_next_write())
     }
 
     /// Whether dropping the group loses nothing.

@@ -9,6 +9,7 @@ mod backend;
 mod classic;
 mod command;
 mod commit_fence;
+mod connection_flags;
 mod consumer;
 mod consumer_protocol;
 mod coordinator;
@@ -23,12 +24,15 @@ mod store;
 mod stored_group;
 mod table;
 
-pub use backend::{BackendError, GroupBackend, RequestContext, ResolvedLog, TopicReference};
+pub use backend::{
+    BackendError, GroupBackend, Permit, RequestContext, ResolvedLog, TopicReference,
+};
 pub use command::{
     CommittedOffset, ConsumerChanges, GroupCommand, GroupKey, MemberRecord, Membership,
-    PartitionId, Protocol, Scope,
+    PartitionId, Protocol, Scope, Silences,
 };
 pub use commit_fence::ConnectionLogs;
+pub use connection_flags::ConnectionFlag;
 pub use consumer::{
     Assignor, ConsumerProfile, ConsumerRecord, ConsumerSettings, Partitions, SubscribedTopic,
 };

@@ -14,6 +14,16 @@ pub struct GroupQuota {
     pub member_bytes: usize,
 }
 
+/// Whether a namespace that uses `own_amount` of `total_amount` may add `added_amount`. It gets three
+/// quarters of what the other namespaces leave of `max_amount`.
+pub fn is_within_share(
+    max_amount: usize,
+    (total_amount, own_amount): (usize, usize),
+    added_amount: usize,
+) -> bool {
+    own_amount + added_amount <= max_amount.saturating_sub(total_amount - own_amount) / 4 * 3
+}
+
 /// Counts a commit against the quota until the store does.
 pub struct Reservation<'a> {
     reserved_bytes: &'a AtomicUsize,
@@ -37,21 +47,24 @@ impl<B: GroupBackend> Shard<B> {
         let group = self.peek_store(move |store| store.get_group(&owned_key).cloned()).await?;
         let growth = group.unwrap_or_default().offsets.measure_growth(offsets);
         let byte_count = growth.count_bytes(key.count_bytes());
+        let check_capacity = async |added_bytes| {
+            if byte_count == 0 {
+                return Ok(());
+            }
+            let backend = &self.dependencies.backend;
+            let (namespace, topic_ids) = (key.namespace.clone(), backend.list_topic_ids());
+            let used_bytes = self
+                .peek_store(move |store| store.count_fork_class_bytes(&namespace, &topic_ids))
+                .await?;
+            let has_capacity =
+                is_within_share(backend.get_quota().offset_bytes, used_bytes, added_bytes);
+            has_capacity.then_some(()).ok_or(ResponseError::PolicyViolation)
+        };
+        // The commits of a full namespace reserve nothing, so that they get no other commit refused.
+        check_capacity(byte_count).await?;
         // It is read before the store, so that a commit that ends in between counts twice, not never.
         let added_bytes = self.reserved_bytes.fetch_add(byte_count, Relaxed) + byte_count;
         let reservation = Reservation { reserved_bytes: &self.reserved_bytes, byte_count };
-        if byte_count == 0 {
-            return Ok(reservation);
-        }
-        let backend = &self.dependencies.backend;
-        let (namespace, topic_ids) = (key.namespace.clone(), backend.list_topic_ids());
-        let (shard_bytes, namespace_bytes) = self
-            .peek_store(move |store| store.count_fork_class_bytes(&namespace, &topic_ids))
-            .await?;
-        let max_bytes = backend.get_quota().offset_bytes;
-        // One namespace leaves a quarter to the others.
-        let has_capacity = shard_bytes + added_bytes <= max_bytes
-            && namespace_bytes + added_bytes <= max_bytes / 4 * 3;
-        has_capacity.then_some(reservation).ok_or(ResponseError::PolicyViolation)
+        check_capacity(added_bytes).await.map(|()| reservation)
     }
 }

@@ -21,6 +21,8 @@ const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(2);
 pub struct SendOrigin {
     pub connection_id: u64,
     pub min_send_instant: Instant,
+    /// The sender has closed the connection, so it no longer waits for the response.
+    pub is_abandoned: bool,
 }
 
 /// A part of one group's state.
@@ -75,10 +77,10 @@ impl RequestEffects {
         }
     }
 
-    /// Without `retries_refusals`, only another deletion makes it late. See
-    /// [`crate::RequestContext::retries_refusals`].
-    pub fn for_group_deletion(key: &GroupKey, retries_refusals: bool) -> Self {
-        let checked = retries_refusals.then_some(Subject::AnyOffset);
+    /// Without `tolerates_refusal`, only another deletion makes it late. See
+    /// [`crate::RequestContext::tolerates_refusal`].
+    pub fn for_group_deletion(key: &GroupKey, tolerates_refusal: bool) -> Self {
+        let checked = tolerates_refusal.then_some(Subject::AnyOffset);
         Self::new(key, [Subject::GroupDeletion], checked, [Subject::AnyOffset])
     }
 
@@ -89,15 +91,15 @@ impl RequestEffects {
         Self::new(key, [Subject::MemberCommits(member_id)], checked, changed)
     }
 
-    /// An OffsetCommit without a generation. Without `retries_refusals`, no member's commit makes it late.
+    /// An OffsetCommit without a generation. Without `tolerates_refusal`, no member's commit makes it late.
     pub fn for_standalone_commit<'a>(
         key: &GroupKey,
         names: &[&'a str],
         partitions: impl Iterator<Item = (&'a str, i32)>,
-        retries_refusals: bool,
+        tolerates_refusal: bool,
     ) -> Self {
         let list_names = || names.iter().copied();
-        let member_offsets = list_names().filter(|_| retries_refusals).map(Subject::MemberOffsets);
+        let member_offsets = list_names().filter(|_| tolerates_refusal).map(Subject::MemberOffsets);
         Self::new(
             key,
             partitions.map(|(name, index)| Subject::Partition(name, index)),
@@ -106,16 +108,16 @@ impl RequestEffects {
         )
     }
 
-    /// Without `retries_refusals`, only another OffsetDelete makes it late.
+    /// Without `tolerates_refusal`, only another OffsetDelete makes it late.
     pub fn for_offset_deletion<'a>(
         key: &GroupKey,
         names: &[&'a str],
         partitions: impl Iterator<Item = (&'a str, i32)>,
-        retries_refusals: bool,
+        tolerates_refusal: bool,
     ) -> Self {
-        let commit = Self::for_standalone_commit(key, names, partitions, retries_refusals);
+        let commit = Self::for_standalone_commit(key, names, partitions, tolerates_refusal);
         let mut effects = Self::new(key, [Subject::OffsetDeletion], [], []);
-        effects.checked.extend(commit.checked.into_iter().filter(|_| retries_refusals));
+        effects.checked.extend(commit.checked.into_iter().filter(|_| tolerates_refusal));
         effects.changed.extend(commit.changed);
         effects
     }
@@ -125,6 +127,14 @@ impl RequestEffects {
         let member = (!member_id.is_empty()).then_some(Subject::Member(member_id));
         let instance = instance.map(|(scope, instance_id)| Subject::Instance(scope, instance_id));
         Self::new(key, member.into_iter().chain(instance), [], [])
+    }
+
+    /// A LeaveGroup that names static members by their instance IDs alone.
+    pub fn for_instance_removal<'a>(
+        key: &GroupKey,
+        instances: impl Iterator<Item = (Scope, &'a str)>,
+    ) -> Self {
+        Self::new(key, [], instances.map(|(scope, id)| Subject::Instance(scope, id)), [])
     }
 
     /// A join under the consumer protocol, after which the member's epochs can repeat. Without a
@@ -203,7 +213,7 @@ impl RequestHistory {
         effects: &RequestEffects,
         term_start: Instant,
     ) -> KafkaResult<()> {
-        let SendOrigin { connection_id, min_send_instant } = origin;
+        let SendOrigin { connection_id, min_send_instant, is_abandoned } = origin;
         let refusal_hash = compute_hash((&effects.checked, connection_id));
         let mut tables = self.0.lock();
         let now = Instant::now();
@@ -220,7 +230,7 @@ impl RequestHistory {
         let is_confirmed = tables[0].find_entry(refusal_hash).is_some_and(|refusal| {
             refusal.time <= min_send_instant && now - refusal.time < CONFIRMATION_TIMEOUT
         });
-        if is_late && !is_confirmed {
+        if is_late && (is_abandoned || !is_confirmed) {
             tables[0].insert_entry(refusal_hash, connection_id, now);
             return Err(ResponseError::CoordinatorLoadInProgress);
         }

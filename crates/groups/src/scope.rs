@@ -1,7 +1,7 @@
 //! Keeps consumers of forks out of the rebalances and the offsets of a production group that has
 //! the same group ID.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use kafka_protocol::ResponseError;
 use tokio::time::Instant;
@@ -140,6 +140,25 @@ pub fn revoke_production_forks(
     }
     table.update_group(key, Scope::Primary, |group| group.classic.start_rebalance(now));
     Err(ResponseError::CoordinatorLoadInProgress)
+}
+
+/// Whether a classic member of a fork's scope in production's namespace consumes one of `topics` under
+/// its dropped fork's name. It does until its next heartbeat evicts it.
+pub fn has_outdated_fork_consumer(
+    key: &GroupKey,
+    scopes: GroupScopes<'_>,
+    scope: Scope,
+    topics: &[(&str, Resolution)],
+) -> bool {
+    if !key.is_production() || scope != Scope::Primary {
+        return false;
+    }
+    let topics = topics.iter().filter_map(|(name, topic)| Some((*name, topic.ok()??)));
+    let ids = BTreeMap::from_iter(topics.filter(|(_, t)| !t.is_fork).map(|(name, t)| (name, t.id)));
+    (scopes.list_active().filter(|(scope, _)| matches!(scope, Scope::Fork(_))))
+        .flat_map(|(_, group)| group.classic.list_members())
+        .flat_map(|member| member.list_bound_logs())
+        .any(|(name, log_id)| ids.get(name).is_some_and(|&id| id > log_id))
 }
 
 /// Checks that a sender whose member ID belongs to `scope` may commit offsets of `topic`. A simple

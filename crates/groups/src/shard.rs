@@ -11,18 +11,20 @@ use futures::{FutureExt, TryFutureExt};
 use kafka_protocol::ResponseError;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, OnceCell};
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::classic::ClassicGroup;
 use crate::request_history::{RequestEffects, RequestHistory};
 use crate::stored_group::Header;
-use crate::table::{GroupTable, ScopeWrite};
+use crate::table::{GroupTable, PendingWrite, ScopeWrite};
 use crate::{
-    ConsumerSettings, GroupBackend, GroupCommand, GroupKey, GroupStore, KafkaResult, SendOrigin,
-    StoredGroup, list_stored_groups,
+    ConsumerSettings, GroupBackend, GroupCommand, GroupKey, GroupStore, KafkaResult, Permit,
+    SendOrigin, StoredGroup, list_stored_groups,
 };
 
 const LOAD_RETRY_DELAY: Duration = Duration::from_millis(100);
+/// A member sends no heartbeat while its commit waits, so this is well below usual session timeouts.
+const COMMIT_ADMISSION_TIMEOUT: Duration = Duration::from_secs(2);
 /// Kafka's default `offsets.retention.check.interval.ms`.
 const EXPIRY_CHECK_INTERVAL: Duration = Duration::from_secs(600);
 
@@ -96,8 +98,13 @@ impl<B: GroupBackend> Shard<B> {
                     }
                     for ((scope, member_id), record) in stored.consumers.clone() {
                         table.index_consumer(&key, &member_id, scope);
+                        let silence_ms =
+                            stored.silences.get(&scope).and_then(|s| s.get(&member_id));
+                        let silence = Duration::from_millis((*silence_ms.unwrap_or(&0)).into());
                         table.update_group(&key, scope, |group| {
-                            group.consumer.restore_member(member_id, record, settings, now);
+                            group
+                                .consumer
+                                .restore_member(member_id, record, silence, settings, now);
                         });
                     }
                 }
@@ -122,6 +129,11 @@ impl<B: GroupBackend> Shard<B> {
         let result = access(table, now);
         for (write, command) in table.take_writes() {
             self.start_write(write, command);
+        }
+        for write in table.take_pending_writes() {
+            self.dependencies
+                .environment
+                .spawn(self.dependencies.pool, self.clone().admit_write(write));
         }
         if let Some(deadline) = table.get_next_deadline()
             && previous_deadline.is_none_or(|previous| deadline < previous)
@@ -181,6 +193,43 @@ impl<B: GroupBackend> Shard<B> {
     pub fn commit_command(&self, command: GroupCommand) -> BoxFuture<'static, KafkaResult<()>> {
         self.command_enqueued.notify_one();
         self.dependencies.backend.commit_command(self.id, self.term, command).err_into().boxed()
+    }
+
+    /// Waits until a fork-class commit of `byte_count` bytes may be enqueued.
+    pub async fn admit_commit(&self, key: &GroupKey, byte_count: usize) -> KafkaResult<Permit> {
+        let admission = self.dependencies.backend.admit_write(self.id, &key.namespace, byte_count);
+        let result = timeout(COMMIT_ADMISSION_TIMEOUT, admission).await;
+        result.map_err(|_| ResponseError::CoordinatorLoadInProgress)
+    }
+
+    /// Like [`Self::commit_command`]. It holds `permit` until the command ends, also if the result is dropped.
+    pub fn commit_with_permit(
+        &self,
+        command: GroupCommand,
+        permit: Option<Permit>,
+    ) -> BoxFuture<'static, KafkaResult<()>> {
+        let commit = self.commit_command(command);
+        let Some(permit) = permit else { return commit };
+        let commit = commit.shared();
+        let release = commit.clone().map(|_| drop(permit));
+        self.dependencies.environment.spawn(self.dependencies.pool, release);
+        commit.boxed()
+    }
+
+    fn admit_write(self: Arc<Self>, mut write: PendingWrite) -> BoxFuture<'static, ()> {
+        Box::pin(async move {
+            let backend = &self.dependencies.backend;
+            let permit = tokio::select! {
+                biased;
+                () = write.cancellation.closed() => return,
+                permit = backend.admit_write(self.id, &write.key.namespace, write.byte_count) => permit,
+            };
+            // This fails only after `close`.
+            let _ = self.lock_table(|table, _| {
+                table.start_admitted_write(&write, permit);
+                Ok(())
+            });
+        })
     }
 
     fn start_write(self: &Arc<Self>, write: ScopeWrite, command: GroupCommand) {

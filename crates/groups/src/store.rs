@@ -10,11 +10,11 @@ use crate::offset_table::OffsetTable;
 use crate::stored_group::{EntryId, Header};
 use crate::{
     CommittedOffset, ConsumerChanges, GroupCommand, GroupKey, Membership, PartitionId, Scope,
-    StoredGroup,
+    Silences, StoredGroup,
 };
 
 /// Kafka's default `offsets.retention.minutes`.
-const OFFSET_RETENTION_MS: i64 = 7 * 24 * 60 * 60 * 1000;
+pub(crate) const OFFSET_RETENTION_MS: i64 = 7 * 24 * 60 * 60 * 1000;
 /// Bounds the time for which [`GroupCommand::ExpireGroups`] occupies the apply thread.
 const MAX_EXPIRED_GROUPS_PER_COMMAND: usize = 64;
 /// Bounds the time of a checkpoint's start, and of one page of a listing.
@@ -65,7 +65,19 @@ impl GroupStore {
             GroupCommand::DeleteGroup { key } => self.delete_group(&key),
             GroupCommand::ExpireGroups => self.expire_groups(now_ms),
             GroupCommand::StoreConsumers { key, scope, changes } => {
-                self.store_consumers(&key, scope, changes, now_ms);
+                self.store_consumers(&key, scope, changes, Silences::new(), now_ms);
+            }
+            GroupCommand::CommitRetainedOffsets { key, offsets, retention_ms } => {
+                let since_ms =
+                    now_ms.saturating_add(retention_ms.saturating_sub(OFFSET_RETENTION_MS));
+                self.mark_changed(&key);
+                self.update_group(&key, |group| {
+                    group.header.idle_since_ms = group.header.idle_since_ms.max(since_ms);
+                });
+                self.commit_offsets(&key, offsets, now_ms);
+            }
+            GroupCommand::StoreConsumersWithSilences { key, scope, changes, silences } => {
+                self.store_consumers(&key, scope, changes, silences, now_ms);
             }
         }
     }
@@ -106,6 +118,10 @@ impl GroupStore {
             EntryId::Consumer(id) => {
                 let record = postcard::from_bytes(&value)?;
                 self.update_group(&key, |group| group.consumers.insert(id, record));
+            }
+            EntryId::Silences(scope) => {
+                let silences = postcard::from_bytes(&value)?;
+                self.update_group(&key, |group| group.silences.insert(scope, silences));
             }
         }
         Ok(())
@@ -270,6 +286,7 @@ impl GroupStore {
         key: &GroupKey,
         scope: Scope,
         changes: ConsumerChanges,
+        mut silences: Silences,
         now_ms: i64,
     ) {
         self.mark_changed(key);
@@ -280,6 +297,12 @@ impl GroupStore {
                     None => group.consumers.remove(&(scope, member_id)),
                 };
             }
+            silences
+                .retain(|member_id, _| group.consumers.contains_key(&(scope, member_id.clone())));
+            match silences.is_empty() {
+                true => group.silences.remove(&scope),
+                false => group.silences.insert(scope, silences),
+            };
             let idle_since_ms = group.header.idle_since_ms.max(now_ms);
             let protocol_type = PROTOCOL_TYPE.to_owned();
             group.header = Header { protocol_type, uses_consumer_protocol: true, idle_since_ms };
@@ -290,7 +313,7 @@ impl GroupStore {
     fn delete_group(&mut self, key: &GroupKey) {
         self.mark_changed(key);
         let topic_ids = self.update_group(key, |group| {
-            (group.memberships, group.consumers) = Default::default();
+            (group.memberships, group.consumers, group.silences) = Default::default();
             BTreeSet::from_iter(group.offsets.iter_topic_ids())
         });
         for topic_id in topic_ids {

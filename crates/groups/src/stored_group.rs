@@ -7,7 +7,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::offset_table::OffsetTable;
-use crate::{ConsumerRecord, GroupKey, Membership, PartitionId, Scope};
+use crate::{ConsumerRecord, GroupKey, Membership, PartitionId, Scope, Silences};
 
 /// The scope and the member ID of a member that uses the consumer protocol.
 type ConsumerId = (Scope, String);
@@ -19,6 +19,7 @@ pub(crate) enum EntryId {
     Membership(Scope),
     Offset(PartitionId),
     Consumer(ConsumerId),
+    Silences(Scope),
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -27,7 +28,8 @@ pub(crate) struct Header {
     pub protocol_type: String,
     /// Whether the latest member used the consumer protocol.
     pub uses_consumer_protocol: bool,
-    /// When the group lost its last member or, if later, last committed without members.
+    /// When the group lost its last member or, if later, last committed without members. A commit
+    /// with a longer retention than the default sets it later by the difference.
     pub idle_since_ms: i64,
 }
 
@@ -36,6 +38,8 @@ pub struct StoredGroup {
     pub(crate) header: Header,
     pub(crate) memberships: BTreeMap<Scope, Arc<Membership>>,
     pub(crate) consumers: BTreeMap<ConsumerId, Arc<ConsumerRecord>>,
+    /// No value is empty.
+    pub(crate) silences: BTreeMap<Scope, Silences>,
     pub(crate) offsets: OffsetTable,
 }
 
@@ -66,6 +70,7 @@ impl StoredGroup {
                 self.offsets.get_offset(*partition).as_ref().map(encode_value)
             }
             EntryId::Consumer(id) => self.consumers.get(id).map(encode_value),
+            EntryId::Silences(scope) => self.silences.get(scope).map(encode_value),
         }
     }
 
@@ -78,6 +83,7 @@ impl StoredGroup {
             )
             .chain(self.offsets.iter_differences(&other.offsets).map(EntryId::Offset))
             .chain(iter_different_keys(&self.consumers, &other.consumers).map(EntryId::Consumer))
+            .chain(iter_different_keys(&self.silences, &other.silences).map(EntryId::Silences))
     }
 
     /// The checkpoint entries that turn `previous` into this group. `None` deletes a key.

@@ -3,12 +3,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use kafka_protocol::ResponseError;
+use tokio::sync::oneshot;
 use tokio::time::Instant;
 
 use crate::consumer::Consumer;
 use crate::group::Group;
 use crate::limits::{MAX_SCOPES_PER_SHARD, MAX_SCOPES_PER_SHARD_FOR_FORKS};
-use crate::{GroupBackend, GroupCommand, GroupKey, KafkaResult, Scope};
+use crate::quota::is_within_share;
+use crate::{GroupBackend, GroupCommand, GroupKey, KafkaResult, Permit, Scope};
 
 struct Entry {
     group: Group,
@@ -17,6 +19,25 @@ struct Entry {
     latest_write_id: u64,
     /// Its part of `fork_class_bytes`.
     charged_bytes: usize,
+    /// Set while its next write waits for admission. Dropping it cancels the wait.
+    admission: Option<oneshot::Receiver<()>>,
+}
+
+/// What one namespace uses of the table's limits.
+#[derive(Clone, Copy, Default)]
+struct Usage {
+    scope_count: usize,
+    fork_class_bytes: usize,
+}
+
+/// A write of a fork-class scope that must be admitted, and then passed to
+/// [`GroupTable::start_admitted_write`]. It includes the changes that are made meanwhile.
+pub struct PendingWrite {
+    pub key: GroupKey,
+    pub scope: Scope,
+    pub byte_count: usize,
+    /// Closes if the write is no longer needed.
+    pub cancellation: oneshot::Sender<()>,
 }
 
 /// Identifies a command that must be replicated, and then reported to [`GroupTable::finish_write`].
@@ -25,6 +46,7 @@ pub struct ScopeWrite {
     scope: Scope,
     /// `None` under the consumer protocol, whose writes do not overlap.
     classic_write_id: Option<u64>,
+    _permit: Option<Permit>,
 }
 
 /// A view of the scopes of one group that have members.
@@ -55,11 +77,14 @@ pub struct GroupTable {
     scope_count: usize,
     /// What the quota charges for members.
     fork_class_bytes: usize,
+    /// Of the namespaces with a scope.
+    usages: BTreeMap<String, Usage>,
     /// Under the consumer protocol the client chooses its member ID, which so cannot name a scope.
     /// An entry stays until the member's removal is written.
     consumer_scopes: BTreeMap<(GroupKey, String), Scope>,
     deadlines: BTreeSet<(Instant, GroupKey, Scope)>,
     writes: Vec<(ScopeWrite, GroupCommand)>,
+    pending_writes: Vec<PendingWrite>,
     latest_write_id: u64,
 }
 
@@ -96,7 +121,9 @@ impl GroupTable {
             Scope::Primary => MAX_SCOPES_PER_SHARD,
             Scope::Fork(_) | Scope::Unresolved => MAX_SCOPES_PER_SHARD_FOR_FORKS,
         };
-        let has_capacity = self.scope_count < limit || self.get_entry(key, scope).is_some();
+        let scope_counts = (self.scope_count, self.get_usage(key).scope_count);
+        let has_capacity =
+            self.get_entry(key, scope).is_some() || is_within_limit(key, limit, scope_counts, 1);
         has_capacity.then_some(()).ok_or(ResponseError::GroupMaxSizeReached)
     }
 
@@ -115,8 +142,9 @@ impl GroupTable {
         let empty_group = Group::default();
         let group = self.get_entry(key, scope).map_or(&empty_group, |entry| &entry.group);
         let added_bytes = count_added_bytes(group);
+        let used_bytes = (self.fork_class_bytes, self.get_usage(key).fork_class_bytes);
         let has_capacity = added_bytes == 0
-            || self.fork_class_bytes + added_bytes <= backend.get_quota().member_bytes;
+            || is_within_limit(key, backend.get_quota().member_bytes, used_bytes, added_bytes);
         has_capacity.then_some(()).ok_or(ResponseError::GroupMaxSizeReached)
     }
 
@@ -128,43 +156,89 @@ impl GroupTable {
         scope: Scope,
         update: impl FnOnce(&mut Group) -> T,
     ) -> T {
+        self.update_entry(key, scope, None, update)
+    }
+
+    pub fn start_admitted_write(&mut self, write: &PendingWrite, permit: Permit) {
+        if !write.cancellation.is_closed() {
+            self.update_entry(&write.key, write.scope, Some(permit), |_| ());
+        }
+    }
+
+    /// `permit` admits the scope's next write.
+    fn update_entry<T>(
+        &mut self,
+        key: &GroupKey,
+        scope: Scope,
+        mut permit: Option<Permit>,
+        update: impl FnOnce(&mut Group) -> T,
+    ) -> T {
+        let usage = match self.usages.get_mut(&key.namespace) {
+            Some(usage) => usage,
+            None => self.usages.entry(key.namespace.clone()).or_default(),
+        };
         let scopes = match self.groups.get_mut(key) {
             Some(scopes) => scopes,
             None => self.groups.entry(key.clone()).or_default(),
         };
         let entry = scopes.entry(scope).or_insert_with(|| {
             self.scope_count += 1;
+            usage.scope_count += 1;
             Entry {
                 group: Group::default(),
                 indexed_deadline: None,
                 latest_write_id: 0,
                 charged_bytes: 0,
+                admission: None,
             }
         });
         let result = update(&mut entry.group);
         if key.is_fork_class(scope) {
-            self.fork_class_bytes -= entry.charged_bytes;
-            entry.charged_bytes = entry.group.count_bytes();
-            self.fork_class_bytes += entry.charged_bytes;
+            let new_bytes = entry.group.count_bytes();
+            let old_bytes = std::mem::replace(&mut entry.charged_bytes, new_bytes);
+            for total_bytes in [&mut self.fork_class_bytes, &mut usage.fork_class_bytes] {
+                *total_bytes = *total_bytes + new_bytes - old_bytes;
+            }
         }
 
-        let create_write =
-            |classic_write_id| ScopeWrite { key: key.clone(), scope, classic_write_id };
-        if entry.group.classic.start_write() {
+        // The removal of the last member is small, and must precede a deletion of the group.
+        let is_admitted =
+            permit.is_some() || !key.is_fork_class(scope) || !entry.group.has_members();
+        if is_admitted {
+            entry.admission = None;
+        } else if entry.admission.is_none()
+            && let Some(byte_count) = entry.group.measure_next_write()
+        {
+            let (cancellation, admission) = oneshot::channel();
+            entry.admission = Some(admission);
+            let key = key.clone();
+            self.pending_writes.push(PendingWrite { key, scope, byte_count, cancellation });
+        }
+        let mut create_write = |classic_write_id| ScopeWrite {
+            key: key.clone(),
+            scope,
+            classic_write_id,
+            _permit: permit.take(),
+        };
+        if is_admitted && entry.group.classic.start_write() {
             self.latest_write_id += 1;
             entry.latest_write_id = self.latest_write_id;
             let membership = entry.group.classic.build_membership();
             let command = GroupCommand::StoreMembership { key: key.clone(), scope, membership };
             self.writes.push((create_write(Some(self.latest_write_id)), command));
         }
-        if let Some(changes) = entry.group.consumer.start_write() {
+        if is_admitted && let Some((changes, silences)) = entry.group.consumer.start_write() {
             for (member_id, _) in changes.iter().filter(|(_, record)| record.is_none()) {
                 let index_key = (key.clone(), member_id.clone());
                 if self.consumer_scopes.get(&index_key) == Some(&scope) {
                     self.consumer_scopes.remove(&index_key);
                 }
             }
-            let command = GroupCommand::StoreConsumers { key: key.clone(), scope, changes };
+            let key = key.clone();
+            let command = match silences.is_empty() {
+                true => GroupCommand::StoreConsumers { key, scope, changes },
+                false => GroupCommand::StoreConsumersWithSilences { key, scope, changes, silences },
+            };
             self.writes.push((create_write(None), command));
         }
 
@@ -180,6 +254,10 @@ impl GroupTable {
         if entry.group.is_unused() {
             scopes.remove(&scope);
             self.scope_count -= 1;
+            usage.scope_count -= 1;
+            if usage.scope_count == 0 {
+                self.usages.remove(&key.namespace);
+            }
             if scopes.is_empty() {
                 self.groups.remove(key);
             }
@@ -189,6 +267,10 @@ impl GroupTable {
 
     pub fn take_writes(&mut self) -> Vec<(ScopeWrite, GroupCommand)> {
         std::mem::take(&mut self.writes)
+    }
+
+    pub fn take_pending_writes(&mut self) -> Vec<PendingWrite> {
+        std::mem::take(&mut self.pending_writes)
     }
 
     pub fn finish_write(&mut self, write: &ScopeWrite, result: KafkaResult<()>, now: Instant) {
@@ -216,7 +298,24 @@ impl GroupTable {
         }
     }
 
+    fn get_usage(&self, key: &GroupKey) -> Usage {
+        self.usages.get(&key.namespace).copied().unwrap_or_default()
+    }
+
     fn get_entry(&self, key: &GroupKey, scope: Scope) -> Option<&Entry> {
         self.groups.get(key)?.get(&scope)
+    }
+}
+
+/// Production's namespace has a table of its own, and so no share. See [`is_within_share`].
+fn is_within_limit(
+    key: &GroupKey,
+    limit: usize,
+    used: (usize, usize),
+    added_amount: usize,
+) -> bool {
+    match key.is_production() {
+        true => used.0 + added_amount <= limit,
+        false => is_within_share(limit, used, added_amount),
     }
 }

@@ -57,7 +57,16 @@ fn generate_command() -> impl Strategy<Value = GroupCommand> {
                 5 | 6 => {
                     let changes =
                         vec![(format!("member-{topic_id}"), (kind == 5).then(Arc::default))];
-                    GroupCommand::StoreConsumers { key, scope, changes }
+                    let silences = [(format!("member-{index}"), 7000)].into();
+                    match offset % 2 {
+                        0 => GroupCommand::StoreConsumers { key, scope, changes },
+                        _ => GroupCommand::StoreConsumersWithSilences {
+                            key,
+                            scope,
+                            changes,
+                            silences,
+                        },
+                    }
                 }
                 _ => create_commit(key, topic_id, index, offset),
             }

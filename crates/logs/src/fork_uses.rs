@@ -4,7 +4,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::Duration;
 
 use forklog_cluster::Cluster;
@@ -18,6 +18,8 @@ const MIN_REPORTED_DURATION: Duration = Duration::from_secs(1);
 const MAX_PENDING_USE_COUNT: usize = 32_768;
 /// In a full report, a scope with more uses than this is reported as a whole.
 const MAX_SCOPE_USE_COUNT: usize = 1024;
+/// A request that uses at most this many forks is always reported exactly.
+const MAX_UNCOUNTED_USE_COUNT: usize = 8;
 /// No stored name is longer.
 const MAX_NAME_LENGTH: usize = 512;
 
@@ -96,24 +98,46 @@ impl Drop for UseGuard {
 }
 
 /// Its methods take no lock and wake no task, so any thread can call them.
-pub struct UseTracker(mpsc::UnboundedSender<Arc<TrackedUse>>);
+pub struct UseTracker {
+    sender: mpsc::UnboundedSender<Arc<TrackedUse>>,
+    /// What [`Self::record_uses`] has queued since the last report.
+    bulk_use_count: Arc<AtomicUsize>,
+}
 
 impl UseTracker {
     pub fn new() -> (Self, UseReporter) {
         let (sender, receiver) = mpsc::unbounded_channel();
         let (active_uses, pending_uses) = Default::default();
-        (Self(sender), UseReporter { receiver, active_uses, pending_uses, clock_ms: 0 })
+        let bulk_use_count = Arc::<AtomicUsize>::default();
+        let tracker = Self { sender, bulk_use_count: bulk_use_count.clone() };
+        (tracker, UseReporter { receiver, bulk_use_count, active_uses, pending_uses, clock_ms: 0 })
     }
 
     fn add_use(&self, fork_use: ForkUse, due_time: Instant) -> UseGuard {
         let tracked = Arc::new(TrackedUse { fork_use, due_time, is_cancelled: false.into() });
-        let _ = self.0.send(tracked.clone());
+        let _ = self.sender.send(tracked.clone());
         UseGuard(tracked)
     }
 
     /// Reports `fork_use` at least once, and for as long as the result is held.
     pub fn record_use(&self, fork_use: ForkUse) -> UseGuard {
         self.add_use(fork_use, Instant::now())
+    }
+
+    /// Reports `uses`, which all have `scope`, or the whole scope if they would overfill the next report.
+    pub fn record_uses(&self, scope: ForkScope, uses: impl Iterator<Item = ForkUse>) {
+        let count = uses.size_hint().1.unwrap_or(usize::MAX);
+        let add_count = |total: usize| {
+            Some(total.saturating_add(count)).filter(|&total| total <= MAX_PENDING_USE_COUNT)
+        };
+        let order = Ordering::Relaxed;
+        if count <= MAX_UNCOUNTED_USE_COUNT
+            || self.bulk_use_count.fetch_update(order, order, add_count).is_ok()
+        {
+            uses.for_each(|fork_use| drop(self.record_use(fork_use)));
+        } else {
+            self.record_use(create_use_of_scope(scope));
+        }
     }
 
     /// Hold the result during a request that also resolves the fork, in case that it takes long.
@@ -125,6 +149,7 @@ impl UseTracker {
 
 pub struct UseReporter {
     receiver: mpsc::UnboundedReceiver<Arc<TrackedUse>>,
+    bulk_use_count: Arc<AtomicUsize>,
     active_uses: Vec<Arc<TrackedUse>>,
     /// No acknowledged report has these.
     pending_uses: PendingUses,
@@ -134,6 +159,7 @@ pub struct UseReporter {
 
 impl UseReporter {
     fn collect_uses(&mut self) {
+        self.bulk_use_count.store(0, Ordering::Relaxed);
         let (now, queued_count) = (Instant::now(), self.receiver.len());
         self.active_uses.extend((0..queued_count).map_while(|_| self.receiver.try_recv().ok()));
         self.active_uses.retain(|tracked| {
@@ -188,6 +214,23 @@ mod tests {
         pending.insert_use(&create_use(1, 1));
         let merged_use = create_use_of_scope(ForkScope::Branch(2));
         assert!(pending.uses == [create_use(0, 1), create_use(1, 1), merged_use].into());
+    }
+
+    #[test]
+    fn wide_requests_queue_at_most_one_report_of_uses() {
+        let (tracker, mut reporter) = UseTracker::new();
+        let record_uses = |count, branch_id| {
+            let uses = (0..count).map(|id| create_use(id, branch_id));
+            tracker.record_uses(ForkScope::Branch(branch_id as u64), uses);
+        };
+        (0..100).for_each(|_| record_uses(1024, 1));
+        record_uses(1, 2);
+        assert_eq!(reporter.receiver.len(), MAX_PENDING_USE_COUNT + (100 - 32) + 1);
+        reporter.collect_uses();
+        assert!(reporter.pending_uses.uses.contains(&create_use_of_scope(ForkScope::Branch(1))));
+        assert!(reporter.pending_uses.uses.contains(&create_use(0, 2)));
+        record_uses(1024, 1);
+        assert_eq!(reporter.receiver.len(), 1024);
     }
 
     #[test]

@@ -76,6 +76,10 @@ impl GroupStorage for ReplayServices {
 
     fn read_local(&self, _: TrafficClass, _: ShardId, _: GroupRead) {}
 
+    fn is_backlogged(&self, _: ShardId, _: bool) -> BoxFuture<'static, bool> {
+        Box::pin(async { false })
+    }
+
     fn commit_command(
         &self,
         _: TrafficClass,

@@ -97,6 +97,10 @@ impl GroupStorage for StorageServices {
         });
     }
 
+    fn is_backlogged(&self, shard_id: ShardId, is_small: bool) -> BoxFuture<'static, bool> {
+        Box::pin(self.shards.is_backlogged_for_forks(shard_id, is_small))
+    }
+
     fn commit_command(
         &self,
         class: TrafficClass,

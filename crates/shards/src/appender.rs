@@ -27,6 +27,24 @@ use crate::tail_meter::TailAppend;
 
 /// The share of the write cache that unflushed entries may take before appends of a class wait.
 const MAX_UNFLUSHED_PERCENT: [u64; 2] = [120, 70];
+/// The same for small fork-class entries that do not append.
+const MAX_UNFLUSHED_PERCENT_FOR_SMALL_ENTRIES: u64 = 95;
+
+impl ShardService {
+    /// Whether a fork-class entry that does not pass [`propose_entry`] must wait.
+    pub fn is_backlogged_for_forks(
+        &self,
+        shard_id: ShardId,
+        is_small: bool,
+    ) -> impl Future<Output = bool> + use<> {
+        let percent = match is_small {
+            true => MAX_UNFLUSHED_PERCENT_FOR_SMALL_ENTRIES,
+            false => MAX_UNFLUSHED_PERCENT[TrafficClass::Fork as usize],
+        };
+        let priority = TrafficClass::Fork.get_priority();
+        self.host.call(priority, move |replicas| replicas.is_backlogged(shard_id, percent))
+    }
+}
 
 /// Runs on the replication thread. The entry is one that appends.
 pub(crate) fn propose_entry(

@@ -1,6 +1,5 @@
 //! JoinGroup: admits a member and decides whether that requires a rebalance.
 
-use std::sync::Weak;
 use std::time::Duration;
 
 use kafka_protocol::ResponseError;
@@ -10,13 +9,13 @@ use tokio::time::Instant;
 use super::{ClassicGroup, Member, MemberIdentity, State, WriteState};
 use crate::consumer_protocol::{Subscription, has_owned_partitions};
 use crate::limits::{MAX_MEMBERS_PER_SCOPE, MAX_SCOPE_BYTES};
-use crate::{ConnectionLogs, HeldReply, KafkaResult, MemberRecord};
+use crate::{HeldReply, KafkaResult, MemberRecord, Scope};
 
 /// A client that will use its new member ID sends it within one round trip.
 const PENDING_MEMBER_WAIT: Duration = Duration::from_secs(1);
 
 pub struct JoinParameters {
-    pub connection: Weak<ConnectionLogs>,
+    pub connection_id: u64,
     /// `member_id` is the request's or, if `is_first_join`, a newly generated one.
     pub record: MemberRecord,
     /// Whether the request had no member ID.
@@ -38,7 +37,7 @@ impl ClassicGroup {
         if join.is_first_join && join.record.instance_id.is_none() {
             // The client has given up the member ID for which it still committed.
             self.evict_members(now, |member| {
-                member.is_unconfirmed && member.commit_connection.ptr_eq(&join.connection)
+                member.is_unconfirmed && member.commit_connection_id == Some(join.connection_id)
             });
         }
         let previous_id = self.identify_joining_member(&join)?;
@@ -127,7 +126,13 @@ impl ClassicGroup {
         let member_id = &join.record.member_id;
         let instance_id = join.record.instance_id.as_deref();
         if join.is_first_join {
-            let replaced_member = instance_id.and_then(|id| self.find_static_member(id));
+            // Missing names can become forks whose consumers have separate scopes.
+            let is_unresolved = Scope::from_member_id(member_id) == Scope::Unresolved;
+            let replaced_member = self.list_members().find(|member| {
+                instance_id.is_some()
+                    && member.record.instance_id.as_deref() == instance_id
+                    && (!is_unresolved || member.subscription == join.subscription)
+            });
             Ok(replaced_member.map(|member| member.record.member_id.clone()))
         } else if instance_id.is_none() && self.pending_member_ids.contains_key(member_id) {
             Ok(None)

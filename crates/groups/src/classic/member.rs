@@ -1,7 +1,6 @@
 //! One member: its replicated record, its session and its held replies.
 
 use std::collections::BTreeMap;
-use std::sync::Weak;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -11,7 +10,7 @@ use tokio::sync::oneshot;
 use tokio::time::Instant;
 
 use crate::consumer_protocol::Subscription;
-use crate::{ConnectionLogs, HeldReply, KafkaResult, MemberRecord};
+use crate::{HeldReply, KafkaResult, MemberRecord};
 
 /// No topic or fork has this ID.
 const NO_LOG_ID: u64 = 0;
@@ -54,7 +53,7 @@ pub struct Member {
     /// Whether the member was restored from the store and has only committed offsets since.
     pub(super) is_unconfirmed: bool,
     /// The connection of those commits.
-    pub(super) commit_connection: Weak<ConnectionLogs>,
+    pub(super) commit_connection_id: Option<u64>,
 }
 
 impl Member {
@@ -63,7 +62,8 @@ impl Member {
         subscription: Option<Subscription>,
         now: Instant,
     ) -> Self {
-        let log_indexes = BTreeMap::from_iter(subscription.iter().flatten().cloned().zip(0..));
+        let log_indexes =
+            BTreeMap::from_iter(subscription.as_deref().into_iter().flatten().cloned().zip(0..));
         if record.log_ids.len() <= log_indexes.len() {
             record.log_ids.splice(..0, vec![NO_LOG_ID; log_indexes.len() + 1]);
         }
@@ -77,7 +77,7 @@ impl Member {
             deferred_join_response: None,
             is_sync_pending: false,
             is_unconfirmed: false,
-            commit_connection: Weak::new(),
+            commit_connection_id: None,
         }
     }
 
@@ -127,6 +127,15 @@ impl Member {
         let timeout = Duration::from_millis(self.record.session_timeout_ms.into());
         let is_waiting = self.join_slot.is_held() || self.sync_slot.is_held();
         (!is_waiting).then(|| self.last_contact + timeout)
+    }
+
+    /// The session timeout that a new coordinator should give it. It is the whole one unless the member
+    /// has missed a heartbeat, which clients send at least three times in a session.
+    pub(super) fn compute_stored_timeout_ms(&self, now: Instant) -> u32 {
+        let timeout_ms = self.record.session_timeout_ms;
+        let remaining_ms = self.get_session_deadline().map(|end| (end - now).as_millis() as u32);
+        let is_silent = |ms: &u32| self.is_unconfirmed || *ms < timeout_ms - timeout_ms / 3;
+        remaining_ms.filter(is_silent).unwrap_or(timeout_ms)
     }
 
     pub(super) fn reply_to_join(&mut self, reply: KafkaResult<JoinGroupResponse>, now: Instant) {

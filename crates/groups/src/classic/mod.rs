@@ -24,7 +24,7 @@ pub use member::Member;
 
 use crate::consumer_protocol::{Assignment, parse_subscription};
 use crate::limits::MEMBER_BYTES;
-use crate::{ConnectionLogs, KafkaResult, Membership};
+use crate::{KafkaResult, MemberRecord, Membership, Scope};
 
 const WRITE_RETRY_DELAY: Duration = Duration::from_secs(1);
 
@@ -73,6 +73,8 @@ pub struct ClassicGroup {
     pending_wait_end: Option<Instant>,
     /// Members that have not sent SyncGroup by then are removed.
     sync_deadline: Option<Instant>,
+    /// While members are collected, their remaining sessions are compared with the stored ones then.
+    session_check_time: Option<Instant>,
     write_state: WriteState,
     /// What a new coordinator would restore.
     stored_membership: Option<Arc<Membership>>,
@@ -193,7 +195,7 @@ impl ClassicGroup {
     /// when consumers commit the partitions that they are about to lose.
     pub fn handle_commit(
         &mut self,
-        connection: &Arc<ConnectionLogs>,
+        connection_id: u64,
         identity: MemberIdentity<'_>,
         generation: i32,
         now: Instant,
@@ -201,7 +203,7 @@ impl ClassicGroup {
         let member = self.authenticate_member(identity, generation)?;
         // librdkafka retries its commits under a member ID that it has given up.
         match member.is_unconfirmed {
-            true => member.commit_connection = Arc::downgrade(connection),
+            true => member.commit_connection_id = Some(connection_id),
             false => member.renew_session(now),
         }
         match self.state {
@@ -232,7 +234,10 @@ impl ClassicGroup {
     pub fn get_next_deadline(&self) -> Option<Instant> {
         let join_deadline = match self.state {
             State::PreparingRebalance { deadline, initial_delay_end } => {
-                Some(initial_delay_end.map_or(deadline, |end| end.min(deadline)))
+                [Some(deadline), initial_delay_end, self.session_check_time]
+                    .into_iter()
+                    .flatten()
+                    .min()
             }
             _ => None,
         };
@@ -256,6 +261,9 @@ impl ClassicGroup {
             self.write_state = WriteState::Requested;
             self.shorten_stored_sessions(now);
         }
+        if self.session_check_time.take_if(|time| *time <= now).is_some() {
+            self.check_stored_sessions(now);
+        }
         self.pending_wait_end.take_if(|end| *end <= now);
         self.pending_member_ids.retain(|_, deadline| *deadline > now);
         let is_sync_expired = self.sync_deadline.take_if(|deadline| *deadline <= now).is_some();
@@ -264,6 +272,20 @@ impl ClassicGroup {
                 || member.get_session_deadline().is_some_and(|deadline| deadline <= now)
         });
         self.try_complete_join(now);
+    }
+
+    /// See [`crate::group::Group::measure_next_write`].
+    pub fn measure_next_write(&self) -> Option<usize> {
+        let measure_record = |record: &MemberRecord| {
+            record.count_bytes() + record.member_id.len() + record.assignment.len()
+        };
+        (self.write_state == WriteState::Requested).then(|| match self.state {
+            State::PreparingRebalance { .. } => {
+                let records = self.stored_membership.iter().flat_map(|stored| &stored.members);
+                records.map(measure_record).sum()
+            }
+            _ => self.list_members().map(|member| measure_record(&member.record)).sum(),
+        })
     }
 
     /// Returns whether the caller must replicate [`Self::build_membership`] and report the result of
@@ -296,6 +318,10 @@ impl ClassicGroup {
         match (self.members.get(identity.member_id), identity.instance_id) {
             (Some(_), None) => Ok(()),
             (Some(member), id) if member.record.instance_id.as_deref() == id => Ok(()),
+            // Members with different subscriptions can have one instance ID there.
+            _ if Scope::from_member_id(identity.member_id) == Scope::Unresolved => {
+                Err(ResponseError::UnknownMemberId)
+            }
             // Fencing is fatal to a client. An unconfirmed member may have been replaced by this
             // one in a rebalance that the previous coordinator did not store.
             (_, Some(id)) if self.find_static_member(id).is_some_and(|m| !m.is_unconfirmed) => {

@@ -16,6 +16,8 @@ use super::{ClassicGroup, Member, State, WriteState};
 const INITIAL_REBALANCE_DELAY: Duration = Duration::from_millis(100);
 /// Lets members that leave together share one write.
 const SESSION_WRITE_DELAY: Duration = Duration::from_millis(50);
+/// A failover extends the session of a silent member by at most this, or a tenth of its timeout.
+const MIN_SESSION_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 impl ClassicGroup {
     /// Does nothing if members are already being collected.
@@ -36,6 +38,25 @@ impl ClassicGroup {
         if self.list_members().any(|member| member.is_unconfirmed) {
             self.schedule_session_write(now);
         }
+        self.schedule_session_check(now);
+    }
+
+    fn schedule_session_check(&mut self, now: Instant) {
+        let records = self.stored_membership.iter().flat_map(|membership| &membership.members);
+        let members = records.filter_map(|record| self.members.get(&record.member_id));
+        let timeout_ms = members.map(|member| member.record.session_timeout_ms).min();
+        let interval = timeout_ms.map(|ms| Duration::from_millis((ms / 10).into()));
+        self.session_check_time = interval.map(|i| now + i.max(MIN_SESSION_CHECK_INTERVAL));
+    }
+
+    /// Stores the remaining sessions of the members that a rebalance waits for, if they have changed.
+    pub(super) fn check_stored_sessions(&mut self, now: Instant) {
+        if matches!(self.state, State::PreparingRebalance { .. }) {
+            if self.shorten_stored_sessions(now) {
+                self.write_state = WriteState::Requested;
+            }
+            self.schedule_session_check(now);
+        }
     }
 
     fn schedule_session_write(&mut self, now: Instant) {
@@ -45,15 +66,17 @@ impl ClassicGroup {
     }
 
     /// Keeps a failover during this rebalance from giving absent members another whole session.
-    pub(super) fn shorten_stored_sessions(&mut self, now: Instant) {
+    /// Returns whether a record has changed.
+    pub(super) fn shorten_stored_sessions(&mut self, now: Instant) -> bool {
         let membership = self.stored_membership.as_mut().map(Arc::make_mut);
+        let mut has_changed = false;
         for record in membership.into_iter().flat_map(|membership| &mut membership.members) {
             let member = self.members.get(&record.member_id);
-            if member.is_none_or(|member| member.is_unconfirmed) {
-                let deadline = member.and_then(Member::get_session_deadline).unwrap_or(now);
-                record.session_timeout_ms = (deadline - now).as_millis() as u32;
-            }
+            let timeout_ms = member.map_or(0, |member| member.compute_stored_timeout_ms(now));
+            has_changed |=
+                std::mem::replace(&mut record.session_timeout_ms, timeout_ms) != timeout_ms;
         }
+        has_changed
     }
 
     pub(super) fn extend_initial_delay(&mut self, now: Instant) {

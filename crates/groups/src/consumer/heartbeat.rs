@@ -9,11 +9,13 @@ use super::{
     Consumer, ConsumerGroup, ConsumerProfile, ConsumerRecord, ConsumerSettings, Partitions,
     SubscribedTopic,
 };
-use crate::KafkaResult;
 use crate::limits::{MAX_MEMBERS_PER_SCOPE, MAX_PARTITIONS_PER_SCOPE, MAX_SCOPE_BYTES};
+use crate::{KafkaResult, Scope};
 
 pub struct Heartbeat<'a> {
     pub member_id: &'a str,
+    /// The request had no member ID.
+    pub is_id_generated: bool,
     /// The client's epoch, which the caller has checked.
     pub epoch: i32,
     /// Whether the client enters this scope, which it does without partitions.
@@ -42,27 +44,36 @@ impl ConsumerGroup {
     pub fn handle_heartbeat(
         &mut self,
         heartbeat: Heartbeat<'_>,
+        scope: Scope,
         settings: ConsumerSettings,
         now: Instant,
     ) -> KafkaResult<HeartbeatOutcome> {
-        let Heartbeat { member_id, epoch, is_joining, owned_partitions, update } = heartbeat;
+        let Heartbeat { member_id, is_id_generated, epoch, is_joining, owned_partitions, update } =
+            heartbeat;
         let session_deadline = now + settings.session_timeout;
         if is_joining {
             let update = update.as_ref().ok_or(ResponseError::InvalidRequest)?;
-            self.admit_member(member_id, update, epoch, session_deadline)?;
+            self.admit_member(member_id, update, scope, epoch, session_deadline)?;
         }
         if let Some(update) = update {
             self.update_subscription(member_id, update)?;
         }
-        self.update_targets();
         let member = self.get_member_mut(member_id);
         member.session_deadline = session_deadline;
+        let was_unconfirmed = std::mem::replace(&mut member.is_unconfirmed, is_id_generated);
+        if !std::mem::take(&mut member.stored_silence).is_zero() {
+            self.writes.mark_changed(member_id);
+        }
+        self.are_targets_stale |= was_unconfirmed;
+        self.update_targets();
+        self.record_silences(settings, now);
         // A client with the previous epoch has not seen its assignment, so its report is outdated.
-        if is_joining || epoch == member.record.epoch {
+        if !is_id_generated && (is_joining || epoch == self.members[member_id].record.epoch) {
             self.reconcile_member(member_id, owned_partitions.as_ref(), epoch, now);
         }
         let member = &self.members[member_id];
-        let is_waiting = member.record.revoking.is_empty() && !member.is_reconciled();
+        let is_waiting =
+            is_id_generated || (member.record.revoking.is_empty() && !member.is_reconciled());
         Ok(HeartbeatOutcome { record: member.record.clone(), is_waiting })
     }
 
@@ -73,17 +84,28 @@ impl ConsumerGroup {
     }
 
     /// Adds a client that owns no partition and has `client_epoch`. It inherits the target of the
-    /// member that it replaces: itself after it was fenced, or a departed static member.
+    /// member that it replaces: itself after it was fenced, or a departed or unconfirmed static member.
     fn admit_member(
         &mut self,
         member_id: &str,
         update: &SubscriptionUpdate,
+        scope: Scope,
         client_epoch: i32,
         session_deadline: Instant,
     ) -> KafkaResult<()> {
-        let instance_id = update.profile.instance_id.as_deref();
-        let replaced_id = match instance_id.and_then(|id| self.find_static_member(id)) {
-            Some((id, member)) if id == member_id || member.record.has_departed => id.to_owned(),
+        let static_member = self.list_members().find(|(_, member)| {
+            let profile = &member.record.profile;
+            // Missing names can become forks whose consumers have separate scopes.
+            profile.instance_id.is_some()
+                && profile.instance_id == update.profile.instance_id
+                && (scope != Scope::Unresolved || profile.has_same_subscription(&update.profile))
+        });
+        let replaced_id = match static_member {
+            Some((id, member))
+                if id == member_id || member.record.has_departed || member.is_unconfirmed =>
+            {
+                id.to_owned()
+            }
             Some(_) => return Err(ResponseError::UnreleasedInstanceId),
             None => member_id.to_owned(),
         };

@@ -23,7 +23,7 @@ pub use record::{Assignor, ConsumerProfile, ConsumerRecord, Partitions, Subscrib
 use self::assignor::Subscriber;
 use self::writes::WriteQueue;
 use crate::limits::{ASSIGNED_PARTITION_BYTES, MEMBER_BYTES};
-use crate::{ConsumerChanges, HeldReply, KafkaResult};
+use crate::{ConsumerChanges, HeldReply, KafkaResult, PartitionId, Silences};
 
 /// The consumer protocol leaves these to the broker.
 #[derive(Clone, Copy, Debug)]
@@ -39,7 +39,12 @@ pub struct Consumer {
     pub topics_version: Option<u64>,
     /// Whether `target` assumes the topics that another member has resolved since.
     is_target_provisional: bool,
+    /// Whether the client may have missed the member ID that the coordinator generated, and so may
+    /// join again under another one. It owns no partition.
+    is_unconfirmed: bool,
     session_deadline: Instant,
+    /// The part of its session that a new coordinator deducts.
+    stored_silence: Duration,
     /// Set while `record.revoking` has partitions.
     revocation_deadline: Option<Instant>,
 }
@@ -52,7 +57,9 @@ impl Consumer {
             target,
             topics_version: None,
             is_target_provisional: false,
+            is_unconfirmed: false,
             session_deadline,
+            stored_silence: Duration::ZERO,
             revocation_deadline: None,
         }
     }
@@ -84,18 +91,22 @@ pub struct ConsumerGroup {
 }
 
 impl ConsumerGroup {
-    /// Resumes a stored member, whose session and revocation start at `now`.
+    /// Resumes a stored member, whose revocation starts at `now`, and its session `silence` earlier.
     pub fn restore_member(
         &mut self,
         member_id: String,
         record: Arc<ConsumerRecord>,
+        silence: Duration,
         settings: ConsumerSettings,
         now: Instant,
     ) {
         self.epoch = self.epoch.max(record.epoch);
         self.owned_partitions.extend(record.list_owned());
         self.are_targets_stale = true;
-        let mut member = Consumer::new(record, now + settings.session_timeout);
+        let is_unconfirmed = record.previous_epoch == 0 && record.list_owned().next().is_none();
+        let session_deadline = now + settings.session_timeout.saturating_sub(silence);
+        let mut member = Consumer::new(record, session_deadline);
+        (member.is_unconfirmed, member.stored_silence) = (is_unconfirmed, silence);
         member.start_revocation_timer(now);
         self.members.insert(member_id, member);
     }
@@ -216,12 +227,43 @@ impl ConsumerGroup {
         }
     }
 
+    /// Stores for how long members have missed their heartbeats, in steps of a tenth of a session, so
+    /// that repeated failovers do not keep a dead member's partitions from the others.
+    fn record_silences(&mut self, settings: ConsumerSettings, now: Instant) {
+        for (member_id, member) in &mut self.members {
+            let silence = settings.session_timeout.saturating_sub(member.session_deadline - now);
+            if silence > 2 * settings.heartbeat_interval
+                && silence >= member.stored_silence + settings.session_timeout / 10
+            {
+                member.stored_silence = silence;
+                self.writes.mark_changed(member_id);
+            }
+        }
+    }
+
+    /// See [`crate::group::Group::measure_next_write`].
+    pub fn measure_next_write(&self) -> Option<usize> {
+        let measure_member = |member_id: &String| {
+            let record_bytes = self.members.get(member_id).map(|Consumer { record, .. }| {
+                let partition_count = record.assigned.len() + record.revoking.len();
+                record.profile.count_bytes(&record.topics)
+                    + partition_count * size_of::<PartitionId>()
+            });
+            member_id.len() + record_bytes.unwrap_or(0)
+        };
+        Some(self.writes.peek_write()?.iter().map(measure_member).sum())
+    }
+
     /// Returns the changes that the caller must replicate and report to [`Self::finish_write`].
-    pub fn start_write(&mut self) -> Option<ConsumerChanges> {
+    pub fn start_write(&mut self) -> Option<(ConsumerChanges, Silences)> {
         let get_change = |member_id: &String| {
             (member_id.clone(), self.members.get(member_id).map(|member| member.record.clone()))
         };
-        Some(self.writes.start_write()?.iter().map(get_change).collect())
+        let changes = self.writes.start_write()?.iter().map(get_change).collect();
+        let silent = self.members.iter().filter(|(_, member)| !member.stored_silence.is_zero());
+        let silences =
+            silent.map(|(id, member)| (id.clone(), member.stored_silence.as_millis() as u32));
+        Some((changes, silences.collect()))
     }
 
     pub fn finish_write(&mut self, result: KafkaResult<()>, now: Instant) {
@@ -239,6 +281,8 @@ impl ConsumerGroup {
         let assignor = self.select_assignor();
         // The instance ID orders a static member, so that its range survives a restart.
         let mut members = Vec::from_iter(self.members.values_mut());
+        // The retry of a static member's join replaces it, and inherits its target.
+        members.retain(|m| !m.is_unconfirmed || m.record.profile.instance_id.is_some());
         members.sort_by(|a, b| a.record.profile.instance_id.cmp(&b.record.profile.instance_id));
         let sources = find_topic_sources(&members);
         let subscribers = members.iter().zip(&sources).map(|(member, &source)| Subscriber {

@@ -54,11 +54,14 @@ impl WriteQueue {
     }
 
     /// Returns the members to write, if a write may start.
-    pub fn start_write(&mut self) -> Option<&BTreeSet<String>> {
+    pub fn peek_write(&self) -> Option<&BTreeSet<String>> {
         let is_blocked = self.in_flight.is_some() || self.retry_time.is_some();
-        if is_blocked || self.pending.member_ids.is_empty() {
-            return None;
-        }
+        Some(&self.pending.member_ids).filter(|member_ids| !is_blocked && !member_ids.is_empty())
+    }
+
+    /// Like [`Self::peek_write`], and starts the write.
+    pub fn start_write(&mut self) -> Option<&BTreeSet<String>> {
+        self.peek_write()?;
         Some(&self.in_flight.insert(std::mem::take(&mut self.pending)).member_ids)
     }
 

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use futures::future::{join_all, try_join_all};
+use futures::future::try_join_all;
 use kafka_protocol::ResponseError;
 use kafka_protocol::messages::delete_groups_response::DeletableGroupResult;
 use kafka_protocol::messages::list_groups_response::ListedGroup;
@@ -49,7 +49,7 @@ impl<B: GroupBackend> Coordinator<B> {
             let error_code = get_error_code(&self.delete_group(context, &group_id).await);
             DeletableGroupResult::default().with_error_code(error_code).with_group_id(group_id)
         });
-        DeleteGroupsResponse::default().with_results(join_all(results).await)
+        DeleteGroupsResponse::default().with_results(self.serve_groups(context, results).await)
     }
 
     async fn list_shard_groups(
@@ -86,7 +86,7 @@ impl<B: GroupBackend> Coordinator<B> {
         let (key, shard) = self.locate_group(context, group_id).await?;
         let is_stored = shard.read_header(&key).await?.is_some();
         let commit = shard.lock_table(|table, _| {
-            let effects = RequestEffects::for_group_deletion(&key, context.retries_refusals);
+            let effects = RequestEffects::for_group_deletion(&key, context.tolerates_refusal());
             shard.admit_request(context.origin, &effects)?;
             if table.get_scopes(&key).list_active().next().is_some() {
                 Err(ResponseError::NonEmptyGroup)

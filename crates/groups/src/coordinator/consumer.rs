@@ -18,7 +18,7 @@ use super::subscription::ResolvedSubscription;
 use super::{Coordinator, wait_for_reply};
 use crate::consumer::{Heartbeat, HeartbeatOutcome, SubscriptionUpdate};
 use crate::request_history::RequestEffects;
-use crate::scope::{revoke_production_forks, select_scope};
+use crate::scope::{has_outdated_fork_consumer, revoke_production_forks, select_scope};
 use crate::shard::Shard;
 use crate::table::GroupTable;
 use crate::{
@@ -79,6 +79,9 @@ impl<B: GroupBackend> Coordinator<B> {
         }
 
         let member = shard.lock_table(|table, _| find_member(table, &key, &member_id, epoch))?;
+        let stored_count = member.as_ref().map_or(0, |m| m.record.profile.topic_names.len());
+        let name_count = request.subscribed_topic_names.as_ref().map_or(stored_count, Vec::len);
+        let permit = self.dependencies.backend.reserve_names(&context.principal, name_count).await;
         let profile = merge_profile(context, request, member.as_ref().map(|m| &m.record.profile))?;
         let subscription = self.refresh_subscription(context, &key, member, profile).await?;
         let owned_partitions = parse_owned_partitions(request);
@@ -96,6 +99,7 @@ impl<B: GroupBackend> Coordinator<B> {
         let (outcome, write) = shard.lock_table(|table, now| {
             let heartbeat = Heartbeat {
                 member_id: &member_id,
+                is_id_generated: request.member_id.is_empty(),
                 epoch,
                 is_joining: epoch == JOIN_EPOCH,
                 owned_partitions,
@@ -103,6 +107,7 @@ impl<B: GroupBackend> Coordinator<B> {
             };
             Ok(self.route_heartbeat(table, &key, heartbeat, subscription, admit_request, now))
         })??;
+        drop(permit);
         OptionFuture::from(write.map(wait_for_reply)).await.transpose()?;
 
         let HeartbeatOutcome { record, is_waiting } = outcome;
@@ -186,6 +191,11 @@ impl<B: GroupBackend> Coordinator<B> {
                     scope = selection.map_err(Rejection::from_scope_error)?;
                     heartbeat.is_joining |= previous_scope != Some(scope);
                     revoke_production_forks(table, key, scope, &topics, now)?;
+                    if heartbeat.is_joining
+                        && has_outdated_fork_consumer(key, table.get_scopes(key), scope, &topics)
+                    {
+                        return Err(ResponseError::CoordinatorLoadInProgress.into());
+                    }
                     subscription.into_update(key, scope)
                 }
             });
@@ -206,7 +216,8 @@ impl<B: GroupBackend> Coordinator<B> {
                 return Err(ResponseError::CoordinatorLoadInProgress.into());
             }
             let consumer = &mut group.consumer;
-            let outcome = consumer.handle_heartbeat(heartbeat, self.dependencies.settings, now)?;
+            let outcome =
+                consumer.handle_heartbeat(heartbeat, scope, self.dependencies.settings, now)?;
             Ok((outcome, consumer.wait_for_write(member_id)))
         })?;
         if previous_scope != Some(scope) {

@@ -4,7 +4,6 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use bytes::{BufMut, Bytes, BytesMut};
-use futures::future::join_all;
 use kafka_protocol::ResponseError;
 use kafka_protocol::messages::consumer_protocol_assignment::TopicPartition;
 use kafka_protocol::messages::describe_groups_response::{DescribedGroup, DescribedGroupMember};
@@ -66,7 +65,7 @@ impl<B: GroupBackend> Coordinator<B> {
             }
             group.with_error_code(error_code).with_group_id(group_id)
         });
-        DescribeGroupsResponse::default().with_groups(join_all(groups).await)
+        DescribeGroupsResponse::default().with_groups(self.serve_groups(context, groups).await)
     }
 
     /// A classic group gets GROUP_ID_NOT_FOUND, which makes clients send DescribeGroups.
@@ -84,7 +83,8 @@ impl<B: GroupBackend> Coordinator<B> {
             }
             group.with_error_code(error_code).with_group_id(group_id)
         });
-        ConsumerGroupDescribeResponse::default().with_groups(join_all(groups).await)
+        ConsumerGroupDescribeResponse::default()
+            .with_groups(self.serve_groups(context, groups).await)
     }
 
     /// Only production's namespace has members of several principals. Without the catalog, no fork

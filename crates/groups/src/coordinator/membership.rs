@@ -21,13 +21,15 @@ use crate::limits::{
     MAX_PROTOCOLS_PER_MEMBER, MAX_REBALANCE_TIMEOUT_MS, MEMBER_BYTES, SESSION_TIMEOUT_RANGE_MS,
 };
 use crate::request_history::RequestEffects;
-use crate::scope::{revoke_production_forks, select_scope};
+use crate::scope::{has_outdated_fork_consumer, revoke_production_forks, select_scope};
 use crate::shard::Shard;
 use crate::table::GroupTable;
 use crate::{GroupBackend, GroupKey, KafkaResult, MemberRecord, Protocol, RequestContext, Scope};
 
 /// Half of the shortest session timeout.
 const HEARTBEAT_CATALOG_TIMEOUT: Duration = Duration::from_millis(500);
+/// Estimates from its metadata how many names a JoinGroup subscribes to.
+const METADATA_BYTES_PER_NAME: usize = 8;
 
 impl<B: GroupBackend> Coordinator<B> {
     pub async fn join_group(
@@ -124,8 +126,8 @@ impl<B: GroupBackend> Coordinator<B> {
                     group.classic.handle_heartbeat(identity, request.generation_id, now)?;
                     let may_have_forks = scope != Scope::Primary || !key.is_production();
                     let member = group.classic.get_member(member_id).filter(|_| may_have_forks);
-                    for name in member.iter().flat_map(|member| &member.subscription).flatten() {
-                        backend.record_use(&context.principal, name);
+                    if let Some(names) = member.and_then(|member| member.subscription.as_ref()) {
+                        backend.record_uses(&context.principal, names);
                     }
                     // The client would consume a topic that has taken its fork's name, and so share
                     // its partitions with the primary scope.
@@ -159,14 +161,20 @@ impl<B: GroupBackend> Coordinator<B> {
         shard: &Arc<Shard<B>>,
         member_id: &str,
     ) -> KafkaResult<()> {
-        let subscription = shard.lock_table(|table, _| {
-            let group = table.get_scopes(key).get_active(Scope::Unresolved);
-            Ok(group.and_then(|group| group.classic.get_member(member_id)?.subscription.clone()))
-        })?;
-        let names = Vec::from_iter(subscription.iter().flatten().map(String::as_str));
-        let logs = self.dependencies.backend.resolve_topics(&context.principal, &names);
-        let logs = timeout(HEARTBEAT_CATALOG_TIMEOUT, logs).await;
-        if !matches!(logs, Ok(Ok(logs)) if logs.iter().any(Option::is_some)) {
+        let backend = &self.dependencies.backend;
+        let has_existing_name = async {
+            let subscription = shard.lock_table(|table, _| {
+                let group = table.get_scopes(key).get_active(Scope::Unresolved);
+                Ok(group
+                    .and_then(|group| group.classic.get_member(member_id)?.subscription.clone()))
+            });
+            let subscription = subscription.ok()??;
+            let _permit = backend.reserve_names(&context.principal, subscription.len()).await;
+            let names = Vec::from_iter(subscription.iter().map(String::as_str));
+            let logs = backend.resolve_topics(&context.principal, &names).await.ok()?;
+            Some(logs.iter().any(Option::is_some))
+        };
+        if timeout(HEARTBEAT_CATALOG_TIMEOUT, has_existing_name).await != Ok(Some(true)) {
             return Ok(());
         }
         shard.lock_table(|table, now| {
@@ -192,6 +200,15 @@ impl<B: GroupBackend> Coordinator<B> {
                     let identity =
                         MemberIdentity { member_id: &request.member_id, instance_id: None };
                     return remove_member(table, &key, identity, now).map(|()| Vec::new());
+                }
+                if context.tolerates_refusal() {
+                    let members = request.members.iter().filter(|m| m.member_id.is_empty());
+                    let instances = (members.filter_map(|m| m.group_instance_id.as_deref()))
+                        .flat_map(|id| {
+                            find_instances(table, &key, id).map(move |(scope, _)| (scope, id))
+                        });
+                    let effects = RequestEffects::for_instance_removal(&key, instances);
+                    shard.admit_request(context.origin, &effects)?;
                 }
                 let responses = request.members.into_iter().map(|member| {
                     let instance_id = member.group_instance_id.as_deref();
@@ -229,6 +246,13 @@ impl<B: GroupBackend> Coordinator<B> {
         generated_id: &mut Option<String>,
     ) -> KafkaResult<JoinGroupResponse> {
         let (key, shard) = self.locate_joinable_group(context, &request.group_id).await?;
+        if context.origin.is_abandoned {
+            return Err(ResponseError::NotCoordinator);
+        }
+        let metadata_bytes = request.protocols.iter().map(|protocol| protocol.metadata.len()).max();
+        let name_count =
+            metadata_bytes.unwrap_or(0).min(MAX_MEMBER_METADATA_BYTES) / METADATA_BYTES_PER_NAME;
+        let permit = self.dependencies.backend.reserve_names(&context.principal, name_count).await;
         let mut join = parse_join_request(context, request)?;
         let member_id = request.member_id.as_str();
 
@@ -247,7 +271,7 @@ impl<B: GroupBackend> Coordinator<B> {
             join.record.set_log_ids(resolutions.iter().map(|topic| Some(topic.ok()??.id)));
             topics = Some(Vec::from_iter(names.into_iter().zip(resolutions)));
         } else {
-            let names = join.subscription.iter().flatten();
+            let names = join.subscription.as_deref().into_iter().flatten();
             join.record
                 .set_log_ids(names.map(|name| self.dependencies.backend.find_topic_id(name)));
         }
@@ -277,6 +301,10 @@ impl<B: GroupBackend> Coordinator<B> {
                 remove_member(table, &key, MemberIdentity { member_id, instance_id }, now)?;
                 return Err(ResponseError::UnknownMemberId);
             }
+            let topics = topics.as_deref().unwrap_or_default();
+            if has_outdated_fork_consumer(&key, table.get_scopes(&key), scope, topics) {
+                return Err(ResponseError::NotCoordinator);
+            }
             table.check_quota(&key, scope, &self.dependencies.backend, |group| {
                 let new_bytes = join.record.count_bytes();
                 match group.classic.get_member(member_id) {
@@ -294,6 +322,8 @@ impl<B: GroupBackend> Coordinator<B> {
                 }
             })
         })?;
+        drop(topics);
+        drop((subscription, permit));
         wait_for_reply(reply).await
     }
 
@@ -356,7 +386,7 @@ fn parse_join_request(
         ..MemberRecord::default()
     };
     Ok(JoinParameters {
-        connection: Arc::downgrade(&context.connection_logs),
+        connection_id: context.origin.connection_id,
         is_first_join: request.member_id.is_empty(),
         protocol_type: request.protocol_type.to_string(),
         subscription: parse_subscription(&request.protocol_type, &record.protocols),
@@ -366,7 +396,17 @@ fn parse_join_request(
     })
 }
 
-/// An administrator names a static member by its instance ID alone.
+/// The scope and the member ID of each member with `instance_id`.
+fn find_instances<'a>(
+    table: &'a GroupTable,
+    key: &GroupKey,
+    instance_id: &'a str,
+) -> impl Iterator<Item = (Scope, &'a str)> + use<'a> {
+    let scopes = table.get_scopes(key).list_active();
+    scopes.filter_map(|(scope, group)| Some((scope, group.find_static_member(instance_id)?)))
+}
+
+/// An administrator names a static member by its instance ID alone, which must be unique among the scopes.
 fn remove_member(
     table: &mut GroupTable,
     key: &GroupKey,
@@ -375,9 +415,11 @@ fn remove_member(
 ) -> KafkaResult<()> {
     let member_id = match identity {
         MemberIdentity { member_id: "", instance_id: Some(instance_id) } => {
-            let mut scopes = table.get_scopes(key).list_active();
-            let member = scopes.find_map(|(_, group)| group.find_static_member(instance_id));
-            member.ok_or(ResponseError::UnknownMemberId)?.to_owned()
+            match Vec::from_iter(find_instances(table, key, instance_id))[..] {
+                [] => return Err(ResponseError::UnknownMemberId),
+                [(_, member_id)] => member_id.to_owned(),
+                _ => return Err(ResponseError::InvalidRequest),
+            }
         }
         MemberIdentity { member_id, .. } => member_id.to_owned(),
     };

@@ -14,8 +14,8 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use forklog_env::{Environment, Pool};
-use futures::FutureExt;
 use futures::future::{AbortHandle, abortable, join_all};
+use futures::{FutureExt, StreamExt, stream};
 use kafka_protocol::ResponseError;
 use parking_lot::RwLock;
 use tokio::time::timeout;
@@ -32,6 +32,8 @@ use crate::{
 const CATALOG_TIMEOUT: Duration = Duration::from_secs(2);
 /// How long it then waits for the names that do not need the controller.
 const LOCAL_CATALOG_TIMEOUT: Duration = Duration::from_millis(50);
+/// Of the groups that one request of an agent names.
+const CONCURRENT_AGENT_GROUP_COUNT: usize = 64;
 
 /// Closes the shard and cancels its timers when dropped.
 struct LedShard<B: GroupBackend> {
@@ -151,6 +153,33 @@ impl<B: GroupBackend> Coordinator<B> {
             self.locate_group(context, group_id).await?.1.read_store(|_| ()).await?;
         }
         result
+    }
+
+    /// Runs `tasks`, each of which serves one group of a request. An agent's request is charged for each.
+    async fn serve_groups<T>(
+        &self,
+        context: &RequestContext<B::Principal>,
+        tasks: impl Iterator<Item = impl Future<Output = T>>,
+    ) -> Vec<T> {
+        if self.dependencies.pool != Pool::Fork {
+            return join_all(tasks).await;
+        }
+        let mut tasks = tasks.enumerate();
+        let (mut running, mut results) = (stream::FuturesOrdered::new(), Vec::new());
+        loop {
+            while running.len() < CONCURRENT_AGENT_GROUP_COUNT
+                && let Some((index, task)) = tasks.next()
+            {
+                running.push_back(async move {
+                    if index > 0 {
+                        self.dependencies.backend.admit_request_part(&context.principal).await;
+                    }
+                    task.await
+                });
+            }
+            let Some(result) = running.next().await else { return results };
+            results.push(result);
+        }
     }
 
     fn generate_nonce(&self) -> u128 {

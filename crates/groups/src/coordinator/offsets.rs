@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use futures::future::{OptionFuture, join_all};
+use futures::future::OptionFuture;
 use kafka_protocol::ResponseError;
 use kafka_protocol::messages::offset_commit_request::OffsetCommitRequestPartition;
 use kafka_protocol::messages::offset_commit_response::{
@@ -28,6 +28,7 @@ use crate::limits::MAX_OFFSET_METADATA_BYTES;
 use crate::request_history::RequestEffects;
 use crate::scope::check_commit_topic;
 use crate::shard::Shard;
+use crate::store::OFFSET_RETENTION_MS;
 use crate::{
     BackendError, CommittedOffset, GroupBackend, GroupCommand, GroupKey, KafkaResult, LogEpoch,
     PartitionId, RequestContext, ResolvedLog, Scope, StoredGroup, TopicReference,
@@ -91,7 +92,7 @@ impl<B: GroupBackend> Coordinator<B> {
             let result = self.read_offsets(context, &group_id, requested.as_ref()).await;
             format.build_group_response(requested, result).with_group_id(group_id)
         });
-        OffsetFetchResponse::default().with_groups(join_all(groups).await)
+        OffsetFetchResponse::default().with_groups(self.serve_groups(context, groups).await)
     }
 
     pub async fn delete_offsets(
@@ -125,12 +126,17 @@ impl<B: GroupBackend> Coordinator<B> {
         }
 
         let fork_class_offsets = list_fork_class_offsets(&key, request, &resolutions);
-        let mut reservation = Ok(None);
+        let (mut reservation, mut permit) = (Ok(None), None);
         if !fork_class_offsets.is_empty() {
             let sizes =
                 fork_class_offsets.iter().map(|(_, offset)| OFFSET_BYTES + offset.metadata.len());
-            self.dependencies.backend.charge_write(&context.principal, sizes.sum());
-            reservation = shard.reserve_offsets(&key, &fork_class_offsets).await.map(Some);
+            let byte_count = sizes.sum();
+            self.dependencies.backend.charge_write(&context.principal, byte_count);
+            let admission = async {
+                permit = Some(shard.admit_commit(&key, byte_count).await?);
+                shard.reserve_offsets(&key, &fork_class_offsets).await
+            };
+            reservation = admission.await.map(Some);
         }
 
         let names = Vec::from_iter(request.topics.iter().map(|topic| topic.name.as_str()));
@@ -142,7 +148,7 @@ impl<B: GroupBackend> Coordinator<B> {
                 &key,
                 &names,
                 partitions,
-                context.retries_refusals,
+                context.tolerates_refusal(),
             ),
             _ => RequestEffects::for_member_commit(&key, member_id, &names),
         };
@@ -158,7 +164,7 @@ impl<B: GroupBackend> Coordinator<B> {
                 table.update_group(&key, scope, |group| match consumer_scope {
                     Some(_) => group.consumer.check_commit_epoch(member_id, generation),
                     None => group.classic.handle_commit(
-                        &context.connection_logs,
+                        context.origin.connection_id,
                         identity,
                         generation,
                         now,
@@ -214,9 +220,16 @@ impl<B: GroupBackend> Coordinator<B> {
             if is_evicted {
                 table.update_group(&key, scope, |group| group.classic.evict_member(member_id, now));
             }
+            if offsets.is_empty() {
+                return Ok(None);
+            }
             let offsets = Vec::from_iter(offsets);
-            Ok((!offsets.is_empty())
-                .then(|| shard.commit_command(GroupCommand::CommitOffsets { key, offsets })))
+            let command = match request.retention_time_ms {
+                // Some clients must set the field, and their users have chosen any value.
+                ..=OFFSET_RETENTION_MS => GroupCommand::CommitOffsets { key, offsets },
+                retention_ms => GroupCommand::CommitRetainedOffsets { key, offsets, retention_ms },
+            };
+            Ok(Some(shard.commit_with_permit(command, permit)))
         })?;
         let commit_result = OptionFuture::from(commit).await.unwrap_or(Ok(()));
         Ok(results.into_iter().map(|result| result.and(commit_result)).collect())
@@ -356,8 +369,12 @@ impl<B: GroupBackend> Coordinator<B> {
         let partitions = request.topics.iter().flat_map(|topic| {
             topic.partitions.iter().map(|entry| (topic.name.as_str(), entry.partition_index))
         });
-        let effects =
-            RequestEffects::for_offset_deletion(&key, &names, partitions, context.retries_refusals);
+        let effects = RequestEffects::for_offset_deletion(
+            &key,
+            &names,
+            partitions,
+            context.tolerates_refusal(),
+        );
         let (commit, topics) = shard.lock_table(|table, _| {
             shard.admit_request(context.origin, &effects)?;
             let list_groups = || table.get_scopes(&key).list_active().map(|(_, group)| group);

@@ -8,7 +8,7 @@ use async_trait::async_trait;
 use forklog_env::{Pool, Runtime};
 use forklog_groups::{
     BackendError, GroupBackend, GroupCommand, GroupKey, GroupQuota, GroupStore, LogEpoch,
-    PartitionId, ResolvedLog, TopicReference,
+    PartitionId, Permit, ResolvedLog, TopicReference,
 };
 use futures::FutureExt;
 use futures::future::BoxFuture;
@@ -38,6 +38,11 @@ pub struct BackendState {
     /// Fails reads and commands while this node still believes that it leads.
     pub is_quorum_lost: bool,
     pub is_replication_paused: bool,
+    /// No fork-class write is admitted.
+    pub is_backlogged: bool,
+    pub admitted_byte_counts: Vec<usize>,
+    pub admitted_part_count: usize,
+    pub reserved_name_counts: Vec<usize>,
     pub quota_bytes: Option<usize>,
     pub read_count: usize,
     /// The offsets that the branch has copied, and the partitions whose initial offset was computed.
@@ -173,6 +178,23 @@ impl GroupBackend for FakeBackend {
             state.topics = topics;
         }
         Ok(())
+    }
+
+    async fn admit_write(&self, _shard_id: u32, _namespace: &str, byte_count: usize) -> Permit {
+        while self.state.lock().is_backlogged {
+            crate::client::sleep_ms(10).await;
+        }
+        self.state.lock().admitted_byte_counts.push(byte_count);
+        Box::new(())
+    }
+
+    async fn admit_request_part(&self, (): &()) {
+        self.state.lock().admitted_part_count += 1;
+    }
+
+    async fn reserve_names(&self, (): &(), name_count: usize) -> Permit {
+        self.state.lock().reserved_name_counts.push(name_count);
+        Box::new(())
     }
 
     fn commit_command(

@@ -37,6 +37,10 @@ pub async fn sleep_ms(duration_ms: u64) {
     tokio::time::sleep(Duration::from_millis(duration_ms)).await;
 }
 
+pub fn create_origin(connection_id: u64) -> SendOrigin {
+    SendOrigin { connection_id, min_send_instant: Instant::now(), is_abandoned: false }
+}
+
 pub fn encode_payload(payload: &impl Encodable) -> Bytes {
     let mut buffer = BytesMut::new();
     buffer.put_i16(3);
@@ -121,9 +125,7 @@ impl Client {
             version,
             connection_logs: self.connection_logs.clone(),
             retries_refusals: self.retries_refusals,
-            origin: self
-                .delayed_origin
-                .unwrap_or(SendOrigin { connection_id: 0, min_send_instant: Instant::now() }),
+            origin: self.delayed_origin.unwrap_or(create_origin(0)),
         }
     }
 

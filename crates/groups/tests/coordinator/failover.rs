@@ -3,6 +3,7 @@ use kafka_protocol::ResponseError::*;
 use tokio::join;
 
 use crate::client::*;
+use crate::consumer::*;
 
 const DAY_MS: u64 = 24 * 60 * 60 * 1000;
 
@@ -154,4 +155,121 @@ async fn deposed_coordinator_makes_no_member_give_up_its_id() {
     tokio::time::sleep(std::time::Duration::from_millis(SESSION_TIMEOUT_MS + 1)).await;
     assert_eq!(member.send_heartbeat().await, Err(CoordinatorNotAvailable));
     assert_eq!(member.commit_offset("orders", 1).await, Err(CoordinatorNotAvailable));
+}
+
+#[tokio::test(start_paused = true)]
+async fn offsets_are_kept_for_the_longer_of_their_retention_and_seven_days() {
+    for (retention_days, kept_days, is_member) in [(30, 30, false), (30, 30, true), (1, 7, false)] {
+        let mut client = Client::start_production();
+        if is_member {
+            rebalance_clients(&mut [&mut client]).await;
+        }
+        let request = client.create_commit_request("orders", 7);
+        let request = request.with_retention_time_ms((retention_days * DAY_MS) as i64);
+        assert_eq!(client.send_commit(request).await, [Ok(())]);
+        sleep_ms(kept_days * DAY_MS - 1000).await;
+        assert_eq!(client.fetch_offset("orders").await, Ok(7));
+        sleep_ms(602_000).await;
+        assert_eq!(client.fetch_offset("orders").await, Ok(-1));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn forwarded_join_does_not_wait_for_the_member_id_that_its_connection_gave_up() {
+    let mut member = Client::start_production();
+    rebalance_clients(&mut [&mut member]).await;
+    member.backend.set_term(Some(2));
+    member.commit_offset("orders", 1).await.unwrap();
+    member.connection_logs = Default::default();
+    assert_eq!(measure_join(&member).await.as_secs(), 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn repeated_failovers_do_not_extend_the_session_of_a_dead_classic_member() {
+    let mut dead = Client::start_production();
+    rebalance_clients(&mut [&mut dead]).await;
+    let mut member = dead.create_peer(&["orders"]);
+    for term in 2..4 {
+        let join =
+            tokio::time::timeout(std::time::Duration::from_millis(4500), member.join_group());
+        assert!(join.await.is_err());
+        member.backend.set_term(Some(term));
+        member.joined = Default::default();
+    }
+    assert!(measure_join(&member).await.as_secs() <= 2);
+}
+
+#[tokio::test(start_paused = true)]
+async fn failover_during_a_long_rebalance_gives_a_live_member_a_whole_session() {
+    let mut live = Client::start_production();
+    rebalance_clients(&mut [&mut live]).await;
+    let mut member = live.create_peer(&["orders"]);
+    let (_, ()) = join!(member.join_group(), async {
+        sleep_ms(8000).await;
+        assert_eq!(live.send_heartbeats(3000).await, Err(RebalanceInProgress));
+        live.backend.set_term(Some(2));
+    });
+    sleep_ms(SESSION_TIMEOUT_MS - 100).await;
+    assert_eq!(live.send_heartbeat().await, Ok(()));
+}
+
+/// Sends a heartbeat every 500 ms, and returns the last result.
+async fn send_consumer_heartbeats(member: &mut Consumer, duration_ms: u64) -> KafkaResult<usize> {
+    for _ in 1..duration_ms / 500 {
+        member.send_heartbeat().await?;
+        sleep_ms(500).await;
+    }
+    sleep_ms(500).await;
+    member.send_heartbeat().await
+}
+
+#[tokio::test(start_paused = true)]
+async fn repeated_failovers_do_not_extend_the_session_of_a_dead_consumer() {
+    let (mut live, _dead) = start_consumer_pair().await;
+    assert_eq!(send_consumer_heartbeats(&mut live, 7000).await, Ok(2));
+    live.client.backend.set_term(Some(2));
+    assert_eq!(send_consumer_heartbeats(&mut live, 2000).await, Ok(2));
+    live.client.backend.set_term(Some(3));
+    assert_eq!(send_consumer_heartbeats(&mut live, 3000).await, Ok(4));
+}
+
+#[tokio::test(start_paused = true)]
+async fn consumer_that_returns_has_a_whole_session_after_a_failover() {
+    let (mut live, mut paused) = start_consumer_pair().await;
+    send_consumer_heartbeats(&mut live, 9000).await.unwrap();
+    paused.send_heartbeat().await.unwrap();
+    live.client.backend.set_term(Some(2));
+    send_consumer_heartbeats(&mut live, 9000).await.unwrap();
+    assert_eq!(paused.send_heartbeat().await, Ok(2));
+}
+
+#[tokio::test(start_paused = true)]
+async fn consumer_is_not_blocked_by_its_own_join_whose_response_was_lost() {
+    for (instance_id, has_failover) in
+        [(None, false), (None, true), (Some("a"), false), (Some("a"), true)]
+    {
+        let client = Client::start_production();
+        let mut member = Consumer::new(&client, "", &["orders"]);
+        member.request.instance_id = instance_id.map(Into::into);
+        let send_join = async || {
+            let context = client.create_context(0);
+            client.coordinator.heartbeat_consumer(&context, member.request.clone()).await
+        };
+        send_join().await;
+        if has_failover {
+            client.backend.set_term(Some(2));
+        }
+        let response = send_join().await;
+        assert_eq!(check_code(response.error_code), Ok(()));
+        assert_eq!(response.heartbeat_interval_ms, 250);
+        member.request.member_id = response.member_id.unwrap();
+        member.request.member_epoch = response.member_epoch;
+        assert_eq!(member.send_heartbeat().await, Ok(4));
+        if instance_id.is_some() {
+            let request = Consumer::new(&client, "", &["orders"]).with_instance_id("a").request;
+            let context = client.create_context(0);
+            let response = client.coordinator.heartbeat_consumer(&context, request).await;
+            assert_eq!(check_code(response.error_code), Err(UnreleasedInstanceId));
+        }
+    }
 }

@@ -192,6 +192,33 @@ async fn member_whose_fork_is_replaced_by_a_topic_moves_to_the_primary_scope() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn topic_that_replaces_a_fork_gets_no_second_owner() {
+    let mut first = Client::start_production().create_peer(&["fork-a"]);
+    let mut second = first.clone();
+    rebalance_clients(&mut [&mut first, &mut second]).await;
+    first.backend.create_topic("fork-a", 9, false);
+    let mut production = first.create_peer(&["fork-a"]);
+    assert_eq!(production.join_group().await, Err(NotCoordinator));
+    let mut consumer = crate::consumer::Consumer::new(&first, "consumer", &["fork-a"]);
+    assert_eq!(consumer.send_heartbeat().await, Err(CoordinatorLoadInProgress));
+    assert_eq!(first.join_group().await, Err(UnknownMemberId));
+    assert_eq!(second.join_group().await, Err(UnknownMemberId));
+    rebalance_clients(&mut [&mut production, &mut first, &mut second]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn removal_by_an_instance_id_that_two_scopes_have_is_refused() {
+    let mut production = Client::start_production().with_instance_id("worker");
+    let mut replay = production.create_peer(&["fork-a"]).with_instance_id("worker");
+    rebalance_clients(&mut [&mut production, &mut replay]).await;
+    let admin = production.create_peer(&[]).with_instance_id("worker");
+    assert_eq!(admin.leave_group().await, Err(InvalidRequest));
+    assert_eq!(production.send_heartbeat().await, Ok(()));
+    assert_eq!(replay.leave_group().await, Ok(()));
+    assert_eq!(admin.leave_group().await, Ok(()));
+}
+
+#[tokio::test(start_paused = true)]
 async fn fork_that_replaces_a_topic_is_revoked_from_production_before_another_scope_gets_it() {
     let mut production = Client::start_production().create_peer(&["orders", "sensors"]);
     let assign_both = async |production: &mut Client| {
@@ -247,4 +274,20 @@ async fn follower_without_an_existing_name_rejoins_when_its_fork_is_created() {
     leader.backend.create_topic("later", 9, true);
     assert_eq!(leader.send_heartbeat().await, Ok(()));
     assert_eq!(follower.send_heartbeat().await, Err(UnknownMemberId));
+}
+
+#[tokio::test(start_paused = true)]
+async fn static_members_of_different_missing_names_do_not_fence_each_other() {
+    let mut first = Client::start_production().create_peer(&["plan-a"]).with_instance_id("worker");
+    let mut second = first.create_peer(&["plan-b"]).with_instance_id("worker");
+    rebalance_clients(&mut [&mut first, &mut second]).await;
+    first.backend.create_topic("plan-a", 9, true);
+    for _ in 0..2 {
+        assert_eq!(first.send_heartbeat().await, Err(UnknownMemberId));
+    }
+    let client = Client::start_production();
+    for (member_id, name) in [("first", "plan-a"), ("second", "plan-b")] {
+        let member = crate::consumer::Consumer::new(&client, member_id, &[name]);
+        assert_eq!(member.with_instance_id("worker").send_heartbeat().await, Ok(0));
+    }
 }

@@ -2,7 +2,6 @@
 
 use forklog_groups::SendOrigin;
 use kafka_protocol::ResponseError::*;
-use tokio::time::Instant;
 
 use crate::client::*;
 use crate::consumer::*;
@@ -11,7 +10,7 @@ use crate::offsets::{delete_group, delete_offset};
 /// A copy of `client` on another connection, whose requests are all sent now.
 async fn create_delayed_client(client: &Client) -> Client {
     sleep_ms(1).await;
-    let origin = SendOrigin { connection_id: 1, min_send_instant: Instant::now() };
+    let origin = create_origin(1);
     sleep_ms(1).await;
     Client { delayed_origin: Some(origin), ..client.clone() }
 }
@@ -175,4 +174,46 @@ async fn wide_commits_of_another_group_make_no_commit_late() {
     request.topics[0].partitions.extend(partitions);
     client.send_commit(request).await;
     assert_eq!(idle.commit_offset("orders", 10).await, Ok(()));
+}
+
+/// A stock client that has closed its connection when its request arrives.
+async fn create_abandoning_client(client: &Client) -> Client {
+    let mut client = create_delayed_client(client).await;
+    client.delayed_origin = client.delayed_origin.map(|o| SendOrigin { is_abandoned: true, ..o });
+    Client { retries_refusals: false, ..client }
+}
+
+#[tokio::test(start_paused = true)]
+async fn abandoned_request_does_not_undo_a_later_change() {
+    let mut member = Client::start_production().with_instance_id("worker");
+    let admin = create_abandoning_client(&member).await;
+    rebalance_clients(&mut [&mut member]).await;
+    member.commit_offset("orders", 90).await.unwrap();
+    assert_eq!(admin.leave_group().await, Err(CoordinatorLoadInProgress));
+    assert_eq!(member.leave_group().await, Ok(()));
+    assert_eq!(admin.commit_offset("orders", 0).await, Err(CoordinatorLoadInProgress));
+    assert_eq!(delete_offset(&admin, "orders").await, Err(CoordinatorLoadInProgress));
+    assert_eq!(delete_group(&admin).await, Err(CoordinatorLoadInProgress));
+    assert_eq!(member.fetch_offset("orders").await, Ok(90));
+    assert_eq!(delete_group(&create_abandoning_client(&member).await).await, Ok(()));
+}
+
+#[tokio::test(start_paused = true)]
+async fn abandoned_retry_does_not_pass_for_following_its_refusal() {
+    let client = Client::start_production();
+    let first_attempt = create_delayed_client(&client).await;
+    client.commit_offset("orders", 80).await.unwrap();
+    assert_eq!(first_attempt.commit_offset("orders", 10).await, Err(CoordinatorLoadInProgress));
+    let retry = Client { retries_refusals: true, ..create_abandoning_client(&client).await };
+    client.commit_offset("orders", 90).await.unwrap();
+    assert_eq!(retry.commit_offset("orders", 10).await, Err(CoordinatorLoadInProgress));
+}
+
+#[tokio::test(start_paused = true)]
+async fn abandoned_first_join_adds_no_member() {
+    let mut member = Client::start_production();
+    let mut late = Client { join_version: 2, ..create_abandoning_client(&member).await };
+    rebalance_clients(&mut [&mut member]).await;
+    assert_eq!(late.join_group().await, Err(NotCoordinator));
+    assert_eq!(member.send_heartbeat().await, Ok(()));
 }

@@ -1,5 +1,6 @@
 //! The coordinator over a fake backend, in paused Tokio time.
 
+mod admission;
 mod backend;
 mod client;
 mod consumer;

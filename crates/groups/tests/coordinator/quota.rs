@@ -55,3 +55,36 @@ async fn quota_refuses_only_new_members_of_forks() {
     assert_eq!(consumer.send_heartbeat().await, Err(GroupMaxSizeReached));
     rebalance_clients(&mut [&mut member.create_peer(&["orders"]), &mut member]).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn two_agents_leave_a_part_of_the_offset_quota_to_a_third() {
+    let client = Client::start_coordinator(Pool::Fork);
+    client.backend.state.lock().quota_bytes = Some(100_000);
+    for namespace in ["agent-1", "agent-2", "agent-3"] {
+        let agent = Client { namespace, ..client.clone() };
+        assert_eq!(commit_in_group(&agent, "orders", 0).await, Ok(()), "{namespace}");
+        for index in 1..200 {
+            let _ = commit_in_group(&agent, "orders", index).await;
+        }
+        assert_eq!(commit_in_group(&agent, "orders", 200).await, Err(PolicyViolation));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_agent_leaves_members_and_scopes_to_another() {
+    for quota_bytes in [Some(100_000), None] {
+        let client = Client::start_coordinator(Pool::Fork);
+        client.backend.state.lock().quota_bytes = quota_bytes;
+        let join_group = async |client: &Client, index: usize| {
+            let mut member = Consumer::new(client, "member", &["fork-a"]);
+            member.request.group_id = GroupId(format!("group-{index}").into());
+            member.send_heartbeat().await
+        };
+        let mut group_count = 0;
+        while join_group(&client, group_count).await.is_ok() {
+            group_count += 1;
+        }
+        assert_eq!(join_group(&client, group_count).await, Err(GroupMaxSizeReached));
+        assert_eq!(join_group(&Client { namespace: "agent-2", ..client }, 0).await, Ok(4));
+    }
+}

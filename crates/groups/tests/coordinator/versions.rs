@@ -73,7 +73,12 @@ fn parse_fetch_response(response: &OffsetFetchResponse) -> (i16, i16, i64) {
 
 fn get_fetch_code(response: OffsetFetchResponse) -> i16 {
     let (group_code, partition_code, offset) = parse_fetch_response(&response);
-    assert_eq!(offset == 7, partition_code == 0);
+    let expected_offset = match check_code(partition_code) {
+        Ok(()) => 7,
+        Err(ResponseError::UnstableOffsetCommit) => -1000,
+        Err(_) => -1,
+    };
+    assert_eq!(offset, expected_offset);
     if group_code == 0 { partition_code } else { group_code }
 }
 

@@ -1,0 +1,75 @@
+"""Group requests that arrive together with the end of their connection."""
+
+import contextlib
+import socket
+import time
+from collections.abc import Iterator
+from typing import Any
+
+import pytest
+from kafka.protocol.admin import DeleteGroupsRequest
+from kafka.protocol.consumer import OffsetCommitRequest
+from kafka.protocol.metadata import FindCoordinatorRequest
+
+from support.clients import ConfluentClient
+from support.cluster import Cluster, run_cluster
+from support.raw import Connection, retry_request
+from support.waiting import wait_until
+
+COORDINATOR_LOAD_IN_PROGRESS = 14
+REPLAY_NODE_ID = 4
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Cluster]:
+    with run_cluster(tmp_path_factory.mktemp("abandoned"), replay_node_count=1) as cluster:
+        yield cluster
+
+
+def find_coordinator(cluster: Cluster, client_id: str, group_id: str) -> Any:
+    with contextlib.closing(Connection(cluster.storage_nodes[1].kafka_address, client_id)) as node:
+        return retry_request(lambda: node.call(FindCoordinatorRequest(version=3, key=group_id)))
+
+
+def commit_offset(connection: Connection, name: str) -> None:
+    """`name` is that of the group and of the topic."""
+    topic_type = OffsetCommitRequest.OffsetCommitRequestTopic
+    partition = topic_type.OffsetCommitRequestPartition(partition_index=0, committed_offset=0)
+    topics = [topic_type(name=name, partitions=[partition])]
+    request = OffsetCommitRequest(
+        version=3, group_id=name, generation_id_or_member_epoch=-1, member_id="", topics=topics
+    )
+    retry_request(lambda: connection.call(request).topics[0].partitions[0])
+
+
+@pytest.mark.parametrize("client_id", ["service", "agent-1"])
+def test_deletion_undoes_a_later_commit_only_if_its_sender_still_waits(
+    cluster: Cluster, confluent: ConfluentClient, name: str, client_id: str
+) -> None:
+    confluent.create_topic(name, 1)
+    if client_id == "agent-1":
+        wait_until(
+            lambda: find_coordinator(cluster, client_id, name).node_id == REPLAY_NODE_ID,
+            "the replay node to be the coordinator",
+        )
+    coordinator = find_coordinator(cluster, client_id, name)
+    with contextlib.ExitStack() as stack:
+        consumer, abandoning, waiting = (
+            stack.enter_context(
+                contextlib.closing(Connection(f"{coordinator.host}:{coordinator.port}", client_id))
+            )
+            for _ in range(3)
+        )
+        commit_offset(consumer, name)
+        for admin in (abandoning, waiting):
+            admin.call(FindCoordinatorRequest(version=3, key=name))
+        time.sleep(1)
+        commit_offset(consumer, name)
+
+        deletion = DeleteGroupsRequest(version=1, groups_names=[name])
+        # The node gets the request and the end of the stream in one packet.
+        abandoning.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_CORK, 1)
+        abandoning.send_requests(deletion)
+        abandoning.socket.shutdown(socket.SHUT_WR)
+        assert abandoning.receive_response().results[0].error_code == COORDINATOR_LOAD_IN_PROGRESS
+        assert waiting.call(deletion).results[0].error_code == 0
