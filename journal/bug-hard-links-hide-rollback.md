@@ -11,6 +11,9 @@ Checkpoints store the starts of the last 128 terms, after the metadata that earl
 **What cannot be told apart.** After a block-level rollback that no reachable peer has seen past, the disk and every message are those of a power loss at the time of the snapshot. Refusing both would need
 all three replicas after each crash, so one crash with one node down would stop the shard. The intact replica is kept and named.
 
+Nor can a link after a crash be excused. Take a copy just before a crash, write it back with `rsync -a --inplace`, and link the files. Their contents, inodes and other times are then those of a crash at the time of the copy, and the link
+has replaced the only difference, `ctime`. So both cases start a recovery, which loses nothing.
+
 **Tests.** `pytest::test_links_do_not_hide_a_restore_from_the_last_run`, `scenarios::status_names_the_replica_that_an_undetected_rollback_leaves_diverged`.
 
 **Cost.** `cp -al` of a node that crashed, or that an earlier release stopped, starts a recovery. A shutdown writes two more files, and each checkpoint a few bytes for each term. The time was not measured.

@@ -37,6 +37,7 @@ impl Gossip {
                 None,
                 BTreeMap::new(),
                 ClusterClock::new(environment.get_wall_time_ms()),
+                |_| true,
             )),
             reports: Mutex::default(),
             report_changed: Arc::default(),

@@ -111,6 +111,7 @@ impl ClusterView {
         previous: Option<&Self>,
         live_nodes: BTreeMap<NodeId, Arc<NodeReport>>,
         clock: ClusterClock,
+        is_member: impl Fn(NodeId) -> bool,
     ) -> Self {
         let now = Instant::now();
         let remove_leader = |shard: &ShardView| ShardView {
@@ -144,7 +145,9 @@ impl ClusterView {
         }
         let controller_terms =
             live_nodes.iter().filter_map(|(id, report)| Some((report.controller_term?, *id)));
-        let catalog_indexes = live_nodes.values().map(|report| report.catalog_index);
+        // Another node can be of a history that a restore has abandoned.
+        let member_reports = live_nodes.iter().filter(|(node_id, _)| is_member(**node_id));
+        let catalog_indexes = member_reports.map(|(_, report)| report.catalog_index);
         Self {
             controller_leader: controller_terms.max().map(|(_, node_id)| node_id),
             highest_catalog_index: catalog_indexes

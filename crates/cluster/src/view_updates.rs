@@ -69,7 +69,9 @@ fn publish_view(cluster: &Cluster) -> Instant {
     let (previous, is_member) = (cluster.gossip.get_view(), !cluster.config.is_replay_node());
     let has_peers = !is_member || !is_only_node(&cluster.config, &cluster.map.load().topology);
     let clock = previous.clock.update(own_time_ms, peer_times_ms, has_peers);
-    let mut view = ClusterView::new(Some(&previous), live_nodes, clock);
+    let is_known =
+        |node_id| node_id == cluster.config.node_id || cluster.peers.has_address(node_id);
+    let mut view = ClusterView::new(Some(&previous), live_nodes, clock, is_known);
     (view.absent_nodes, view.clock_offsets_ms) = (absent_nodes, clock_offsets_ms);
     let find_relay = |&peer: &NodeId| Some((peer, cluster.peers.get_relay(peer)?));
     view.relays = view.live_nodes.keys().filter_map(find_relay).collect();

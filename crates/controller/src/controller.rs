@@ -58,7 +58,7 @@ impl Controller {
             .spawn(Pool::Background, stop_continuous_forks(replica.clone(), pin_budget.clone()));
         environment.spawn(Pool::Background, maintain_pin_table(replica.clone(), pin_table.clone()));
         environment.spawn(Pool::Background, maintain_quotas(replica.clone(), quotas.clone()));
-        environment.spawn(Pool::Background, plan_placement(replica.clone()));
+        environment.spawn(Pool::Background, plan_placement(replica.clone(), pin_budget.clone()));
         environment.spawn(Pool::Background, controller.replay_nodes.clone().maintain_set());
         controller
     }

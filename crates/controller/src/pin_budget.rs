@@ -44,6 +44,15 @@ impl BudgetState {
 }
 
 impl PinBudget {
+    /// What the forked topics retain, relative to the `stored_bytes` of all replicas.
+    pub fn compute_prefix_percent(&self, stored_bytes: u64) -> u64 {
+        let state = self.0.lock();
+        let forecasts = state.forecasts.values().map(|(forecast, _)| forecast);
+        let prefix_bytes: u64 =
+            forecasts.map(|forecast| forecast.count_prefix_bytes(state.forked_topics.keys())).sum();
+        (prefix_bytes * 100).div_ceil(stored_bytes.max(1)).min(100)
+    }
+
     pub fn admit_forks(&self, cluster: &Cluster, forks: &[NewFork]) -> Result<()> {
         let (map, view, mut state) = (cluster.map.load(), cluster.gossip.get_view(), self.0.lock());
         let parent_ids = forks.iter().map(|fork| fork.parent_id);

@@ -16,6 +16,7 @@ use forklog_core::membership::{
 };
 use tokio::time::{Instant, sleep, timeout};
 
+use crate::pin_budget::PinBudget;
 use crate::replica::CatalogReplica;
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(250);
@@ -159,7 +160,7 @@ async fn defer_unchecked_moves(
     !deferred.is_empty()
 }
 
-pub(crate) async fn plan_placement(replica: Arc<CatalogReplica>) {
+pub(crate) async fn plan_placement(replica: Arc<CatalogReplica>, pin_budget: Arc<PinBudget>) {
     let (mut observer, mut planned_version) = (Observer::default(), 0);
     loop {
         sleep(CHECK_INTERVAL).await;
@@ -175,7 +176,9 @@ pub(crate) async fn plan_placement(replica: Arc<CatalogReplica>) {
             continue;
         }
         let map = replica.cluster.map.load_full();
-        let observation = observer.observe(&replica, &map.topology);
+        let mut observation = observer.observe(&replica, &map.topology);
+        let stored_bytes = observation.replica_bytes.values().sum();
+        observation.pin_headroom_percent = pin_budget.compute_prefix_percent(stored_bytes);
         // A new leader would otherwise give a slow node its leaderships back.
         let is_balancing =
             replica.cluster.config.balancing_enabled && observer.slowness.is_conclusive();

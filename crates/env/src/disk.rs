@@ -13,6 +13,8 @@ use rustix::mm::Advice;
 /// The alignment of the buffer address, position and length in a file opened with `direct`.
 pub const DIRECT_IO_ALIGNMENT: usize = 4096;
 pub const HUGE_PAGE_SIZE: usize = 2 << 20;
+/// The kind of `EMFILE` and `ENFILE`. The operation had no effect, and may be repeated.
+pub const DESCRIPTOR_SHORTAGE: io::ErrorKind = io::ErrorKind::ResourceBusy;
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct OpenMode {
@@ -40,6 +42,10 @@ pub struct DiskSpace {
 pub trait Disk: Send + Sync {
     /// Opens a file for reading and writing.
     async fn open(&self, path: &Path, mode: OpenMode) -> io::Result<Arc<dyn File>>;
+    /// Opens an existing file for direct reads, also on a read-only file system.
+    async fn open_read_only(&self, path: &Path) -> io::Result<Arc<dyn File>> {
+        self.open(path, OpenMode { create: false, direct: true }).await
+    }
     /// Creates a directory and its missing ancestors, durably.
     async fn create_directory(&self, path: &Path) -> io::Result<()>;
     /// Returns the names of a directory's entries, sorted.
@@ -76,8 +82,8 @@ pub trait File: Send + Sync {
     async fn write_at(&self, position: u64, data: Bytes) -> io::Result<()>;
     /// After an error, durability is unknown: stop the node without retrying.
     async fn sync(&self) -> io::Result<()>;
-    /// Writes `data` and makes it durable. It may be repeated after `StorageFull`; any other error
-    /// is a failed sync.
+    /// Writes `data` and makes it durable. It may be repeated after `StorageFull` or
+    /// `Interrupted`; any other error is a failed sync.
     async fn write_durably(&self, position: u64, data: Bytes) -> io::Result<()> {
         self.write_at(position, data).await?;
         self.sync().await.map_err(io::Error::other)

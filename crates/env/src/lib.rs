@@ -23,8 +23,8 @@ use futures::FutureExt;
 use futures::future::{BoxFuture, RemoteHandle};
 
 pub use disk::{
-    ChangeTime, DIRECT_IO_ALIGNMENT, Disk, DiskSpace, File, HUGE_PAGE_SIZE, OpenMode,
-    allocate_aligned, allocate_huge, read_file, replace_file,
+    ChangeTime, DESCRIPTOR_SHORTAGE, DIRECT_IO_ALIGNMENT, Disk, DiskSpace, File, HUGE_PAGE_SIZE,
+    OpenMode, allocate_aligned, allocate_huge, read_file, replace_file,
 };
 pub use network::{Listener, Network, Stream, WindowMonitor};
 

@@ -5,10 +5,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use forklog_api::NodeRole;
-use forklog_cluster::protocol::JoinCluster;
+use forklog_cluster::protocol::{GetMapVersion, JoinCluster, RELEASE_0_2_VERSION};
 use forklog_cluster::{
-    Cluster, PeerVerification, RequestError, Result, change_topology, describe_duplicate,
-    list_peer_addresses, publish_map, wait_for_map_everywhere,
+    Cluster, PeerVerification, RequestError, Result, TrafficClass, change_topology,
+    describe_duplicate, list_peer_addresses, publish_map, wait_for_map, wait_for_map_everywhere,
 };
 use forklog_core::NodeId;
 use forklog_core::catalog::{CatalogError, ClusterMap};
@@ -93,14 +93,40 @@ pub(crate) async fn answer_join(
     request: JoinCluster,
 ) -> Result<Option<Arc<ClusterMap>>> {
     let map = membership.cluster.map.load_full();
-    // A map without another member can be from an old copy of this node, and has no address to ask.
+    // The map can be from an old copy of this node, or all of its other members can have left. It
+    // then has no address to ask.
     let has_no_peer = map.topology.iter_members().nth(1).is_none();
-    if request.map_version > map.version && has_no_peer {
+    let is_sender_unknown = !map.topology.nodes.contains_key(&node_id);
+    if request.map_version > map.version && (has_no_peer || is_sender_unknown) {
         consider_offer(membership, &request.peer_address, request.cluster_uid).await?;
-        // `check_guest` needs a map, so the sender is not verified.
-        return Err(RequestError::not_leader(FOREIGN_CONTACT_MESSAGE));
+        if has_no_peer {
+            // `check_guest` needs a map, so the sender is not verified.
+            return Err(RequestError::not_leader(FOREIGN_CONTACT_MESSAGE));
+        }
+    }
+    if request.map_version > 0 && is_sender_unknown {
+        confirm_membership(&membership.cluster, node_id).await?;
     }
     admit_node(&membership.cluster, node_id, request).await
+}
+
+/// A node gets its first map after its registration. If the current map lacks it nevertheless, its
+/// own map and replicas are of a history that a restore or a forced recovery has abandoned.
+async fn confirm_membership(cluster: &Cluster, node_id: NodeId) -> Result<()> {
+    if cluster.map.load().protocol_version < RELEASE_0_2_VERSION {
+        return Err(RequestError::not_leader(format!(
+            "the contacted node's map lacks node {node_id}"
+        )));
+    }
+    let version = cluster.call_controller(TrafficClass::Production, GetMapVersion).await?;
+    wait_for_map(cluster, version).await?;
+    if !cluster.map.load().topology.nodes.contains_key(&node_id) {
+        return Err(RequestError::refused(format!(
+            "node {node_id} has data of this cluster, but is no member of it, as after the restore \
+             of an earlier backup; erase its data_dir to add it again"
+        )));
+    }
+    Ok(())
 }
 
 /// Returns this node's map if it is newer. A node that is registered already needs no controller.
@@ -134,13 +160,12 @@ async fn admit_node(
 }
 
 /// No peer reports to a removed node, or to one whose address it lacks. And this node cannot fetch
-/// a newer map from a peer whose address it lacks.
+/// a newer map from a controller whose address it lacks.
 fn is_possibly_cut_off(cluster: &Cluster, map: &ClusterMap) -> bool {
     let (view, entry) =
         (cluster.gossip.get_view(), map.topology.nodes.get(&cluster.config.node_id));
     entry.is_some_and(|entry| entry.state == NodeState::Removing)
-        || view.controller_leader.is_none()
-        || view.live_nodes.keys().any(|node_id| !map.topology.nodes.contains_key(node_id))
+        || view.controller_leader.is_none_or(|node_id| !map.topology.nodes.contains_key(&node_id))
 }
 
 /// Asks the seeds and the known peers in turn, or this node itself if it has none.
@@ -206,7 +231,10 @@ pub(crate) async fn maintain_registration(cluster: Arc<Cluster>) {
                     let reason = format!("cannot join the cluster: {}", error.message);
                     return cluster.environment.stop_node(&reason).await;
                 }
-                Err(error) if is_outdated && attempt_count % ATTEMPTS_PER_WARNING == 1 => {
+                Err(error)
+                    if (is_outdated || !error.is_retriable())
+                        && attempt_count % ATTEMPTS_PER_WARNING == 1 =>
+                {
                     tracing::warn!(error.message, "cannot register this node; retrying");
                 }
                 _ => {}

@@ -85,6 +85,13 @@ pub(crate) async fn consider_offer(
     if map.cluster_uid != cluster_uid || !map.topology.nodes.contains_key(&cluster.config.node_id) {
         return Ok(());
     }
+    // While another known member remains, that one supplies the map. The sender can have joined
+    // after the backup from which this cluster was restored.
+    let own_map = cluster.map.load_full();
+    let is_replaced = |id| id == cluster.config.node_id || map.topology.is_removed(id);
+    if !own_map.topology.iter_members().all(|(node_id, _)| is_replaced(node_id)) {
+        return Ok(());
+    }
     if own_uid == 0 {
         let is_first =
             declined.lock().last_undecided.replace((Instant::now(), address.to_owned())).is_none();

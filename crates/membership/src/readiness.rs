@@ -4,7 +4,7 @@ use forklog_core::NodeId;
 use forklog_core::membership::{Assignment, Group, NodeState, REPLICATION_FACTOR, Topology};
 
 use crate::formation::explain_missing_map;
-use crate::membership::Membership;
+use crate::membership::{Membership, list_replica_statuses};
 
 /// Returns a group that has too few replicas until `node_id` has copied it. A node with the only
 /// replica of a group stays ready, so that some node is.
@@ -21,6 +21,23 @@ fn find_awaited_replica(topology: &Topology, node_id: NodeId) -> Option<Group> {
     Some(group)
 }
 
+pub(crate) const POSSIBLE_GROWTH_MESSAGE: &str = "the data directory is a copy of a one-node \
+    cluster that can have grown since, so the node waits for a peer; if the cluster has no other \
+    node, start it without initial_nodes and seed_addresses";
+
+/// Whether this node is the only one that `topology` has ever had, but may admit others.
+pub(crate) fn can_have_grown(membership: &Membership, topology: &Topology) -> bool {
+    topology.nodes.len() == 1 && !membership.cluster.config.is_standalone()
+}
+
+/// Whether a replica waits for a later map, or for the operator to say that none exists.
+pub(crate) fn is_awaiting_later_map(membership: &Membership, topology: &Topology) -> bool {
+    can_have_grown(membership, topology)
+        && list_replica_statuses(membership)
+            .iter()
+            .any(|(_, status)| status.is_recovering && status.configuration.version > 0)
+}
+
 /// The controller's leader is not required, since production does not need it.
 pub fn check_readiness(membership: &Membership) -> Result<(), String> {
     let (map, view, status) = (
@@ -33,6 +50,9 @@ pub fn check_readiness(membership: &Membership) -> Result<(), String> {
     }
     if map.topology.is_removed(membership.cluster.config.node_id) {
         return Err("the node was removed from the cluster".into());
+    }
+    if is_awaiting_later_map(membership, &map.topology) {
+        return Err(POSSIBLE_GROWTH_MESSAGE.into());
     }
     let node_id = membership.cluster.config.node_id;
     // A replica that is moving out keeps its vote until its successor has one.

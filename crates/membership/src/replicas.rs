@@ -19,6 +19,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::formation::DISCOVERY_DURATION;
 use crate::membership::{Membership, list_replica_statuses};
+use crate::readiness::{POSSIBLE_GROWTH_MESSAGE, can_have_grown, is_awaiting_later_map};
 
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 /// How often the disk is searched for files that a crash or a late repair left of a deleted replica.
@@ -117,6 +118,7 @@ impl Reconciler {
 fn is_latest_map(membership: &Membership, map: &ClusterMap) -> bool {
     let view = membership.cluster.gossip.get_view();
     membership.formation.start_time.elapsed() >= DISCOVERY_DURATION
+        && !can_have_grown(membership, &map.topology)
         && map.topology.iter_members().all(|(node_id, _)| view.live_nodes.contains_key(&node_id))
         && view.live_nodes.values().all(|report| report.map_version <= map.version)
         && membership.cluster.map.load().version == map.version
@@ -142,6 +144,7 @@ fn apply_addresses(
 
 pub(crate) async fn follow_maps(membership: Arc<Membership>) {
     let (mut reconciler, mut applied_addresses) = (Reconciler::default(), None);
+    let mut is_wait_logged = false;
     loop {
         let map = membership.cluster.map.load_full();
         apply_addresses(&membership, &map, &mut applied_addresses);
@@ -164,6 +167,12 @@ pub(crate) async fn follow_maps(membership: Arc<Membership>) {
         } else if is_latest_map(&membership, &map) {
             membership.shards.host.confirm_map();
             membership.controller.get_replica().inspect(|replica| replica.host.confirm_map());
+        } else if !is_wait_logged
+            && membership.formation.start_time.elapsed() >= DISCOVERY_DURATION
+            && is_awaiting_later_map(&membership, &map.topology)
+        {
+            is_wait_logged = true;
+            tracing::error!("{POSSIBLE_GROWTH_MESSAGE}");
         }
         let _ = timeout(RETRY_DELAY, membership.cluster.gossip.map_changed.notified()).await;
     }

@@ -8,7 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use forklog_core::LazyChanges;
 use forklog_core::membership::Configuration;
-use forklog_env::Environment;
+use forklog_env::{DESCRIPTOR_SHORTAGE, Environment};
 use forklog_storage::{Blob, Checkpoint, CheckpointFile};
 use tokio::sync::{mpsc, oneshot};
 
@@ -16,6 +16,8 @@ use crate::replica::log::LogPosition;
 use crate::{GroupFiles, GroupId, Host, NodeId, Priority, Replica, StateMachine};
 
 const RETRY_DELAY: Duration = Duration::from_millis(500);
+/// A write that fails this many times impairs its replica until the checkpoint is durable.
+const LASTING_FAILURE_COUNT: u64 = 2;
 
 /// A backlog is written this many checkpoints at a time, so that a replica that lags can gain on
 /// its leader even where syncs limit the rate of checkpoints.
@@ -38,6 +40,8 @@ pub(crate) enum Job<M: StateMachine> {
     Install {
         source: NodeId,
         min_index: u64,
+        /// The end of the replica's log, which does not grow meanwhile.
+        last_index: u64,
     },
     Read(oneshot::Sender<Option<Bytes>>),
     /// Replies when it has finished.
@@ -96,7 +100,9 @@ impl<M: StateMachine> Checkpointer<M> {
                     }
                     self.write_until_durable(writes).await;
                 }
-                Job::Install { source, min_index } => self.install(source, min_index).await,
+                Job::Install { source, min_index, last_index } => {
+                    self.install(source, min_index, last_index).await
+                }
                 Job::Verify(reply) => {
                     self.file.verify().await.unwrap_or_else(|error| self.handle_error(&error));
                     let _ = reply.send(());
@@ -124,22 +130,33 @@ impl<M: StateMachine> Checkpointer<M> {
 
     fn handle_error(&mut self, error: &io::Error) {
         tracing::error!(group_id = self.group_id, %error, "checkpoint I/O failed");
-        if error.kind() == io::ErrorKind::InvalidData && !self.is_damaged {
+        let is_lost = matches!(error.kind(), io::ErrorKind::InvalidData | io::ErrorKind::NotFound);
+        if is_lost && !self.is_damaged {
             self.is_damaged = true;
             self.update_replica(Replica::handle_damaged_checkpoint);
         }
     }
 
+    /// Waits before the next attempt of a write that has failed `failure_count` times in a row.
+    async fn wait_for_retry(&self, failure_count: u64) {
+        if failure_count == LASTING_FAILURE_COUNT {
+            self.update_replica(|replica| replica.set_write_failure(true));
+        }
+        tokio::time::sleep(RETRY_DELAY).await;
+    }
+
     async fn write_until_durable(&mut self, writes: Vec<CheckpointWrite<M>>) {
         let is_urgent = writes.len() > 1 || self.host.is_memory_scarce();
-        let (group_files, group_id) = (&self.group_files, self.group_id);
+        let (checkpointer, group_files, group_id) = (&*self, &self.group_files, self.group_id);
         let write_files =
             async |CheckpointWrite { position, files, blobs, .. }: &CheckpointWrite<M>| {
+                let mut failure_count = 0;
                 while let Err(error) =
                     group_files.write_files(group_id, position.index, files, blobs, is_urgent).await
                 {
                     tracing::error!(group_id, %error, "cannot write a segment; retrying");
-                    tokio::time::sleep(RETRY_DELAY).await;
+                    failure_count += 1;
+                    checkpointer.wait_for_retry(failure_count).await;
                 }
             };
         let mut file_writes = Vec::new();
@@ -160,11 +177,13 @@ impl<M: StateMachine> Checkpointer<M> {
                 }
             }
         }
+        let mut failure_count = 0;
         while !self.is_damaged {
             match self.file.append(metadata.clone(), &changes).await {
                 Ok(()) => {
                     self.durable_index = positions[positions.len() - 1].index;
                     return self.update_replica(move |replica| {
+                        replica.set_write_failure(false);
                         positions
                             .into_iter()
                             .for_each(|position| replica.handle_durable_checkpoint(position));
@@ -172,13 +191,15 @@ impl<M: StateMachine> Checkpointer<M> {
                 }
                 Err(error) => self.handle_error(&error),
             }
-            tokio::time::sleep(RETRY_DELAY).await;
+            failure_count += 1;
+            self.wait_for_retry(failure_count).await;
         }
+        self.update_replica(|replica| replica.set_write_failure(false));
     }
 
-    async fn install(&mut self, source: NodeId, min_index: u64) {
+    async fn install(&mut self, source: NodeId, min_index: u64, last_index: u64) {
         let group_id = self.group_id;
-        let restored = match self.fetch_and_replace(source, min_index).await {
+        let restored = match self.fetch_and_replace(source, min_index, last_index).await {
             Ok(restored) => {
                 tracing::info!(
                     group_id,
@@ -202,6 +223,7 @@ impl<M: StateMachine> Checkpointer<M> {
         &mut self,
         source: NodeId,
         min_index: u64,
+        last_index: u64,
     ) -> io::Result<RestoredMachine<M>> {
         let snapshot = self.group_files.fetch_snapshot(source, self.group_id).await?;
         let checkpoint = Checkpoint::decode(snapshot.clone())?;
@@ -210,19 +232,36 @@ impl<M: StateMachine> Checkpointer<M> {
         if index < min_index {
             return Err(io::Error::other(format!("snapshot index {index} is below {min_index}")));
         }
+        let logged_indexes = self.durable_index + 1..last_index + 1;
+        self.group_files.free_deleted_files(self.group_id, &restored.machine, logged_indexes).await;
         self.group_files
             .fetch_files(source, self.group_id, &restored.machine, self.durable_index)
             .await?;
         let checkpoint = Checkpoint::decode(snapshot)?;
-        // After a failure the file may hold either checkpoint, so only success ends the job.
-        while let Err(error) = self.file.replace(&checkpoint).await {
-            if error.kind() != io::ErrorKind::StorageFull {
+        match self.file.replace(&checkpoint).await {
+            // The file may hold either checkpoint.
+            Err(error) if !is_refused_operation(&error) => {
                 let reason =
                     format!("cannot replace the checkpoint of group {}: {error}", self.group_id);
-                return self.environment.stop_node(&reason).await;
+                self.environment.stop_node(&reason).await
             }
-            tokio::time::sleep(RETRY_DELAY).await;
+            result => result.map(|()| restored),
         }
-        Ok(restored)
     }
+}
+
+/// Whether the operation that failed with `error` is known to have had no effect.
+fn is_refused_operation(error: &io::Error) -> bool {
+    use io::ErrorKind::{
+        NotFound, PermissionDenied, QuotaExceeded, ReadOnlyFilesystem, StorageFull,
+    };
+    [
+        DESCRIPTOR_SHORTAGE,
+        NotFound,
+        PermissionDenied,
+        QuotaExceeded,
+        ReadOnlyFilesystem,
+        StorageFull,
+    ]
+    .contains(&error.kind())
 }

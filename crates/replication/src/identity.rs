@@ -2,7 +2,8 @@
 //!
 //! Every Raft frame carries the sender's durable [`DiskPosition`], and the receiver remembers it.
 //! A starting node compares what its peers remember with its own history of boots. On any mismatch it
-//! takes a new incarnation, which makes each of its replicas recover before it votes.
+//! takes a new incarnation, which makes each of its replicas recover before it votes. A disk on
+//! which no replica has taken part in Raft sends the default position, which replaces no other.
 
 use std::io;
 use std::path::{Path, PathBuf};

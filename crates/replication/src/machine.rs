@@ -90,6 +90,10 @@ pub trait GroupFiles<M: StateMachine>: Send + Sync + 'static {
         durable_index: u64,
     ) -> io::Result<()>;
 
+    /// Precedes [`Self::fetch_files`]. If space is scarce, it frees what `machine` shows to be
+    /// deleted, except in the files of `logged_indexes`, whose blobs the WAL can still need.
+    async fn free_deleted_files(&self, _: GroupId, _machine: &M, _logged_indexes: Range<u64>) {}
+
     /// Deletes all files of a group of which this node has no replica.
     async fn remove_files(&self, group_id: GroupId) -> io::Result<()>;
 }

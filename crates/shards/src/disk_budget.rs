@@ -11,6 +11,7 @@ use forklog_cluster::{Cluster, DiskReport, TrafficClass};
 use forklog_core::catalog::ClusterMap;
 use forklog_core::shard::Shard;
 use forklog_core::{LogId, ShardId, TopicId};
+use forklog_replication::Impairment;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::directory_size::{DirectorySize, MEASUREMENT_INTERVAL};
@@ -28,6 +29,11 @@ const SYSTEM_RESERVE_PERCENT: u64 = 2;
 const MAX_SYSTEM_RESERVE_BYTES: u64 = 1 << 30;
 /// Refused forks resume only with this much more space, or their first appends would stop them again.
 const HYSTERESIS_PERCENT: u64 = 2;
+/// An exhausted budget stops continuous forks once their topics have appended this share of the
+/// limit. A stop is permanent and frees nothing, so an earlier one would save less than that.
+const STOP_THRESHOLD_PERCENT: u64 = 3;
+/// A node with at most this many times the system reserve replaces no leader whose disk is full.
+const LOW_SPACE_FACTOR: u64 = 4;
 
 /// One topic in one shard.
 struct TopicSample {
@@ -77,10 +83,17 @@ struct DiskMeter {
     topics: BTreeMap<TopicId, TopicUsage>,
     /// The shards' counters at the previous measurement.
     appended_bytes: BTreeMap<(ShardId, TopicId), u64>,
+    /// What the forked topics have appended since the pin budget was exhausted.
+    excess_bytes: u64,
 }
 
 impl DiskMeter {
-    fn add_samples(&mut self, samples: &[(ShardId, ShardSample)], directory: &DirectorySize) {
+    fn add_samples(
+        &mut self,
+        samples: &[(ShardId, ShardSample)],
+        directory: &DirectorySize,
+        forked_ids: &[TopicId],
+    ) {
         let previous_counts = std::mem::take(&mut self.appended_bytes);
         self.topics.values_mut().for_each(|usage| (usage.retained_bytes, usage.log_count) = (0, 0));
         for (shard_id, sample) in samples {
@@ -93,6 +106,9 @@ impl DiskMeter {
                 let new_bytes = appended_bytes.saturating_sub(previous_count);
                 directory.appended_bytes.fetch_add(new_bytes, Ordering::Relaxed);
                 usage.appended_bytes += new_bytes;
+                if forked_ids.binary_search(&topic_id).is_ok() {
+                    self.excess_bytes += new_bytes;
+                }
                 usage.retained_bytes += retained_bytes;
                 usage.log_count += log_count;
                 self.appended_bytes.insert(key, appended_bytes);
@@ -106,12 +122,13 @@ impl DiskMeter {
         &mut self,
         service: &ShardService,
         directory: &DirectorySize,
+        forked_ids: &[TopicId],
     ) -> Option<(DiskForecast, u64)> {
         let map = service.cluster.map.load_full();
         let sampled_map = map.clone();
         let sample = move |machine: &mut ShardMachine| sample_shard(&machine.shard, &sampled_map);
         let samples = service.access_local_shards(sample).await;
-        self.add_samples(&samples, directory);
+        self.add_samples(&samples, directory, forked_ids);
         let (statistics, now) = (service.host.get_statistics(), Instant::now());
         let (mut used_bytes, mut held_bytes) = (statistics.wal_bytes.load(Ordering::Relaxed), 0);
         let unsealed_bytes = samples.iter().map(|(_, sample)| sample.unsealed_bytes).sum();
@@ -163,10 +180,13 @@ fn publish_report(
     let DiskForecast { limit_bytes, held_bytes: fork_held_bytes, .. } = *forecast;
     let is_over_fork_budget =
         match service.cluster.map.load().protocol_version >= RELEASE_0_2_VERSION {
+            _ if service.host.get_status().is_empty() => false,
             true => !forecast.can_pin(forked_ids.iter()),
             false => !forecast.can_pin(forecast.retained_bytes.keys()),
         };
     let (is_full, is_about_to_fill) = (trend.is_full(limit_bytes), trend.is_about_to_fill());
+    service.host.set_impairment(Impairment::FullDisk, is_full);
+    service.host.set_impairment(Impairment::LowSpace, trend.is_low(limit_bytes));
     let report = DiskReport {
         used_bytes,
         limit_bytes,
@@ -192,24 +212,40 @@ fn publish_report(
 }
 
 /// Sends the latest forecast to the controller, which answers with the topics that have forks.
+/// The controller stops continuous forks on a forecast that cannot pin those. So until a stop is
+/// due, which the forecast's flag says, it gets one that just can, and only this node's report
+/// refuses new forks.
 async fn send_forecasts(
     cluster: &Cluster,
-    unsent_forecast: &ArcSwapOption<DiskForecast>,
+    unsent_forecast: &ArcSwapOption<(DiskForecast, bool)>,
     forked_ids: &ArcSwap<Vec<TopicId>>,
 ) {
+    let mut are_forked_ids_known = false;
     loop {
         sleep(MEASUREMENT_INTERVAL / 2).await;
         let Some(forecast) = unsent_forecast.swap(None) else { continue };
         if cluster.map.load().protocol_version < RELEASE_0_2_VERSION {
             continue;
         }
-        let (node_id, forecast) = (cluster.config.node_id, Arc::unwrap_or_clone(forecast));
-        let request = ReportDisk { node_id, forecast };
+        let (mut forecast, is_stop_due) = Arc::unwrap_or_clone(forecast);
+        if !is_stop_due {
+            let required_bytes = match are_forked_ids_known {
+                true => forecast.get_required_bytes(forked_ids.load().iter()),
+                false => forecast.get_required_bytes(forecast.retained_bytes.keys()),
+            };
+            forecast.free_bytes = forecast.free_bytes.max(required_bytes + 1);
+        }
+        let request = ReportDisk { node_id: cluster.config.node_id, forecast };
         let call = cluster.call_controller(TrafficClass::Production, request);
         if let Ok(Ok(topic_ids)) = timeout(FORECAST_TIMEOUT, call).await {
             forked_ids.store(Arc::new(topic_ids));
+            are_forked_ids_known = true;
         }
     }
+}
+
+fn get_system_reserve_bytes(limit_bytes: u64) -> u64 {
+    (limit_bytes / 100 * SYSTEM_RESERVE_PERCENT).min(MAX_SYSTEM_RESERVE_BYTES)
 }
 
 /// How fast the free space falls.
@@ -230,10 +266,14 @@ impl FreeSpaceTrend {
 
     /// It keeps space for the appends that arrive before the next measurement takes effect.
     fn is_full(&self, limit_bytes: u64) -> bool {
-        let reserve_bytes =
-            (limit_bytes / 100 * SYSTEM_RESERVE_PERCENT).min(MAX_SYSTEM_RESERVE_BYTES);
+        let reserve_bytes = get_system_reserve_bytes(limit_bytes);
         let arriving_bytes = 2.0 * self.bytes_per_second * MIN_MEASUREMENT_INTERVAL.as_secs_f64();
         self.free_bytes <= reserve_bytes + (arriving_bytes as u64).min(2 * reserve_bytes)
+    }
+
+    fn is_low(&self, limit_bytes: u64) -> bool {
+        self.free_bytes <= LOW_SPACE_FACTOR * get_system_reserve_bytes(limit_bytes)
+            || self.is_about_to_fill()
     }
 
     fn is_about_to_fill(&self) -> bool {
@@ -255,7 +295,7 @@ pub(crate) async fn measure_disk(service: Arc<ShardService>) {
         let (mut meter, mut trend) = (DiskMeter::default(), FreeSpaceTrend::default());
         loop {
             if let Some((mut forecast, used_bytes)) =
-                meter.create_forecast(&service, &directory).await
+                meter.create_forecast(&service, &directory, &forked_ids.load_full()).await
             {
                 trend.record_free_bytes(forecast.free_bytes);
                 if service.disk_report.load().is_over_fork_budget {
@@ -263,7 +303,12 @@ pub(crate) async fn measure_disk(service: Arc<ShardService>) {
                     forecast.free_bytes = forecast.free_bytes.saturating_sub(margin_bytes);
                 }
                 publish_report(&service, &forecast, used_bytes, &trend, &forked_ids.load());
-                unsent_forecast.store(Some(Arc::new(forecast)));
+                if !service.disk_report.load().is_over_fork_budget {
+                    meter.excess_bytes = 0;
+                }
+                let is_stop_due =
+                    meter.excess_bytes > forecast.limit_bytes / 100 * STOP_THRESHOLD_PERCENT;
+                unsent_forecast.store(Some(Arc::new((forecast, is_stop_due))));
             }
             sleep(trend.get_interval()).await;
         }

@@ -50,6 +50,8 @@ pub(crate) struct TopicUsage {
     pub appended_bytes: u64,
     recent_rate: RateMeter,
     sustained_rate: RateMeter,
+    /// The window of `sustained_rate`.
+    window: Duration,
     peak: Option<PeakSize>,
 }
 
@@ -81,6 +83,10 @@ impl TopicUsage {
         let bytes_by_time = config.get_retention_ms().map(|retention_ms| {
             let retention = Duration::from_millis(retention_ms as u64);
             let window = retention / WINDOWS_PER_RETENTION;
+            // A rate that has lasted for a short retention says nothing about a longer one.
+            if std::mem::replace(&mut self.window, window) < window {
+                self.sustained_rate = RateMeter::default();
+            }
             let rate = self.sustained_rate.measure_rate(now, self.appended_bytes, window);
             (rate * retention.as_secs_f64()) as u64
         });
@@ -121,6 +127,17 @@ mod tests {
         assert_eq!(estimate_after(&config, 300, 300), 32_100);
         for duration_s in 90..500 {
             assert_eq!(estimate_after(&config, 90, duration_s), 900);
+        }
+    }
+
+    #[test]
+    fn rate_of_a_short_retention_is_not_extrapolated_to_a_raised_one() {
+        let (mut usage, start_time) = (TopicUsage::default(), Instant::now());
+        for (second, retention_ms) in (0..).zip([32_000; 8].into_iter().chain([3_200_000])) {
+            usage.appended_bytes = 10 * second;
+            let config = TopicConfig { retention_ms: Some(retention_ms), ..Default::default() };
+            let now = start_time + Duration::from_secs(second);
+            assert!(usage.estimate_full_bytes(&config, 100_000, now) <= 420);
         }
     }
 

@@ -2,6 +2,7 @@
 
 use std::convert::Infallible;
 use std::io;
+use std::ops::Range;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
@@ -27,6 +28,7 @@ use tokio::sync::mpsc;
 use crate::machine::ShardMachine;
 use crate::moves::{Direction, MoveTransfers, choose_transfer_class};
 use crate::segment_identity::check_segment_identity;
+use crate::space_recovery::{free_deleted_chunks, is_space_scarce};
 
 const GROWTH_POLL_INTERVAL: Duration = Duration::from_millis(500);
 
@@ -233,6 +235,17 @@ impl GroupFiles<ShardMachine> for ShardFiles {
             biased;
             result = self.copy_segments(source, shard_id, missing, &new_count) => result,
             never = self.track_growth(source, shard_id, end_index, &new_count) => match never {},
+        }
+    }
+
+    async fn free_deleted_files(
+        &self,
+        shard_id: GroupId,
+        machine: &ShardMachine,
+        logged_indexes: Range<u64>,
+    ) {
+        if is_space_scarce(&self.cluster).await {
+            free_deleted_chunks(&self.segments, shard_id, machine, logged_indexes).await;
         }
     }
 

@@ -29,6 +29,7 @@ mod requests;
 mod retention;
 mod segment_identity;
 mod service;
+mod space_recovery;
 mod startup;
 mod subscriptions;
 mod summaries;

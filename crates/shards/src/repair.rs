@@ -104,7 +104,8 @@ pub(crate) async fn repair_segments(
 ) {
     let mut damaged = BTreeSet::new();
     loop {
-        if damaged.is_empty() {
+        // A repair that cannot free a segment's dead chunks reports that segment again.
+        if damaged.is_empty() && suspects.is_empty() {
             damaged.extend(suspects.recv().await);
         } else {
             sleep(REPAIR_RETRY_DELAY).await;

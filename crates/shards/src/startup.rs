@@ -27,6 +27,7 @@ use crate::reclamation::free_dead_chunks;
 use crate::repair::repair_segments;
 use crate::retention::enforce_retention;
 use crate::service::ShardService;
+use crate::space_recovery::free_space_of_lagging_replicas;
 use crate::subscriptions::MirrorClients;
 use crate::summaries::{SUMMARY_QUEUE_LENGTH, summarize_segments};
 use crate::tail_meter::{TailMeter, TailReporter};
@@ -89,6 +90,7 @@ impl ShardTasks {
         environment.spawn(Pool::Background, collect_garbage(service.clone()));
         environment.spawn(Pool::Background, measure_disk(service.clone()));
         environment.spawn(Pool::Background, free_dead_chunks(service.clone()));
+        environment.spawn(Pool::Background, free_space_of_lagging_replicas(service.clone()));
         environment
             .spawn(Pool::Background, async move { segments.recover_blob_references().await });
         environment

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use bytes::{Buf, Bytes};
-use forklog_env::{Environment, File, OpenMode, read_file};
+use forklog_env::{DESCRIPTOR_SHORTAGE, Environment, File, OpenMode, read_file};
 
 use crate::format::{Format, PAGE_SIZE, read_u32};
 
@@ -14,6 +14,7 @@ pub(crate) const BULK_WRITE_SIZE: usize = 256 << 10;
 pub(crate) const OPEN_DIRECT: OpenMode = OpenMode { create: false, direct: true };
 pub(crate) const CREATE_DIRECT: OpenMode = OpenMode { create: true, direct: true };
 pub(crate) const TEMPORARY_EXTENSION: &str = "tmp";
+const DESCRIPTOR_RETRY_DELAY: std::time::Duration = std::time::Duration::from_millis(50);
 
 pub(crate) fn add_path_to_error(path: &Path, error: io::Error) -> io::Error {
     io::Error::new(error.kind(), format!("{}: {error}", path.display()))
@@ -36,7 +37,15 @@ pub(crate) async fn sync_file(environment: &Environment, file: &dyn File, path: 
 }
 
 pub(crate) async fn sync_directory(environment: &Environment, path: &Path) {
-    stop_on_sync_error(environment, path, environment.disk.sync_directory(path).await).await;
+    loop {
+        match environment.disk.sync_directory(path).await {
+            // The directory was not opened, so no sync has failed.
+            Err(error) if error.kind() == DESCRIPTOR_SHORTAGE => {
+                tokio::time::sleep(DESCRIPTOR_RETRY_DELAY).await
+            }
+            result => return stop_on_sync_error(environment, path, result).await,
+        }
+    }
 }
 
 pub(crate) async fn sync_parent_directory(environment: &Environment, path: &Path) {
@@ -189,14 +198,14 @@ pub async fn read_checked_file(
     payload.map(Some).map_err(|error| add_path_to_error(path, error))
 }
 
-/// Repeats an idempotent `operation` until the disk has space for it.
+/// Repeats an idempotent `operation` until the disk has space for it, and the process a descriptor.
 pub async fn retry_while_full<T, F: Future<Output = io::Result<T>>>(
     operation: impl Fn() -> F,
 ) -> io::Result<T> {
     loop {
         match operation().await {
-            Err(error) if is_disk_full(&error) => {
-                tracing::error!(%error, "waiting for disk space");
+            Err(error) if is_disk_full(&error) || error.kind() == DESCRIPTOR_SHORTAGE => {
+                tracing::error!(%error, "waiting for disk space or a file descriptor");
                 tokio::time::sleep(std::time::Duration::from_secs(1)).await;
             }
             result => return result,

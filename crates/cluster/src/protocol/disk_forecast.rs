@@ -27,10 +27,19 @@ pub struct DiskForecast {
 impl DiskForecast {
     /// Whether production's full retention fits even if all that `topic_ids` now retain stays pinned.
     pub fn can_pin<'a>(&self, topic_ids: impl Iterator<Item = &'a TopicId>) -> bool {
-        let prefix_bytes: u64 = topic_ids.filter_map(|id| self.retained_bytes.get(id)).sum();
+        self.free_bytes > self.get_required_bytes(topic_ids)
+    }
+
+    /// The free space that [`Self::can_pin`] must exceed.
+    pub fn get_required_bytes<'a>(&self, topic_ids: impl Iterator<Item = &'a TopicId>) -> u64 {
+        let prefix_bytes = self.count_prefix_bytes(topic_ids);
         let get_share = |percent| self.limit_bytes / 100 * percent;
         let is_small = self.held_bytes + prefix_bytes <= get_share(FORK_ALLOWANCE_PERCENT);
         let headroom_bytes = if is_small { 0 } else { prefix_bytes + self.growth_bytes };
-        self.free_bytes > headroom_bytes + get_share(FORK_RESERVE_PERCENT)
+        headroom_bytes + get_share(FORK_RESERVE_PERCENT)
+    }
+
+    pub fn count_prefix_bytes<'a>(&self, topic_ids: impl Iterator<Item = &'a TopicId>) -> u64 {
+        topic_ids.filter_map(|id| self.retained_bytes.get(id)).sum()
     }
 }

@@ -141,6 +141,7 @@ fn find_replica_move(
                 [source, destination],
             ) && best.is_none_or(|(best_gain, _)| gain >= best_gain)
                 && layout.can_hold(group, to, MoveLimits::OPTIONAL)
+                && layout.has_pin_headroom(group, to)
                 && count_rack_peers(to) <= count_rack_peers(from)
             {
                 best = Some((gain, (group, from)));

@@ -163,14 +163,33 @@ impl<'a> Layout<'a> {
 
     /// Whether `node_id` could take a replica of `group`, once it has few enough incoming ones.
     pub fn can_hold(&self, group: Group, node_id: NodeId, limits: MoveLimits) -> bool {
+        self.nodes[&node_id].is_available()
+            && self.targets.get(&group).is_none_or(|voters| !voters.contains(&node_id))
+            && self.has_space(group, node_id, limits, 0)
+    }
+
+    fn has_space(
+        &self,
+        group: Group,
+        node_id: NodeId,
+        limits: MoveLimits,
+        headroom_bytes: u64,
+    ) -> bool {
         let node = &self.nodes[&node_id];
         let NodeObservation { disk_used_bytes, disk_capacity_bytes, .. } = node.observation;
         let projected_bytes =
             disk_used_bytes + node.incoming_bytes + self.get_observation(group).disk_bytes;
-        node.is_available()
-            && self.targets.get(&group).is_none_or(|voters| !voters.contains(&node_id))
-            && (!self.is_copy_required(group, node_id)
-                || projected_bytes <= disk_capacity_bytes / 100 * limits.max_disk_percent)
+        !self.is_copy_required(group, node_id)
+            || projected_bytes + headroom_bytes
+                <= disk_capacity_bytes / 100 * limits.max_disk_percent
+    }
+
+    /// Whether a replica of `group` would leave `node_id` within its pin budget.
+    pub fn has_pin_headroom(&self, group: Group, node_id: NodeId) -> bool {
+        let stored_bytes =
+            self.nodes[&node_id].replica_load[2] as u64 + self.get_observation(group).disk_bytes;
+        let headroom_bytes = stored_bytes / 100 * self.observation.pin_headroom_percent;
+        self.has_space(group, node_id, MoveLimits::OPTIONAL, headroom_bytes)
     }
 
     /// Counts the voters of `group`, other than `excluded`, that share the rack of `node_id`.

@@ -47,6 +47,8 @@ pub struct Observation {
     pub shards: Vec<ShardObservation>,
     /// The disk bytes of each replica on a node that is up.
     pub replica_bytes: BTreeMap<(ShardId, NodeId), u64>,
+    /// The free space that forks need for each 100 bytes that a node stores.
+    pub pin_headroom_percent: u64,
 }
 
 /// Returns the default plan if nothing is to change. Without `is_balancing`, replicas move only to

@@ -114,7 +114,13 @@ impl Model {
                 has_full_rate_window: self.has_full_rate_window,
             });
         }
-        Observation { controller_leader: None, nodes, shards, replica_bytes }
+        Observation {
+            controller_leader: None,
+            nodes,
+            shards,
+            replica_bytes,
+            pin_headroom_percent: 0,
+        }
     }
 
     fn count_racks(&self, voters: &[NodeId]) -> usize {
@@ -426,4 +432,21 @@ fn slowness_needs_a_persistent_outlier_and_a_recurrence_extends_the_penalty() {
     assert_eq!(add_rounds(6, [400, 1, 1]), [1]);
     assert_eq!(add_rounds(55, [1, 1, 1]), [1]);
     assert_eq!(add_rounds(10, [1, 1, 1]), [0; 0]);
+}
+
+#[test]
+fn balancing_leaves_a_node_the_space_that_forks_need() {
+    for (pin_headroom_percent, expected_move) in [(0, true), (100, false)] {
+        let mut model = Model::new(0, 3, 0);
+        model.loads.fill((1 << 30, 1 << 20));
+        model.add_node();
+        let mut observation = Observation { pin_headroom_percent, ..model.observe() };
+        observation.nodes.get_mut(&4).unwrap().disk_capacity_bytes = 2 << 30;
+        model.topology.shards_per_node = 6;
+        let plan = create_plan(&model.topology, &observation, true);
+        let is_move = |(group, voters): &(Group, Vec<NodeId>)| {
+            *group != Group::Controller && voters.contains(&4)
+        };
+        assert_eq!(plan.targets.iter().any(is_move), expected_move);
+    }
 }

@@ -14,7 +14,7 @@ use rustix::fs::FallocateFlags;
 
 use super::durable_write::{IS_IO_URING_AVAILABLE, Ring, write_blocking};
 use super::runtime::IS_DEDICATED_THREAD;
-use crate::{ChangeTime, Disk, DiskSpace, File, OpenMode, allocate_aligned};
+use crate::{ChangeTime, DESCRIPTOR_SHORTAGE, Disk, DiskSpace, File, OpenMode, allocate_aligned};
 
 async fn run_blocking<T: Send + 'static>(
     operation: impl FnOnce() -> io::Result<T> + Send + 'static,
@@ -31,8 +31,11 @@ async fn run_on_path<T: Send + 'static>(
 ) -> io::Result<T> {
     let path = path.to_owned();
     run_blocking(move || {
-        operation(&path)
-            .map_err(|error| io::Error::new(error.kind(), format!("{}: {error}", path.display())))
+        operation(&path).map_err(|error| {
+            let is_shortage = matches!(error.raw_os_error(), Some(libc::EMFILE | libc::ENFILE));
+            let kind = if is_shortage { DESCRIPTOR_SHORTAGE } else { error.kind() };
+            io::Error::new(kind, format!("{}: {error}", path.display()))
+        })
     })
     .await
 }
@@ -104,6 +107,13 @@ impl Disk for SystemDisk {
             }
             options.open(path)
         };
+        let file = Arc::new(run_on_path(path, open).await?);
+        Ok(Arc::new(SystemFile { file, path: path.into(), idle_ring: Mutex::default() }))
+    }
+
+    async fn open_read_only(&self, path: &Path) -> io::Result<Arc<dyn File>> {
+        let open =
+            |path: &Path| fs::OpenOptions::new().read(true).custom_flags(libc::O_DIRECT).open(path);
         let file = Arc::new(run_on_path(path, open).await?);
         Ok(Arc::new(SystemFile { file, path: path.into(), idle_ring: Mutex::default() }))
     }

@@ -55,7 +55,11 @@ impl Ring {
         let entry = write.offset(position).rw_flags(libc::RWF_DSYNC).build();
         // SAFETY: `data` is not freed before the write's completion.
         unsafe { self.0.get_mut().submission().push(&entry) }.map_err(io::Error::other)?;
-        self.0.get_ref().submit()?;
+        while let Err(error) = self.0.get_ref().submit() {
+            if error.kind() != io::ErrorKind::Interrupted {
+                return Err(error);
+            }
+        }
         let result = loop {
             let mut guard = self.0.readable_mut().await?;
             guard.clear_ready();

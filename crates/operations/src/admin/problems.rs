@@ -161,14 +161,25 @@ fn explain_live_node(
     node_id: NodeId,
     report: &NodeReport,
     lagging_count: usize,
+    shards: &[ShardStatus],
 ) -> Vec<Problem> {
     let mut problems = Vec::new();
     if report.disk.is_full {
+        let is_other_full = |id: &NodeId| {
+            *id != node_id && view.live_nodes.get(id).is_some_and(|report| report.disk.is_full)
+        };
+        let is_refusing = shards.iter().any(|shard| {
+            shard.leader == Some(node_id)
+                || (shard.replicas.contains(&node_id) && shard.replicas.iter().any(is_other_full))
+        });
+        let (health, effect) = match is_refusing {
+            true => (Health::Unavailable, "appends are refused"),
+            false => (Health::Degraded, "its replicas can fall behind"),
+        };
         let message = format!(
-            "the disk of node {node_id} is full: appends are refused; drop forks, shorten retention \
-             or add space"
+            "the disk of node {node_id} is full: {effect}; drop forks, shorten retention or add space"
         );
-        problems.push((Health::Unavailable, message));
+        problems.push((health, message));
     }
     let mut add_problem = |message| problems.push((Health::Degraded, message));
     if report.disk.is_over_fork_budget && !report.disk.is_full {
@@ -293,9 +304,13 @@ pub(crate) fn find_problems(
     for member in &status.nodes {
         let lagging_count = lagging_counts.get(&member.node_id).copied().unwrap_or(0);
         match view.live_nodes.get(&member.node_id) {
-            Some(report) => {
-                problems.extend(explain_live_node(view, member.node_id, report, lagging_count))
-            }
+            Some(report) => problems.extend(explain_live_node(
+                view,
+                member.node_id,
+                report,
+                lagging_count,
+                &status.shards,
+            )),
             None => problems.push(explain_absence(view, member.node_id, member.replica_count)),
         }
     }

@@ -63,6 +63,8 @@ pub struct Replicas<M: StateMachine> {
     /// (the sequence that must be durable first, the argument of `Wal::release_before`)
     pub(super) pending_release: Option<(u64, u64)>,
     pub(super) unflushed_bytes: u64,
+    /// The part of `unflushed_bytes` in replicas that cannot flush.
+    pub(super) blocked_bytes: u64,
     identity: DiskIdentity,
     replica_options: ReplicaOptions,
     /// The generation of each peer's current inbound connection, which dropping the sender closes.
@@ -108,6 +110,7 @@ impl<M: StateMachine> Replicas<M> {
             durable_sequence: last_sequence,
             pending_release: None,
             unflushed_bytes: 0,
+            blocked_bytes: 0,
             identity,
             inbound_links: BTreeMap::new(),
             disk_progress_time: now,
@@ -124,16 +127,20 @@ impl<M: StateMachine> Replicas<M> {
         self.context.environment.get_time_since_boot()
     }
 
-    /// The share of the memory budget that entries take which no durable checkpoint covers.
-    fn get_unflushed_percent(&self) -> u64 {
-        self.unflushed_bytes * 100 / self.host.0.options.memory_bytes
+    /// The share of the memory budget that entries take which no durable checkpoint covers. For a
+    /// group that can flush, those of the groups that cannot count only above half of the budget.
+    fn get_unflushed_percent(&self, group_id: GroupId) -> u64 {
+        let memory_bytes = self.host.0.options.memory_bytes;
+        let is_blocked = self.replicas.get(&group_id).is_some_and(Replica::is_flush_blocked);
+        let excused_bytes = if is_blocked { 0 } else { self.blocked_bytes.min(memory_bytes / 2) };
+        (self.unflushed_bytes - excused_bytes) * 100 / memory_bytes
     }
 
     /// Whether bulk proposals must wait, because unflushed entries take more than `percent` of the
     /// memory budget or the group is not committing. One stuck group does not block the others.
     pub fn is_backlogged(&self, group_id: GroupId, percent: u64) -> bool {
         let max_uncommitted_bytes = self.host.0.options.memory_bytes / 4;
-        self.get_unflushed_percent() > percent
+        self.get_unflushed_percent(group_id) > percent
             || self
                 .replicas
                 .get(&group_id)
@@ -236,9 +243,8 @@ impl<M: StateMachine> Replicas<M> {
         }
         // Records of peer positions count too. They keep an idle disk's position rising, so that any peer
         // can recognize a copy of it that is a few seconds old.
-        self.context
-            .outbox
-            .flush(self.identity.get_position(self.durable_sequence), self.context.now);
+        let position = self.context.has_participated.then(|| self.get_disk_position());
+        self.context.outbox.flush(position.unwrap_or_default(), self.context.now);
         if std::mem::take(&mut self.context.has_status_changed) {
             self.publish_status();
         }
@@ -348,16 +354,26 @@ impl<M: StateMachine> Replicas<M> {
         {
             return;
         }
-        let is_flush_behind = self.get_unflushed_percent() > 150;
+        let is_abstaining = self.is_abstaining();
         for (group_id, message) in frame.messages {
+            let is_flush_behind = self.get_unflushed_percent(group_id) > 150;
             let Some(replica) = self.replicas.get_mut(&group_id) else { continue };
-            let is_append =
-                matches!(&message, GroupMessage::Raft(m) if m.msg_type == MessageType::MsgAppend);
             // A follower whose disk cannot keep up falls behind, instead of running out of memory.
-            if !(is_append && is_flush_behind && replica.get_flushing_bytes() > 0) {
+            let is_lagging = is_flush_behind && replica.get_flushing_bytes() > 0;
+            let is_dropped = matches!(&message, GroupMessage::Raft(message)
+                if is_abstaining || (is_lagging && message.msg_type == MessageType::MsgAppend));
+            if !is_dropped {
                 replica.handle_message(&mut self.context, peer, message);
             }
         }
+    }
+
+    /// Whether no replica may take part in Raft yet. The first one that does makes peers take the
+    /// node's previous disk for a rolled-back one, in all of its groups.
+    fn is_abstaining(&self) -> bool {
+        !self.context.has_participated
+            && self.replicas.len() > 1
+            && self.replicas.values().any(|replica| replica.may_need_previous_disk(&self.context))
     }
 
     /// Nothing is sent before the new incarnation is durable: the next frame overwrites the

@@ -17,14 +17,16 @@ use arc_swap::ArcSwap;
 use bytes::Bytes;
 use forklog_core::membership::Configuration;
 use forklog_env::Pool;
-use forklog_storage::{BlobStore, SyncMonitor};
+use forklog_storage::{BlobStore, Checkpoint, SyncMonitor};
 use tokio::sync::{Notify, mpsc, oneshot};
 
 pub use self::driver::Replicas;
+use crate::checkpointer::RestoredMachine;
 use crate::identity::write_stop_file;
 use crate::transport::{LinkEvent, serve_inbound_link};
 use crate::{
-    Channel, Dialer, GroupFiles, GroupId, NodeId, PeerConnection, ReplicaError, StateMachine,
+    Channel, Dialer, GroupFiles, GroupId, Impairment, NodeId, PeerConnection, ReplicaError,
+    StateMachine,
 };
 
 #[derive(Clone)]
@@ -220,6 +222,19 @@ impl<M: StateMachine> Host<M> {
             }
         });
         result.await.ok().flatten()
+    }
+
+    /// Returns the state in the durable checkpoint of the node `source`, and installs nothing.
+    pub async fn fetch_peer_state(&self, source: NodeId, group_id: GroupId) -> io::Result<M> {
+        let snapshot = self.0.group_files.fetch_snapshot(source, group_id).await?;
+        Ok(RestoredMachine::from_checkpoint(group_id, Some(Checkpoint::decode(snapshot)?))?.machine)
+    }
+
+    /// While `impairment` is present, each replica hands its leadership to a follower without it.
+    pub fn set_impairment(&self, impairment: Impairment, is_present: bool) {
+        self.run(Priority::High, move |replicas| {
+            replicas.context.impairments.update(impairment, is_present)
+        });
     }
 
     pub fn get_status(&self) -> Arc<StatusTable> {

@@ -85,6 +85,8 @@ impl<M: StateMachine> Replicas<M> {
             }
         };
         self.unflushed_bytes = self.replicas.values().map(Replica::get_unflushed_bytes).sum();
+        let blocked_replicas = self.replicas.values().filter(|replica| replica.is_flush_blocked());
+        self.blocked_bytes = blocked_replicas.map(Replica::get_unflushed_bytes).sum();
         shared.statistics.memory_bytes.store(memory_bytes, Ordering::Relaxed);
         self.context.has_spare_memory = self.unflushed_bytes < shared.options.memory_bytes / 5 * 2;
         shared.statistics.unflushed_bytes.store(self.unflushed_bytes, Ordering::Relaxed);

@@ -10,6 +10,8 @@ use super::leadership::Leadership;
 use super::{Context, Replica};
 use crate::{NodeId, StateMachine};
 
+/// A slow group still moves its entries out of the WAL and out of memory.
+const MAX_CHECKPOINT_AGE: Duration = Duration::from_secs(600);
 /// The lease at the default election timeout. Nodes with longer timeouts can therefore differ.
 const MAX_LEASE_DURATION: Duration = Duration::from_millis(405);
 /// Election timeouts for which a voter that ranks above the leader must be in sync before it takes over.
@@ -83,7 +85,8 @@ impl<M: StateMachine> Replica<M> {
             self.update_windows(context);
             self.advance_configuration(context);
             self.hand_over_if_required(context);
-            self.propose_checkpoint_if_old(context);
+            self.propose_checkpoint_if_older(context, MAX_CHECKPOINT_AGE);
+            self.propose_checkpoint_for_full_follower(context);
         } else if context.now >= self.election_deadline && self.can_campaign(context) {
             self.election_deadline = context.now + self.draw_delay(context, 25, 50);
             context.has_status_changed = true;
@@ -180,9 +183,12 @@ impl<M: StateMachine> Replica<M> {
             let node_id = self.options.node_id;
             let preferred =
                 self.membership.iter_preferred_leaders().take_while(|&id| id != node_id);
-            let is_reachable =
-                |&id: &NodeId| context.peer_silences.allows_handover(id, context.now);
-            self.find_successor(context, preferred.filter(is_reachable), delay)
+            let is_eligible = |&id: &NodeId| {
+                context.peer_silences.allows_handover(id, context.now)
+                    && self.is_follower_as_healthy(context, id)
+            };
+            self.find_successor(context, preferred.filter(is_eligible), delay)
+                .or_else(|| self.find_healthier_follower(context))
         } else if context.is_disk_stalled && !self.can_followers_commit_alone(context) {
             // The successor's election would wait for a slow disk too.
             None

@@ -76,11 +76,17 @@ impl<M: StateMachine> Replica<M> {
         let (Some(leadership), Ok(stamp)) = (leadership, stamp) else { return true };
         let node_id = message.from as NodeId;
         leadership.record_echo(node_id, stamp, !message.reject);
+        if let Some(follower) = leadership.followers.get_mut(&node_id) {
+            follower.impairment_mask = message.log_term;
+        }
         let round_trip = leadership.get_stamp_age(stamp);
         context.catch_up_limits.record_round_trip(node_id, round_trip);
         if let Some(progress) = self.raft.raft.mut_prs().get_mut(message.from) {
             progress.recent_active = true;
         }
-        leadership.followers.get(&node_id).is_none_or(|f| stamp > f.stamp_before_entries)
+        let is_admitted =
+            leadership.followers.get(&node_id).is_none_or(|f| stamp > f.stamp_before_entries);
+        self.handle_checkpoint_request(message.index);
+        is_admitted
     }
 }

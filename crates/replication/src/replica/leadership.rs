@@ -29,6 +29,8 @@ pub(super) struct Follower {
     pub stamp_before_entries: u64,
     /// It is not recovering, and its disk makes progress.
     pub is_healthy: bool,
+    /// Its [`super::Impairment`]s.
+    pub impairment_mask: u64,
     /// Since when it has been healthy, responsive and caught up.
     pub in_sync_since: Option<Instant>,
     pub recovery_nonce: Option<u64>,

@@ -135,6 +135,7 @@ impl<M: StateMachine> Replica<M> {
 
     pub(super) fn send_raft_messages(&mut self, context: &mut Context, messages: Vec<Message>) {
         let mut stamp = None;
+        context.has_participated |= !messages.is_empty();
         for mut message in messages {
             match message.msg_type {
                 MessageType::MsgHeartbeat => {
@@ -145,13 +146,20 @@ impl<M: StateMachine> Replica<M> {
                         message.context = Bytes::copy_from_slice(&stamp.to_le_bytes());
                     }
                 }
+                MessageType::MsgAppend if self.is_follower_suspended(message.to as NodeId) => {
+                    continue;
+                }
                 MessageType::MsgAppend if !message.entries.is_empty() => {
                     if let Some(leadership) = &mut self.leadership {
                         leadership.record_sent_entries(message.to as NodeId);
                     }
                 }
-                // Raft does not use `reject` in this message.
-                MessageType::MsgHeartbeatResponse => message.reject = !self.can_lead(context),
+                // Raft uses none of these fields in this message. Releases 0.1 and 0.2 use `reject`.
+                MessageType::MsgHeartbeatResponse => {
+                    message.reject = !self.can_lead(context);
+                    message.log_term = self.get_impairment_mask(context);
+                    message.index = self.get_checkpoint_request(context);
+                }
                 MessageType::MsgSnapshot => {
                     let metadata = message.take_snapshot().take_metadata();
                     (message.index, message.log_term) = (metadata.index, metadata.term);

@@ -7,6 +7,7 @@ mod configurations;
 mod divergence;
 mod election;
 mod followers;
+mod impairments;
 mod leadership;
 pub(crate) mod log;
 mod membership;
@@ -30,6 +31,7 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::time::Instant;
 
 use self::configurations::Membership;
+pub use self::impairments::Impairment;
 pub use self::leadership::Lease;
 use self::leadership::{Leadership, ProposalReply};
 use self::log::{LogPosition, ReplicaLog};
@@ -66,6 +68,11 @@ pub(crate) struct Context {
     pub is_leadership_disabled: bool,
     /// A WAL write has been pending for too long.
     pub is_disk_stalled: bool,
+    /// Those of the whole node.
+    pub impairments: impairments::Impairments,
+    /// A replica has sent a Raft message, or been outside recovery, since the start. Until then
+    /// nothing depends on this disk, so peers keep their memory of the node's previous one.
+    pub has_participated: bool,
     /// Applied bytes after which a leader proposes a checkpoint.
     pub checkpoint_bytes: u64,
     /// Unflushed entries take less than 40% of the budget.
@@ -90,6 +97,8 @@ impl Context {
             last_appended_sequence: 0,
             is_leadership_disabled: false,
             is_disk_stalled: false,
+            impairments: Default::default(),
+            has_participated: false,
             checkpoint_bytes: u64::MAX,
             has_spare_memory: true,
             has_status_changed: true,
@@ -148,6 +157,7 @@ pub struct Replica<M: StateMachine> {
     jobs: mpsc::UnboundedSender<Job<M>>,
     installation: Installation<M>,
     is_checkpoint_damaged: bool,
+    impairments: impairments::Impairments,
     divergence: divergence::DivergenceState,
     checkpoints: persistence::CheckpointProgress,
     pub(crate) is_poll_required: bool,
@@ -242,6 +252,7 @@ impl<M: StateMachine> Replica<M> {
             jobs,
             installation: Installation::None,
             is_checkpoint_damaged: false,
+            impairments: Default::default(),
             divergence: divergence::DivergenceState::new(restored.term_starts),
             checkpoints: persistence::CheckpointProgress::new(restored.position, context.now),
             is_poll_required: true,
@@ -351,6 +362,7 @@ impl<M: StateMachine> Replica<M> {
         self.is_poll_required = false;
         self.finish_installation(context);
         self.finish_recovery(context);
+        context.has_participated |= self.recovery.is_none();
         self.update_leadership(context);
         loop {
             self.submit_proposals();

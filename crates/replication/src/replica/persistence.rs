@@ -16,9 +16,6 @@ use crate::wal_record::{
 };
 use crate::{NodeId, StateMachine};
 
-/// A slow group still moves its entries out of the WAL and out of memory.
-const MAX_CHECKPOINT_AGE: Duration = Duration::from_secs(600);
-
 pub(super) struct CheckpointProgress {
     durable: LogPosition,
     /// Durable checkpoints whose entries are still in memory, with their bytes, oldest first.
@@ -203,6 +200,12 @@ impl<M: StateMachine> Replica<M> {
                 context.has_status_changed = true;
             }
         }
+        if self.has_filled_checkpoint_interval(context) || self.machine.is_checkpoint_due() {
+            self.propose_checkpoint();
+        }
+    }
+
+    fn has_filled_checkpoint_interval(&self, context: &Context) -> bool {
         // Groups of equal load would otherwise all flush at the same moment.
         let spread_percent = 75 + u64::from(self.group_id.wrapping_mul(37) % 50);
         let (mut max_bytes, transient_bytes) =
@@ -210,7 +213,18 @@ impl<M: StateMachine> Replica<M> {
         if transient_bytes > 0 && context.has_spare_memory {
             max_bytes = 2 * max_bytes + transient_bytes;
         }
-        if self.checkpoints.applied_bytes_since >= max_bytes || self.machine.is_checkpoint_due() {
+        self.checkpoints.applied_bytes_since >= max_bytes
+    }
+
+    /// Returns the index that a follower asks the leader's next checkpoint to cover, or 0. The
+    /// leader's own interval follows its memory budget, which can be larger than this node's.
+    pub(super) fn get_checkpoint_request(&self, context: &Context) -> u64 {
+        let is_due = !context.has_spare_memory && self.has_filled_checkpoint_interval(context);
+        if is_due && !self.is_flush_blocked() { self.applied_index } else { 0 }
+    }
+
+    pub(super) fn handle_checkpoint_request(&mut self, index: u64) {
+        if self.leadership.as_ref().is_some_and(|l| l.checkpoint_proposal_index < index) {
             self.propose_checkpoint();
         }
     }
@@ -230,8 +244,8 @@ impl<M: StateMachine> Replica<M> {
         }
     }
 
-    pub(super) fn propose_checkpoint_if_old(&mut self, context: &Context) {
-        if context.now >= self.checkpoints.last_time + MAX_CHECKPOINT_AGE {
+    pub(super) fn propose_checkpoint_if_older(&mut self, context: &Context, max_age: Duration) {
+        if context.now >= self.checkpoints.last_time + max_age {
             self.propose_checkpoint();
         }
     }
@@ -349,7 +363,8 @@ impl<M: StateMachine> Replica<M> {
         }
         self.installation = Installation::Fetching;
         context.has_status_changed = true;
-        let _ = self.jobs.send(Job::Install { source, min_index });
+        let last_index = self.get_last_position().index;
+        let _ = self.jobs.send(Job::Install { source, min_index, last_index });
     }
 
     pub(crate) fn handle_install_result(&mut self, restored: Option<RestoredMachine<M>>) {

@@ -79,6 +79,7 @@ pub(super) struct Recovery {
     /// `None` until the first assignment.
     target_voters: Option<Vec<NodeId>>,
     is_map_confirmed: bool,
+    start_time: Instant,
 }
 
 impl Recovery {
@@ -103,6 +104,7 @@ impl Recovery {
             has_seen_entries: has_entries,
             target_voters: None,
             is_map_confirmed: false,
+            start_time: Instant::now(),
         }
     }
 
@@ -195,7 +197,9 @@ impl Recovery {
 
     fn check_completeness(&mut self) {
         let is_new_group = self.target_voters.is_some() && !self.is_group_formed();
-        if self.evidence == Evidence::Barrier {
+        // A learner whose voters have lost data could never reach the bound that they gave it.
+        let is_voter = self.configurations.iter().any(|c| c.is_voter(self.node_id));
+        if self.evidence == Evidence::Barrier && (is_voter || !self.is_quorum_lost()) {
             return;
         }
         if self.is_quorum_lost() {
@@ -211,6 +215,15 @@ impl Recovery {
     /// sole voter that has its bound and still recovers lacks entries that a learner has.
     pub fn is_stalled(&self) -> bool {
         if self.is_bounded() { self.is_sole_voter() } else { self.is_quorum_lost() }
+    }
+
+    /// Whether the group needs this voter's previous disk, or the members have not yet had the time
+    /// to show that it does.
+    pub fn may_need_previous_disk(&self, now: Instant) -> bool {
+        self.cause == RecoveryCause::DataLoss
+            && self.is_group_formed()
+            && self.configurations[0].is_voter(self.node_id)
+            && (self.is_stalled() || now < self.start_time + self.answer_timeout)
     }
 
     /// Whether the replica can act on its own configuration, which has `version`. A forced recovery
@@ -364,6 +377,19 @@ mod tests {
         );
         assert!(!recovery.is_covered_by(LogPosition { term: 7, index: 10 }, 0));
         assert!(recovery.is_covered_by(barrier, 0));
+    }
+
+    #[test]
+    fn learner_drops_the_barrier_of_a_sole_voter_that_has_lost_data() {
+        let configuration = Configuration { learners: vec![1], ..create_configuration(2, &[2]) };
+        let mut recovery = create_recovery_after(RecoveryCause::DataLoss, configuration.clone());
+        let (configurations, barrier) =
+            (vec![configuration], Some(LogPosition { term: 1, index: 9 }));
+        let report = RecoveryReport { configurations, ..create_report(1, 9) };
+        recovery.add_report(2, RecoveryReport { barrier, ..report.clone() }, 2);
+        assert!(recovery.is_bounded());
+        recovery.add_report(2, RecoveryReport { is_recovering: true, ..report }, 2);
+        assert!(!recovery.is_bounded());
     }
 
     #[test]

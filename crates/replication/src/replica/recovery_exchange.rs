@@ -34,6 +34,10 @@ impl<M: StateMachine> Replica<M> {
         context.has_status_changed = true;
     }
 
+    pub(crate) fn may_need_previous_disk(&self, context: &Context) -> bool {
+        self.recovery.as_ref().is_some_and(|recovery| recovery.may_need_previous_disk(context.now))
+    }
+
     pub(super) fn send_recovery_queries(&self, context: &mut Context) {
         if let Some(recovery) = &self.recovery {
             for peer in recovery.list_peers() {

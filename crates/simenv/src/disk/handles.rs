@@ -60,6 +60,7 @@ fn take_sync_failure(state: &mut DiskState) -> io::Result<()> {
 impl Disk for ProcessDisk {
     async fn open(&self, path: &Path, mode: OpenMode) -> io::Result<Arc<dyn File>> {
         self.run_operation(|state| {
+            state.check_descriptors(path)?;
             let file_system = &mut state.file_system;
             if mode.create && file_system.find_file(path).is_err() {
                 file_system.create_file(path, self.disk.context.lock_random().random())?;
@@ -70,7 +71,12 @@ impl Disk for ProcessDisk {
                 inode.data.add_change(Change::SetLength(0));
             }
             inode.open_count += 1;
-            let file = OpenFile { disk: self.clone(), inode_id, is_direct: mode.direct };
+            let file = OpenFile {
+                disk: self.clone(),
+                path: path.into(),
+                inode_id,
+                is_direct: mode.direct,
+            };
             Ok(Arc::new(file) as Arc<dyn File>)
         })
         .await
@@ -90,6 +96,7 @@ impl Disk for ProcessDisk {
 
     async fn sync_directory(&self, path: &Path) -> io::Result<()> {
         self.run_operation(|state| {
+            state.check_descriptors(path)?;
             take_sync_failure(state)?;
             state.file_system.sync_directory(path)
         })
@@ -155,6 +162,7 @@ impl Drop for DirectoryLock {
 
 struct OpenFile {
     disk: ProcessDisk,
+    path: PathBuf,
     inode_id: InodeId,
     is_direct: bool,
 }
@@ -205,6 +213,7 @@ impl File for OpenFile {
             self.check_alignment("buffer address", data.as_ptr().addr())?;
         }
         let write = |state: &mut DiskState| {
+            state.check_write(&self.path)?;
             self.disk.disk.context.record_event((position, &data[..]));
             let range = position..position + data.len() as u64;
             let required_bytes = self.get_data(state).visible.count_unallocated_bytes(range);

@@ -10,13 +10,13 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use forklog_env::Disk;
+use forklog_env::{DESCRIPTOR_SHORTAGE, Disk};
 use parking_lot::Mutex;
 use rand::Rng;
 use tokio::sync::Notify;
 
 use self::content::FileData;
-use self::file_system::FileSystem;
+use self::file_system::{FileSystem, create_path_error};
 use crate::context::{Context, Latency};
 use crate::process::Process;
 
@@ -35,9 +35,33 @@ struct DiskState {
     capacity_bytes: u64,
     is_hung: bool,
     is_sync_failure_pending: bool,
+    write_failure: Option<WriteFailure>,
+    are_descriptors_exhausted: bool,
+}
+
+struct WriteFailure {
+    directory: PathBuf,
+    kind: io::ErrorKind,
+    remaining_count: u64,
 }
 
 impl DiskState {
+    fn check_write(&mut self, path: &Path) -> io::Result<()> {
+        let failure = self.write_failure.as_mut();
+        let failure = failure.filter(|f| f.remaining_count > 0 && path.starts_with(&f.directory));
+        failure.map_or(Ok(()), |failure| {
+            failure.remaining_count -= 1;
+            Err(create_path_error(failure.kind, path))
+        })
+    }
+
+    fn check_descriptors(&self, path: &Path) -> io::Result<()> {
+        if self.are_descriptors_exhausted {
+            return Err(create_path_error(DESCRIPTOR_SHORTAGE, path));
+        }
+        Ok(())
+    }
+
     fn get_available_bytes(&self) -> u64 {
         self.capacity_bytes.saturating_sub(self.file_system.get_used_bytes(None))
     }
@@ -60,6 +84,8 @@ impl SimulatedDisk {
             capacity_bytes: DEFAULT_CAPACITY_BYTES,
             is_hung: false,
             is_sync_failure_pending: false,
+            write_failure: None,
+            are_descriptors_exhausted: false,
         };
         Self { context, state: Arc::new(Mutex::new(state)), hang_end: Arc::default() }
     }
@@ -106,6 +132,25 @@ impl SimulatedDisk {
     /// writing the file's lost data, which buffered reads still return until power is lost.
     pub fn set_sync_failure(&self, is_pending: bool) {
         self.state.lock().is_sync_failure_pending = is_pending;
+    }
+
+    /// Makes the next `count` writes to files below `directory` fail with `kind`.
+    pub fn set_write_failure(&self, directory: PathBuf, kind: io::ErrorKind, count: u64) {
+        self.state.lock().write_failure =
+            Some(WriteFailure { directory, kind, remaining_count: count });
+    }
+
+    /// While it holds, a file can be neither opened nor a directory synced, as after `EMFILE`.
+    pub fn set_descriptors_exhausted(&self, are_exhausted: bool) {
+        self.state.lock().are_descriptors_exhausted = are_exhausted;
+    }
+
+    /// Like `rm -r`.
+    pub fn remove_recursively(&self, path: impl AsRef<Path>) -> io::Result<()> {
+        let paths = self.list_files(&path);
+        let file_system = &mut self.state.lock().file_system;
+        file_system.directories.retain(|directory, _| !directory.starts_with(&path));
+        paths.iter().try_for_each(|path| file_system.remove_file(path))
     }
 
     pub fn is_sync_failure_pending(&self) -> bool {

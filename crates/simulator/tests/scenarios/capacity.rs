@@ -2,6 +2,7 @@
 
 mod disk_pressure;
 mod restarts;
+mod write_failures;
 
 use std::time::Duration;
 

@@ -63,14 +63,14 @@ fn failure_of_one_pipelined_batch_leaves_no_gap_or_reordering() {
 fn successor_of_a_refused_first_batch_on_a_fork_gets_a_retriable_error() {
     run_scenario(async |scenario| {
         scenario.create_fork(FORK, TOPIC).await?;
-        let (leader, _) = scenario.get_roles().await?;
+        let (leader, [follower, _]) = scenario.get_roles().await?;
         let connection = scenario.connect(leader).await?;
         let (partition, producer) =
             (get_partition(FORK), scenario.client.init_producer_id().await?);
         let [first, second] = [0, 10].map(|id| create_batch(producer, id as i32, id..id + 10));
 
-        // With 3% of a disk free, admission refuses fork appends.
-        let disk = leader.host.get_disk();
+        // With 3% of a disk free, admission refuses fork appends. A leader would hand over.
+        let disk = follower.host.get_disk();
         scenario.append_records(TOPIC, 0..2000).await?;
         sleep(Duration::from_secs(10)).await;
         disk.set_capacity_bytes(disk.get_used_bytes("/") * 103 / 100);

@@ -162,6 +162,10 @@ impl CheckpointFile {
 
     /// Replaces all content atomically and durably.
     pub async fn replace(&mut self, checkpoint: &Checkpoint) -> io::Result<()> {
+        if let Some(directory) = self.path.parent() {
+            // It can have been deleted with the file.
+            self.environment.disk.create_directory(directory).await?;
+        }
         let temporary = TemporaryFile::create(&self.environment, &self.path, CREATE_DIRECT).await?;
         let result = async {
             let mut writer = BaseWriter::new(&self.environment, &*temporary.file).await?;

@@ -156,8 +156,22 @@ impl SegmentDirectory {
     }
 
     pub async fn open_file(&self, path: &Path) -> Result<Arc<dyn File>, SegmentError> {
-        allow_not_found(self.environment.disk.open(path, OPEN_DIRECT).await)?
+        allow_not_found(self.environment.disk.open_read_only(path).await)?
             .ok_or(SegmentError::Missing)
+    }
+
+    /// Like [`Self::open_for_repair`], with a file in which holes can be punched.
+    pub async fn open_for_deallocation(
+        &self,
+        id: SegmentId,
+    ) -> Result<SegmentFile<'_>, SegmentError> {
+        let file = self.environment.disk.open(&self.get_segment_path(id), OPEN_DIRECT).await;
+        Ok(self.wrap_file(id, allow_not_found(file)?.ok_or(SegmentError::Missing)?))
+    }
+
+    fn wrap_file(&self, id: SegmentId, file: Arc<dyn File>) -> SegmentFile<'_> {
+        let requester = Requester::Repair;
+        SegmentFile { directory: self, requester, id, file, blob_map: None, reader: None }
     }
 
     pub async fn open_for_repair(&self, id: SegmentId) -> Result<SegmentFile<'_>, SegmentError> {
@@ -169,7 +183,6 @@ impl SegmentDirectory {
         id: SegmentId,
         path: &Path,
     ) -> Result<SegmentFile<'_>, SegmentError> {
-        let (file, requester) = (self.open_file(path).await?, Requester::Repair);
-        Ok(SegmentFile { directory: self, requester, id, file, blob_map: None, reader: None })
+        Ok(self.wrap_file(id, self.open_file(path).await?))
     }
 }

@@ -13,9 +13,7 @@ use super::directory::SegmentDirectory;
 use super::index::Root;
 use super::{SegmentError, SegmentId};
 use crate::blob::FileReference;
-use crate::files::{
-    BULK_WRITE_SIZE, CREATE_DIRECT, TemporaryFile, allow_not_found, sync_directory,
-};
+use crate::files::{BULK_WRITE_SIZE, CREATE_DIRECT, TemporaryFile, sync_directory};
 use crate::format::PAGE_SIZE;
 use crate::scheduler::Requester;
 
@@ -72,7 +70,8 @@ impl<'a> SegmentOutput<'a> {
             (registry.next_file_number, is_shard_durable, abandoned_paths)
         };
         for path in abandoned_paths {
-            allow_not_found(environment.disk.remove_file(&path).await)?;
+            // It can be of another shard, whose directory is not writable. The next start removes it.
+            let _ = environment.disk.remove_file(&path).await;
         }
         if !is_shard_durable {
             environment.disk.create_directory(&directory.get_shard_path(id.shard_id)).await?;
@@ -82,11 +81,16 @@ impl<'a> SegmentOutput<'a> {
         }
         let prefix = directory.get_segment_path(id).with_extension(file_number.to_string());
         let guard = CancellationGuard { registry, path: Some(TemporaryFile::get_path(&prefix)) };
+        let temporary = TemporaryFile::create(environment, &prefix, CREATE_DIRECT).await;
+        if temporary.is_err() {
+            // The directory can have been deleted. The next output creates it again.
+            registry.lock().durable_shard_ids.remove(&id.shard_id);
+        }
         Ok(Self {
             directory,
             requester,
             id,
-            temporary: TemporaryFile::create(environment, &prefix, CREATE_DIRECT).await?,
+            temporary: temporary?,
             guard,
             buffer: allocate_aligned(BULK_WRITE_SIZE),
             buffer_position: PAGE_SIZE as u64,

@@ -54,7 +54,7 @@ pub(super) async fn free_dead_chunks(
     id: SegmentId,
     live_ordinals: &[u32],
 ) -> Result<(), SegmentError> {
-    let mut segment = directory.open_for_repair(id).await?;
+    let mut segment = directory.open_for_deallocation(id).await?;
     let (root, live_extents) = segment.read_live_extents(live_ordinals).await?;
     if (0..root.chunk_count).eq(live_ordinals.iter().copied()) {
         return Ok(());

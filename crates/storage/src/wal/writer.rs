@@ -174,6 +174,9 @@ impl Writer {
         self.sync_monitor.record_sync_start();
         // An overwrite can need space on a copy-on-write file system.
         while let Err(error) = file.write_durably(active_file.position, commit.clone()).await {
+            if error.kind() == std::io::ErrorKind::Interrupted {
+                continue;
+            }
             if !is_disk_full(&error) {
                 let reason = format!("write or sync of {} failed: {error}", path.display());
                 return self.environment.stop_node(&reason).await;

@@ -4,7 +4,9 @@ use std::cell::Cell;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use forklog_api::{AdminErrorKind, AdminRequest, FORK_PROMOTE_ENABLE, PageLimits, ReadRequest};
+use forklog_api::{
+    AdminErrorKind, AdminRequest, FORK_PROMOTE_ENABLE, Health, PageLimits, ReadRequest,
+};
 use forklog_client::{
     BatchBuilder, Compression, FetchOptions, ForkOptions, OffsetQuery, ResponseError,
 };
@@ -226,6 +228,41 @@ async fn fill_follower_disk(scenario: &Scenario, byte_count: usize) -> Result<()
     let (disk, path) = (follower.get_server()?.0.disk, follower.get_data_path("padding"));
     let file = disk.open(&path, OpenMode { create: true, direct: false }).await?;
     Ok(file.write_at(0, vec![1; byte_count].into()).await?)
+}
+
+#[test]
+fn briefly_full_disk_stops_no_continuous_fork() {
+    run_with_disk_limit(async |scenario| {
+        scenario.create_continuous_fork(FORK, TOPIC).await?;
+        scenario.append_records(TOPIC, 0..100).await?;
+        fill_follower_disk(scenario, (LIMIT_MB as usize) << 20).await?;
+        sleep(Duration::from_secs(3)).await;
+        let error = scenario.create_fork("second", TOPIC).await.unwrap_err();
+        assert!(error.to_string().contains("pin budget"), "{error}");
+        scenario.append_records(TOPIC, 100..200).await?;
+        for node in &scenario.cluster.nodes {
+            node.host.get_disk().remove_recursively(node.get_data_path("padding"))?;
+        }
+        sleep(Duration::from_secs(3)).await;
+        scenario.append_records(TOPIC, 200..300).await?;
+        scenario.check_records(FORK, 0..300).await
+    });
+}
+
+#[test]
+fn full_disk_without_a_replica_refuses_no_fork() {
+    run_scenario_with(&ClusterSettings { node_count: 4, ..Default::default() }, async |scenario| {
+        let status = scenario.cluster.get_node(1).get_cluster_status().await?;
+        ensure!(!status.shards[0].replicas.contains(&4));
+        scenario.cluster.get_node(4).host.get_disk().set_capacity_bytes(0);
+        sleep(Duration::from_secs(3)).await;
+        scenario.create_fork(FORK, TOPIC).await?;
+        assert_eq!(
+            scenario.cluster.get_node(1).get_cluster_status().await?.health,
+            Health::Degraded
+        );
+        Ok(())
+    });
 }
 
 #[test]

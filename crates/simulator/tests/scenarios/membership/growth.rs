@@ -47,13 +47,37 @@ fn copy_of_the_one_node_period_finds_the_current_voters_and_never_leads_alone() 
     });
 }
 
-/// While it is cut off, the node cannot be told from the restore of a one-node cluster.
+/// Also has the settings of a node that has never admitted another.
+fn restore_standalone_node(scenario: &Scenario, image: &DiskImage) -> Result<Node> {
+    let mut first = restore_first_node(scenario, image)?;
+    first.config.initial_nodes.clear();
+    first.host.restore_disk(image);
+    first.start_server()?;
+    Ok(first)
+}
+
+#[test]
+fn copy_of_the_one_node_period_that_no_peer_reaches_waits_for_one() {
+    run_scenario_with(&create_settings(1, 2, 1), async |scenario| {
+        let image = copy_and_grow(scenario).await?;
+        scenario.cluster.nodes.iter().for_each(|node| node.host.kill_process());
+        let first = restore_first_node(scenario, &image)?;
+        scenario.check_no_service(TOPIC).await;
+        let error = format!("{:#}", first.check_readiness().unwrap_err());
+        assert!(error.contains("without initial_nodes and seed_addresses"), "{error}");
+        scenario.cluster.start_servers()?;
+        scenario.cluster.wait_until_healthy().await?;
+        scenario.check_records(TOPIC, 0..20).await
+    });
+}
+
+/// With these settings, the node cannot be told from the restore of a one-node cluster.
 #[test]
 fn copy_of_the_one_node_period_that_ran_alone_stops_when_its_peers_return() {
     run_scenario_with(&create_settings(1, 2, 1), async |scenario| {
         let image = copy_and_grow(scenario).await?;
         scenario.cluster.isolate_node(scenario.cluster.get_node(1));
-        let first = restore_first_node(scenario, &image)?;
+        let first = restore_standalone_node(scenario, &image)?;
         wait_until(TIMEOUT, async || first.check_readiness()).await?;
         scenario.cluster.get_network().heal_links(1.0);
         wait_until(TIMEOUT, async || {
@@ -90,7 +114,7 @@ fn wal_that_corruption_cuts_back_to_one_voter_waits_for_the_later_voters() {
 #[test]
 fn restored_one_node_cluster_serves_without_the_operator() {
     run_scenario_with(&create_settings(1, 0, 1), async |scenario| {
-        restore_first_node(scenario, &copy_and_grow(scenario).await?)?;
+        restore_standalone_node(scenario, &copy_and_grow(scenario).await?)?;
         scenario.check_records(TOPIC, 0..10).await
     });
 }
@@ -151,5 +175,63 @@ fn node_that_returns_empty_during_its_rebuild_is_not_ready_while_its_voter_recov
         }
         assert_eq!(node.get_metric("recovering_replicas")?, 0);
         Ok(())
+    });
+}
+
+#[test]
+fn node_that_returns_after_all_its_peers_were_replaced_catches_up() {
+    run_scenario_with(&create_settings(3, 3, 1), async |scenario| {
+        let cluster = &scenario.cluster;
+        scenario.append_records(TOPIC, 0..10).await?;
+        let mut returning = cluster.get_node(3).clone();
+        returning.config.seed_addresses.clear();
+        returning.host.kill_process();
+        while cluster.start_spare_node()?.is_some() {}
+        sleep(Duration::from_secs(3)).await;
+        for node_id in [1, 2] {
+            let observer = cluster.get_node(4);
+            scenario.execute_until_accepted(observer, AdminRequest::RemoveNode { node_id }).await?;
+            scenario.wait_until_vacant(observer, node_id).await?;
+            sleep(Duration::from_secs(5)).await;
+            ensure!(!cluster.get_node(node_id).is_member());
+        }
+        returning.start_server()?;
+        wait_until(TIMEOUT, async || {
+            let nodes = returning.get_cluster_status().await?.nodes;
+            ensure!(nodes.iter().any(|node| node.node_id == 6), "node 3 knows only {nodes:?}");
+            Ok(())
+        })
+        .await
+    });
+}
+
+#[test]
+fn node_that_joined_after_the_backup_changes_nothing_in_the_restored_cluster() {
+    run_scenario_with(&create_settings(3, 1, 3), async |scenario| {
+        let (cluster, mut images) = (&scenario.cluster, Vec::new());
+        let (first_nodes, later_node) = (&cluster.nodes[..3], cluster.get_node(4));
+        first_nodes.iter().for_each(|node| node.host.kill_process());
+        for node in first_nodes {
+            images.push(node.host.get_disk().copy_files().await);
+        }
+        cluster.start_servers()?;
+        scenario.join_spare_nodes().await?;
+        for index in 0..50 {
+            scenario.client.create_topic(&format!("abandoned-{index}"), 1, &[]).await?;
+        }
+        later_node.host.kill_process();
+        first_nodes.iter().zip(&images).for_each(|(node, image)| node.host.restore_disk(image));
+        first_nodes.iter().try_for_each(Node::start_server)?;
+        scenario.client.create_topic("restored", 1, &[]).await?;
+        scenario.append_records("restored", 0..10).await?;
+
+        later_node.start_server()?;
+        sleep(Duration::from_secs(10)).await;
+        assert_eq!(first_nodes[0].get_cluster_status().await?.nodes.len(), 3);
+        scenario.create_fork(FORK, "restored").await?;
+        scenario.check_records(FORK, 0..10).await?;
+        later_node.host.erase_disk();
+        cluster.start_servers()?;
+        cluster.wait_until_healthy().await
     });
 }

@@ -2,6 +2,7 @@
 
 use forklog_api::{AdminResponse, Health, RecoveredGroup};
 use forklog_client::OffsetQuery;
+use forklog_simenv::DiskImage;
 
 use super::*;
 
@@ -117,6 +118,50 @@ fn two_replaced_disks_of_three_nodes_lose_nothing_that_the_third_has() {
         scenario.accept_data_loss().await?;
         scenario.cluster.nodes[2].host.cut_power();
         scenario.check_records(FORK, 0..500).await
+    });
+}
+
+/// Starts `nodes` on empty disks, and returns the disks that they had.
+async fn start_without_disks(scenario: &Scenario, nodes: &[&Node]) -> Result<Vec<DiskImage>> {
+    nodes.iter().for_each(|node| node.host.cut_power());
+    let images = Vec::from_iter(nodes.iter().map(|node| node.host.get_disk().take_snapshot()));
+    nodes.iter().for_each(|node| node.host.erase_disk());
+    scenario.cluster.start_servers()?;
+    sleep(Duration::from_secs(8)).await;
+    Ok(images)
+}
+
+#[test]
+fn intact_disks_that_return_after_a_start_on_empty_ones_need_no_operator() {
+    for (node_count, returned_count) in [(3, 2), (3, 1), (5, 2)] {
+        run_scenario_with(&create_settings(node_count, 0, node_count), async |scenario| {
+            scenario.append_records(TOPIC, 0..100).await?;
+            let shard = &scenario.cluster.get_node(1).get_cluster_status().await?.shards[0];
+            let nodes = [1, 2].map(|index| scenario.cluster.get_node(shard.replicas[index]));
+            let images = start_without_disks(scenario, &nodes).await?;
+            for (node, image) in nodes.iter().zip(&images).take(returned_count) {
+                node.host.restore_disk(image);
+            }
+            scenario.cluster.start_servers()?;
+            scenario.cluster.wait_until_healthy().await?;
+            scenario.check_records(TOPIC, 0..100).await
+        });
+    }
+}
+
+#[test]
+fn disk_that_returns_after_its_replacement_has_acknowledged_entries_has_lost_data() {
+    run_scenario(async |scenario| {
+        let [lagging, replaced, erased] = [1, 2, 3].map(|id| scenario.cluster.get_node(id));
+        let images = start_without_disks(scenario, &[replaced]).await?;
+        scenario.cluster.wait_until_healthy().await?;
+        sleep(Duration::from_secs(3)).await;
+        lagging.host.cut_power();
+        scenario.append_records(TOPIC, 0..100).await?;
+        erased.host.erase_disk();
+        replaced.host.restore_disk(&images[0]);
+        scenario.cluster.start_servers()?;
+        scenario.check_operator_is_required(TOPIC).await
     });
 }
 

@@ -1,0 +1,115 @@
+//! Faults with which a replica still can lead, but should not while another one is healthy.
+//!
+//! Followers report theirs in each heartbeat response. A leader hands over only to a less impaired
+//! follower, so a fault that all replicas share leaves the group its reads and deletions.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use tokio::time::Instant;
+
+use super::{Context, Replica};
+use crate::{NodeId, StateMachine};
+
+/// Election timeouts for which an impairment must last before the leader hands over.
+const HANDOVER_DELAY: u32 = 2;
+/// A follower without space learns of deletions only from the leader's checkpoints.
+const DELETION_CHECKPOINT_INTERVAL: Duration = Duration::from_secs(10);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Impairment {
+    /// This node's requests to the object store fail.
+    ObjectStore,
+    /// It causes no handover, but the node replaces no leader whose disk is full.
+    LowSpace,
+    FullDisk,
+    /// The replica cannot make its checkpoints durable.
+    WriteFailure,
+}
+
+impl Impairment {
+    /// Its bit in a heartbeat response. A higher mask is the worse one.
+    const fn get_mask(self) -> u64 {
+        match self {
+            Self::ObjectStore => 1,
+            Self::LowSpace | Self::FullDisk => 2,
+            Self::WriteFailure => 4,
+        }
+    }
+}
+
+/// When each current impairment began.
+#[derive(Default)]
+pub(crate) struct Impairments(BTreeMap<Impairment, Instant>);
+
+impl Impairments {
+    pub fn update(&mut self, impairment: Impairment, is_present: bool) {
+        if is_present {
+            self.0.entry(impairment).or_insert_with(Instant::now);
+        } else {
+            self.0.remove(&impairment);
+        }
+    }
+}
+
+impl<M: StateMachine> Replica<M> {
+    pub(crate) fn set_write_failure(&mut self, is_failing: bool) {
+        self.impairments.update(Impairment::WriteFailure, is_failing);
+    }
+
+    /// Whether this replica's entries cannot leave memory.
+    pub(crate) fn is_flush_blocked(&self) -> bool {
+        self.is_checkpoint_damaged || self.impairments.0.contains_key(&Impairment::WriteFailure)
+    }
+
+    pub(super) fn get_impairment_mask(&self, context: &Context) -> u64 {
+        let is_wal_full =
+            context.is_disk_stalled && context.impairments.0.contains_key(&Impairment::FullDisk);
+        let write_failure =
+            (is_wal_full || self.is_flush_blocked()).then_some(&Impairment::WriteFailure);
+        let impairments = context.impairments.0.keys().chain(write_failure);
+        impairments.fold(0, |mask, impairment| mask | impairment.get_mask())
+    }
+
+    /// Whether the follower `node_id` is no more impaired than this leader.
+    pub(super) fn is_follower_as_healthy(&self, context: &Context, node_id: NodeId) -> bool {
+        self.get_follower_mask(node_id) <= self.get_impairment_mask(context)
+    }
+
+    fn get_follower_mask(&self, node_id: NodeId) -> u64 {
+        let follower = self.leadership.as_ref().and_then(|l| l.followers.get(&node_id));
+        follower.map_or(0, |follower| follower.impairment_mask)
+    }
+
+    /// Returns a follower that lacks one of this leader's lasting impairments, and has no worse one.
+    pub(super) fn find_healthier_follower(&self, context: &Context) -> Option<NodeId> {
+        let delay = self.options.election_timeout * HANDOVER_DELAY;
+        let lasting_mask = (context.impairments.0.iter().chain(&self.impairments.0))
+            .filter(|(kind, time)| **kind != Impairment::LowSpace && context.now >= **time + delay)
+            .fold(0, |mask, (impairment, _)| mask | impairment.get_mask());
+        let is_healthier = |&node_id: &NodeId| {
+            lasting_mask & !self.get_follower_mask(node_id) != 0
+                && self.is_follower_as_healthy(context, node_id)
+        };
+        self.find_successor(context, self.membership.iter_candidates().filter(is_healthier), delay)
+    }
+
+    /// Whether the follower `node_id` gets no entries, because it cannot flush them and the other
+    /// voters commit without it. They would fill the memory that its other replicas need.
+    pub(super) fn is_follower_suspended(&self, node_id: NodeId) -> bool {
+        let Some(leadership) = &self.leadership else { return false };
+        let can_write = |id| self.get_follower_mask(id) & Impairment::WriteFailure.get_mask() == 0;
+        let is_in_sync =
+            |id| leadership.followers.get(&id).is_none_or(|f| f.in_sync_since.is_some());
+        !can_write(node_id)
+            && self.membership.get_latest().has_quorum(|id| can_write(id) && is_in_sync(id))
+    }
+
+    pub(super) fn propose_checkpoint_for_full_follower(&mut self, context: &Context) {
+        let mut followers = self.leadership.iter().flat_map(|l| l.followers.values());
+        let full_mask = Impairment::FullDisk.get_mask();
+        if followers.any(|f| f.impairment_mask & full_mask != 0 && f.in_sync_since.is_none()) {
+            self.propose_checkpoint_if_older(context, DELETION_CHECKPOINT_INTERVAL);
+        }
+    }
+}
