@@ -1,11 +1,11 @@
 //! Advances the start offsets of the topic partitions that this node leads. The catalog commits a
 //! start first, which orders it against fork creation. Data is deleted later, by the collector.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use forklog_cluster::protocol::{ChunkAddress, RELEASE_0_2_VERSION};
+use forklog_cluster::protocol::{ChunkAddress, RELEASE_0_2_VERSION, RELEASE_0_3_VERSION};
 use forklog_cluster::{Result, TrafficClass, commit_command};
 use forklog_core::catalog::{CatalogCommand, ClusterMap, RequestGuard};
 use forklog_core::shard::{Chunk, Shard, ShardCommand};
@@ -157,7 +157,7 @@ pub(crate) async fn enforce_retention(service: Arc<ShardService>) {
             }
         }
         if !starts.is_empty()
-            && let Err(error) = advance_starts(&service, Some(map.version), None, starts).await
+            && let Err(error) = advance_starts(&service, Some(&map), None, starts).await
         {
             tracing::debug!(error.message, "retention did not advance");
             boundary_times.clear();
@@ -166,17 +166,26 @@ pub(crate) async fn enforce_retention(service: Arc<ShardService>) {
 }
 
 /// Commits new starts, which must not be past the committed ends, for shards that this node leads.
-/// With a `map_version`, the catalog refuses them if topic configs have changed since, and with a
+/// With a `map`, the catalog refuses them if topic configs have changed since, and with a
 /// `guard` if the request is late.
 pub(crate) async fn advance_starts(
     service: &ShardService,
-    map_version: Option<u64>,
+    map: Option<&ClusterMap>,
     guard: Option<RequestGuard>,
     starts: NewStarts,
 ) -> Result<()> {
-    let mut command = CatalogCommand::AdvanceStarts {
-        map_version,
-        starts: starts.values().flatten().copied().collect(),
+    let log_starts = Vec::from_iter(starts.values().flatten().copied());
+    let mut command = match map {
+        Some(map) if map.protocol_version >= RELEASE_0_3_VERSION => {
+            let topic_ids = BTreeSet::from_iter(log_starts.iter().map(|(id, _)| id.owner_id));
+            let find_config = |id| Some((id, map.get_topic_by_id(id)?.config.clone()));
+            let configs = topic_ids.into_iter().filter_map(find_config).collect();
+            CatalogCommand::ExpireRecords { configs, starts: log_starts }
+        }
+        _ => CatalogCommand::AdvanceStarts {
+            map_version: map.map(|map| map.version),
+            starts: log_starts,
+        },
     };
     if let Some(guard) = guard {
         command = CatalogCommand::Guarded { guard, command: Box::new(command) };

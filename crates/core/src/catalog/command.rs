@@ -199,6 +199,12 @@ pub enum CatalogCommand {
         bounds: Vec<super::ForkPointBounds>,
         command: Box<CatalogCommand>,
     },
+    /// `AdvanceStarts` by retention. It is refused only if a topic no longer has its entry of
+    /// `configs`. Since protocol version 5.
+    ExpireRecords {
+        configs: Vec<(TopicId, TopicConfig)>,
+        starts: Vec<(LogId, i64)>,
+    },
 }
 
 impl CatalogCommand {

@@ -46,6 +46,7 @@ impl CatalogCommand {
             | Self::AddPartitions { .. }
             | Self::FinishTopicDeletion { .. }
             | Self::AdvanceStarts { .. }
+            | Self::ExpireRecords { .. }
             | Self::CreateFork(_)
             | Self::WithForkPointBounds { .. }
             | Self::CreateBranch(_)

@@ -146,6 +146,7 @@ impl Catalog {
             | RecoverController { .. }
             | RaiseProtocolVersion { .. }
             | FinishTopicDeletion { .. }
+            | ExpireRecords { .. }
             | Tick { .. }
             | AdvanceClock { .. }
             | StopForks

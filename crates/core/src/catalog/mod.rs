@@ -190,6 +190,15 @@ impl Catalog {
                 }
                 self.advance_starts(starts);
             }
+            CatalogCommand::ExpireRecords { configs, starts } => {
+                let is_changed = |(topic_id, config): &(TopicId, TopicConfig)| {
+                    self.map.get_topic_by_id(*topic_id).is_none_or(|topic| topic.config != *config)
+                };
+                if configs.iter().any(is_changed) {
+                    return Err(CatalogError::Conflict);
+                }
+                self.advance_starts(starts);
+            }
             CatalogCommand::CreateFork(fork) => return self.create_fork(*fork),
             CatalogCommand::RenewForks { fork_ids, lease_ms } => {
                 fork_ids.into_iter().for_each(|fork_id| self.renew_fork(fork_id, lease_ms));

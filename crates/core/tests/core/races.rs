@@ -48,6 +48,23 @@ fn retention_that_saw_an_older_config_is_refused() {
 }
 
 #[test]
+fn retention_is_refused_only_after_a_change_of_its_own_topic() {
+    let (mut cluster, topic_id) = Cluster::with_chunks(1);
+    let command = CatalogCommand::ExpireRecords {
+        configs: vec![(topic_id, TopicConfig::default())],
+        starts: vec![(cluster.get_target(topic_id).get_source(0).log_id, 10)],
+    };
+    cluster
+        .commit(CatalogCommand::AddPartitions { topic_id, partition_count: 50, time_ms: 0 })
+        .unwrap();
+    cluster.commit(command.clone()).unwrap();
+    let config = TopicConfig { retention_ms: Some(-1), ..TopicConfig::default() };
+    let expected = TopicConfig::default();
+    cluster.commit(CatalogCommand::AlterTopic { topic_id, expected, config }).unwrap();
+    assert_eq!(cluster.commit(command), Err(CatalogError::Conflict));
+}
+
+#[test]
 fn append_before_collection_leaves_no_orphan_tail() {
     let (mut cluster, topic_id) = Cluster::with_chunks(1);
     let fork_id = cluster.create_fork("fork", topic_id, 0..10);
