@@ -114,11 +114,14 @@ fn write_failure_of_all_replicas_leaves_a_leader_for_reads_and_deletions() {
 
 #[test]
 fn full_leader_hands_over_and_frees_its_volume_after_a_deletion() {
-    run_scenario_with(&create_settings(1), async |scenario| {
-        append_paced_records(scenario, 0..10_000).await?;
+    // The write cache is a 16th of the volume, as a node that starts on it would choose.
+    let mut settings = create_settings(1);
+    settings.node_config.segment_size_kb = Some(64);
+    run_scenario_with(&settings, async |scenario| {
+        append_paced_records(scenario, 0..13_000).await?;
         let (leader, _) = scenario.get_roles().await?;
         set_free_bytes(leader, 1 << 20);
-        append_paced_records(scenario, 10_000..35_000).await?;
+        append_paced_records(scenario, 13_000..35_000).await?;
         scenario.client.delete_records(&get_partition(TOPIC), 34_000).await?;
         scenario.cluster.wait_until_healthy().await?;
         ensure!(leader.get_segment_bytes() < 1 << 20, "{} bytes", leader.get_segment_bytes());
