@@ -37,6 +37,8 @@ fn production_continues_and_nothing_is_evicted_while_uploads_fail() {
 #[test]
 fn a_replica_with_expired_credentials_keeps_its_copies() {
     run_store_scenario(async |scenario| {
+        // The first claim of the prefix needs a majority that reaches the store.
+        scenario.wait_until_uploaded().await?;
         let (leader, followers) = scenario.get_roles().await?;
         let denied_hosts = followers.iter().map(|node| node.host.get_name().into()).collect();
         scenario.get_store().set_faults(ObjectStoreFaults { denied_hosts, ..Default::default() });
