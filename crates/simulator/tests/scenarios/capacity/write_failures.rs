@@ -124,7 +124,11 @@ fn full_leader_hands_over_and_frees_its_volume_after_a_deletion() {
         append_paced_records(scenario, 13_000..35_000).await?;
         scenario.client.delete_records(&get_partition(TOPIC), 34_000).await?;
         scenario.cluster.wait_until_healthy().await?;
-        ensure!(leader.get_segment_bytes() < 1 << 20, "{} bytes", leader.get_segment_bytes());
+        wait_until(COLLECTION_TIMEOUT, async || {
+            ensure!(leader.get_segment_bytes() < 1 << 20, "{} bytes", leader.get_segment_bytes());
+            Ok(())
+        })
+        .await?;
         scenario.check_records(TOPIC, 34_000..35_000).await
     });
 }
