@@ -8,6 +8,7 @@ from support.raw import (
     EARLIEST_TIMESTAMP,
     ErrorCode,
     RawClient,
+    build_batch,
     build_fetch,
     check_leader_epochs,
     decode_records,
@@ -158,3 +159,23 @@ def test_pipelined_offset_lookups_are_answered_in_order(
     connection.send_requests(*map(build_lookup, range(100)))
     offsets = [connection.receive_response().topics[0].partitions[0].offset for _ in range(100)]
     assert offsets == list(range(100))
+
+
+def test_first_partition_gets_a_batch_beside_one_that_the_consumer_follows(
+    confluent: ConfluentClient, raw: RawClient, name: str
+) -> None:
+    partition_count = 64
+    confluent.create_topic(name, partition_count)
+    leader_id = raw.find_leader(name)
+    other = next(p for p in range(1, partition_count) if raw.find_leader(name, p) == leader_id)
+    connection = raw.connect_leader(name)
+    assert connection.fetch_partition(name, 0).records in (b"", None)
+    followed_batch, large_batch = (
+        build_batch([bytes(size)], raw.allocate_producer_id()) for size in (200_000, 900_000)
+    )
+    assert connection.produce_batch(name, large_batch, other).error_code == ErrorCode.NONE
+    assert connection.produce_batch(name, followed_batch).error_code == ErrorCode.NONE
+    request = build_fetch(name, 0, other)
+    request.topics[0].partitions += build_fetch(name, 0).topics[0].partitions
+    first = connection.call(request).responses[0].partitions[0]
+    assert (first.partition_index, len(first.records)) == (other, len(large_batch))

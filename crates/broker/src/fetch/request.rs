@@ -12,7 +12,7 @@ use smallvec::SmallVec;
 use tokio::time::{Instant, sleep_until};
 
 use super::pass::{Content, Pass, count_bytes};
-use crate::connection::Connection;
+use crate::connection::{Connection, create_protocol_error};
 
 const MAX_PRODUCTION_RESPONSE_BYTES: usize = 16 << 20;
 const MAX_WAIT: Duration = Duration::from_secs(30);
@@ -47,6 +47,7 @@ impl Connection {
                 return Ok(());
             }
         };
+        self.fetch_session.check_name_bytes().map_err(create_protocol_error)?;
         let deadline =
             Instant::now() + Duration::from_millis(request.max_wait_ms.max(0) as u64).min(MAX_WAIT);
         let (max_bytes, min_bytes) =
@@ -213,20 +214,29 @@ impl Connection {
         }
     }
 
-    /// Serves each dirty slot from the batches that its shard has sent, or else asks the shard.
+    /// Serves each dirty slot from the batches that its shard has sent, or else asks the shard. The
+    /// first slot of the queue that has records gets a batch, and deferred slots keep their order.
     async fn read_dirty_slots(&mut self, mut context: FetchContext) -> Pass {
-        let session = &mut self.fetch_session;
-        session.accept_changes();
+        self.fetch_session.accept_changes();
         let (mut pass, mut deferred, mut unknown) = (Pass::default(), Vec::new(), Vec::new());
-        let mut delayed = Vec::new();
-        while let Some(slot_index) = session.dirty_slots.pop_front() {
-            if session.is_slot_delayed(slot_index) {
+        let (mut postponed, mut delayed) = (Vec::new(), Vec::new());
+        while let Some(slot_index) = self.fetch_session.dirty_slots.pop_front() {
+            if self.fetch_session.is_slot_delayed(slot_index) {
                 delayed.push(slot_index);
                 continue;
             }
-            let slot = &mut session.slots[slot_index as usize];
+            if context.is_response_empty
+                && self.fetch_session.slots[slot_index as usize].has_pushed_batches()
+            {
+                self.read_from_shards(&unknown, &mut context, &mut pass, &mut deferred).await;
+                unknown.clear();
+            }
+            let slot = &mut self.fetch_session.slots[slot_index as usize];
             match slot.read_tail(slot.max_bytes.min(context.remaining_bytes)) {
-                None => unknown.push(slot_index),
+                None => {
+                    unknown.push(slot_index);
+                    postponed.push(slot_index);
+                }
                 Some(batches) if batches.is_empty() => pass.add_clean_slot(slot_index, slot),
                 Some(batches) if context.reserve_bytes(count_bytes(&batches)) => {
                     pass.byte_count += count_bytes(&batches);
@@ -234,14 +244,32 @@ impl Connection {
                     pass.has_failure_or_surplus |= slot.tail.is_none();
                     pass.contents.push((slot_index, Content::Batches(batches)));
                 }
-                Some(_) => deferred.push(slot_index),
+                Some(_) => {
+                    deferred.push(slot_index);
+                    postponed.push(slot_index);
+                }
             }
         }
-        for slot_indexes in unknown.chunks(MAX_SLOTS_PER_READ) {
+        self.read_from_shards(&unknown, &mut context, &mut pass, &mut deferred).await;
+        pass.has_failure_or_surplus |= !deferred.is_empty();
+        deferred.sort_unstable();
+        postponed.retain(|slot_index| deferred.binary_search(slot_index).is_ok());
+        self.fetch_session.dirty_slots.extend(postponed.into_iter().chain(delayed));
+        pass
+    }
+
+    async fn read_from_shards(
+        &mut self,
+        slot_indexes: &[u32],
+        context: &mut FetchContext,
+        pass: &mut Pass,
+        deferred: &mut Vec<u32>,
+    ) {
+        for slot_indexes in slot_indexes.chunks(MAX_SLOTS_PER_READ) {
             // Boxed, so that the common path has a small future.
-            let reads = Box::pin(self.prepare_reads(slot_indexes, &mut pass)).await;
+            let reads = Box::pin(self.prepare_reads(slot_indexes, pass)).await;
             let (reader, class) = (&self.client.access.reader, self.client.get_class());
-            let results = reader.read_slots(class, &mut context, reads).await;
+            let results = reader.read_slots(class, context, reads).await;
             for result in results {
                 if let (read, Err(error)) = &result {
                     Box::pin(self.client.access.cluster.delay_refusal(
@@ -251,12 +279,9 @@ impl Connection {
                     ))
                     .await;
                 }
-                self.accept_result(result, &mut pass, &mut deferred);
+                self.accept_result(result, pass, deferred);
             }
         }
-        pass.has_failure_or_surplus |= !deferred.is_empty();
-        self.fetch_session.dirty_slots.extend(deferred.into_iter().chain(delayed));
-        pass
     }
 
     fn accept_result(

@@ -28,6 +28,10 @@ const INITIAL_EPOCH: i32 = 0;
 const FINAL_EPOCH: i32 = -1;
 /// Slots that are no longer fetched are dropped when they outnumber the others by this many.
 const MAX_SURPLUS_SLOTS: usize = 256;
+/// No topic or fork has a longer name.
+const MAX_NAME_LENGTH: usize = 249;
+/// The longer names that a session keeps, so that their partitions get an error.
+const MAX_INVALID_NAME_BYTES: usize = 64 << 10;
 
 pub(crate) struct SessionTopic {
     pub name: TopicName,
@@ -87,6 +91,11 @@ impl Slot {
         }
     }
 
+    /// Whether [`Self::read_tail`] may return a batch.
+    pub fn has_pushed_batches(&self) -> bool {
+        self.tail.is_some() && self.fetch_offset < self.offsets.end
+    }
+
     fn cancel_watch(&mut self) {
         (self.is_watched, self.tail, self.watch_token) = (false, None, Arc::new(()));
     }
@@ -122,6 +131,7 @@ pub(crate) struct FetchSession {
     pub(crate) sent_bytes: usize,
     pub(crate) topics: Vec<SessionTopic>,
     topic_indexes: HashMap<(TopicName, Uuid), usize>,
+    invalid_name_bytes: usize,
     /// By the hash of a name, the topic that was last resolved to it.
     named_topic_indexes: HashMap<u64, usize>,
     pub(crate) slots: Vec<Slot>,
@@ -151,6 +161,7 @@ impl Default for FetchSession {
             sent_bytes: 0,
             topics,
             topic_indexes,
+            invalid_name_bytes: 0,
             named_topic_indexes: HashMap::default(),
             slots,
             retired_positions: RetiredPositions::default(),
@@ -203,7 +214,7 @@ impl FetchSession {
             self.next_epoch = self.next_epoch.checked_add(1).unwrap_or(1);
         }
         self.full_request.clear();
-        for topic in &request.topics {
+        for topic in request.topics.iter().filter(|topic| !topic.partitions.is_empty()) {
             let topic_index = self.find_or_add_topic(&topic.topic, topic.topic_id);
             for partition in &topic.partitions {
                 let slot_index = self.find_or_add_slot(topic_index, partition.partition);
@@ -216,6 +227,16 @@ impl FetchSession {
         Ok(is_full)
     }
 
+    pub(crate) fn check_name_bytes(&self) -> Result<(), String> {
+        if self.invalid_name_bytes > MAX_INVALID_NAME_BYTES {
+            return Err(format!(
+                "fetches have {} bytes of topic names that exceed {MAX_NAME_LENGTH} bytes",
+                self.invalid_name_bytes
+            ));
+        }
+        Ok(())
+    }
+
     fn find_or_add_topic(&mut self, name: &TopicName, uuid: Uuid) -> usize {
         // Most sessions have one topic, and this saves them the cache misses of the hash table.
         if self.topics.first().is_some_and(|topic| topic.uuid == uuid && topic.name == *name) {
@@ -223,6 +244,9 @@ impl FetchSession {
         }
         if let Some(&index) = self.topic_indexes.get(&(name.clone(), uuid)) {
             return index;
+        }
+        if name.len() > MAX_NAME_LENGTH {
+            self.invalid_name_bytes += name.len();
         }
         // A copy, so that the session does not keep the request's buffer alive.
         let name = TopicName(name.to_string().into());
@@ -373,9 +397,9 @@ impl FetchSession {
         }
     }
 
-    /// The partitions of which the session keeps any state.
+    /// The partitions of which the session keeps any state. A topic takes as much memory as one.
     pub(crate) fn count_partitions(&self) -> usize {
-        self.slots.len() + self.retired_positions.count_positions()
+        self.slots.len() + self.topics.len() + self.retired_positions.count_positions()
     }
 
     fn retire_positions(&mut self, topic_index: usize) {
