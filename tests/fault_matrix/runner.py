@@ -1,7 +1,6 @@
 """Runs one scenario on a new cluster. Each client produces to its own topic and to a fork of it."""
 
 import contextlib
-import os
 import random
 import time
 from collections.abc import Callable
@@ -93,15 +92,6 @@ def create_topic_and_fork(cluster: Cluster, scenario: Scenario, prefix: str) -> 
     return topic, fork
 
 
-def reset_thread_priorities(cluster: Cluster) -> None:
-    """Fork threads run under SCHED_IDLE, so clients on the nodes' own machine can starve them."""
-    for node in cluster.nodes.values():
-        for thread_id in os.listdir(f"/proc/{node.pid}/task"):
-            # It needs CAP_SYS_NICE. Without that, the run needs idle cores.
-            with contextlib.suppress(PermissionError, ProcessLookupError):
-                os.sched_setscheduler(int(thread_id), os.SCHED_OTHER, os.sched_param(0))
-
-
 def inject_faults(
     scenario: Scenario, faults: Faults, driver_futures: list[Future[None]]
 ) -> list[FaultEnd]:
@@ -120,7 +110,6 @@ def inject_faults(
 
     def wait_for_deliveries(timeout_s: float) -> None:
         start_time = time.monotonic()
-        reset_thread_priorities(faults.cluster)
 
         def has_recovered_or_stalled(producer: Producer) -> bool:
             deadlines = find_unrecovered_partitions(producer.history, start_time, timeout_s)

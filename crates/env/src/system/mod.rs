@@ -3,6 +3,7 @@
 mod directory_store;
 mod disk;
 mod durable_write;
+mod idle_priority;
 mod network;
 mod object_store;
 mod runtime;

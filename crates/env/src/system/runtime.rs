@@ -8,6 +8,7 @@ use futures::future::BoxFuture;
 use tokio::runtime::{Builder, Handle};
 
 use super::AllocatorControl;
+use super::idle_priority::IdleThreads;
 use crate::{MemoryUsage, Pool, Runtime};
 
 #[derive(Clone, Copy, Debug)]
@@ -37,10 +38,12 @@ impl SystemRuntime {
         thread_counts: ThreadCounts,
         allocator: AllocatorControl,
     ) -> io::Result<Self> {
+        let idle_threads =
+            thread_counts.is_fork_priority_idle.then(IdleThreads::start_monitor).transpose()?;
         let prepare_fork_thread = move || {
             IS_FORK_THREAD.set(true);
-            if thread_counts.is_fork_priority_idle {
-                set_idle_priority();
+            if let Some(idle_threads) = &idle_threads {
+                idle_threads.add_current_thread();
             }
         };
         Ok(Self {
@@ -76,14 +79,6 @@ pub(super) fn start_pool(
         .enable_all()
         .build()?;
     Ok(Box::leak(Box::new(runtime)).handle().clone())
-}
-
-/// Under `SCHED_IDLE` the kernel preempts this thread as soon as any other thread wakes, and treats
-/// its core as idle when it places that thread.
-fn set_idle_priority() {
-    let parameters = libc::sched_param { sched_priority: 0 };
-    // SAFETY: `parameters` outlives the call, and process ID 0 means the calling thread.
-    unsafe { libc::sched_setscheduler(0, libc::SCHED_IDLE, &parameters) };
 }
 
 fn spawn_dedicated_thread(task: BoxFuture<'static, ()>) {
