@@ -1,5 +1,6 @@
 """Every request of an agent passes admission. The server itself lists the kinds of request."""
 
+import contextlib
 import json
 import re
 import struct
@@ -104,6 +105,13 @@ def test_storage_nodes_charge_a_creation_through_a_replay_node(tmp_path: Path) -
         ConfluentClient(cluster.bootstrap_servers).create_topic("orders")
         agent = HttpClient(cluster.get_node().http_address, {"X-Client-Id": CLIENT_ID})
         assert measure_cost(cluster, partial(agent.create_fork, "fork", "orders")) >= 256 << 10
+
+
+def test_storage_nodes_charge_a_producer_id_through_a_replay_node(tmp_path: Path) -> None:
+    with run_cluster(tmp_path, replay_node_count=1) as cluster:
+        ConfluentClient(cluster.bootstrap_servers).create_topic("orders")
+        with contextlib.closing(RawClient(cluster)) as raw:
+            assert measure_cost(cluster, raw.allocate_producer_id) >= 16 << 10
 
 
 def test_every_route_is_charged(cluster: Cluster, agent: HttpClient, topic: str, fork: str) -> None:

@@ -113,6 +113,7 @@ impl Services {
             ShardRequest::GetHoldings(_)
             | ShardRequest::GetGroupOffsets(_)
             | ShardRequest::ListGroupOffsets(_)
+            | ShardRequest::AllocateProducerId(_)
             | ShardRequest::GetStops(_) => (u64::from(peer), &[ForkWork::Request][..]),
             _ => return,
         };

@@ -1,7 +1,6 @@
 //! What each owner's live forks count against its quotas.
 
 use std::borrow::Cow;
-use std::collections::BTreeSet;
 
 use forklog_api::QuotaUsage;
 use serde::{Deserialize, Serialize};
@@ -41,18 +40,6 @@ impl ClusterMap {
             && self.users.get(owner).is_some_and(|user| id < user.id);
         if is_inherited { format_predecessor_account(owner).into() } else { owner.into() }
     }
-}
-
-/// The ancestors whose tails `fork` reads.
-fn list_read_forks(fork: &ForkDescriptor) -> BTreeSet<TopicId> {
-    let mut fork_ids = BTreeSet::new();
-    if fork.prefixes.has_tails() || fork.prefixes.has_merges() {
-        fork.prefixes.visit_rows(|_, prefix| {
-            fork_ids.extend(prefix.tails.iter().map(|(_, fork_id)| *fork_id));
-            fork_ids.extend(prefix.merges.iter().map(|merge| merge.owner_id));
-        });
-    }
-    fork_ids
 }
 
 impl Catalog {
@@ -135,13 +122,14 @@ impl Catalog {
     }
 
     pub(super) fn add_tail_reader(&mut self, fork: &ForkDescriptor) {
-        self.tail_readers.extend(list_read_forks(fork).into_iter().map(|id| (id, fork.id)));
+        self.tail_readers
+            .extend(fork.prefixes.list_read_forks().into_iter().map(|id| (id, fork.id)));
     }
 
     /// Passes on the charges of `dropped`, whose own tails are `own_usage`.
     pub(super) fn release_dropped_fork(&mut self, dropped: &ForkDescriptor, own_usage: TailUsage) {
         let mut usages = vec![(dropped.id, own_usage)];
-        for ancestor_id in list_read_forks(dropped) {
+        for ancestor_id in dropped.prefixes.list_read_forks() {
             if self.find_tail_reader(ancestor_id) == Some(dropped.id)
                 && let Some(usage) = self.dropped_tail_usages.remove(&ancestor_id)
             {

@@ -88,6 +88,18 @@ impl Column {
         value.wrapping_add(values.minimum).wrapping_add_unsigned(distance)
     }
 
+    /// Visits the first value of each run of equal ones among the first `row_count`. For a constant
+    /// column it takes constant time.
+    pub fn visit_runs(&self, row_count: u32, mut visit: impl FnMut(i64)) {
+        let row_count = if self.rows.is_some() { row_count } else { row_count.min(1) };
+        let mut previous = None;
+        for value in (0..row_count as usize).map(|index| self.get(index)) {
+            if previous.replace(value) != Some(value) {
+                visit(value);
+            }
+        }
+    }
+
     pub fn get_width(&self) -> u8 {
         self.rows.as_ref().map_or(0, |rows| rows.width)
     }
@@ -136,6 +148,17 @@ mod tests {
             });
             let column = Column::new(values.into_iter());
             assert_eq!(std::array::from_fn(|index| column.get(index)), values);
+        }
+    }
+
+    #[test]
+    fn visits_a_constant_column_once_and_otherwise_each_run() {
+        let cases: [(&[i64], u32, &[i64]); 3] =
+            [(&[], 0, &[]), (&[7], u32::MAX, &[7]), (&[3, 3, 5, 3], 4, &[3, 5, 3])];
+        for (values, row_count, expected) in cases {
+            let mut visited = Vec::new();
+            Column::new(values.iter().copied()).visit_runs(row_count, |value| visited.push(value));
+            assert_eq!(visited, expected);
         }
     }
 

@@ -115,7 +115,7 @@ pub(super) struct MergeColumns {
     pub merge_count: u32,
     /// Where each row's merges end in the next two columns, minus an estimate.
     row_ends: Column,
-    owner_ids: Column,
+    pub owner_ids: Column,
     record_counts: Column,
 }
 

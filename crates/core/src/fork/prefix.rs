@@ -1,5 +1,6 @@
 //! The records that a fork inherits in one partition, and a table of them for all partitions.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
@@ -158,6 +159,17 @@ impl PrefixTable {
 
     pub(crate) fn has_tails(&self) -> bool {
         self.tail_count > 0
+    }
+
+    /// The forks whose tails any row reads.
+    pub(crate) fn list_read_forks(&self) -> BTreeSet<TopicId> {
+        let mut fork_ids = BTreeSet::new();
+        let mut add_fork = |fork_id: i64| _ = fork_ids.insert(fork_id as TopicId);
+        self.tail_owners.visit_runs(self.tail_count, &mut add_fork);
+        if let Some(merges) = &self.merges {
+            merges.owner_ids.visit_runs(merges.merge_count, add_fork);
+        }
+        fork_ids
     }
 
     pub(crate) fn has_merges(&self) -> bool {
