@@ -265,7 +265,7 @@ def test_stalled_clients_do_not_block_production(
     values = [bytes(900_000)] * 200
     produce_values(cluster, "history", values, range(1))
     leader_id = raw.find_leader("history")
-    for index in range(3):
+    for index in range(8):
         sender, reader = raw.connect_node(leader_id), raw.connect_node(leader_id)
         sender.socket.sendall(struct.pack(">ihhih", 15_000_000, 0, 9, 1, 0) + bytes(40_000))
         reader.socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 4096)

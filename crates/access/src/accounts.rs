@@ -10,7 +10,8 @@ use parking_lot::Mutex;
 /// What one owner and its branches use of this node.
 #[derive(Default)]
 pub(crate) struct Account {
-    pub connection_count: AtomicU64,
+    /// Indexed by [`Listener`](crate::Listener).
+    pub connection_counts: [AtomicU64; 2],
     pub(crate) replay: RateLimiter,
 }
 

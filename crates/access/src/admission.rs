@@ -33,6 +33,7 @@ impl LogAccess {
                         // A burst of creations is no reason to refuse its own rest.
                         MemoryUse::AgentCall
                         | MemoryUse::ForkCreation
+                        | MemoryUse::ForkParsedBody
                         | MemoryUse::PartitionQuery => reservation.await,
                         _ => admission.backlogs.track_wait(principal_key, reservation).await,
                     }

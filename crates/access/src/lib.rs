@@ -27,4 +27,6 @@ pub use self::metrics::{TrafficMetrics, iter_append_buckets};
 pub use self::name_syntax::{check_name, check_patterns, check_reference};
 pub use self::names::{HIDDEN_NAME, NameResolver};
 pub use self::principal::{Principal, RequestAttempt};
-pub use self::security::{ConnectionSlot, Login, Security, SecuritySettings, load_tls};
+pub use self::security::{
+    ConnectionSlot, Listener, Login, PrincipalSlot, Security, SecuritySettings, load_tls,
+};

@@ -151,15 +151,30 @@ pub struct Record {
 impl Record {
     /// What the record counts toward the byte limit of a page.
     pub fn get_size(&self) -> usize {
+        if self.is_placeholder() {
+            return self.value_size as usize;
+        }
+        let get_length = |blob: &Option<Blob>| blob.as_ref().map_or(0, |blob| blob.len());
+        let headers = self.headers.iter().map(|h| h.key.len() + get_length(&h.value));
+        Self::compute_size(get_length(&self.key) + get_length(&self.value), headers)
+    }
+
+    /// [`Self::get_size`] from the length of the key and the value, and that of each header.
+    pub fn compute_size(
+        content_length: usize,
+        header_lengths: impl Iterator<Item = usize>,
+    ) -> usize {
         /// About the JSON of a record, or of a header, without its fields' contents.
         const OVERHEAD_BYTES: [usize; 2] = [112, 24];
-        let get_length = |blob: &Option<Blob>| blob.as_ref().map_or(0, |blob| blob.len());
-        let get_header_size =
-            |header: &Header| OVERHEAD_BYTES[1] + header.key.len() + get_length(&header.value);
         OVERHEAD_BYTES[0]
-            + get_length(&self.key)
-            + get_length(&self.value)
-            + self.headers.iter().map(get_header_size).sum::<usize>()
+            + content_length
+            + header_lengths.map(|length| OVERHEAD_BYTES[1] + length).sum::<usize>()
+    }
+
+    /// Between nodes, a record without a value but with a `value_size` stands for a large record of
+    /// that [size](Self::get_size). No client receives one.
+    pub fn is_placeholder(&self) -> bool {
+        self.value.is_none() && self.value_size > 0
     }
 }
 

@@ -17,7 +17,7 @@ use crate::connection::{Connection, check_version, create_protocol_error};
 const ELEMENT_BYTES: usize = 512;
 /// For a response whose size does not follow from its request. It bounds how many are built at once;
 /// each reserves its real size when it is encoded.
-const LISTING_BYTES: usize = 128 << 10;
+pub(crate) const LISTING_BYTES: usize = 128 << 10;
 
 fn estimate_call_bytes(key: ApiKey, element_count: usize) -> usize {
     use ApiKey::*;

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use forklog_access::{LogAccess, Permission, Principal};
+use forklog_admission::MemoryUse;
 use forklog_api::{
     FORK_EXPIRES_AT_MS, FORK_LEASE_MS, FORK_MODE, FORK_OFFSETS, FORK_PARENT, FORK_PARTITIONS,
     FORK_PROMOTE_ENABLE, FORK_STOPPED, LOCAL_RETENTION_MS, MAX_MESSAGE_BYTES, NodeConfig,
@@ -25,11 +26,17 @@ use forklog_logs::{Target, get_mode, list_inherited_partitions};
 use forklog_operations::{FIXED_CONFIGS, alter_topic, resolve_fork_points, summarize_fork};
 use tokio::time::Instant;
 
+use crate::call_memory::LISTING_BYTES;
 use crate::client::Client;
+use crate::connection::Connection;
 use crate::responses::{split_admin_error, split_error};
 
 /// A wide fork's `fork.offsets` has tens of kilobytes.
 const MAX_DESCRIBED_RESOURCES: usize = 2000;
+/// The values of one response. Those of the widest fork take under 3 MiB.
+const MAX_DESCRIBED_BYTES: usize = 16 << 20;
+/// Before this version, a string's length is an `i16`.
+const COMPACT_STRING_VERSION: i16 = 4;
 const TOPIC_RESOURCE: i8 = 2;
 const BROKER_RESOURCE: i8 = 4;
 const DYNAMIC_TOPIC_SOURCE: i8 = 1;
@@ -198,12 +205,71 @@ fn check_topic_resource(resource_type: i8) -> Result<()> {
     Ok(())
 }
 
-impl Client {
+fn get_value_length(config: &DescribeConfigsResourceResult) -> usize {
+    config.value.as_ref().map_or(0, |value| value.len())
+}
+
+/// Keeps the configs among `keys`, and fails if `version` cannot encode one of them.
+fn select_configs(
+    mut configs: Vec<DescribeConfigsResourceResult>,
+    keys: &[StrBytes],
+    version: i16,
+) -> Result<Vec<DescribeConfigsResourceResult>> {
+    configs.retain(|config| is_requested(keys, &config.name));
+    match configs.iter().find(|config| get_value_length(config) > i16::MAX as usize) {
+        Some(config) if version < COMPACT_STRING_VERSION => {
+            Err(RequestError::invalid_request(format!(
+                "{} has {} bytes, and DescribeConfigs version {version} carries at most {}: request \
+                 only other configs, or use `forklog fork describe` or GET /v1/forks/NAME",
+                config.name.as_str(),
+                get_value_length(config),
+                i16::MAX
+            )))
+        }
+        _ => Ok(configs),
+    }
+}
+
+impl Connection {
+    /// An agent's response that outgrows the reservation of its call is built again, once there is
+    /// memory for the largest.
     pub(crate) async fn describe_configs(
-        &self,
+        &mut self,
+        version: i16,
         request: DescribeConfigsRequest,
     ) -> DescribeConfigsResponse {
-        let mut response = DescribeConfigsResponse::default();
+        let Client { access, principal, .. } = &self.client;
+        let mut permit = None;
+        if principal.is_agent() {
+            let (response, byte_count) =
+                self.client.describe_resources(version, request.clone(), LISTING_BYTES).await;
+            if byte_count <= LISTING_BYTES {
+                return response;
+            }
+            drop(response);
+            let reservation =
+                access.reserve_memory(principal, MemoryUse::ForkResponse, MAX_DESCRIBED_BYTES);
+            permit = Some(reservation.await);
+        }
+        let (response, byte_count) =
+            self.client.describe_resources(version, request, MAX_DESCRIBED_BYTES).await;
+        if let Some(permit) = &mut permit {
+            permit.shrink_to(byte_count);
+        }
+        self.response_permit = permit;
+        response
+    }
+}
+
+impl Client {
+    /// Also returns the bytes of the values. The resources after those that exceed `max_bytes` fail.
+    async fn describe_resources(
+        &self,
+        version: i16,
+        request: DescribeConfigsRequest,
+        max_bytes: usize,
+    ) -> (DescribeConfigsResponse, usize) {
+        let (mut response, mut byte_count) = (DescribeConfigsResponse::default(), 0);
         let has_topic = request.resources.iter().any(|r| r.resource_type == TOPIC_RESOURCE);
         let confirmation = if has_topic {
             self.access.confirmer.confirm_map(&self.principal).await
@@ -218,6 +284,9 @@ impl Client {
                         format!("a request describes at most {MAX_DESCRIBED_RESOURCES} resources");
                     Err(RequestError::new(ResponseError::InvalidRequest, message))
                 }
+                _ if byte_count > max_bytes => Err(RequestError::invalid_request(format!(
+                    "the earlier resources' configs exceed {max_bytes} bytes: describe fewer at once"
+                ))),
                 Ok(()) if confirmation.is_err() => confirmation.clone().map(|()| Vec::new()),
                 Ok(()) => {
                     let name = resource.resource_name.to_string();
@@ -243,15 +312,16 @@ impl Client {
                 }
                 Err(error) => Err(error),
             };
+            let result = result.and_then(|configs| select_configs(configs, &keys, version));
             let mut entry = DescribeConfigsResult::default()
                 .with_resource_type(resource.resource_type)
                 .with_resource_name(resource.resource_name);
             (entry.error_code, entry.error_message) = split_error(&result);
             entry.configs = result.unwrap_or_default();
-            entry.configs.retain(|config| is_requested(&keys, &config.name));
+            byte_count += entry.configs.iter().map(get_value_length).sum::<usize>();
             response.results.push(entry);
         }
-        response
+        (response, byte_count)
     }
 
     pub(crate) async fn replace_configs(

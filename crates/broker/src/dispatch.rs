@@ -4,7 +4,7 @@ use std::io;
 
 use bytes::{BufMut, Bytes};
 use forklog_admission::{ForkWork, MemoryUse};
-use forklog_api::{ADMIN_API_KEY, AdminError, AdminErrorKind};
+use forklog_api::{ADMIN_API_KEY, AdminError, AdminErrorKind, estimate_parsed_json_bytes};
 use forklog_cluster::TrafficClass;
 use forklog_groups::ConnectionFlag;
 use forklog_kafka::protocol::ResponseError;
@@ -137,7 +137,10 @@ impl Connection {
             ApiKey::CreatePartitions => {
                 call_handler!(create_partitions)
             }
-            ApiKey::DescribeConfigs => call_handler!(describe_configs),
+            ApiKey::DescribeConfigs => {
+                let request = decode!();
+                respond!(Box::pin(self.describe_configs(version, request)).await)
+            }
             ApiKey::AlterConfigs => call_handler!(replace_configs),
             ApiKey::IncrementalAlterConfigs => {
                 call_handler!(update_configs)
@@ -207,6 +210,12 @@ impl Connection {
         let response = self.client.access.cluster.environment.spawn_with_handle(pool, async move {
             serde_json::to_vec(
                 &async {
+                    let parsed_bytes =
+                        if principal.is_agent() { estimate_parsed_json_bytes(&body) } else { 0 };
+                    let _call_permit = operations
+                        .access
+                        .reserve_memory_if_large(&principal, MemoryUse::AgentCall, parsed_bytes)
+                        .await;
                     let request = parse_admin_request(&body)?;
                     let work = ForkWork::from_admin_request(&request);
                     // The connection has admitted a plain request.

@@ -41,6 +41,20 @@ pub fn raise_file_descriptor_limit() {
     }
 }
 
+/// Returns as much of `max_connections` as leaves descriptors for files, peers and the object store.
+pub fn fit_connections_to_descriptor_limit(max_connections: u64) -> u64 {
+    const RESERVED_DESCRIPTOR_COUNT: u64 = 4096;
+    let Some(limit) = getrlimit(Resource::Nofile).current else { return max_connections };
+    // HTTP has a quarter as many connections in addition.
+    let connection_count = (limit - RESERVED_DESCRIPTOR_COUNT.min(limit / 2)) / 5 * 4;
+    if connection_count < max_connections {
+        tracing::info!(
+            "the open-file limit of {limit} lowers max_connections to {connection_count}"
+        );
+    }
+    connection_count.min(max_connections)
+}
+
 /// Runs a future on the calling thread. Spawned tasks have a thread of their own, so they continue
 /// while the future blocks on standard input or output.
 pub fn block_on<T>(future: impl Future<Output = anyhow::Result<T>>) -> anyhow::Result<T> {

@@ -19,7 +19,7 @@ use tokio::net::TcpListener;
 use crate::allocator::ALLOCATOR_CONTROL;
 use crate::connection::BOOTSTRAP_SERVER_VARIABLE;
 use crate::output::Output;
-use crate::process::{LOG_VARIABLE, block_on};
+use crate::process::{LOG_VARIABLE, block_on, fit_connections_to_descriptor_limit};
 
 const BACKGROUND_THREAD_COUNT: usize = 2;
 /// The time for handing over leadership. Exiting without that loses no data.
@@ -81,7 +81,7 @@ pub struct ServerArguments {
 }
 
 pub fn run_server(arguments: ServerArguments) -> anyhow::Result<()> {
-    let config = resolve_config(&arguments)?;
+    let mut config = resolve_config(&arguments)?;
     if arguments.check {
         forklog_server::load_tls(&config)?;
         block_on(async {
@@ -91,6 +91,7 @@ pub fn run_server(arguments: ServerArguments) -> anyhow::Result<()> {
         let text = config.to_toml().map_err(|error| anyhow!(error))?;
         return Output::new(false).print_line(text.trim_end());
     }
+    config.max_connections = fit_connections_to_descriptor_limit(config.max_connections);
     let thread_counts = ThreadCounts {
         production: config.production_threads,
         background: BACKGROUND_THREAD_COUNT,

@@ -9,8 +9,8 @@ use axum::http::header;
 use axum::middleware::Next;
 use axum::response::Response;
 use bytes::Bytes;
-use forklog_api::{AdminError, AdminErrorKind};
-use forklog_server::{ForkWork, MemoryPermit, MemoryUse, TrafficClass};
+use forklog_api::{AdminError, AdminErrorKind, estimate_parsed_json_bytes};
+use forklog_server::{ForkWork, MAX_UNRESERVED_BYTES, MemoryPermit, MemoryUse, TrafficClass};
 use futures::future::RemoteHandle;
 use futures::{StreamExt, TryStreamExt, stream};
 use http_body_util::{BodyExt, LengthLimitError, Limited};
@@ -44,19 +44,22 @@ impl Default for WaitingReads {
 pub(crate) struct Reservation(MemoryPermit);
 
 impl Reservation {
-    /// Keeps as much as `body` needs until its last byte is written.
-    pub fn attach_to(mut self, body: Vec<u8>) -> Bytes {
-        struct ReservedBody {
+    /// Keeps as much as `body` needs until its last byte is written. A larger `body` also keeps the
+    /// `source` that it encodes, whose large records hold the rest of its memory.
+    pub fn attach_to<T: Send + 'static>(mut self, body: Vec<u8>, source: T) -> Bytes {
+        struct ReservedBody<T> {
             body: Vec<u8>,
             _reservation: Reservation,
+            _source: Option<T>,
         }
-        impl AsRef<[u8]> for ReservedBody {
+        impl<T> AsRef<[u8]> for ReservedBody<T> {
             fn as_ref(&self) -> &[u8] {
                 &self.body
             }
         }
+        let _source = (body.len() > self.0.get_byte_count()).then_some(source);
         self.0.shrink_to(body.len());
-        Bytes::from_owner(ReservedBody { body, _reservation: self })
+        Bytes::from_owner(ReservedBody { body, _reservation: self, _source })
     }
 }
 
@@ -92,6 +95,25 @@ impl Caller {
             TrafficClass::Production => MemoryUse::ProductionHttpBody,
             TrafficClass::Fork => MemoryUse::ForkResponse,
         };
+        self.reserve_memory(memory_use, byte_count).await
+    }
+
+    async fn reserve_parsed_body(&self, body: &[u8]) -> Result<Option<Reservation>, AdminError> {
+        let memory_use = match self.class {
+            TrafficClass::Production => MemoryUse::ProductionParsedBody,
+            TrafficClass::Fork => MemoryUse::ForkParsedBody,
+        };
+        match estimate_parsed_json_bytes(body) {
+            ..=MAX_UNRESERVED_BYTES => Ok(None),
+            byte_count => self.reserve_memory(memory_use, byte_count).await.map(Some),
+        }
+    }
+
+    async fn reserve_memory(
+        &self,
+        memory_use: MemoryUse,
+        byte_count: usize,
+    ) -> Result<Reservation, AdminError> {
         let reservation = self.node.reserve_memory(&self.principal, memory_use, byte_count);
         timeout(ADMISSION_TIMEOUT, reservation).await.map(Reservation).map_err(|_| {
             AdminError::new(AdminErrorKind::Throttled, "the node has too many requests in progress")
@@ -131,19 +153,21 @@ impl Caller {
         Response::from_parts(parts, Body::from_stream(slices))
     }
 
+    /// Also returns the memory of the body's text, and of its parsed values.
+    ///
     /// The upload is a use of the fork `name`, or without it of all the principal's forks.
     pub async fn read_body(
         &self,
         body: Body,
         max_bytes: usize,
         name: Option<&str>,
-    ) -> Result<(Bytes, Option<Reservation>), AdminError> {
+    ) -> Result<(Bytes, [Option<Reservation>; 2]), AdminError> {
         let too_large = || {
             let message = format!("the request body exceeds {max_bytes} bytes");
             AdminError::new(AdminErrorKind::TooLarge, message)
         };
         let length = match body.size_hint().upper().unwrap_or(max_bytes as u64) {
-            0 => return Ok((Bytes::new(), None)),
+            0 => return Ok((Bytes::new(), [None, None])),
             length if length > max_bytes as u64 => return Err(too_large()),
             length => length as u32,
         };
@@ -151,7 +175,11 @@ impl Caller {
             .then(|| self.node.track_forks(&self.principal, name));
         let reservation = self.reserve_bytes(length).await?;
         let message = match timeout(BODY_TIMEOUT, Limited::new(body, max_bytes).collect()).await {
-            Ok(Ok(body)) => return Ok((body.to_bytes(), Some(reservation))),
+            Ok(Ok(body)) => {
+                let body = body.to_bytes();
+                let parsed_reservation = self.reserve_parsed_body(&body).await?;
+                return Ok((body, [Some(reservation), parsed_reservation]));
+            }
             Ok(Err(error)) if error.is::<LengthLimitError>() => return Err(too_large()),
             Ok(Err(error)) => format!("cannot read the request body: {error}"),
             Err(_) => format!("the request body did not arrive within {BODY_TIMEOUT:?}"),

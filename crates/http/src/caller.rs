@@ -6,13 +6,13 @@ use axum::extract::{Request, State};
 use axum::http::uri::Authority;
 use axum::http::{HeaderMap, HeaderValue, header};
 use axum::middleware::Next;
-use axum::response::Response;
+use axum::response::{IntoResponse, Response};
 use forklog_api::{AdminError, AdminErrorKind, AdminRequest, AdminResponse, is_loopback_host};
 use forklog_server::{ForkWork, NodeHandle, Principal, TrafficClass, UseGuard};
 
 use crate::Server;
 use crate::connection::ConnectionUse;
-use crate::error::ApiResult;
+use crate::error::{ApiResult, ErrorBody};
 
 const CLIENT_ID_HEADER: &str = "x-client-id";
 pub(crate) const REQUEST_ID_HEADER: &str = "forklog-request-id";
@@ -110,6 +110,9 @@ pub(crate) async fn authenticate(
     };
     if caller.bearer_token.is_none() {
         check_browser_origin(headers, caller.server.is_loopback)?;
+    }
+    if let Err(error) = caller.connection_use.assign_principal(&caller.node, &caller.principal) {
+        return Ok(([(header::CONNECTION, "close")], ErrorBody::from(error)).into_response());
     }
     request.extensions_mut().insert(caller);
     Ok(next.run(request).await)

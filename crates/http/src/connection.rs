@@ -10,9 +10,13 @@ use std::time::Duration;
 use axum::Router;
 use axum::extract::Request;
 use axum::http::{HeaderValue, StatusCode, header};
+use forklog_api::AdminError;
 use forklog_env::{Environment, Pool, Stream};
 use forklog_security::NodeTls;
-use forklog_server::{BacklogMonitor, CatalogTime, NodeHandle, OriginTracker, TrafficClass};
+use forklog_server::{
+    BacklogMonitor, CatalogTime, Listener, NodeHandle, OriginTracker, Principal, PrincipalSlot,
+    TrafficClass,
+};
 use futures::future::{BoxFuture, poll_fn};
 use futures::{FutureExt, TryFutureExt};
 use hyper::server::conn::http1;
@@ -29,8 +33,6 @@ use crate::SharedNode;
 
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 const TLS_HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
-/// HTTP has this fraction of `max_connections`, in addition to the Kafka connections.
-const CONNECTION_SHARE_DIVISOR: u64 = 4;
 /// It also ends an idle connection. Clients' pools and load balancers give up earlier.
 const HEADER_TIMEOUT: Duration = Duration::from_secs(120);
 /// A client that accepts no byte for this long gives back the memory of its response.
@@ -38,9 +40,14 @@ const WRITE_TIMEOUT: Duration = Duration::from_secs(20);
 /// It also limits a request's line and headers.
 const MAX_BUFFER_SIZE: usize = 64 << 10;
 
-/// The classes of work that a connection has carried.
+/// What a connection has carried.
 #[derive(Clone, Default)]
-pub(crate) struct ConnectionUse(Arc<[AtomicBool; 2]>);
+pub(crate) struct ConnectionUse {
+    /// Indexed by [`TrafficClass`].
+    classes: Arc<[AtomicBool; 2]>,
+    /// Of the sender of the latest request, if that is an agent.
+    agent_slot: Arc<Mutex<Option<PrincipalSlot>>>,
+}
 
 impl ConnectionUse {
     pub fn from_request(request: &Request) -> Self {
@@ -49,12 +56,27 @@ impl ConnectionUse {
 
     /// Call it on the connection's task.
     pub fn record_use(&self, class: TrafficClass) {
-        self.0[class as usize].store(true, Ordering::Relaxed);
+        self.classes[class as usize].store(true, Ordering::Relaxed);
+    }
+
+    /// Counts the connection for the sender of its latest request, since a proxy can mix senders.
+    /// After an error, the connection must be closed.
+    pub fn assign_principal(
+        &self,
+        node: &NodeHandle,
+        principal: &Principal,
+    ) -> Result<(), AdminError> {
+        let mut slot = self.agent_slot.lock().expect("no holder panics");
+        slot.take_if(|slot| !principal.is_agent() || !slot.covers(principal));
+        if principal.is_agent() && slot.is_none() {
+            *slot = Some(node.reserve_http_slot(principal)?);
+        }
+        Ok(())
     }
 
     /// As with Kafka, a connection is on the fork pool while it has carried only fork work.
     fn get_pool(&self) -> Pool {
-        match self.0.each_ref().map(|is_used| is_used.load(Ordering::Relaxed)) {
+        match self.classes.each_ref().map(|is_used| is_used.load(Ordering::Relaxed)) {
             [false, true] => TrafficClass::Fork.get_worker_pool(),
             _ => TrafficClass::Production.get_worker_pool(),
         }
@@ -70,7 +92,8 @@ pub(crate) async fn accept_connections(
     router: Router,
 ) -> Infallible {
     // Further connections wait in the listener's backlog.
-    let slots = Arc::new(Semaphore::new((max_connections / CONNECTION_SHARE_DIVISOR) as usize));
+    let slots =
+        Arc::new(Semaphore::new(Listener::Http.get_connection_limit(max_connections) as usize));
     let get_time = move || node.get().map(NodeHandle::get_catalog_time).unwrap_or_default();
     let mut backlog = BacklogMonitor::new(Instant::now(), get_time.clone());
     loop {

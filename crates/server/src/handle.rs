@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use forklog_access::Principal;
+use forklog_access::{Listener, Principal, PrincipalSlot};
 use forklog_admission::{ForkWork, MemoryPermit, MemoryUse};
 use forklog_api::{AdminError, AdminRequest, AdminResponse};
 use forklog_cluster::protocol::TopicKey;
@@ -69,6 +69,11 @@ impl NodeHandle {
         client_name: &str,
     ) -> Result<Principal, AdminError> {
         Ok(self.0.access.security.authenticate_token(bearer_token, client_name).await?)
+    }
+
+    /// Counts an HTTP connection against the limits of `principal`.
+    pub fn reserve_http_slot(&self, principal: &Principal) -> Result<PrincipalSlot, AdminError> {
+        Ok(PrincipalSlot::reserve(&self.0.access.security, principal, Listener::Http)?)
     }
 
     pub async fn execute_admin(

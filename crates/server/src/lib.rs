@@ -12,8 +12,10 @@ mod storage_adapter;
 mod tasks;
 mod wiring;
 
-pub use forklog_access::{BacklogMonitor, OriginTracker, Principal, RequestAttempt, load_tls};
-pub use forklog_admission::{ForkWork, MemoryPermit, MemoryUse};
+pub use forklog_access::{
+    BacklogMonitor, Listener, OriginTracker, Principal, PrincipalSlot, RequestAttempt, load_tls,
+};
+pub use forklog_admission::{ForkWork, MAX_UNRESERVED_BYTES, MemoryPermit, MemoryUse};
 pub use forklog_cluster::TrafficClass;
 pub use forklog_core::catalog::{CatalogTime, RequestOrigin};
 pub use forklog_logs::UseGuard;

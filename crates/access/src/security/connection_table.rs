@@ -38,7 +38,8 @@ impl ConnectionState {
 pub(crate) struct ConnectionTable {
     /// Includes connections that have not authenticated yet.
     pub(crate) connection_count: AtomicU64,
-    pub(crate) agent_connection_count: AtomicU64,
+    /// Indexed by [`Listener`](crate::Listener).
+    pub(crate) agent_connection_counts: [AtomicU64; 2],
     pub(crate) all_connections: mpsc::UnboundedSender<Weak<ConnectionState>>,
     pub(crate) branch_connections: mpsc::UnboundedSender<(TopicId, Weak<ConnectionState>)>,
 }
@@ -53,7 +54,7 @@ impl ConnectionTable {
         let (all, branches) = (mpsc::unbounded_channel(), mpsc::unbounded_channel());
         let table = Self {
             connection_count: 0.into(),
-            agent_connection_count: 0.into(),
+            agent_connection_counts: Default::default(),
             all_connections: all.0,
             branch_connections: branches.0,
         };

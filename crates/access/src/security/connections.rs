@@ -1,4 +1,4 @@
-//! Counts Kafka connections against the limits of the node and of their principals, and makes the
+//! Counts connections against the limits of the node and of their principals, and makes the
 //! stream of a closed one fail.
 
 use std::io;
@@ -25,11 +25,98 @@ fn try_increment(count: &AtomicU64, limit: u64) -> bool {
         .is_ok()
 }
 
-/// A connection's share of the limits, until it is dropped.
-pub struct ConnectionSlot {
+/// The connections of each are counted separately.
+#[derive(Clone, Copy)]
+pub enum Listener {
+    Kafka,
+    Http,
+}
+
+impl Listener {
+    pub fn get_connection_limit(self, max_connections: u64) -> u64 {
+        match self {
+            Self::Kafka => max_connections,
+            Self::Http => max_connections / 4,
+        }
+    }
+}
+
+/// A connection's part of its owner's quota and of the agents' share, until it is dropped.
+pub struct PrincipalSlot {
     security: Arc<Security>,
+    listener: Listener,
     is_agent: bool,
     account: Option<Arc<Account>>,
+}
+
+impl PrincipalSlot {
+    pub fn reserve(
+        security: &Arc<Security>,
+        principal: &Principal,
+        listener: Listener,
+    ) -> Result<Self> {
+        let owner = principal.get_owner_name();
+        let refuse = |message: String| {
+            security.metrics.record_refused_connection(&message);
+            let error = match listener {
+                Listener::Kafka => ResponseError::SaslAuthenticationFailed,
+                Listener::Http => ResponseError::ThrottlingQuotaExceeded,
+            };
+            Err(security.admission.record_quota_error(error, message))
+        };
+        let node_limit = listener.get_connection_limit(security.cluster.config.max_connections);
+        let mut slot =
+            Self { security: security.clone(), listener, is_agent: false, account: None };
+        if principal.is_agent() {
+            let limit = node_limit / 4 * 3;
+            if !try_increment(
+                &security.connections.agent_connection_counts[listener as usize],
+                limit,
+            ) {
+                return refuse(format!(
+                    "agents have {limit} connections to this node, their share of max_connections"
+                ));
+            }
+            slot.is_agent = true;
+        }
+        if let Some(account) = &principal.account {
+            let quota = security.cluster.get_quotas(owner).connections.unwrap_or(u64::MAX);
+            let limit = if slot.is_agent { quota.min(node_limit * 5 / 8) } else { quota };
+            if !try_increment(&account.connection_counts[listener as usize], limit) {
+                return refuse(if limit == quota {
+                    format!("{owner:.100} would exceed its quota connections={limit} on this node")
+                } else {
+                    format!(
+                        "{owner:.100} has {limit} connections to this node, one agent's share of \
+                         max_connections"
+                    )
+                });
+            }
+            slot.account = Some(account.clone());
+        }
+        Ok(slot)
+    }
+
+    /// Whether the slot is counted for the owner of `principal`.
+    pub fn covers(&self, principal: &Principal) -> bool {
+        self.account.as_ref().map(Arc::as_ptr) == principal.account.as_ref().map(Arc::as_ptr)
+    }
+}
+
+impl Drop for PrincipalSlot {
+    fn drop(&mut self) {
+        let (table, index) = (&self.security.connections, self.listener as usize);
+        table.agent_connection_counts[index].fetch_sub(self.is_agent.into(), Ordering::Relaxed);
+        if let Some(account) = &self.account {
+            account.connection_counts[index].fetch_sub(1, Ordering::Relaxed);
+        }
+    }
+}
+
+/// A Kafka connection's share of the limits, until it is dropped.
+pub struct ConnectionSlot {
+    security: Arc<Security>,
+    principal_slot: Option<PrincipalSlot>,
 }
 
 impl ConnectionSlot {
@@ -42,36 +129,13 @@ impl ConnectionSlot {
                 .record_refused_connection(&format!("the node has max_connections={limit}"));
             return None;
         }
-        Some(Self { security: security.clone(), is_agent: false, account: None })
+        Some(Self { security: security.clone(), principal_slot: None })
     }
 
     /// Counts the connection against the limits of `principal`. Call it once.
     pub fn assign_principal(&mut self, principal: &Principal) -> Result<()> {
-        let (security, owner) = (&self.security, principal.get_owner_name());
-        let refuse = |message: String| {
-            security.metrics.record_refused_connection(&message);
-            Err(security
-                .admission
-                .record_quota_error(ResponseError::SaslAuthenticationFailed, message))
-        };
-        if let Some(account) = &principal.account {
-            let limit = security.cluster.get_quotas(owner).connections.unwrap_or(u64::MAX);
-            if !try_increment(&account.connection_count, limit) {
-                return refuse(format!(
-                    "{owner:.100} would exceed its quota connections={limit} on this node"
-                ));
-            }
-            self.account = Some(account.clone());
-        }
-        if principal.is_agent() {
-            let limit = security.cluster.config.max_connections / 4 * 3;
-            if !try_increment(&security.connections.agent_connection_count, limit) {
-                return refuse(format!(
-                    "agents have {limit} connections to this node, their share of max_connections"
-                ));
-            }
-            self.is_agent = true;
-        }
+        self.principal_slot =
+            Some(PrincipalSlot::reserve(&self.security, principal, Listener::Kafka)?);
         Ok(())
     }
 
@@ -89,12 +153,7 @@ impl ConnectionSlot {
 
 impl Drop for ConnectionSlot {
     fn drop(&mut self) {
-        let table = &self.security.connections;
-        table.connection_count.fetch_sub(1, Ordering::Relaxed);
-        table.agent_connection_count.fetch_sub(self.is_agent.into(), Ordering::Relaxed);
-        if let Some(account) = &self.account {
-            account.connection_count.fetch_sub(1, Ordering::Relaxed);
-        }
+        self.security.connections.connection_count.fetch_sub(1, Ordering::Relaxed);
     }
 }
 

@@ -10,6 +10,6 @@ mod state;
 mod tls;
 
 pub use self::authentication::Login;
-pub use self::connections::ConnectionSlot;
+pub use self::connections::{ConnectionSlot, Listener, PrincipalSlot};
 pub use self::state::{Security, SecuritySettings};
 pub use self::tls::load_tls;

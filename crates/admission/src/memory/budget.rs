@@ -79,6 +79,10 @@ impl MemoryBudget {
             | MemoryUse::LargeProductionRequest
             | MemoryUse::ServiceForkRequest
             | MemoryUse::AgentCall
+            | MemoryUse::ProductionParsedBody
+            | MemoryUse::ForkParsedBody
+            | MemoryUse::LargeRecord
+            | MemoryUse::LargeBatch
             | MemoryUse::PartitionQuery => 5,
             MemoryUse::AgentRequest | MemoryUse::ForkCreation => 3,
         };

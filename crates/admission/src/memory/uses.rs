@@ -13,6 +13,8 @@ pub enum MemoryUse {
     /// Records that production reads from segments.
     ProductionResponse,
     ProductionHttpBody,
+    /// The values of a JSON body.
+    ProductionParsedBody,
     AgentRequest,
     /// From a service whose connection has carried only fork traffic. It may be for a topic, so it
     /// does not wait for agents.
@@ -23,29 +25,39 @@ pub enum MemoryUse {
     PeerRequest,
     /// Also the bodies of HTTP requests.
     ForkResponse,
+    /// The values of a JSON body.
+    ForkParsedBody,
     ForkCreation,
     /// Fork points, offsets or metadata of many partitions.
     PartitionQuery,
+    /// Records that exceed the size of their page, until their response is written.
+    LargeRecord,
+    /// A scanned batch that is large once it is decompressed.
+    LargeBatch,
 }
 
 impl MemoryUse {
     /// In the order of the variants.
-    pub(crate) const ALL: [Self; 11] = [
+    pub(crate) const ALL: [Self; 15] = [
         Self::ProductionRequest,
         Self::LargeProductionRequest,
         Self::ProductionResponse,
         Self::ProductionHttpBody,
+        Self::ProductionParsedBody,
         Self::AgentRequest,
         Self::ServiceForkRequest,
         Self::AgentCall,
         Self::PeerRequest,
         Self::ForkResponse,
+        Self::ForkParsedBody,
         Self::ForkCreation,
         Self::PartitionQuery,
+        Self::LargeRecord,
+        Self::LargeBatch,
     ];
 
     pub fn get_class(self) -> TrafficClass {
-        let is_production = self as usize <= Self::ProductionHttpBody as usize;
+        let is_production = self as usize <= Self::ProductionParsedBody as usize;
         if is_production { TrafficClass::Production } else { TrafficClass::Fork }
     }
 

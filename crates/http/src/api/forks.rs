@@ -121,7 +121,7 @@ pub(super) async fn list_forks(
     let reservation = caller.reserve_bytes(byte_count).await?;
     let page = execute_admin!(caller, ListForks { root_topic: topic, after_name: cursor, limit })?;
     let list = ForkList { forks: page.forks, next_cursor: page.next_name };
-    Ok(create_reserved_response(reservation, &list))
+    Ok(create_reserved_response(reservation, list))
 }
 
 /// Get a fork's offsets, expiry, disk usage and throttle state
@@ -200,7 +200,7 @@ pub(super) async fn diff_fork(
         max_value_bytes: parameters.max_value_bytes,
     };
     let reservation = caller.reserve_bytes(max_bytes).await?;
-    Ok(create_reserved_response(reservation, &execute_admin!(caller, DiffFork(request))?))
+    Ok(create_reserved_response(reservation, execute_admin!(caller, DiffFork(request))?))
 }
 
 /// List the forks that hold the most disk, largest first
@@ -216,5 +216,5 @@ pub(super) async fn list_fork_usage(
     let limit = check_limit(limit, MAX_LIMIT)?;
     let reservation = caller.reserve_bytes(limit * USAGE_BYTES).await?;
     let list = UsageList { forks: execute_admin!(caller, GetForkUsage { limit })? };
-    Ok(create_reserved_response(reservation, &list))
+    Ok(create_reserved_response(reservation, list))
 }

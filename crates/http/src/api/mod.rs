@@ -80,7 +80,11 @@ pub(crate) fn create_routes() -> (Router, RouteInputs, impl IntoResponse + Clone
 }
 
 /// A JSON response that holds `reservation` until it is written.
-fn create_reserved_response(reservation: Reservation, value: &impl Serialize) -> Response {
-    let body = serde_json::to_vec(value).expect("a response is serializable");
-    ([(header::CONTENT_TYPE, JSON_CONTENT_TYPE)], reservation.attach_to(body)).into_response()
+fn create_reserved_response(
+    reservation: Reservation,
+    value: impl Serialize + Send + 'static,
+) -> Response {
+    let body = serde_json::to_vec(&value).expect("a response is serializable");
+    ([(header::CONTENT_TYPE, JSON_CONTENT_TYPE)], reservation.attach_to(body, value))
+        .into_response()
 }

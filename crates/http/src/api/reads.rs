@@ -208,11 +208,11 @@ fn encode_lines((page, reservation): (RecordPage, Reservation)) -> Bytes {
     // Base64 adds a third.
     let mut lines =
         Vec::with_capacity(page.records.iter().map(Record::get_size).sum::<usize>() * 4 / 3);
-    for record in page.records {
-        serde_json::to_writer(&mut lines, &record).expect("a record is serializable");
+    for record in &page.records {
+        serde_json::to_writer(&mut lines, record).expect("a record is serializable");
         lines.push(b'\n');
     }
-    reservation.attach_to(lines)
+    reservation.attach_to(lines, page)
 }
 
 /// Read a page of a partition of a topic or fork
@@ -242,7 +242,7 @@ pub(super) async fn read_records(
     let response = caller.spawn_work(async move {
         let deadline = Instant::now() + Duration::from_millis(wait_ms.into());
         let (page, reservation) = reader.read_page(deadline).await?;
-        ApiResult::Ok(create_reserved_response(reservation, &page))
+        ApiResult::Ok(create_reserved_response(reservation, page))
     });
     Ok(caller.pace_response(response.await?))
 }

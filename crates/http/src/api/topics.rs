@@ -106,5 +106,5 @@ pub(super) async fn search_records(
     let limits = create_limits(parameters.limit, parameters.max_bytes, parameters.max_value_bytes);
     let reservation = caller.reserve_bytes(limits.byte_count).await?;
     let request = SearchRequest { name, partitions, partitioner, filter, limits, cursor };
-    Ok(create_reserved_response(reservation, &execute_admin!(caller, SearchRecords(request))?))
+    Ok(create_reserved_response(reservation, execute_admin!(caller, SearchRecords(request))?))
 }

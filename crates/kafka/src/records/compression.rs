@@ -74,8 +74,18 @@ impl Compression {
         payload: &[u8],
         visit: impl FnOnce(&[u8]) -> Result<T, BatchError>,
     ) -> Result<T, BatchError> {
+        self.with_decompressed_within(payload, MAX_DECOMPRESSED_BATCH_SIZE, visit)
+    }
+
+    /// Fails with [`BatchError::TooLarge`] if the decompressed form exceeds `max_size`.
+    pub(super) fn with_decompressed_within<T>(
+        self,
+        payload: &[u8],
+        max_size: usize,
+        visit: impl FnOnce(&[u8]) -> Result<T, BatchError>,
+    ) -> Result<T, BatchError> {
         let decompress = match self {
-            Self::None if payload.len() > MAX_DECOMPRESSED_BATCH_SIZE => {
+            Self::None if payload.len() > max_size => {
                 return Err(BatchError::TooLarge);
             }
             Self::None => return visit(payload),
@@ -84,7 +94,7 @@ impl Compression {
             Self::Lz4 => lz4::decompress_frame,
             Self::Zstd => decompress_zstd,
         };
-        let mut output = BoundedOutput { buffer: BUFFER.take(), length: 0 };
+        let mut output = BoundedOutput { buffer: BUFFER.take(), length: 0, max_size };
         let result = match decompress(payload, &mut output) {
             Ok(()) => visit(&output.buffer[..output.length]),
             Err(CodecError::TooLarge) => Err(BatchError::TooLarge),
@@ -135,6 +145,7 @@ impl<E: fmt::Display> From<E> for CodecError {
 pub(super) struct BoundedOutput {
     buffer: Vec<u8>,
     length: usize,
+    max_size: usize,
 }
 
 impl BoundedOutput {
@@ -155,7 +166,7 @@ impl BoundedOutput {
         let (written, spare) = self.buffer.split_at_mut(self.length);
         let byte_count = write(written, spare)?;
         self.length += byte_count;
-        if self.length > MAX_DECOMPRESSED_BATCH_SIZE {
+        if self.length > self.max_size {
             return Err(CodecError::TooLarge);
         }
         Ok(byte_count)
@@ -194,7 +205,7 @@ fn decompress_snappy_block(block: &[u8], output: &mut BoundedOutput) -> Result<(
     if size / 22 > block.len() {
         return Err(format!("a block of {} bytes cannot expand to {size}", block.len()).into());
     }
-    if output.length + size > MAX_DECOMPRESSED_BATCH_SIZE {
+    if output.length + size > output.max_size {
         return Err(CodecError::TooLarge);
     }
     output.append(size, |_, spare| Ok(snap::raw::Decoder::new().decompress(block, spare)?))?;

@@ -129,13 +129,18 @@ impl StoredBatch {
 
     /// Decompresses the records; an uncompressed batch is not copied. It does not check the CRC.
     pub fn decode(&self) -> Result<DecodedBatch, BatchError> {
+        self.decode_within(super::MAX_DECOMPRESSED_BATCH_SIZE)
+    }
+
+    /// Fails with [`BatchError::TooLarge`] if decompression would allocate more than `max_size` bytes.
+    pub fn decode_within(&self, max_size: usize) -> Result<DecodedBatch, BatchError> {
         let header = self.parse_header()?;
         let payload = self.bytes.slice(BATCH_HEADER_SIZE..);
         let records = match header.compression {
             Compression::None => payload,
-            codec => {
-                codec.with_decompressed(&payload, |input| Ok(Bytes::copy_from_slice(input)))?
-            }
+            codec => codec.with_decompressed_within(&payload, max_size, |input| {
+                Ok(Bytes::copy_from_slice(input))
+            })?,
         };
         Ok(DecodedBatch { header, log_append_time: self.get_log_append_time(), records })
     }

@@ -15,6 +15,7 @@ use forklog_kafka::protocol::ResponseError;
 use forklog_logs::{Target, list_inherited_partitions};
 use futures::{StreamExt, TryStreamExt};
 
+use super::large_records::load_large_records;
 use super::routing::TargetReader;
 use super::scan::{MAX_SCAN_BYTES, check_range};
 use crate::forks::{query_offsets, query_prefixes, resolve_fork};
@@ -83,6 +84,15 @@ async fn read_changes(
         }
         page.push(change);
     }
+    drop(reads);
+    let mut records = Vec::new();
+    for change in &mut page {
+        records.extend(change.fork.records.iter_mut().map(|record| (fork, record)));
+        if let (Some(parent), Some(side)) = (parent, &mut change.parent) {
+            records.extend(side.records.iter_mut().map(|record| (parent, record)));
+        }
+    }
+    load_large_records(records, limits.max_value_bytes).await?;
     Ok(page)
 }
 

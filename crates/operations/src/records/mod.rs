@@ -3,6 +3,7 @@
 
 mod append;
 mod diff;
+mod large_records;
 mod read;
 mod requests;
 mod routing;

@@ -10,6 +10,7 @@ use forklog_cluster::protocol::{
 use forklog_cluster::{Result, TrafficClass};
 use forklog_core::shard::ReadError;
 
+use super::large_records::load_large_records;
 use super::routing::TargetReader;
 use super::scan::{MAX_SCAN_BYTES, check_limits, check_range};
 
@@ -39,7 +40,8 @@ impl TargetReader<'_> {
         if is_replay {
             self.access.security.charge_replay(self.principal, page.scanned_bytes);
         }
-        let byte_count: usize = page.records.iter().map(forklog_api::Record::get_size).sum();
+        let records = page.records.iter().filter(|record| !record.is_placeholder());
+        let byte_count: usize = records.map(forklog_api::Record::get_size).sum();
         self.access.metrics.get_class(self.class).fetched_bytes.inc_by(byte_count as u64);
         Ok(RecordPage { topic_id: self.target.get_id(), ..page })
     }
@@ -74,7 +76,11 @@ pub(crate) async fn read_records(
         max_scan_bytes: MAX_SCAN_BYTES,
         is_own_only: false,
     };
-    TargetReader { access, principal, target, class }.scan_partition(partition, scan).await
+    let reader = TargetReader { access, principal, target, class };
+    let mut page = reader.scan_partition(partition, scan).await?;
+    let records = page.records.iter_mut().map(|record| (reader, record)).collect();
+    load_large_records(records, limits.max_value_bytes).await?;
+    Ok(page)
 }
 
 /// Returns once the partition may have a record at `offset`, and after `wait_ms` at the latest.

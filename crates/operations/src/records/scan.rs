@@ -4,12 +4,14 @@ use std::ops::Range;
 use std::time::Duration;
 
 use forklog_access::LogAccess;
-use forklog_admission::ForkWork;
+use forklog_admission::{ForkWork, MemoryUse};
 use forklog_api::{Blob, Header, MAX_PAGE_BYTES, MAX_PAGE_RECORD_COUNT, PageLimits, RecordPage};
-use forklog_cluster::protocol::{Filter, PartitionAddress, Scan};
+use forklog_cluster::protocol::{Filter, PartitionAddress, RELEASE_0_3_VERSION, Scan};
 use forklog_cluster::{RequestError, Result, TrafficClass, convert_batch_error};
 use forklog_kafka::protocol::ResponseError;
-use forklog_kafka::records::{Record, StoredBatch};
+use forklog_kafka::records::{
+    BatchError, DecodedBatch, MAX_DECOMPRESSED_BATCH_SIZE, Record, StoredBatch,
+};
 use forklog_logs::PartitionReader;
 use forklog_storage::{BlockQuery, read_with_permit, release_permit_if_delayed};
 use tokio::time::Instant;
@@ -22,6 +24,12 @@ const MIN_STEP_BYTES: usize = 64 << 10;
 const MAX_STEP_BYTES: usize = 2 << 20;
 /// The pacer delays all other fork work by the cost that it admits at once.
 const MAX_ADMITTED_BYTES: usize = 256 << 10;
+/// A copy of an empty header takes 32 times its encoded size.
+const MAX_HEADER_COUNT: usize = 100_000;
+/// A larger record that exceeds its page is sent only once its reader has memory for it.
+const MAX_UNRESERVED_RECORD_BYTES: usize = 64 << 10;
+/// A batch that is larger after decompression waits for memory.
+const MAX_UNRESERVED_BATCH_BYTES: usize = 4 << 20;
 
 pub(crate) fn check_limits(limits: &PageLimits) -> Result<()> {
     check_range("limit", limits.record_count, 1..=MAX_PAGE_RECORD_COUNT)?;
@@ -49,10 +57,17 @@ struct PageBuilder {
     page: RecordPage,
     byte_count: usize,
     is_full: bool,
+    /// See [`super::large_records`].
+    uses_placeholders: bool,
 }
 
 impl PageBuilder {
-    fn new(scan: Scan, partition: u32, readable: Range<i64>) -> Result<Self> {
+    fn new(
+        scan: Scan,
+        partition: u32,
+        readable: Range<i64>,
+        uses_placeholders: bool,
+    ) -> Result<Self> {
         let Range { start: start_offset, end: end_offset } = readable;
         let offset = match scan.offset {
             None => start_offset,
@@ -68,7 +83,15 @@ impl PageBuilder {
         }
         let offsets = offset..scan.end_offset.unwrap_or(i64::MAX).clamp(offset, end_offset);
         let page = RecordPage { start_offset, end_offset, ..RecordPage::default() };
-        Ok(Self { scan, partition, offsets, page, byte_count: 0, is_full: false })
+        Ok(Self {
+            scan,
+            partition,
+            offsets,
+            page,
+            byte_count: 0,
+            is_full: false,
+            uses_placeholders,
+        })
     }
 
     fn is_complete(&self) -> bool {
@@ -82,43 +105,66 @@ impl PageBuilder {
         self.byte_count + self.page.scanned_bytes as usize
     }
 
-    fn add_record(&mut self, record: Record) {
+    /// Measures `record` before it copies any of it.
+    fn add_record(&mut self, record: Record) -> Result<()> {
         let PageLimits { record_count, byte_count, max_value_bytes } = self.scan.limits;
         let max_value_length = max_value_bytes.map_or(usize::MAX, |length| length as usize);
-        let headers =
-            record.headers.map(|h| Header { key: h.key.into(), value: h.value.map(Blob::from) });
-        let record = forklog_api::Record {
+        let get_length = |field: Option<&[u8]>| field.map_or(0, <[u8]>::len);
+        let headers = record.headers.clone().take(MAX_HEADER_COUNT + 1);
+        let size = forklog_api::Record::compute_size(
+            get_length(record.key) + get_length(record.value).min(max_value_length),
+            headers.clone().map(|header| header.key.len() + get_length(header.value)),
+        );
+        let has_excess_headers = headers.count() > MAX_HEADER_COUNT;
+        self.is_full = has_excess_headers || self.byte_count + size > byte_count as usize;
+        if self.is_full && !self.page.records.is_empty() {
+            return Ok(());
+        }
+        if has_excess_headers {
+            let message = format!(
+                "the record at offset {} of partition {} has more than {MAX_HEADER_COUNT} headers: \
+                 read it with a Kafka client, or continue after it",
+                record.offset, self.partition
+            );
+            return Err(RequestError::new(ResponseError::MessageTooLarge, message));
+        }
+        let mut copy = forklog_api::Record {
             partition: self.partition,
             offset: record.offset,
             timestamp_ms: record.timestamp,
-            key: record.key.map(Blob::from),
-            value: record.value.map(|value| Blob::copy_prefix(value, max_value_length)),
-            value_size: record.value.map_or(0, |value| value.len() as u32),
-            headers: headers.collect(),
+            key: None,
+            value: None,
+            value_size: size as u32,
+            headers: Vec::new(),
         };
-        self.byte_count += record.get_size();
-        self.is_full = self.byte_count > byte_count as usize;
-        if !self.is_full || self.page.records.is_empty() {
-            self.offsets.start = record.offset + 1;
-            self.page.records.push(record);
-            self.is_full |= self.page.records.len() >= record_count as usize;
+        if !(self.is_full && self.uses_placeholders && size > MAX_UNRESERVED_RECORD_BYTES) {
+            let headers = record
+                .headers
+                .map(|h| Header { key: h.key.into(), value: h.value.map(Blob::from) });
+            (copy.key, copy.headers) = (record.key.map(Blob::from), headers.collect());
+            copy.value = record.value.map(|value| Blob::copy_prefix(value, max_value_length));
+            copy.value_size = get_length(record.value) as u32;
+            self.byte_count += size;
         }
+        self.offsets.start = record.offset + 1;
+        self.page.records.push(copy);
+        self.is_full |= self.page.records.len() >= record_count as usize;
+        Ok(())
     }
 
-    fn examine_batch(&mut self, batch: &StoredBatch) -> Result<()> {
-        let decoded = batch.decode().map_err(convert_batch_error)?;
+    fn examine_batch(&mut self, decoded: &DecodedBatch, end_offset: i64) -> Result<()> {
         self.page.scanned_bytes += decoded.get_size() as u64;
         for record in decoded.iter() {
             let record = record.map_err(convert_batch_error)?;
             if self.offsets.contains(&record.offset) && self.scan.filter.matches(&record) {
                 self.offsets.start = record.offset;
-                self.add_record(record);
+                self.add_record(record)?;
                 if self.is_full {
                     return Ok(());
                 }
             }
         }
-        self.skip_to(batch.get_end_offset());
+        self.skip_to(end_offset);
         Ok(())
     }
 
@@ -151,6 +197,26 @@ impl Scanner<'_> {
         }
     }
 
+    async fn examine_batch(&mut self, batch: &StoredBatch) -> Result<()> {
+        let PartitionAddress { class, principal_key, .. } = self.reader.address;
+        let result = match class {
+            TrafficClass::Production => batch.decode(),
+            TrafficClass::Fork => batch.decode_within(MAX_UNRESERVED_BATCH_BYTES),
+        };
+        let (_permit, result) = match result {
+            Err(BatchError::TooLarge) if class == TrafficClass::Fork => {
+                // The codec's buffer, and its copy.
+                let (memory, size) =
+                    (&self.reader.admission.memory, 2 * MAX_DECOMPRESSED_BATCH_SIZE);
+                let permit = memory.reserve_bytes(principal_key, MemoryUse::LargeBatch, size).await;
+                (Some(permit), batch.decode())
+            }
+            result => (None, result),
+        };
+        let decoded = result.map_err(convert_batch_error)?;
+        self.builder.examine_batch(&decoded, batch.get_end_offset())
+    }
+
     /// Every page advances, however slow its first step is.
     fn is_late(&self) -> bool {
         self.builder.page.scanned_bytes > 0 && Instant::now() >= self.deadline
@@ -172,7 +238,7 @@ impl Scanner<'_> {
                 if self.builder.is_complete() || batch.base_offset >= end_offset {
                     break;
                 }
-                self.builder.examine_batch(&batch)?;
+                self.examine_batch(&batch).await?;
             }
             drop(permit);
             self.admit_work(self.builder.get_cost() - earlier_cost).await;
@@ -241,7 +307,10 @@ pub(crate) async fn scan_partition(
     };
     let (query, min_timestamp) =
         (scan.filter.create_block_query(), *scan.filter.timestamps.start());
-    let builder = PageBuilder::new(scan, reader.address.source.log_id.partition, readable)?;
+    let uses_placeholders = reader.address.class == TrafficClass::Fork
+        && access.cluster.map.load().protocol_version >= RELEASE_0_3_VERSION;
+    let partition = reader.address.source.log_id.partition;
+    let builder = PageBuilder::new(scan, partition, readable, uses_placeholders)?;
     let (step_bytes, end_offset) =
         (step_bytes.clamp(MIN_STEP_BYTES, MAX_STEP_BYTES), builder.offsets.end);
     let has_object_store = access.cluster.has_object_store();

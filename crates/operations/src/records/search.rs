@@ -16,6 +16,7 @@ use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
+use super::large_records::load_large_records;
 use super::routing::TargetReader;
 use super::scan::{MAX_SCAN_BYTES, MAX_SCAN_TIME, check_limits};
 use crate::forks::query_offsets;
@@ -173,6 +174,8 @@ pub(crate) async fn search_records(
     let mut pending = ranges.await?.into_iter().filter_map(get_pending).collect();
     let reader = TargetReader { access, principal, target, class: TrafficClass::Fork };
     let mut page = fill_page(reader, &mut pending, filter, request.limits).await?;
+    let records = page.records.iter_mut().map(|record| (reader, record)).collect();
+    load_large_records(records, request.limits.max_value_bytes).await?;
 
     page.remaining_partition_count = (pending.len() + later_partitions.len()) as u32;
     (cursor.partition, cursor.offsets) = match (pending.front(), later_partitions.first()) {

@@ -1,0 +1,18 @@
+# DescribeConfigs of a wide fork took gigabytes, or got no answer
+
+**Found by** the independent stress test, and the independent test of forks.
+
+**Symptom.** One request of 48 KB that named a fork 2,000 times got 589 MB. For a fork of 5,000 partitions, librdkafka's connection
+closed without an answer.
+
+**Cause.** The call reserved 512 bytes for each resource, and nothing bounded the response. Before version 4 a value has at most 32,767
+bytes, so the response could not be encoded.
+
+**Fix.** After 16 MiB of values the remaining resources get `INVALID_REQUEST`. An agent's response of over 128 KiB is built again under
+a reservation. A value that the version cannot carry gives its resource `INVALID_REQUEST`, with the alternatives.
+
+**Rejected.** A cut or null `fork.offsets` would be a wrong answer.
+
+**Test.** `test_descriptions_of_a_wide_fork`.
+
+**Cost.** librdkafka, which sends neither version 4 nor config names, cannot describe such a fork.
