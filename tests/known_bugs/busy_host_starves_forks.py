@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
-"""A node shares its only core with busy processes. Appends to a topic succeed, while an append to a
-fork gets neither a response nor an error for over 5 s.
+"""A node without CAP_SYS_NICE shares its only core with busy processes. Appends to a topic succeed,
+while an append to a fork gets neither a response nor an error for over 5 s.
 
 --control: the core has no busy process.
 """
@@ -17,7 +17,11 @@ BUSY_PROCESS_COUNT, OBSERVATION_S, LATENCY_LIMIT_S = 32, 10, 5
 
 def run_test(cluster, is_control):
     core = str(max(os.sched_getaffinity(0)))
-    cluster.command_prefix = ["taskset", "--cpu-list", core]
+    cluster.command_prefix = [
+        *("taskset", "--cpu-list", core),
+        *("prlimit", "--nice=0"),
+        *("setpriv", "--bounding-set=-sys_nice", "--inh-caps=-sys_nice"),
+    ]
     cluster.start().create_topic("orders", 1, "producer.idempotence.required=false")
     cluster.run_json("fork", "create", "what-if", "--parent=orders")
 
