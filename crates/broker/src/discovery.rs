@@ -69,6 +69,10 @@ impl Client {
                 self.is_forklog_client &= version >= 16;
                 false
             }
+            Produce => {
+                self.has_produced = true;
+                false
+            }
             _ => false,
         };
         let view = self.access.cluster.gossip.get_view();

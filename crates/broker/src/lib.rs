@@ -36,6 +36,7 @@ mod revocation;
 mod session;
 mod topic_pipeline;
 mod topics;
+mod unresolved_names;
 mod versions;
 
 pub use self::broker::Broker;

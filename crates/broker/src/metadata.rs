@@ -3,10 +3,8 @@
 use std::io;
 
 use bytes::{BufMut, Bytes, BytesMut};
-use forklog_access::Permission;
 use forklog_admission::{ForkWork, MemoryPermit, MemoryUse};
-use forklog_cluster::protocol::TopicKey;
-use forklog_cluster::{ClientRoutes, RequestError, TrafficClass};
+use forklog_cluster::{ClientRoutes, TrafficClass};
 use forklog_core::{LogId, NodeId};
 use forklog_kafka::protocol::ResponseError;
 use forklog_kafka::protocol::messages::describe_cluster_response::DescribeClusterBroker;
@@ -26,6 +24,7 @@ use crate::authorized_operations::{get_cluster_operations, get_topic_operations}
 use crate::client::Client;
 use crate::deadlines::finish_fork_work;
 use crate::responses::describe_brokers;
+use crate::unresolved_names::is_unresolved;
 
 /// A larger response is built away from the production threads.
 const MAX_INLINE_PARTITIONS: u32 = 64;
@@ -36,8 +35,6 @@ const ENCODED_PARTITION_BYTES: usize = 48;
 /// A socket's buffer takes a smaller response, which therefore does not wait behind replays.
 const MIN_RESERVED_RESPONSE_BYTES: usize = 256 << 10;
 const BROKER_ENDPOINT_TYPE: i8 = 1;
-/// `forklog-client` sends this version of Metadata, and aiokafka an older one.
-const FORKLOG_CLIENT_VERSION: i16 = 12;
 
 /// Where the partitions of a response's topic come from.
 enum PartitionSource {
@@ -239,39 +236,6 @@ impl Client {
             .await
     }
 
-    /// The partition count of the fork that `name` denoted last on this node.
-    fn find_last_partition_count(&self, name: &str) -> Option<u32> {
-        let key = TopicKey::Name(self.principal.get_stored_name(name.into()));
-        let fork = self.access.directory.find_last_known_fork(&key)?;
-        self.principal.authorize(Permission::Inspect, &fork).ok()?;
-        Some(fork.get_placement().partition_count)
-    }
-
-    /// Answers a `name` whose resolution failed with a retriable `error`. `None` stands for
-    /// `LEADER_NOT_AVAILABLE` without partitions, and an error closes the connection.
-    ///
-    /// Stock consumers take a topic without partitions for a deleted one and give up their
-    /// assignment, but keep their metadata after a failed request. So only a client that needs the
-    /// leaders of a production topic gets a response. aiokafka gets none without the partitions,
-    /// since it would discard its positions in all topics; it asks each other node next.
-    fn describe_unresolved_name(
-        &self,
-        version: i16,
-        name: Option<&TopicName>,
-        is_production: bool,
-        error: RequestError,
-    ) -> io::Result<Option<PartitionSource>> {
-        if self.is_forklog_client && version >= FORKLOG_CLIENT_VERSION {
-            return Ok(None);
-        }
-        let count = name.and_then(|name| self.find_last_partition_count(name));
-        let is_aiokafka = self.has_api_versions_0 && version < FORKLOG_CLIENT_VERSION;
-        if !is_production || (is_aiokafka && count.is_none()) {
-            return Err(io::Error::other(error.message));
-        }
-        Ok(count.map(|partition_count| PartitionSource::LastKnown { partition_count }))
-    }
-
     /// Returns the entries of the response, and each source of partitions with the index of its entry.
     async fn resolve_metadata_topics(
         &mut self,
@@ -292,30 +256,35 @@ impl Client {
                     _ => self.create_key("", topic.topic_id),
                 };
                 let keys: Vec<_> = requested.iter().map(create_key).collect();
-                let targets = self.resolve_all(keys, Permission::Inspect).await;
+                let (targets, unconfirmed) =
+                    self.resolve_metadata_keys(version, keys.clone()).await;
                 let is_production = self.has_production_traffic
                     || (targets.iter().flatten())
                         .any(|target| self.principal.get_class(target) == TrafficClass::Production);
-                for (topic, target) in requested.into_iter().zip(targets) {
+                for ((topic, target), key) in requested.into_iter().zip(targets).zip(keys) {
                     let mut entry = MetadataResponseTopic::default().with_topic_id(topic.topic_id);
                     entry.name = topic.name.or_else(|| (version < 12).then(TopicName::default));
-                    match target {
-                        Ok(target) => {
+                    match (is_unresolved(&target), target, key) {
+                        (_, Ok(target), _) => {
                             sources.push((topics.len(), PartitionSource::Resolved(target)))
                         }
-                        Err(error) if error.is_retriable() && !error.is_not_found() => {
-                            let name = entry.name.as_ref();
+                        (true, Err(error), Ok(key)) => {
+                            let failure = (&key, error);
                             match self.describe_unresolved_name(
                                 version,
-                                name,
+                                failure,
                                 is_production,
-                                error,
+                                &unconfirmed,
                             )? {
-                                Some(source) => sources.push((topics.len(), source)),
+                                Some(partition_count) => sources.push((
+                                    topics.len(),
+                                    PartitionSource::LastKnown { partition_count },
+                                )),
                                 None => entry.error_code = ResponseError::LeaderNotAvailable.code(),
                             }
                         }
-                        Err(error) => entry.error_code = error.code,
+                        (true, Err(error), Err(_)) => return Err(io::Error::other(error.message)),
+                        (false, Err(error), _) => entry.error_code = error.code,
                     }
                     topics.push(entry);
                 }

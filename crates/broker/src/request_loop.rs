@@ -47,6 +47,8 @@ impl Broker {
             has_fork_traffic: false,
             is_forklog_client: false,
             has_api_versions_0: false,
+            is_kafka_python: false,
+            has_produced: false,
             accept_time: Instant::now(),
             late_refusal_flag: Some(Arc::default()),
             reported_loss_time: access.cluster.gossip.get_view().silent_loss_time,

@@ -21,7 +21,7 @@ use crate::fork_summaries::{list_fork_ids, list_forks, summarize_fork};
 use crate::lease_clock::accept_uses;
 use crate::machine::CONTROLLER_GROUP_ID;
 use crate::pin_budget::accept_forecast;
-use crate::resolution::{answer_queries, resolve_keys};
+use crate::resolution::{answer_queries, resolve_keys, resolve_unconfirmed};
 use crate::usage::list_usage;
 
 fn collect_pins(
@@ -73,6 +73,9 @@ impl Controller {
                     resolve_keys(replica, &self.quotas, validated_index, keys)
                 })
                 .await
+            }
+            ControllerRequest::ResolveUnconfirmed(request) => {
+                respond(request, |request| resolve_unconfirmed(replica, request)).await
             }
             ControllerRequest::GetPinTableIndex(request) => {
                 respond(request, |GetPinTableIndex| async {

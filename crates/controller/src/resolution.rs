@@ -3,11 +3,11 @@
 
 use std::sync::Arc;
 
-use forklog_cluster::Result;
 use forklog_cluster::protocol::{
     DESCRIPTOR_LEASE_DURATION, DescriptorAnswer, DescriptorAnswers, DescriptorQuery, LeaseHolder,
-    Lookup, Resolution, TopicKey,
+    Lookup, Resolution, ResolveUnconfirmed, TopicKey,
 };
+use forklog_cluster::{RequestError, Result};
 use forklog_core::TopicId;
 use forklog_core::catalog::{Catalog, CatalogCommand, ForkScope};
 use tokio::time::Instant;
@@ -34,6 +34,29 @@ fn look_up(catalog: &Catalog, key: &TopicKey, scope: &ForkScope) -> Lookup {
             has_expired: matches!(key, TopicKey::Name(name) if catalog.has_recently_expired(name, scope)),
         },
     }
+}
+
+pub(crate) async fn resolve_unconfirmed(
+    replica: &CatalogReplica,
+    ResolveUnconfirmed { min_map_version, keys }: ResolveUnconfirmed,
+) -> Result<(u64, Vec<Lookup>)> {
+    let is_recovering = replica.host.get_status().values().any(|status| status.is_recovering);
+    let (mut catalog_index, mut lookups) = (u64::MAX, Vec::new());
+    for page in keys.chunks(QUERIES_PER_READ).map(<[_]>::to_vec) {
+        let read_page = move |catalog: &Catalog| {
+            if is_recovering || catalog.get_map().version < min_map_version {
+                return Err(RequestError::not_leader("this replica of the catalog is behind"));
+            }
+            Ok((
+                catalog.get_index(),
+                Vec::from_iter(page.iter().map(|key| look_up(catalog, key, &ForkScope::All))),
+            ))
+        };
+        let (page_index, page_lookups) = replica.read_local(read_page).await?;
+        catalog_index = catalog_index.min(page_index);
+        lookups.extend(page_lookups);
+    }
+    Ok((catalog_index, lookups))
 }
 
 /// Also returns the fork's ID if its lease must be renewed before the use is answered.

@@ -18,7 +18,7 @@ use serde::{Deserialize, Serialize};
 use super::descriptor_leases::{DescriptorAnswers, DescriptorQuery, LeaseHolder};
 use super::disk_forecast::DiskForecast;
 use super::fork_uses::UseReport;
-use super::resolution::{Resolution, TopicKey};
+use super::resolution::{Lookup, Resolution, TopicKey};
 use super::shards::GroupOffsets;
 use super::typing::define_requests;
 use crate::error::Result;
@@ -79,6 +79,9 @@ define_requests! {
             topic_logs: Vec<LogId>,
             owner_ids: Vec<TopicId>,
         } -> (Pins, Vec<StoppedPin>, Vec<MergedPin>);
+        /// Any intact replica that has `min_map_version` answers it, with its catalog index. Since
+        /// protocol version 5.
+        ResolveUnconfirmed { min_map_version: u64, keys: Vec<TopicKey> } -> (u64, Vec<Lookup>);
     }
 }
 
