@@ -188,6 +188,16 @@ async def test_errors_tell_the_model_what_to_do(agent: Agent, topic: str) -> Non
     assert "-2h" in await agent.get_error_text("search_records", name=topic, since="noon")
 
 
+async def test_search_refuses_a_list_of_keys(agent: Agent, topic: str, fork: str) -> None:
+    await agent.call_tool("create_fork", name=fork, parent=topic)
+    record = {"key": ["a", "b"], "value": "x"}
+    await agent.call_tool("append_records", name=fork, records=[record], idempotency_key="1")
+    text = await agent.get_error_text("search_records", name=fork, key=["a", "b"])
+    assert "search once for each element" in text
+    page = await agent.call_tool("search_records", name=fork, key='["a","b"]')
+    assert len(page["records"]) == 1
+
+
 async def test_branches_and_promotes(agent: Agent, api: HttpClient, topic: str, fork: str) -> None:
     branch = await agent.call_tool("create_branch", name=fork, topics=[topic])
     assert "bootstrap.servers" in branch["kafka_config"]

@@ -64,8 +64,6 @@ pub(crate) fn set_config(config: &mut TopicConfig, name: &str, value: Option<&st
                 value.map_or(Ok(false), |value| parse_boolean(name, value))?
         }
         MAX_MESSAGE_BYTES => config.max_batch_bytes = value.map(parse_batch_limit).transpose()?,
-        // A majority always syncs, which satisfies a lower minimum too.
-        "min.insync.replicas" if value == Some("1") => {}
         _ => match FIXED_CONFIGS.iter().find(|(fixed_name, _)| *fixed_name == name) {
             Some((_, fixed)) if value.is_none_or(|value| value.trim() == *fixed) => {}
             Some((_, fixed)) => {

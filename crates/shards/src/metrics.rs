@@ -70,7 +70,11 @@ fn register_gauges(registry: &mut Registry, service: &ShardService) {
             statistics.unflushed_bytes.load(Ordering::Relaxed),
         ),
         ("wal_bytes", "WAL files, spares included", statistics.wal_bytes.load(Ordering::Relaxed)),
-        ("disk_used_bytes", "Live chunks and the WAL", disk.used_bytes),
+        (
+            "disk_used_bytes",
+            "The files in data_dir, also those that wait to be freed",
+            disk.used_bytes,
+        ),
         ("fork_held_bytes", "Chunks that only pins and tails hold", disk.fork_held_bytes),
         (
             "pin_budget_exhausted",

@@ -54,6 +54,8 @@ fn quote_contents_at(path: &[&str], json: &str) -> Option<String> {
         [] | ["headers"] => convert_members(json, |name, member| {
             quote_contents_at(&[path, &[name]].concat(), member)
         }),
+        // A list as the key of a search is left for `Content` to refuse.
+        ["key"] if path[2] != "records" && json.starts_with('[') => Some(json.into()),
         ["key" | "value"] | ["headers", _] if !json.starts_with('"') && json != "null" => {
             let members = serde_json::from_str::<BTreeMap<String, &RawValue>>(json);
             match members.is_ok_and(|members| members.keys().eq(["base64"])) {

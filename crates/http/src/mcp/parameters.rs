@@ -13,7 +13,19 @@ use serde::Deserialize;
 /// A key, a value or a header's value. Unlike the HTTP API, MCP takes any JSON here, which
 /// [`quote_contents`](super::contents::quote_contents) has replaced with a string.
 #[derive(Deserialize)]
+#[serde(try_from = "serde_json::Value")]
 pub(super) struct Content(Blob);
+
+impl TryFrom<serde_json::Value> for Content {
+    type Error = String;
+
+    fn try_from(value: serde_json::Value) -> Result<Self, String> {
+        if value.is_array() {
+            return Err("a search takes one key, but got a list: search once for each element, or pass a stored JSON array as a string".into());
+        }
+        Blob::deserialize(value).map(Self).map_err(|error| error.to_string())
+    }
+}
 
 impl JsonSchema for Content {
     fn inline_schema() -> bool {
