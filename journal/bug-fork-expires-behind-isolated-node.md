@@ -11,9 +11,6 @@ counted as no use. The history checker excused both: it gave a failed use half a
 the pin budget already protects production by refusing new forks. A connection that is refused for memory uses all its principal's forks.
 The checker gives a whole lease to each attempt of a continuous use that reached a node.
 
-**What remains.** A node keeps its unreported uses in memory. If it crashes first, those forks have the rest of their lease
-when it returns, and not a whole one.
-
 **Tests.** `scenarios::fork_outlives_any_isolation_of_the_node_that_its_client_reaches`. `scenarios::dead_node_delays_expiry_until_its_removal`
 replaces the test of the timeout. No test covers the refusal for memory.
 

@@ -12,6 +12,7 @@ use tokio::sync::{Semaphore, mpsc};
 use crate::backlogs::BacklogTable;
 use crate::lease_clock::{MAX_QUEUED_REPORT_COUNT, advance_lease_clock};
 use crate::maintenance::{maintain_catalog, maintain_pin_table};
+use crate::node_processes::ProcessTable;
 use crate::pin_budget::{PinBudget, stop_continuous_forks};
 use crate::planning::plan_placement;
 use crate::quotas::{ClusterQuotas, maintain_quotas};
@@ -33,6 +34,7 @@ pub(crate) struct Controller {
     pub pin_budget: Arc<PinBudget>,
     pub replay_nodes: Arc<ReplayNodeMonitor>,
     pub use_reports: mpsc::Sender<UseReport>,
+    pub processes: ProcessTable,
 }
 
 impl Controller {
@@ -49,6 +51,7 @@ impl Controller {
             usage: Arc::default(),
             pin_budget: Arc::default(),
             use_reports,
+            processes: ProcessTable::default(),
         };
         let Self { replica, pin_table, quotas, pin_budget, .. } = &controller;
         let environment = &replica.cluster.environment;

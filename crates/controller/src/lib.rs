@@ -9,6 +9,7 @@ mod lease_clock;
 mod lease_table;
 mod machine;
 mod maintenance;
+mod node_processes;
 mod pin_budget;
 mod planning;
 mod quotas;

@@ -5,13 +5,14 @@ use std::sync::Arc;
 use bytes::Bytes;
 use forklog_admission::check_fork_memory;
 use forklog_cluster::protocol::{
-    Commit, CommitGuarded, Committed, ControllerRequest, CountForks, FindStoppedForks,
-    GetCatalogSnapshot, GetExactPins, GetForkSummary, GetPinTableIndex, GetPins, GetPinsAndStops,
-    ListForks, ListForksOf, LookUpDescriptors, MeasureForks, Pins, RELEASE_0_2_VERSION,
-    RenewLeases, ReportDisk, Resolve, encode_error, respond, respond_now,
+    Commit, CommitGuarded, Committed, ConfirmCleanStop, ControllerRequest, CountForks,
+    FindStoppedForks, ForkUse, GetCatalogSnapshot, GetExactPins, GetForkSummary, GetPinTableIndex,
+    GetPins, GetPinsAndStops, ListForks, ListForksOf, LookUpDescriptors, MeasureForks, Pins,
+    RELEASE_0_2_VERSION, RenewLeases, ReportDisk, Resolve, UsedForks, encode_error, respond,
+    respond_now,
 };
 use forklog_cluster::{RequestError, Result};
-use forklog_core::catalog::{Catalog, CatalogCommand, PinTable};
+use forklog_core::catalog::{Catalog, CatalogCommand, ForkScope, PinTable};
 use forklog_core::{LogId, ShardId, TopicId};
 use forklog_kafka::protocol::ResponseError;
 
@@ -119,11 +120,23 @@ impl Controller {
                 .await
             }
             ControllerRequest::RenewLeases(request) => {
-                respond(request, |RenewLeases { holder, queries, report }| async move {
+                respond(request, |RenewLeases { holder, queries, mut report }| async move {
+                    // A process reports the time 0 until its first report is acknowledged.
+                    if report.clock_ms == 0 && self.processes.follows_unclean_stop(replica, holder)
+                    {
+                        report.uses.push(ForkUse { forks: UsedForks::All, scope: ForkScope::All });
+                    }
                     let clock_ms = accept_uses(replica, &self.use_reports, report).await?;
+                    self.processes.record_process(replica, holder);
                     Ok((answer_queries(replica, &self.quotas, holder, queries).await?, clock_ms))
                 })
                 .await
+            }
+            ControllerRequest::ConfirmCleanStop(request) => {
+                respond_now(request, |ConfirmCleanStop { node_id }| {
+                    self.processes.record_clean_stop(replica, node_id);
+                    Ok(())
+                })
             }
             ControllerRequest::ReportDisk(request) => {
                 respond(request, |ReportDisk { node_id, forecast }| {

@@ -8,10 +8,12 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::Duration;
 
 use forklog_cluster::Cluster;
-use forklog_cluster::protocol::{ForkUse, RELEASE_0_3_VERSION, TopicKey, UseReport, UsedForks};
+use forklog_cluster::protocol::{
+    ConfirmCleanStop, ForkUse, RELEASE_0_3_VERSION, TopicKey, UseReport, UsedForks,
+};
 use forklog_core::catalog::ForkScope;
-use tokio::sync::mpsc;
-use tokio::time::Instant;
+use tokio::sync::{mpsc, watch};
+use tokio::time::{Instant, timeout};
 
 /// The slack of a lease covers a request that is shorter than this.
 const MIN_REPORTED_DURATION: Duration = Duration::from_secs(1);
@@ -20,6 +22,8 @@ const MAX_PENDING_USE_COUNT: usize = 32_768;
 const MAX_SCOPE_USE_COUNT: usize = 1024;
 /// A request that uses at most this many forks is always reported exactly.
 const MAX_UNCOUNTED_USE_COUNT: usize = 8;
+/// It covers the interval between two reports.
+const FINAL_REPORT_TIMEOUT: Duration = Duration::from_secs(1);
 /// No stored name is longer.
 const MAX_NAME_LENGTH: usize = 512;
 
@@ -97,9 +101,11 @@ impl Drop for UseGuard {
     }
 }
 
-/// Its methods take no lock and wake no task, so any thread can call them.
+/// Recording a use takes no lock and wakes no task, so any thread can do it.
 pub struct UseTracker {
     sender: mpsc::UnboundedSender<Arc<TrackedUse>>,
+    /// When the last acknowledged report was created.
+    reported_time: watch::Receiver<Instant>,
     /// What [`Self::record_uses`] has queued since the last report.
     bulk_use_count: Arc<AtomicUsize>,
 }
@@ -109,8 +115,23 @@ impl UseTracker {
         let (sender, receiver) = mpsc::unbounded_channel();
         let (active_uses, pending_uses) = Default::default();
         let bulk_use_count = Arc::<AtomicUsize>::default();
-        let tracker = Self { sender, bulk_use_count: bulk_use_count.clone() };
-        (tracker, UseReporter { receiver, bulk_use_count, active_uses, pending_uses, clock_ms: 0 })
+        let report_time = Instant::now();
+        let reported_time = watch::Sender::new(report_time);
+        let tracker = Self {
+            sender,
+            bulk_use_count: bulk_use_count.clone(),
+            reported_time: reported_time.subscribe(),
+        };
+        let reporter = UseReporter {
+            receiver,
+            bulk_use_count,
+            active_uses,
+            pending_uses,
+            clock_ms: 0,
+            report_time,
+            reported_time,
+        };
+        (tracker, reporter)
     }
 
     fn add_use(&self, fork_use: ForkUse, due_time: Instant) -> UseGuard {
@@ -145,6 +166,22 @@ impl UseTracker {
     pub fn track_request(&self, fork_use: ForkUse) -> UseGuard {
         self.add_use(fork_use, Instant::now() + MIN_REPORTED_DURATION)
     }
+
+    /// Call it just before the process exits. Unless it succeeds, the node's next start renews all forks.
+    pub async fn report_final_uses(&self, cluster: &Cluster) {
+        let (node_id, start_time) = (cluster.config.node_id, Instant::now());
+        let leader = cluster.gossip.get_view().controller_leader;
+        if cluster.map.load().protocol_version < RELEASE_0_3_VERSION
+            || leader.is_none_or(|leader| leader == node_id)
+        {
+            return;
+        }
+        let confirm_stop = async {
+            self.reported_time.clone().wait_for(|time| *time >= start_time).await.map(drop).ok()?;
+            cluster.query_catalog(ConfirmCleanStop { node_id }).await.ok()
+        };
+        let _ = timeout(FINAL_REPORT_TIMEOUT, confirm_stop).await;
+    }
 }
 
 pub struct UseReporter {
@@ -155,6 +192,9 @@ pub struct UseReporter {
     pending_uses: PendingUses,
     /// The time of the lease clock in the last acknowledgement.
     clock_ms: u64,
+    /// When the last report was created.
+    report_time: Instant,
+    reported_time: watch::Sender<Instant>,
 }
 
 impl UseReporter {
@@ -175,6 +215,7 @@ impl UseReporter {
     }
 
     pub fn create_report(&mut self, cluster: &Cluster) -> UseReport {
+        self.report_time = Instant::now();
         self.collect_uses();
         let (map, view) = (cluster.map.load(), cluster.gossip.get_view());
         let member_ids = map.topology.iter_members().map(|(node_id, _)| node_id);
@@ -195,6 +236,7 @@ impl UseReporter {
     pub fn acknowledge_report(&mut self, clock_ms: u64) {
         self.clock_ms = clock_ms;
         self.pending_uses = PendingUses::default();
+        self.reported_time.send_replace(self.report_time);
     }
 }
 

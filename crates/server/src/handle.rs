@@ -119,6 +119,10 @@ impl NodeHandle {
             RoleServices::Storage(storage) => hand_over_leaderships(storage).await,
             RoleServices::Replay(replay) => replay.membership.hand_over_clients().await,
         }
+        self.0.access.directory.uses.report_final_uses(&self.0.cluster).await;
+        if let RoleServices::Storage(storage) = &self.0.role {
+            record_clean_stop(storage).await;
+        }
     }
 }
 
@@ -141,6 +145,10 @@ async fn hand_over_leaderships(storage: &StorageServices) {
     }
     // Clients learn the new leaders from this node's errors, and its vote may still be needed.
     sleep(Duration::from_millis(100)).await;
+}
+
+async fn record_clean_stop(storage: &StorageServices) {
+    let controller_host = storage.controller.get_replica().map(|controller| &controller.host);
     let record_stops = async {
         storage.shards.host.record_stop().await?;
         OptionFuture::from(controller_host.map(Host::record_stop)).await.unwrap_or(Ok(()))

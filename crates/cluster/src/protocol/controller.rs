@@ -82,6 +82,8 @@ define_requests! {
         /// Any intact replica that has `min_map_version` answers it, with its catalog index. Since
         /// protocol version 5.
         ResolveUnconfirmed { min_map_version: u64, keys: Vec<TopicKey> } -> (u64, Vec<Lookup>);
+        /// The node is about to exit, and has reported all its uses of forks. Since protocol version 5.
+        ConfirmCleanStop { node_id: NodeId } -> ();
     }
 }
 

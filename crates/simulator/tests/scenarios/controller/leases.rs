@@ -199,6 +199,39 @@ fn fork_outlives_any_isolation_of_the_node_that_its_client_reaches() {
 }
 
 #[test]
+fn failed_use_renews_the_lease_although_its_node_crashes_before_reporting_it() {
+    run_scenario(async |scenario| {
+        let node = scenario.cluster.list_other_nodes(scenario.find_lease_clock_node().await?)[0];
+        scenario.create_leased_fork(FORK, TOPIC, 40).await?;
+        sleep(Duration::from_secs(35)).await;
+        scenario.cluster.isolate_node(node);
+        let limits = PageLimits { record_count: 1, byte_count: 1, max_value_bytes: None };
+        let request = AdminRequest::ReadRecords(ReadRequest::new(FORK.into(), 0, limits));
+        assert!(node.execute_admin(request).await.is_err());
+        node.host.kill_process();
+        scenario.cluster.get_network().heal_links(1.0);
+        node.start_server()?;
+        sleep(Duration::from_secs(35)).await;
+        assert_eq!(scenario.list_live_forks().await?, [FORK]);
+        scenario.wait_for_expiry(FORK, Duration::from_secs(25)).await
+    });
+}
+
+#[test]
+fn graceful_restart_and_new_node_renew_no_lease() {
+    let settings = ClusterSettings { spare_node_count: 1, ..ClusterSettings::default() };
+    run_scenario_with(&settings, async |scenario| {
+        let node = scenario.cluster.list_other_nodes(scenario.find_lease_clock_node().await?)[0];
+        scenario.create_leased_fork(FORK, TOPIC, 60).await?;
+        sleep(Duration::from_secs(45)).await;
+        node.shut_down().await;
+        node.start_server()?;
+        scenario.cluster.start_spare_node()?;
+        scenario.wait_for_expiry(FORK, Duration::from_secs(40)).await
+    });
+}
+
+#[test]
 fn dead_node_delays_expiry_until_its_removal() {
     let settings = ClusterSettings { node_count: 4, ..ClusterSettings::default() };
     run_scenario_with(&settings, async |scenario| {
