@@ -179,7 +179,7 @@ impl MapConfirmer {
         if dependence == MapDependence::AnyOutcome {
             self.confirm_map(principal).await?;
         }
-        let map_version = self.cluster.map.load().version;
+        let map = self.cluster.map.load_full();
         let error = match (attempt().await, dependence) {
             (Err(error), MapDependence::Refusal | MapDependence::AppendRefusal) => error,
             (result, _) => return result,
@@ -189,11 +189,13 @@ impl MapConfirmer {
             Conflict | IdempotencyKeyReused | OutOfRange => return Err(error),
             kind if kind.is_retriable() => return Err(error),
             TooLarge | InvalidArgument if dependence == MapDependence::AppendRefusal => {
-                self.confirm_configs(principal, map_version).await
+                self.confirm_configs(principal, map.version).await
             }
             _ => self.confirm_map(principal).await,
         };
         confirmation?;
-        if self.cluster.map.load().version == map_version { Err(error) } else { attempt().await }
+        // A second attempt counts against the caller's rate quotas again.
+        let is_unchanged = self.cluster.map.load().has_same_topics_and_users(&map);
+        if is_unchanged { Err(error) } else { attempt().await }
     }
 }

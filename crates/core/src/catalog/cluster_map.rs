@@ -107,6 +107,14 @@ impl<'de> Visitor<'de> for MapVisitor {
 }
 
 impl ClusterMap {
+    /// Whether `other` differs only in its version, its nodes or its object store.
+    pub fn has_same_topics_and_users(&self, other: &Self) -> bool {
+        let encode_fields = |map: &Self| {
+            crate::encode(&(map.protocol_version, &map.topics, &map.deleted_topics, &map.users))
+        };
+        self.version == other.version || encode_fields(self) == encode_fields(other)
+    }
+
     /// The state of a node of either role.
     pub fn get_node_state(&self, node_id: NodeId) -> Option<NodeState> {
         let storage_state = self.topology.nodes.get(&node_id).map(|node| node.state);
