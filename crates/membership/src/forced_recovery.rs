@@ -5,19 +5,24 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use forklog_api::RecoveredGroup;
-use forklog_cluster::protocol::{ForceSoleVoter, GetMap, GetReplicaSummaries, RELEASE_0_3_VERSION};
+use forklog_cluster::protocol::{
+    ForceController, ForceSoleVoter, GetControllerCommitIndex, GetMap, GetReplicaSummaries,
+    RELEASE_0_3_VERSION,
+};
 use forklog_cluster::{
     Cluster, RequestError, Result, TrafficClass, commit_command, publish_map, query_replica_health,
 };
 use forklog_controller::CONTROLLER_GROUP_ID;
 use forklog_core::catalog::{CatalogCommand, CatalogError, ClusterMap};
 use forklog_core::membership::{Assignment, Group, TopologyError};
-use forklog_core::{LogId, NodeId, ShardId};
-use forklog_replication::{GroupId, Host, Priority, ReplicaSummary, StateMachine};
+use forklog_core::{LogId, NodeId, ShardId, encode};
+use forklog_replication::{
+    GroupId, Host, Priority, ReplicaError, ReplicaSummary, StateMachine, SuffixReplacement,
+};
 use forklog_shards::{ShardMachine, ShardService};
 
 use crate::membership::Membership;
-use crate::rewind::rewind_catalog;
+use crate::rewind::{create_overtaken_error, rewind_catalog};
 
 /// The lost replicas can have reached terms and versions that no survivor has seen. Leader epochs
 /// follow the term, and clients ignore a leader whose epoch is below one that they know.
@@ -60,21 +65,46 @@ pub(crate) async fn list_end_offsets(
     Ok(read.await?)
 }
 
+pub(crate) async fn get_controller_commit_index(membership: &Membership) -> Result<u64> {
+    let replica = membership.controller.get_replica().ok_or(ReplicaError::NotLeader)?;
+    Ok(replica.host.get_commit_index(CONTROLLER_GROUP_ID).await?)
+}
+
 pub(crate) async fn force_sole_voter(
     membership: &Membership,
     group: Group,
-    version: u64,
-    term: u64,
+    version_and_term: (u64, u64),
+    replacement: Option<SuffixReplacement>,
 ) -> Result<()> {
-    Ok(match (group, membership.controller.get_replica()) {
+    let is_forced = match (group, membership.controller.get_replica()) {
         (Group::Shard(shard_id), _) => {
-            membership.shards.host.force_sole_voter(shard_id, version, term).await
+            membership.shards.host.force_sole_voter(shard_id, version_and_term, replacement).await
         }
         (Group::Controller, Some(controller)) => {
-            controller.host.force_sole_voter(CONTROLLER_GROUP_ID, version, term).await
+            let host = &controller.host;
+            host.force_sole_voter(CONTROLLER_GROUP_ID, version_and_term, replacement).await
         }
-        (Group::Controller, None) => Err(forklog_replication::ReplicaError::NotLeader),
-    }?)
+        (Group::Controller, None) => Err(ReplicaError::NotLeader),
+    }?;
+    is_forced.then_some(()).ok_or_else(|| create_overtaken_error(group))
+}
+
+/// Continues the controller from its committed entries and then `command`. Its uncommitted entries can
+/// have allocated IDs that the lost replicas gave to other logs, and so could any command before `command`.
+async fn force_controller(
+    cluster: &Cluster,
+    (survivor_id, replica_ids): (NodeId, Vec<NodeId>),
+    ForceSoleVoter { version, term, .. }: ForceSoleVoter,
+    command: &CatalogCommand,
+) -> Result<()> {
+    let mut commit_index = 0;
+    for node_id in replica_ids {
+        let call = cluster.call(node_id, TrafficClass::Production, GetControllerCommitIndex);
+        commit_index = call.await?.max(commit_index);
+    }
+    let replacement = SuffixReplacement { commit_index, command: encode(command) };
+    let request = ForceController { version, term, replacement };
+    cluster.call(survivor_id, TrafficClass::Production, request).await
 }
 
 /// Every other node must answer, since any of them can hold the most recent log of a group.
@@ -185,7 +215,7 @@ pub async fn recover_groups(
     let mut survivors = list_survivors(cluster, &map, lost_ids).await?;
     let stalled_replicas = list_stalled_replicas(cluster, &survivors).await?;
     let (mut groups, mut requests) = (Vec::new(), Vec::new());
-    let mut is_controller_forced = false;
+    let (mut is_controller_forced, mut controller_ids) = (false, Vec::new());
     for (group, assignment) in map.topology.iter_groups() {
         let survivors = survivors.remove(&group).unwrap_or_default();
         if survivors.is_empty() {
@@ -198,6 +228,7 @@ pub async fn recover_groups(
         let is_stalled = |node_id| stalled_replicas.contains(&(group, node_id));
         let survivor = choose_survivor(assignment, &survivors, lost_ids, is_lost, is_stalled);
         if group == Group::Controller {
+            controller_ids.extend(survivors.iter().map(|(node_id, _)| *node_id));
             // An earlier attempt can have forced it, and failed before the catalog recorded that.
             let forced_version = assignment.configuration.version + TERM_AND_VERSION_STEP;
             is_controller_forced = survivor.is_some()
@@ -227,21 +258,25 @@ pub async fn recover_groups(
     adopt_latest_map(cluster, lost_ids).await?;
     // The controller is first, since each shard's recovery needs it.
     let mut pending = groups.iter_mut().zip(requests).peekable();
+    let (map, view) = (cluster.map.load_full(), cluster.gossip.get_view().clone());
+    let seen_index = view.highest_catalog_index;
+    let mut command = CatalogCommand::SkipLostEntries { seen_index, map: map.clone() };
     if let Some((group, request)) = pending.next_if(|(group, _)| group.shard_id.is_none()) {
-        cluster.call(group.survivor_id, TrafficClass::Production, request).await?;
+        if map.protocol_version >= RELEASE_0_3_VERSION {
+            let time_ms = view.clock.get_time_ms();
+            let recovery = CatalogCommand::RecoverController { seen_index, map, time_ms };
+            force_controller(cluster, (group.survivor_id, controller_ids), request, &recovery)
+                .await?;
+            // Its commit shows that the recovery is applied.
+            command = CatalogCommand::NoChange;
+        } else {
+            cluster.call(group.survivor_id, TrafficClass::Production, request).await?;
+        }
     }
-    let seen_index = cluster.gossip.get_view().highest_catalog_index;
-    let map = cluster.map.load_full();
-    let command = if is_controller_forced && map.protocol_version >= RELEASE_0_3_VERSION {
-        let time_ms = cluster.gossip.get_view().clock.get_time_ms();
-        CatalogCommand::RecoverController { seen_index, map, time_ms }
-    } else {
-        CatalogCommand::SkipLostEntries { seen_index, map }
-    };
     commit_command(cluster, TrafficClass::Production, command).await?.result?;
     for (group, request) in pending {
         let shard_id = group.shard_id.expect("only the first group is the controller");
-        rewind_catalog(cluster, shard_id, group).await?;
+        rewind_catalog(cluster, (shard_id, request.version), group).await?;
         cluster.call(group.survivor_id, TrafficClass::Production, request).await?;
     }
 

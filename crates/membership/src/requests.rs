@@ -3,16 +3,19 @@
 use bytes::Bytes;
 use forklog_cluster::RequestError;
 use forklog_cluster::protocol::{
-    AnnounceAddress, ForceSoleVoter, GetForcedEndOffsets, GetFormationState, GetLoad,
-    GetReplicaHealth, GetReplicaSummaries, ListDivergedGroups, MembershipRequest, ReplicaHealth,
-    StartFormation, encode_error, respond, respond_now,
+    AnnounceAddress, ForceController, ForceSoleVoter, GetControllerCommitIndex,
+    GetForcedEndOffsets, GetFormationState, GetLoad, GetReplicaHealth, GetReplicaSummaries,
+    ListDivergedGroups, MembershipRequest, ReplicaHealth, StartFormation, encode_error, respond,
+    respond_now,
 };
 use forklog_core::NodeId;
 use forklog_core::membership::Group;
 use forklog_replication::ProcessIdentity;
 
 use crate::announcements::accept_announcement;
-use crate::forced_recovery::{force_sole_voter, list_end_offsets, summarize_replicas};
+use crate::forced_recovery::{
+    force_sole_voter, get_controller_commit_index, list_end_offsets, summarize_replicas,
+};
 use crate::formation::{get_formation_state, start_formation};
 use crate::join::{answer_join, check_guest};
 use crate::load::create_load_report;
@@ -74,9 +77,18 @@ impl Membership {
             }
             MembershipRequest::ForceSoleVoter(request) => {
                 respond(request, |ForceSoleVoter { group, version, term }| {
-                    force_sole_voter(self, group, version, term)
+                    force_sole_voter(self, group, (version, term), None)
                 })
                 .await
+            }
+            MembershipRequest::ForceController(request) => {
+                respond(request, |ForceController { version, term, replacement }| {
+                    force_sole_voter(self, Group::Controller, (version, term), Some(replacement))
+                })
+                .await
+            }
+            MembershipRequest::GetControllerCommitIndex(request) => {
+                respond(request, |GetControllerCommitIndex| get_controller_commit_index(self)).await
             }
             MembershipRequest::GetFormationState(request) => {
                 respond_now(request, |GetFormationState| get_formation_state(self))

@@ -4,11 +4,19 @@ use forklog_api::RecoveredGroup;
 use forklog_cluster::protocol::{
     FindLostForks, GetForcedEndOffsets, ListAuditEvents, ListInexactSources, RELEASE_0_3_VERSION,
 };
-use forklog_cluster::{Cluster, Result, TrafficClass, commit_command};
+use forklog_cluster::{Cluster, RequestError, Result, TrafficClass, commit_command};
 use forklog_core::ShardId;
-use forklog_core::catalog::{CatalogCommand, RECOVERY_DROP_ACTION, ShardRewind};
+use forklog_core::catalog::{CatalogCommand, CatalogError, RECOVERY_DROP_ACTION, ShardRewind};
+use forklog_core::membership::Group;
 
 const CLASS: TrafficClass = TrafficClass::Production;
+
+pub(crate) fn create_overtaken_error(group: Group) -> RequestError {
+    RequestError::refused(format!(
+        "another run of the recovery has recovered {group} meanwhile; run the command again for the \
+         groups that remain, and see the audit log for dropped forks"
+    ))
+}
 
 /// The forks of the consecutive audit events of a recovery that follow `after_sequence`.
 async fn list_dropped_names(cluster: &Cluster, mut after_sequence: u64) -> Result<Vec<String>> {
@@ -31,7 +39,7 @@ async fn list_dropped_names(cluster: &Cluster, mut after_sequence: u64) -> Resul
 /// Drops the forks that inherit records which the survivor of `group` lacks, and lists them there.
 pub(crate) async fn rewind_catalog(
     cluster: &Cluster,
-    shard_id: ShardId,
+    (shard_id, forced_version): (ShardId, u64),
     group: &mut RecoveredGroup,
 ) -> Result<()> {
     let survivor_id = group.survivor_id;
@@ -55,9 +63,19 @@ pub(crate) async fn rewind_catalog(
         last_checked_id = last_id;
     }
     let time_ms = cluster.gossip.get_view().clock.get_time_ms();
-    let rewind = ShardRewind { shard_id, end_offsets, last_checked_id, lost_fork_ids, time_ms };
+    let rewind = ShardRewind {
+        shard_id,
+        forced_version,
+        end_offsets,
+        last_checked_id,
+        lost_fork_ids,
+        time_ms,
+    };
     let command = CatalogCommand::RewindCheckedShard(Box::new(rewind));
-    let sequence = commit_command(cluster, CLASS, command).await?.result?;
+    let sequence = match commit_command(cluster, CLASS, command).await?.result {
+        Err(CatalogError::Conflict) => return Err(create_overtaken_error(Group::Shard(shard_id))),
+        result => result?,
+    };
     group.dropped_forks = list_dropped_names(cluster, sequence).await?;
     group.dropped_fork_count = group.dropped_forks.len() as u64;
     Ok(())

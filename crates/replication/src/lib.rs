@@ -16,7 +16,7 @@ mod wal_record;
 
 pub use host::{GroupStatus, Host, HostOptions, HostStatistics, Priority, Replicas, StatusTable};
 pub use machine::{GroupFiles, GroupId, NodeId, ReplicaError, StateMachine};
-pub use replica::{Impairment, Lease, Replica, ReplicaSummary};
+pub use replica::{Impairment, Lease, Replica, ReplicaSummary, SuffixReplacement};
 pub use transport::{
     ANY_NODE, Channel, Dialer, HANDSHAKE_TIMEOUT, LocalProcess, PeerConnection, ProcessIdentity,
     RequestPermit, RpcClient, RpcError, RpcHandler, VersionRange, accept_peer, serve_rpc,

@@ -8,7 +8,7 @@ use forklog_api::NodeConfig;
 use forklog_core::catalog::ClusterMap;
 use forklog_core::membership::Group;
 use forklog_core::{LogId, NodeId, ShardId};
-use forklog_replication::ReplicaSummary;
+use forklog_replication::{ReplicaSummary, SuffixReplacement};
 use serde::{Deserialize, Serialize};
 
 use super::typing::define_requests;
@@ -39,6 +39,10 @@ define_requests! {
         AnnounceAddress { peer_address: String } -> Vec<String>;
         /// Since protocol version 5.
         GetReplicaHealth -> ReplicaHealth;
+        /// Since protocol version 5.
+        GetControllerCommitIndex -> u64;
+        /// Like `ForceSoleVoter` for the controller. Since protocol version 5.
+        ForceController { version: u64, term: u64, replacement: SuffixReplacement } -> ();
     }
 }
 

@@ -138,7 +138,7 @@ impl Catalog {
                 return Ok(self.rewind_shard(shard_id, &end_offsets.into_iter().collect()));
             }
             CatalogCommand::RewindCheckedShard(rewind) => {
-                return Ok(self.rewind_checked_shard(*rewind));
+                return self.rewind_checked_shard(*rewind);
             }
             CatalogCommand::RecoverController { seen_index, map, time_ms } => {
                 self.recover_controller(seen_index, map, time_ms)

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use forklog_api::AuditEvent;
 use serde::{Deserialize, Serialize};
 
-use super::{Catalog, ForkEntry, Key};
+use super::{Catalog, CatalogError, CatalogResult, ForkEntry, Key};
 use crate::fork::{ForkDescriptor, Prefix};
 use crate::shard::LogSource;
 use crate::{LogId, ShardId, TopicId};
@@ -20,7 +20,9 @@ const ROWS_PER_PAGE: usize = 10_000;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ShardRewind {
     pub shard_id: ShardId,
-    /// Of the survivor's logs.
+    /// The version that the shard's configuration gets next. If it has that, the rewind is outdated.
+    pub forced_version: u64,
+    /// Of the survivor's logs, as far as it knows them to be committed.
     pub end_offsets: Vec<(LogId, i64)>,
     /// The survivor has checked the inexact sources of the forks up to this ID.
     pub last_checked_id: TopicId,
@@ -79,8 +81,19 @@ impl Catalog {
     }
 
     /// Returns the audit sequence that precedes the events of the dropped forks.
-    pub(super) fn rewind_checked_shard(&mut self, rewind: ShardRewind) -> u64 {
-        let ShardRewind { shard_id, end_offsets, last_checked_id, lost_fork_ids, time_ms } = rewind;
+    pub(super) fn rewind_checked_shard(&mut self, rewind: ShardRewind) -> CatalogResult {
+        let ShardRewind {
+            shard_id,
+            forced_version,
+            end_offsets,
+            last_checked_id,
+            lost_fork_ids,
+            time_ms,
+        } = rewind;
+        let assignment = self.map.topology.shards.get(shard_id as usize);
+        if assignment.is_some_and(|shard| shard.configuration.version >= forced_version) {
+            return Err(CatalogError::Conflict);
+        }
         let (end_offsets, sequence) =
             (end_offsets.into_iter().collect(), self.counters.audit_sequence);
         let has_lost_records = |fork: &ForkDescriptor| {
@@ -102,7 +115,7 @@ impl Catalog {
                 ..AuditEvent::default()
             });
         }
-        sequence
+        Ok(sequence)
     }
 
     /// The apply of `RewindShard`, which takes bounds for exact ranges. Returns the number of

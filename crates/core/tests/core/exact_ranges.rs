@@ -101,6 +101,7 @@ fn recover_shard(cluster: &mut Cluster, survivor: &Shard) -> Vec<String> {
     let lost_sources = sources.iter().filter(|source| survivor.lacks_inherited_records(source));
     let rewind = ShardRewind {
         shard_id: 0,
+        forced_version: 1000,
         end_offsets: survivor.iter_owners(0).flat_map(list_ends).collect(),
         last_checked_id: last_id.unwrap(),
         lost_fork_ids: lost_sources.map(|source| source.log_id.owner_id).collect(),
@@ -113,6 +114,22 @@ fn recover_shard(cluster: &mut Cluster, survivor: &Shard) -> Vec<String> {
         assert!(cluster.catalog.get_fork(&event.resource).is_none());
     }
     events.into_iter().map(|event| event.resource).collect()
+}
+
+#[test]
+fn rewind_of_an_outdated_recovery_is_refused() {
+    let (mut cluster, topic_id) = Cluster::with_chunks(1);
+    cluster.create_fork("whole", topic_id, 0..1);
+    let rewind = ShardRewind {
+        shard_id: 0,
+        forced_version: cluster.catalog.get_map().topology.shards[0].configuration.version,
+        end_offsets: Vec::new(),
+        last_checked_id: 0,
+        lost_fork_ids: Vec::new(),
+        time_ms: 0,
+    };
+    assert!(cluster.commit(CatalogCommand::RewindCheckedShard(Box::new(rewind))).is_err());
+    assert!(cluster.catalog.get_fork("whole").is_some());
 }
 
 #[test]

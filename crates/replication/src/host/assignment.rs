@@ -11,6 +11,7 @@ use forklog_storage::CheckpointFile;
 use futures::future::{AbortHandle, RemoteHandle, abortable};
 
 use super::{Host, Priority, Replicas};
+use crate::replica::SuffixReplacement;
 use crate::wal_record::{StoredGroup, encode_removal_record};
 use crate::{GroupId, NodeId, Replica, ReplicaError, StateMachine};
 
@@ -140,8 +141,8 @@ impl<M: StateMachine> Host<M> {
         Ok(names.iter().filter_map(|name| name.parse().ok()).collect())
     }
 
-    /// Runs `read` on the state from which [`Self::force_sole_voter`] would continue. It takes the
-    /// replica's whole log for committed, so the other voters must be gone permanently.
+    /// Runs `read` on the state that the replica knows to be committed. [`Self::force_sole_voter`]
+    /// keeps at least that.
     pub async fn read_forced_state<T: Send + 'static>(
         &self,
         group_id: GroupId,
@@ -149,24 +150,31 @@ impl<M: StateMachine> Host<M> {
     ) -> Result<T, ReplicaError> {
         self.call(Priority::Low, move |Replicas { replicas, context, .. }| {
             let replica = replicas.get_mut(&group_id).ok_or(ReplicaError::NotLeader)?;
-            replica.apply_entire_log(context);
+            replica.poll(context);
             Ok(read(replica.get_machine()))
         })
         .await
     }
 
-    /// Makes this node's replica the only voter of its group, with at least `version` and `term`.
-    /// Entries that its log lacks are lost, so the other voters must be gone permanently.
+    pub async fn get_commit_index(&self, group_id: GroupId) -> Result<u64, ReplicaError> {
+        let read_index = move |replicas: &mut Replicas<M>| {
+            Ok(replicas.get_mut(group_id)?.get_committed_log_index())
+        };
+        self.call(Priority::High, read_index).await
+    }
+
+    /// Makes this node's replica the only voter of its group, with `version` and at least `term`.
+    /// Entries that its log lacks are lost, so the other voters must be gone permanently. Returns false
+    /// if another recovery has already raised the group to `version`.
     pub async fn force_sole_voter(
         &self,
         group_id: GroupId,
-        version: u64,
-        term: u64,
-    ) -> Result<(), ReplicaError> {
+        (version, term): (u64, u64),
+        replacement: Option<SuffixReplacement>,
+    ) -> Result<bool, ReplicaError> {
         self.call(Priority::High, move |Replicas { replicas, context, .. }| {
             let replica = replicas.get_mut(&group_id).ok_or(ReplicaError::NotLeader)?;
-            replica.force_sole_voter(context, version, term);
-            Ok(())
+            Ok(replica.force_sole_voter(context, (version, term), replacement))
         })
         .await
     }

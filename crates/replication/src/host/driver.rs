@@ -28,6 +28,8 @@ const MAX_LOW_PRIORITY_SLICE: Duration = Duration::from_micros(100);
 const PEER_POSITIONS_INTERVAL: Duration = Duration::from_secs(1);
 /// Election timeouts without a completed sync after which the disk counts as hung.
 const DISK_STALL_TIMEOUTS: u32 = 2;
+/// Commit indexes share the sync of the peers' positions, and advance it to this interval.
+const COMMIT_INDEX_INTERVAL: Duration = Duration::from_millis(800);
 
 pub(super) struct Queues<M: StateMachine> {
     pub high_priority: mpsc::UnboundedReceiver<Call<M>>,
@@ -285,11 +287,15 @@ impl<M: StateMachine> Replicas<M> {
         for replica in self.replicas.values_mut() {
             replica.tick(&mut self.context);
         }
-        let is_record_due = now >= self.peer_positions.written_at + PEER_POSITIONS_INTERVAL;
+        let age = now - self.peer_positions.written_at;
+        let is_record_due = age >= PEER_POSITIONS_INTERVAL
+            || age >= COMMIT_INDEX_INTERVAL
+                && self.replicas.values().any(Replica::has_unrecorded_commit);
         if is_record_due
             && self.peer_positions.sequence.is_none_or(|last| last <= self.durable_sequence)
         {
             self.peer_positions.append_record(&mut self.context);
+            self.replicas.values_mut().for_each(Replica::record_commit_index);
         }
         self.poll_replicas();
         self.reclaim_memory();

@@ -6,6 +6,7 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use forklog_core::membership::{Assignment, Configuration};
 use raft::eraftpb::{ConfChangeSingle, ConfChangeType, Entry};
 use raft::{Changer, ProgressTracker};
@@ -30,6 +31,16 @@ pub struct ReplicaSummary {
     pub configuration: Configuration,
     /// It may have forgotten entries.
     pub is_recovering: bool,
+}
+
+/// Replaces the entries that are not known to be committed, since a later leader can have committed
+/// others at their indexes.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct SuffixReplacement {
+    /// The highest commit index of any remaining replica.
+    pub commit_index: u64,
+    /// The group applies it before it serves anything.
+    pub command: Bytes,
 }
 
 /// Members that `previous` also has keep their progress.
@@ -186,24 +197,46 @@ impl<M: StateMachine> Replica<M> {
         }
     }
 
-    /// Applies what [`Self::force_sole_voter`] will commit.
-    pub(crate) fn apply_entire_log(&mut self, context: &mut Context) {
-        let log = &mut self.raft.raft.raft_log;
-        log.commit_to(log.last_index());
-        self.poll(context);
+    /// The index up to which this replica's log is known to be committed.
+    pub(crate) fn get_committed_log_index(&self) -> u64 {
+        self.raft.raft.raft_log.committed
     }
 
-    pub(crate) fn force_sole_voter(&mut self, context: &mut Context, version: u64, term: u64) {
+    fn replace_uncommitted_entries(
+        &mut self,
+        SuffixReplacement { commit_index, command }: SuffixReplacement,
+    ) {
+        let (term, log) = (self.raft.raft.term, &mut self.raft.raft.raft_log);
+        let index = commit_index.clamp(log.committed, log.last_index());
+        let previous_term = log.term(index).expect("the log has its commit index");
+        let entry = Entry { term, index: index + 1, data: command, ..Entry::default() };
+        log.maybe_append(index, previous_term, index, &[entry]).expect("the term matches");
+    }
+
+    /// Returns false, and changes nothing, if the group has reached `version` by another recovery.
+    pub(crate) fn force_sole_voter(
+        &mut self,
+        context: &mut Context,
+        (version, term): (u64, u64),
+        replacement: Option<SuffixReplacement>,
+    ) -> bool {
         let latest = self.membership.get_latest();
+        if latest.version >= version {
+            return false;
+        }
         let configuration = Configuration {
-            version: version.max(latest.version + 1),
+            version,
             target_epoch: latest.target_epoch,
             voters: vec![self.options.node_id],
             ..Configuration::default()
         };
         tracing::warn!(group_id = self.group_id, ?latest, "forced to be the only voter");
-        self.raft.raft.become_follower(term.max(self.raft.raft.term), raft::INVALID_ID);
+        self.raft.raft.become_follower(term.max(self.raft.raft.term + 1), raft::INVALID_ID);
         self.update_leadership(context);
+        // One WAL record holds the replacement and the configuration.
+        if let Some(replacement) = replacement {
+            self.replace_uncommitted_entries(replacement);
+        }
         let assignment = self.membership.assignment.take();
         self.membership = Membership::new(configuration);
         self.membership.assignment = assignment;
@@ -213,5 +246,6 @@ impl<M: StateMachine> Replica<M> {
         self.is_record_required = true;
         self.is_poll_required = true;
         context.has_status_changed = true;
+        true
     }
 }

@@ -35,7 +35,7 @@ pub use self::impairments::Impairment;
 pub use self::leadership::Lease;
 use self::leadership::{Leadership, ProposalReply};
 use self::log::{LogPosition, ReplicaLog};
-pub use self::membership::ReplicaSummary;
+pub use self::membership::{ReplicaSummary, SuffixReplacement};
 use self::recovery::{Recovery, RecoveryCause};
 use crate::checkpointer::{Job, RestoredMachine};
 use crate::host::GroupStatus;
@@ -151,6 +151,8 @@ pub struct Replica<M: StateMachine> {
     recovery: Option<Recovery>,
     /// The next poll writes a WAL record even if Raft has nothing to persist.
     is_record_required: bool,
+    /// The commit index in the last WAL record.
+    recorded_commit_index: u64,
     pending_writes: VecDeque<PendingWrite>,
     live_records: LiveRecords,
     live_blobs: blobs::LiveBlobs,
@@ -246,6 +248,7 @@ impl<M: StateMachine> Replica<M> {
             election_count: 0,
             recovery: None,
             is_record_required: true,
+            recorded_commit_index: 0,
             pending_writes: VecDeque::new(),
             live_records,
             live_blobs,

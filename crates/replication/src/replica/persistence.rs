@@ -54,6 +54,7 @@ impl<M: StateMachine> Replica<M> {
         let log = self.get_log();
         let previous = log.get_position(index).expect("the index is in the log");
         let state = self.get_durable_state(context);
+        let commit_index = state.commit_index;
         let (group_id, entries) = (self.group_id, log.iter_after(index));
         let sequence = if blobs.is_empty() {
             context.wal.append(encode_group_record(group_id, state, previous, entries))
@@ -64,9 +65,20 @@ impl<M: StateMachine> Replica<M> {
                 .append_deferred(encode_blob_record(group_id, state, previous, entries, blobs))
         };
         context.last_appended_sequence = sequence;
+        self.recorded_commit_index = commit_index;
         self.live_records.push_back((self.get_log().get_last().index, sequence));
         self.release_records();
         sequence
+    }
+
+    /// A forced recovery trusts only what the survivor knows to be committed, also after its restart.
+    /// A busy group's next entries record that.
+    pub(crate) fn has_unrecorded_commit(&self) -> bool {
+        self.recorded_commit_index < self.get_commit_index()
+    }
+
+    pub(crate) fn record_commit_index(&mut self) {
+        self.is_record_required |= self.has_unrecorded_commit();
     }
 
     /// The last record stays, for the state in it.

@@ -221,3 +221,14 @@ fn window_of_a_lagging_follower_opens_only_for_a_heartbeat_that_followed_its_app
         assert_eq!(fixture.take_messages(3, MsgAppend).await.len(), 1);
     });
 }
+
+#[test]
+fn outdated_recovery_does_not_force_a_group_again() {
+    run_test(1, async |simulation| {
+        let Fixture { replica, context } = &mut Fixture::new(&simulation, &[1, 2, 3], &[]).await;
+        assert!(replica.force_sole_voter(context, (1000, 1000), None));
+        assert!(!replica.force_sole_voter(context, (1000, 2000), None));
+        let summary = replica.get_summary();
+        assert_eq!((summary.configuration.version, summary.term), (1000, 1000));
+    });
+}

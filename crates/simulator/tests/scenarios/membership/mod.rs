@@ -7,6 +7,7 @@ mod lost_majority;
 mod moves;
 mod placement;
 mod races;
+mod recovery_races;
 
 use std::time::Duration;
 
