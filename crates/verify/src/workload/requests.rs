@@ -224,12 +224,6 @@ impl NodeConnection {
             let response = self.send_metadata(Some(topic)).await?;
             let result = get_first(&response.topics)?;
             check_error(result.error_code, None, None)?;
-            // A node that cannot resolve the name lists its last known partitions, each with an error.
-            if let Some(partition) = result.partitions.first()
-                && partition.replica_nodes.is_empty()
-            {
-                check_error(partition.error_code, None, None)?;
-            }
             let mut routes = topic.lock_routes(self.node_role);
             for partition in result.partitions.iter().filter(|partition| partition.leader_id.0 >= 0)
             {
