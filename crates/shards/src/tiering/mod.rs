@@ -4,6 +4,7 @@
 mod deletion;
 mod eviction;
 mod folding;
+mod handover;
 mod leader;
 mod locator;
 mod move_checks;

@@ -9,6 +9,7 @@ use forklog_objects::MISSING_URL_MESSAGE;
 use tokio::time::sleep;
 
 use super::eviction::evict_local_copies;
+use super::handover::report_store_failures;
 use super::leader::lead_shards;
 use super::move_checks::run_move_checks;
 use super::status::measure_uploads;
@@ -34,6 +35,7 @@ pub(crate) fn spawn_tiering_tasks(service: &Arc<ShardService>) {
     environment.spawn(Pool::Background, evict_local_copies(service.clone(), tiering.clone()));
     environment.spawn(Pool::Background, run_move_checks(service.clone(), tiering.clone()));
     environment.spawn(Pool::Background, measure_uploads(service.clone(), tiering.clone()));
+    environment.spawn(Pool::Background, report_store_failures(tiering.clone()));
     environment.spawn(Pool::Background, async move {
         tiering.objects.ownership.maintain_ownership(|| tiering.get_incarnation()).await
     });

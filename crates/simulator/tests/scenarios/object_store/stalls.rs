@@ -188,3 +188,37 @@ fn promotions_that_wait_for_the_store_delay_no_other_promotion() {
         Ok(())
     });
 }
+
+#[test]
+fn a_leader_that_cannot_reach_the_store_hands_over() {
+    run_store_scenario(async |scenario| {
+        scenario.wait_until_uploaded().await?;
+        let (leader, followers) = scenario.get_roles().await?;
+        let denied_hosts = [leader.host.get_name().into()].into();
+        scenario.get_store().set_faults(ObjectStoreFaults { denied_hosts, ..Default::default() });
+        sleep(COLLECTION_TIMEOUT).await;
+        scenario.append_records(TOPIC, 0..500).await?;
+        sleep(COLLECTION_TIMEOUT).await;
+        assert_eq!(followers.map(Node::get_segment_bytes), [0, 0]);
+        scenario.get_store().set_faults(Default::default());
+        sleep(COLLECTION_TIMEOUT).await;
+        assert_eq!(scenario.get_roles().await?.0.get_id(), leader.get_id());
+        scenario.check_records(TOPIC, 0..500).await
+    });
+}
+
+#[test]
+fn a_common_outage_of_the_store_moves_no_leader() {
+    run_store_scenario(async |scenario| {
+        scenario.wait_until_uploaded().await?;
+        let (leader, _) = scenario.get_roles().await?;
+        let (_, expected_epoch) = scenario.query_leader(leader).await?;
+        let faults = ObjectStoreFaults { refusal_probability: 1.0, ..Default::default() };
+        for faults in [faults, Default::default()] {
+            scenario.get_store().set_faults(faults);
+            sleep(TIMEOUT).await;
+        }
+        assert_eq!(scenario.query_leader(leader).await?.1, expected_epoch);
+        Ok(())
+    });
+}
