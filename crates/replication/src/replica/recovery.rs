@@ -160,9 +160,7 @@ impl Recovery {
     /// `report` answers a query with the current nonce.
     pub fn add_report(&mut self, from: NodeId, report: RecoveryReport, new_nonce: u64) {
         let RecoveryReport { term, last, commit_index, .. } = report;
-        // After a forced recovery, no log reaches the bound of an earlier term.
-        let is_better_bound = |_: &_| !self.is_bounded() || term > self.get_highest_term();
-        if let Some(last) = report.barrier.filter(is_better_bound) {
+        if let Some(last) = report.barrier.filter(|_| !self.is_bounded()) {
             self.bounds = [(from, Bound { term, last, commit_index: last.index })].into();
             self.evidence = Evidence::Barrier;
         }
@@ -267,23 +265,6 @@ mod tests {
 
     fn create_configuration(version: u64, voters: &[NodeId]) -> Configuration {
         Configuration { version, voters: voters.to_vec(), ..Configuration::default() }
-    }
-
-    #[test]
-    fn barrier_of_a_later_leader_replaces_the_bound() {
-        let mut recovery = create_recovery(&[1, 2, 3]);
-        for position in [LogPosition { term: 2, index: 50 }, LogPosition { term: 1003, index: 4 }] {
-            let report = RecoveryReport {
-                term: position.term,
-                last: position,
-                commit_index: position.index,
-                is_recovering: false,
-                barrier: Some(position),
-                configurations: Vec::new(),
-            };
-            recovery.add_report(2, report, 0);
-            assert!(recovery.is_covered_by(position, 0));
-        }
     }
 
     fn create_recovery(voters: &[NodeId]) -> Recovery {

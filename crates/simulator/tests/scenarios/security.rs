@@ -180,8 +180,6 @@ fn quotas_limit_live_forks_and_their_creation_rate() {
         let agent =
             create_agent(scenario, "planner", json!({"live_forks": 3, "forks_per_minute": 10}))
                 .await?;
-        // A refusal is repeated if the map has changed meanwhile, as it does after the formation.
-        scenario.get_roles().await?;
         // The requests overlap, on different nodes.
         let create = async |index: usize| {
             let connection = agent.connect(&scenario.cluster.nodes[index % 3]).await?;
