@@ -12,7 +12,7 @@ gave the same answer. An agent's all-topic Metadata silently left out its forks 
 **Fix.** Clients keep their metadata after a failed request, so the node closes the connection. Production must get its leaders
 without the controller, so a request that names a topic too, or whose connection carries production traffic, is still answered:
 
-- The consumers of aiokafka and kafka-python get a fork's last known partitions, without leaders. It has no topic ID or epoch,
+- Java, aiokafka and kafka-python get a fork's last known partitions, without leaders. It has no topic ID or epoch,
   since those could belong to an earlier fork of the name. aiokafka is recognized by ApiVersions 0 with a Metadata version below 12.
 - What is last known comes from any reachable voter of the controller ([a later fix](bug-aiokafka-needs-controller.md)), or from the node's descriptor cache.
 - If neither knows, an aiokafka consumer's connection is closed, since it would lose its positions in the topic too. It asks each node in turn,

@@ -31,7 +31,7 @@ pub(crate) struct Client {
     pub is_forklog_client: bool,
     /// Like `is_forklog_client`, but it stays set for aiokafka.
     pub has_api_versions_0: bool,
-    pub is_kafka_python: bool,
+    pub is_java_or_kafka_python: bool,
     /// It has sent a Produce request.
     pub has_produced: bool,
     pub accept_time: Instant,

@@ -152,7 +152,8 @@ impl Connection {
     fn record_client_software(&mut self, header: &RequestHeader, body: Bytes) {
         let request = decode_supported::<ApiVersionsRequest>(ApiKey::ApiVersions, header, body);
         let request = request.unwrap_or_default();
-        self.client.is_kafka_python = &*request.client_software_name == "kafka-python";
+        self.client.is_java_or_kafka_python =
+            ["apache-kafka-java", "kafka-python"].contains(&&*request.client_software_name);
         if &*request.client_software_name == PYTHON_PACKAGE_NAME {
             let fork_id = request.client_software_version.strip_prefix("fork-");
             self.produce_state.bound_fork_id = fork_id.and_then(|text| text.parse().ok());

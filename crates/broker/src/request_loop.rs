@@ -47,7 +47,7 @@ impl Broker {
             has_fork_traffic: false,
             is_forklog_client: false,
             has_api_versions_0: false,
-            is_kafka_python: false,
+            is_java_or_kafka_python: false,
             has_produced: false,
             accept_time: Instant::now(),
             late_refusal_flag: Some(Arc::default()),

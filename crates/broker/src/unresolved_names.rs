@@ -1,7 +1,7 @@
 //! What Metadata answers for a name that cannot be resolved, without the controller or under load.
 //!
 //! aiokafka and kafka-python take a name without partitions for a deleted one, and give up their
-//! positions. Every client keeps its metadata after a failed request.
+//! positions. Their producers and Java's block in `send` for it. Every client keeps its metadata after a failed request.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -35,10 +35,13 @@ impl Client {
         self.has_api_versions_0 && metadata_version < FORKLOG_CLIENT_VERSION
     }
 
-    /// Whether a name without partitions can cost the client its positions.
+    fn is_known_producer(&self) -> bool {
+        self.has_produced || self.client_id.starts_with(AIOKAFKA_PRODUCER_PREFIX)
+    }
+
+    /// Whether the client forgets the partitions of a name that has an error.
     fn needs_partitions(&self, metadata_version: i16) -> bool {
-        let is_producer = self.has_produced || self.client_id.starts_with(AIOKAFKA_PRODUCER_PREFIX);
-        !is_producer && (self.is_kafka_python || self.is_aiokafka(metadata_version))
+        self.is_java_or_kafka_python || self.is_aiokafka(metadata_version)
     }
 
     fn get_stored_key(&self, key: &TopicKey) -> TopicKey {
@@ -111,7 +114,7 @@ impl Client {
             }
             (Some(fork), _) => Some(fork),
             (None, Some(target)) => target.clone(),
-            (None, None) if self.is_aiokafka(version) => {
+            (None, None) if self.is_aiokafka(version) && !self.is_known_producer() => {
                 return Err(io::Error::other(error.message));
             }
             (None, None) => None,

@@ -17,6 +17,7 @@ type Library = (&'static str, i16, i16);
 
 const AIOKAFKA: Library = ("", 0, 5);
 const KAFKA_PYTHON: Library = ("kafka-python", 3, 12);
+const JAVA: Library = ("apache-kafka-java", 3, 12);
 const LIBRDKAFKA: Library = ("librdkafka", 3, 12);
 
 /// The client ID, its library, the requested names, and the result of `request_metadata`.
@@ -88,6 +89,8 @@ fn metadata_without_the_controller_lists_the_partitions_of_a_fork_or_fails() {
         let cases: [Case; _] = [
             ("service", AIOKAFKA, Some(known), Some(vec![LISTED; 2])),
             ("service", KAFKA_PYTHON, Some(known), Some(vec![LISTED; 2])),
+            ("service", JAVA, Some(known), Some(vec![LISTED; 2])),
+            ("aiokafka-producer-1", AIOKAFKA, Some(known), Some(vec![LISTED; 2])),
             ("service", LIBRDKAFKA, Some(known), Some(vec![LISTED, UNAVAILABLE])),
             ("service", AIOKAFKA, Some(unknown), None),
             ("aiokafka-producer-1", AIOKAFKA, Some(unknown), Some(vec![LISTED, UNAVAILABLE])),
