@@ -122,6 +122,74 @@ def test_flush_raises_the_failure_of_another_handle(
         limited_topic.flush()
 
 
+def test_failure_reaches_the_handle_that_queued_the_record_although_another_flushed_first(
+    service: forklog.Client, limited_topic: forklog.Topic
+) -> None:
+    other_handle = service.get_topic(limited_topic.name)
+    limited_topic.append_record(OVERSIZED_VALUE)
+    service.get_topic(limited_topic.name).append_record(OVERSIZED_VALUE)
+    with pytest.raises(forklog.DeliveryError, match="2 records"):
+        other_handle.flush()
+    other_handle.flush()
+    with pytest.raises(forklog.DeliveryError, match="1 records"):
+        limited_topic.flush()
+    limited_topic.flush()
+
+
+@pytest.mark.parametrize("is_temporary", [False, True])
+def test_read_leaves_the_failure_of_another_handle_to_the_next_flush(
+    service: forklog.Client, limited_topic: forklog.Topic, is_temporary: bool
+) -> None:
+    def get_writer() -> forklog.Topic:
+        return service.get_topic(limited_topic.name) if is_temporary else limited_topic
+
+    get_writer().append_record(OVERSIZED_VALUE)
+    reader = service.get_topic(limited_topic.name)
+    assert list_values(reader) == list(reader.search_records()) == []
+    with pytest.raises(forklog.DeliveryError, match="1 records"):
+        get_writer().flush()
+    reader.flush()
+
+
+@pytest.mark.parametrize("writer_has_id", [False, True])
+def test_drop_discards_the_records_of_another_handle_and_fails_only_its_flush(
+    lingering_service: forklog.Client, topic: str, fork: str, writer_has_id: bool
+) -> None:
+    handles = [lingering_service.fork(topic, name=fork), lingering_service.get_fork(fork)]
+    writer, other_handle = handles if writer_has_id else reversed(handles)
+    writer.append_record("queued")
+    other_handle.drop()
+    successor = lingering_service.fork(topic, name=fork)
+    successor.flush()
+    assert list_values(successor) == []
+    lingering_service.close()
+    with pytest.raises(forklog.DeliveryError, match="1 records"):
+        writer.flush()
+
+
+def test_records_of_a_fork_that_another_client_dropped_do_not_fail_its_successor(
+    lingering_service: forklog.Client, api: HttpClient, topic: str, fork: str
+) -> None:
+    handle = lingering_service.fork(topic, name=fork)
+    handle.append_record("queued")
+    api.fetch_json("DELETE", f"/v1/forks/{fork}")
+    lingering_service.fork(topic, name=fork).flush()
+    with pytest.raises(forklog.DeliveryError):
+        handle.flush()
+
+
+def test_drop_of_a_stale_handle_keeps_the_records_of_a_newer_fork(
+    lingering_service: forklog.Client, topic: str, fork: str
+) -> None:
+    stale_handle = lingering_service.fork(topic, name=fork)
+    stale_handle.drop()
+    successor = lingering_service.fork(topic, name=fork)
+    successor.append_record("by ID")
+    lingering_service.get_fork(fork).append_record("by name")
+    stale_handle.drop()
+    assert set(list_values(successor)) == {b"by ID", b"by name"}
+
+
 def test_closing_the_client_flushes_its_handles(
     lingering_service: forklog.Client, limited_topic: forklog.Topic
 ) -> None:

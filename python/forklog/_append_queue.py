@@ -1,13 +1,13 @@
 """Keeps queued records until a flush has reported their result, even if their handle is gone."""
 
 import atexit
+import functools
 import threading
 
 from forklog._appender import Appender
-from forklog._failures import FailureTracker
+from forklog._failures import FailureReport, HandleFailures, raise_failures
 from forklog._http import HttpApi
 from forklog._settings import Settings
-from forklog.errors import DeliveryError
 
 _registry_lock = threading.Lock()
 # The queues with unacknowledged records or unreported failures, by client and by log name.
@@ -15,76 +15,105 @@ _unflushed_queues: dict[tuple[HttpApi, str], list["AppendQueue"]] = {}
 
 
 class AppendQueue:
-    """A producer, which starts at the first append, and its failures."""
+    """A producer, which starts at the first append, and the handles whose records failed."""
 
-    def __init__(self, settings: Settings, api: HttpApi, name: str) -> None:
+    def __init__(self, settings: Settings, api: HttpApi, name: str, fork_id: int | None) -> None:
         self._settings = settings
         self._key = (api, name)
-        self._fork_id: int | None = None
-        self._failures = FailureTracker()
+        self._fork_id = fork_id
+        self._failed_handles: dict[HandleFailures, None] = {}
         self._appender: Appender | None = None
         self._appender_lock = threading.Lock()
 
-    def select_queue(self, fork_id: int | None) -> "AppendQueue":
+    def select_queue(self) -> "AppendQueue":
         """Returns an unflushed queue of the same log, or this one. Handles that share it keep the
         order of their records."""
         with _registry_lock:
             queues = _unflushed_queues.get(self._key, ())
-            queue = self if self in queues else None
-            queue = queue or next((item for item in queues if item._fork_id == fork_id), self)
-            queue._fork_id = fork_id
-            return queue
+            if self in queues:
+                return self
+            return next((item for item in queues if item._fork_id == self._fork_id), self)
 
-    def append_record(self, value: bytes | str | None, **fields: object) -> None:
-        (self._appender or self._start_appender()).append_record(value, **fields)
+    def append_record(
+        self, failures: HandleFailures, value: bytes | str | None, **fields: object
+    ) -> None:
+        (self._appender or self._start_appender()).append_record(failures, value, **fields)
         with _registry_lock:
             queues = _unflushed_queues.setdefault(self._key, [])
             if self not in queues:
                 queues.append(self)
 
-    def flush_log(self) -> None:
-        """Flushes each of the client's queues with this name."""
-        with _registry_lock:
-            queues = list(dict.fromkeys([self, *_unflushed_queues.get(self._key, ())]))
-        _flush_queues(queues)
+    def flush_log(self, failures: HandleFailures, *, reports_other_handles: bool) -> None:
+        """Waits for the client's queues of this log, and raises the calling handle's `failures`."""
+        queues = self._list_queues(includes_unbound=True)
+        _wait_for_deliveries(queues)
+        reports = [failures.take_own_report()]
+        if reports_other_handles:
+            reports += _take_shared_reports(queues)
+        _unregister_idle_queues(queues)
+        raise_failures(reports)
 
-    def discard_records(self) -> None:
-        """Only the other threads are told about the records that this discards."""
-        with self._appender_lock:
-            if self._appender:
-                self._appender.discard_records()
-            self._appender = None
-        self._take_error()
+    def discard_records(self, failures: HandleFailures, *, includes_unbound: bool) -> None:
+        """Only other threads, and other handles that queued them, are told about the records that
+        this discards."""
+        queues = self._list_queues(includes_unbound)
+        for queue in queues:
+            with queue._appender_lock:
+                if queue._appender:
+                    queue._appender.discard_records()
+                queue._appender = None
+        failures.take_own_report()
+        _take_shared_reports(queues)
+        _unregister_idle_queues(queues)
+
+    def _list_queues(self, includes_unbound: bool) -> list["AppendQueue"]:
+        """Returns this queue and the unflushed ones of its log. An unbound queue, whose `fork_id`
+        is `None`, stands for any log of its name."""
+        fork_ids = (self._fork_id, None) if includes_unbound else (self._fork_id,)
+        with _registry_lock:
+            queues = dict.fromkeys([self, *_unflushed_queues.get(self._key, ())])
+        return [queue for queue in queues if self._fork_id is None or queue._fork_id in fork_ids]
 
     def _start_appender(self) -> Appender:
+        # A reference to `self` would be a cycle, which delays the producer's release.
+        on_failure = functools.partial(_add_failed_handle, self._failed_handles)
         with self._appender_lock:
             self._appender = self._appender or Appender(
-                self._settings, self._key[1], self._fork_id, self._failures
+                self._settings, self._key[1], self._fork_id, on_failure
             )
             return self._appender
 
-    def _take_error(self) -> DeliveryError | None:
-        """Unregisters the queue if it has nothing left to deliver or to report."""
-        error = self._failures.take_error()
-        with _registry_lock:
-            queues, appender = _unflushed_queues.get(self._key, []), self._appender
-            # A record leaves the producer only after its failure is recorded.
-            is_busy = (appender and appender.has_queued_records()) or self._failures.has_failures()
-            if self in queues and not is_busy:
-                queues.remove(self)
-                if not queues:
-                    del _unflushed_queues[self._key]
-        return error
+
+def _add_failed_handle(handles: dict[HandleFailures, None], failures: HandleFailures) -> None:
+    with _registry_lock:
+        handles[failures] = None
 
 
-def _flush_queues(queues: list[AppendQueue]) -> None:
-    """Waits for all queues, and raises the first one's error. The others keep theirs."""
+def _wait_for_deliveries(queues: list[AppendQueue]) -> None:
     for queue in queues:
         if appender := queue._appender:
             appender.wait_for_deliveries()
-    for queue in queues:
-        if error := queue._take_error():
-            raise error
+
+
+def _take_shared_reports(queues: list[AppendQueue]) -> list[FailureReport | None]:
+    with _registry_lock:
+        return [item.take_shared_report() for queue in queues for item in queue._failed_handles]
+
+
+def _unregister_idle_queues(queues: list[AppendQueue]) -> None:
+    """A queue is idle if it has nothing left to deliver or to report."""
+    with _registry_lock:
+        for queue in queues:
+            for failures in list(queue._failed_handles):
+                if not failures.has_shared_failures():
+                    del queue._failed_handles[failures]
+            registered, appender = _unflushed_queues.get(queue._key, []), queue._appender
+            # A record leaves the producer only after its failure is recorded.
+            is_busy = (appender and appender.has_queued_records()) or queue._failed_handles
+            if queue in registered and not is_busy:
+                registered.remove(queue)
+                if not registered:
+                    del _unflushed_queues[queue._key]
 
 
 @atexit.register
@@ -93,4 +122,7 @@ def flush_client_queues(api: HttpApi | None = None) -> None:
     with _registry_lock:
         items = list(_unflushed_queues.items())
         queues = [queue for key, queues in items if api in (None, key[0]) for queue in queues]
-    _flush_queues(queues)
+    _wait_for_deliveries(queues)
+    reports = _take_shared_reports(queues)
+    _unregister_idle_queues(queues)
+    raise_failures(reports)

@@ -1,23 +1,17 @@
 """Appends records to one topic or fork through an idempotent Kafka producer."""
 
-import functools
 import threading
 import time
+from collections.abc import Callable
 from typing import Any
 
 from confluent_kafka import KafkaError, KafkaException, Message, Producer
 
-from forklog._failures import FailureTracker, ThreadFailures
+from forklog._failures import HandleFailures, raise_failures
 from forklog._settings import Settings
 from forklog.errors import NotFoundError, convert_kafka_error
 
 _QUEUE_POLL_TIMEOUT_S = 0.01
-
-
-def _record_failure(
-    tracker: FailureTracker, owner: ThreadFailures, name: str, error: KafkaError, _message: Message
-) -> None:
-    tracker.record_failure(owner, convert_kafka_error(error, name))
 
 
 def _bind_to_fork(fork_id: int | None) -> dict[str, str]:
@@ -31,10 +25,14 @@ class Appender:
     """It lives no longer than its fork, because librdkafka never forgets a topic."""
 
     def __init__(
-        self, settings: Settings, name: str, fork_id: int | None, failures: FailureTracker
+        self,
+        settings: Settings,
+        name: str,
+        fork_id: int | None,
+        on_failure: Callable[[HandleFailures], None],
     ) -> None:
         self._name = name
-        self._failures = failures
+        self._on_failure = on_failure
         # No record is queued after `discard_records` has purged the queue.
         self._queue_lock = threading.Lock()
         self._is_closed = False
@@ -55,10 +53,17 @@ class Appender:
         for _ in range(2):
             self._check_existence(settings.timeout_s)
 
-    def append_record(self, value: bytes | str | None, **fields: Any) -> None:
+    def append_record(
+        self, failures: HandleFailures, value: bytes | str | None, **fields: Any
+    ) -> None:
         """Blocks while the queue is full."""
-        owner = self._failures.get_thread_failures()
-        on_delivery = functools.partial(_record_failure, self._failures, owner, self._name)
+        owner, name, on_failure = failures.get_thread_failures(), self._name, self._on_failure
+
+        def on_delivery(error: KafkaError | None, _message: Message) -> None:
+            if error is not None:
+                failures.record_failure(owner, convert_kafka_error(error, name))
+                on_failure(failures)
+
         while True:
             try:
                 with self._queue_lock:
@@ -68,7 +73,7 @@ class Appender:
                     return
             except BufferError:
                 self._producer.poll(_QUEUE_POLL_TIMEOUT_S)
-                self._failures.raise_failures()
+                raise_failures([failures.take_own_report()])
             except KafkaException as error:
                 raise convert_kafka_error(error.args[0], self._name) from error
 

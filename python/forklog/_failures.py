@@ -1,9 +1,13 @@
 """Tells each thread that shares a handle about the records that were not acknowledged."""
 
 import threading
+from collections.abc import Iterable
 from dataclasses import dataclass
 
 from forklog.errors import DeliveryError, ForklogError
+
+# The number of failed records, and the first one's error.
+FailureReport = tuple[int, ForklogError | None]
 
 
 @dataclass(eq=False)
@@ -50,7 +54,7 @@ class FailureTracker:
         with self._lock:
             return bool(self._pending)
 
-    def take_error(self) -> DeliveryError | None:
+    def take_report(self) -> FailureReport | None:
         """Returns what the calling thread has not been told yet."""
         own = self.get_thread_failures()
         with self._lock:
@@ -62,10 +66,46 @@ class FailureTracker:
             own.cursor = self._raised_sequence = self._sequence
             own.record_count, own.first_error = 0, None
             self._pending.pop(own, None)
-        error = DeliveryError(f"{record_count} records were not acknowledged; the first: {cause}")
-        error.__cause__ = cause
-        return error
+        return record_count, cause
 
-    def raise_failures(self) -> None:
-        if error := self.take_error():
-            raise error
+
+class HandleFailures:
+    """The failures of one handle's records. Each is tracked twice, so that reporting it through
+    another handle does not hide it from this one."""
+
+    def __init__(self) -> None:
+        self._lock = threading.Lock()
+        self._own = FailureTracker()
+        self._shared = FailureTracker()
+
+    def get_thread_failures(self) -> tuple[ThreadFailures, ThreadFailures]:
+        return self._own.get_thread_failures(), self._shared.get_thread_failures()
+
+    def record_failure(
+        self, owner: tuple[ThreadFailures, ThreadFailures], error: ForklogError
+    ) -> None:
+        with self._lock:
+            self._own.record_failure(owner[0], error)
+            self._shared.record_failure(owner[1], error)
+
+    def take_own_report(self) -> FailureReport | None:
+        """For a call on this handle. Other handles then no longer report these failures."""
+        with self._lock:
+            self._shared.take_report()
+            return self._own.take_report()
+
+    def take_shared_report(self) -> FailureReport | None:
+        """For a call on another handle or on the client."""
+        return self._shared.take_report()
+
+    def has_shared_failures(self) -> bool:
+        return self._shared.has_failures()
+
+
+def raise_failures(reports: Iterable[FailureReport | None]) -> None:
+    """Raises one `DeliveryError` for all `reports` that are not `None`."""
+    if failures := [report for report in reports if report]:
+        record_count, cause = sum(count for count, _ in failures), failures[0][1]
+        raise DeliveryError(
+            f"{record_count} records were not acknowledged; the first: {cause}"
+        ) from cause

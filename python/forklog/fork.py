@@ -32,8 +32,7 @@ class Fork(Topic):
     def __init__(
         self, settings: Settings, api: HttpApi, name: str, fork_id: int | None = None
     ) -> None:
-        super().__init__(settings, api, name)
-        self._id = fork_id
+        super().__init__(settings, api, name, fork_id)
         self._reviewed_id: int | None = None
 
     def get_summary(self) -> ForkSummary:
@@ -42,7 +41,7 @@ class Fork(Topic):
     def get_diff(self, *, record_limit: int = 10) -> ForkDiff:
         """Compares the fork with its parent, with up to `record_limit` records of each side of
         each partition."""
-        self.flush()
+        self._flush_before_read()
         partitions, next_partition = [], 0
         while next_partition is not None:
             page = self._send_request(
@@ -102,6 +101,8 @@ class Fork(Topic):
         self._stop_appender()
         with contextlib.suppress(NotFoundError):
             self._send_request("DELETE")
+            # Only now is it known that handles without an ID denoted this fork, not a newer one.
+            self._stop_appender(includes_unbound=True)
 
     def _send_request(
         self,

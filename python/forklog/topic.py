@@ -4,6 +4,7 @@ from collections.abc import Generator, Iterable, Iterator, Mapping
 from typing import Any, Literal
 
 from forklog._append_queue import AppendQueue
+from forklog._failures import HandleFailures
 from forklog._http import HttpApi, build_path
 from forklog._replay import replay_ranges
 from forklog._resource import Resource
@@ -38,13 +39,16 @@ class Topic(Resource):
     Leaving a `with` block waits for the appends too.
     """
 
-    def __init__(self, settings: Settings, api: HttpApi, name: str) -> None:
+    def __init__(
+        self, settings: Settings, api: HttpApi, name: str, fork_id: int | None = None
+    ) -> None:
         self.name = name
         # With an ID, the handle never reaches a newer log of its name.
-        self._id: int | None = None
+        self._id = fork_id
         self._settings = settings
         self._api = api
-        self._queue = AppendQueue(settings, api, name)
+        self._queue = AppendQueue(settings, api, name, fork_id)
+        self._failures = HandleFailures()
 
     def get_offsets(self) -> dict[int, range]:
         """Returns the readable offsets of each partition."""
@@ -122,7 +126,7 @@ class Topic(Resource):
             until: Timestamps must be below it.
             partitioner: The producers' partitioner, to search only the partition of `key`.
         """
-        self.flush()
+        self._flush_before_read()
         conditions = _list_headers(headers)
         # A filter's name ends at its first "=", so the nodes cannot evaluate these.
         local_conditions = [(name, value) for name, value in conditions if "=" in name]
@@ -166,8 +170,9 @@ class Topic(Resource):
         # librdkafka would replace 0 with the present.
         if timestamp_ms is not None and timestamp_ms <= 0:
             raise InvalidArgumentError(f"timestamp_ms must be positive, but is {timestamp_ms}")
-        queue = self._queue = self._queue.select_queue(self._id)
+        queue = self._queue = self._queue.select_queue()
         queue.append_record(
+            self._failures,
             value,
             key=key,
             headers=_list_headers(headers) if headers else None,
@@ -176,13 +181,17 @@ class Topic(Resource):
         )
 
     def flush(self) -> None:
-        """Waits until every record that the client's handles have queued under this name is
+        """Waits until every record that the client's handles have queued for this log is
         acknowledged, or raises `DeliveryError`."""
-        self._queue.flush_log()
+        self._queue.flush_log(self._failures, reports_other_handles=True)
+
+    def _flush_before_read(self) -> None:
+        """Leaves the failures of other handles to a later `flush`."""
+        self._queue.flush_log(self._failures, reports_other_handles=False)
 
     def _describe_log(self) -> tuple[int | None, dict[int, range]]:
         """Returns the ID, which a node of release 0.1 omits, and the readable offsets."""
-        self.flush()
+        self._flush_before_read()
         description = self._api.send_request(
             "GET", build_path("topics", self.name), expected_id=self._id
         )
@@ -190,8 +199,8 @@ class Topic(Resource):
         ranges = {e["partition"]: range(e["start_offset"], e["end_offset"]) for e in entries}
         return description.get("topic_id"), ranges
 
-    def _stop_appender(self) -> None:
-        self._queue.select_queue(self._id).discard_records()
+    def _stop_appender(self, *, includes_unbound: bool = False) -> None:
+        self._queue.discard_records(self._failures, includes_unbound=includes_unbound)
 
     def _get_name_for(self, settings: Settings) -> str:
         """Returns the name that denotes this log for the credential of `settings`."""
