@@ -1,10 +1,7 @@
 """Starts `forklog server` processes on loopback, and produces to and reads from them."""
 
-import collections
 import contextlib
-import json
 import os
-import random
 import shutil
 import signal
 import socket
@@ -18,7 +15,7 @@ import urllib.error
 import urllib.request
 from pathlib import Path
 
-from confluent_kafka import Consumer, Producer, TopicPartition
+from confluent_kafka import Producer
 from confluent_kafka.admin import AdminClient, NewTopic
 
 BINARY = os.environ["FORKLOG_BINARY"]
@@ -104,20 +101,6 @@ class Node:
         except OSError as error:
             return 0, str(error)
 
-    def is_ready(self):
-        return self.request_http("/readyz")[0] == 200
-
-    def get_resident_mb(self):
-        pages = int(Path(f"/proc/{self.process.pid}/statm").read_text().split()[1])
-        return pages * os.sysconf("SC_PAGE_SIZE") >> 20
-
-    def get_used_percent(self):
-        usage = shutil.disk_usage(self.data_dir)
-        return round(100 * usage.used / (usage.used + usage.free))
-
-    def find_log_lines(self, text):
-        return [line for line in self.log_path.read_text().splitlines() if text in line]
-
 
 class Cluster:
     def __init__(self, directory, node_count, settings):
@@ -138,27 +121,12 @@ class Cluster:
         self.wait_until_healthy()
         self.admin = AdminClient({"bootstrap.servers": self.bootstrap_servers, **QUIET})
 
-    def mount_volume(self, node, size_mb):
-        """Gives the node a file system of its own: tmpfs, or ext4 with `--ext4`. It needs root."""
-        node.data_dir.mkdir()
-        if "--ext4" in sys.argv:
-            image_path = self.directory / f"volume-{node.node_id}.img"
-            subprocess.run(["mkfs.ext4", "-q", "-m0", image_path, f"{size_mb}M"], check=True)
-            arguments = ["-o", "loop", image_path]
-        else:
-            arguments = ["-t", "tmpfs", "-o", f"size={size_mb}m", "tmpfs"]
-        subprocess.run(["mount", *arguments, node.data_dir], check=True)
-        self.cleanups.callback(subprocess.run, ["umount", node.data_dir])
-
     def run_command(self, *arguments, is_checked=True):
         command = [BINARY, *arguments, "--bootstrap-server", self.bootstrap_servers]
         result = subprocess.run(command, env=get_environment(), capture_output=True, text=True)
         if is_checked and result.returncode:
             raise HarnessError(f"{arguments} failed: {result.stderr}")
         return result
-
-    def get_status(self):
-        return json.loads(self.run_command("cluster", "status", "--json").stdout)
 
     def is_healthy(self):
         return self.run_command("cluster", "status", "--check", is_checked=False).returncode == 0
@@ -170,114 +138,9 @@ class Cluster:
         topic = NewTopic(name, partition_count, config=config or {})
         self.admin.create_topics([topic])[name].result(30)
 
-    def get_leaders(self, topic):
-        partitions = self.admin.list_topics(topic, timeout=10).topics[topic].partitions
-        return {index: partition.leader for index, partition in partitions.items()}
-
     def create_producer(self, config=None):
         base = {"bootstrap.servers": self.bootstrap_servers, "enable.idempotence": True}
         return Producer({**base, **QUIET, **(config or {})})
-
-    def produce_records(self, topic, partitions, count, size, timeout_s=10, rate_mb=None):
-        """Sends `count` records to each partition, and returns the acknowledgements of each.
-
-        It stops early once no record has been acknowledged for `timeout_s`.
-        """
-        producer = self.create_producer(
-            {"message.timeout.ms": timeout_s * 1000, "queue.buffering.max.kbytes": 32768}
-        )
-        counts = collections.Counter({partition: 0 for partition in partitions})
-        failed_partitions = set()
-        value, start_time, byte_count = os.urandom(size), time.monotonic(), 0
-
-        def record_delivery(error, message):
-            if error:
-                failed_partitions.add(message.partition())
-            else:
-                counts[message.partition()] += 1
-
-        for _ in range(count):
-            for partition in partitions:
-                while partition not in failed_partitions:
-                    try:
-                        producer.produce(
-                            topic, value, partition=partition, on_delivery=record_delivery
-                        )
-                        byte_count += size
-                        break
-                    except BufferError:
-                        producer.poll(0.02)
-            producer.poll(0)
-            if rate_mb:
-                time.sleep(max(0, start_time + byte_count / rate_mb / 1e6 - time.monotonic()))
-        producer.flush(timeout_s + 5)
-        return counts
-
-    def probe_partitions(self, topic, partitions, timeout_s=10):
-        """Returns the partitions that acknowledge no record of a new producer in `timeout_s`."""
-        counts = self.produce_records(topic, partitions, 1, 100, timeout_s)
-        return sorted(partition for partition, count in counts.items() if count == 0)
-
-    def count_readable_records(self, topic, expected_counts, timeout_s=20):
-        """Reads from the start until `expected_counts`, or until `timeout_s` without a record."""
-        consumer = Consumer({"bootstrap.servers": self.bootstrap_servers, "group.id": "r", **QUIET})
-        consumer.assign([TopicPartition(topic, index, -2) for index in expected_counts])
-        counts = collections.Counter({partition: 0 for partition in expected_counts})
-        progress_time = time.monotonic()
-        while time.monotonic() < progress_time + timeout_s and any(
-            counts[index] < count for index, count in expected_counts.items()
-        ):
-            for message in consumer.consume(1000, 0.2):
-                if not message.error():
-                    counts[message.partition()] += 1
-                    progress_time = time.monotonic()
-        consumer.close()
-        return counts
-
-
-def produce_one_by_one(cluster, label, count):
-    """Returns the acknowledged values by offset."""
-    producer, values = cluster.create_producer({"linger.ms": 0}), {}
-
-    def record_delivery(error, message):
-        if error is None:
-            values[message.offset()] = message.value()
-
-    for index in range(count):
-        value = f"{label}-{index}|".encode() + bytes(random.randrange(4000))
-        producer.produce("events", value, on_delivery=record_delivery)
-        producer.flush(30)
-    if len(values) != count:
-        raise HarnessError(f"{len(values)} of {count} records were acknowledged")
-    return values
-
-
-def read_values(cluster, end_offset):
-    """Returns the values by offset. It skips 5 offsets wherever it gets no record for 2 s."""
-    consumer = Consumer({"bootstrap.servers": cluster.bootstrap_servers, "group.id": "r", **QUIET})
-    values, offset, deadline = {}, 0, time.monotonic() + 60
-    while offset < end_offset and time.monotonic() < deadline:
-        consumer.assign([TopicPartition("events", 0, offset)])
-        while offset < end_offset and (message := consumer.poll(2)) is not None:
-            if not message.error():
-                values[message.offset()], offset = message.value(), message.offset() + 1
-        offset += 5
-    consumer.close()
-    return values
-
-
-def compare_records(cluster, expected):
-    """Reads the topic `events`, and returns a result for `run_main`."""
-    actual = read_values(cluster, len(expected))
-    wrong_offsets = [offset for offset, value in actual.items() if value != expected[offset]]
-    for offset in wrong_offsets[:3]:
-        names = [values[offset].split(b"|")[0].decode() for values in (expected, actual)]
-        log(f"offset {offset}: acknowledged {names[0]}, read {names[1]}")
-    unread_count = len(expected) - len(actual)
-    return bool(wrong_offsets or unread_count), (
-        f"of {len(expected)} acknowledged records, {len(wrong_offsets)} read as other records "
-        f"and {unread_count} were not read; healthy: {cluster.is_healthy()}"
-    )
 
 
 class PacedProxy:

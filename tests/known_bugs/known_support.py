@@ -22,10 +22,8 @@ import uuid
 from pathlib import Path
 
 from kafka.record.default_records import DefaultRecordBatchBuilder
-from kafka.record.memory_records import MemoryRecords
 
 BINARY = os.environ.get("FORKLOG_BINARY", "forklog")
-OLD_BINARY = os.environ.get("FORKLOG_OLD_BINARY")
 BASE_PORT = int(os.environ.get("FORKLOG_BASE_PORT", "25000"))
 BASE_SETTINGS = [
     "memory_limit_mb=256",
@@ -98,7 +96,7 @@ class Cluster:
             [],
         )
         self.cleanup = contextlib.ExitStack()
-        self.processes, self.namespace_holders, self.minio = {}, {}, None
+        self.processes, self.namespace_holders = {}, {}
         self.ca_file = self.token = None
         self.environment = {
             k: v for k, v in os.environ.items() if not k.startswith(("FORKLOG_", "AWS_"))
@@ -173,53 +171,6 @@ class Cluster:
         subprocess.run(
             [*self.get_namespace_prefix(node_id), "nft", "flush chain ip f i"], check=True
         )
-
-    def start_minio(self):
-        import boto3
-
-        endpoint = f"{GATEWAY_ADDRESS if self.use_namespaces else '127.0.0.1'}:{BASE_PORT}"
-        secret = "known-secret"
-        variables = self.environment | {
-            "MINIO_ROOT_USER": "known",
-            "MINIO_ROOT_PASSWORD": secret,
-            "MINIO_BROWSER": "off",
-            "MINIO_UPDATE": "off",
-            "GOMAXPROCS": "2",
-        }
-        command = [
-            "minio",
-            "server",
-            "--quiet",
-            "--address",
-            endpoint,
-            "--certs-dir",
-            str(self.directory / "certs"),
-            str(self.directory / "minio"),
-        ]
-        with open(self.directory / "minio.log", "ab") as log:
-            self.minio = subprocess.Popen(command, env=variables, stdout=log, stderr=log)
-        self.environment |= {
-            "AWS_ENDPOINT_URL": f"http://{endpoint}",
-            "AWS_ACCESS_KEY_ID": "known",
-            "AWS_SECRET_ACCESS_KEY": secret,
-            "AWS_REGION": "us-east-1",
-        }
-        client = boto3.client(
-            "s3",
-            endpoint_url=f"http://{endpoint}",
-            aws_access_key_id="known",
-            aws_secret_access_key=secret,
-            region_name="us-east-1",
-        )
-
-        def create_bucket():
-            try:
-                return client.create_bucket(Bucket="known")
-            except Exception:
-                return None
-
-        wait_until(create_bucket, 30, "bucket exists")
-        self.settings.append("object_store_url=s3://known/p")
 
     def start_node(self, node_id, omitted_setting=None):
         peers = {i: self.format_address(i, "peer") for i in self.storage_ids}
@@ -349,10 +300,6 @@ class Cluster:
     def open_leader(self, name, partition=0, **options):
         return self.open_kafka(self.get_metadata(name)["leaders"][partition], **options)
 
-    def get_metric(self, node_id, name):
-        lines = self.send_http(node_id, "GET", "/metrics")[1].splitlines()
-        return sum(float(line.split()[-1]) for line in lines if line.startswith(f"forklog_{name}"))
-
     def read_log(self, node_id):
         return (self.directory / f"node-{node_id}.log").read_text(errors="replace")
 
@@ -380,9 +327,7 @@ class Cluster:
             ]
         elif self.use_namespaces:
             self.settings.append("insecure=true")
-        if self.store == "minio":
-            self.start_minio()
-        elif self.store == "file":
+        if self.store == "file":
             (self.directory / "objects").mkdir()
             self.settings.append(f"object_store_url=file://{self.directory}/objects")
         for node_id in self.storage_ids:
@@ -499,7 +444,6 @@ class Cluster:
         for process in [
             *self.processes.values(),
             *self.namespace_holders.values(),
-            *filter(None, [self.minio]),
         ]:
             process.kill()
             process.wait()
@@ -683,54 +627,6 @@ class KafkaConnection:
         r.read_array(lambda: (r.read("i"), r.read_string()))
         return {"error": error, "offset": offset, "message": r.read_string()}
 
-    def fetch(self, name, partition, offset, max_bytes=1 << 20, wait_ms=0, session=(0, -1)):
-        r = self.call(
-            1,
-            11,
-            struct.pack(">iiiibiii", -1, wait_ms, 1, max_bytes, 0, *session, 1)
-            + encode_string(name)
-            + struct.pack(">iiiqqii", 1, partition, -1, offset, -1, max_bytes, 0)
-            + encode_string(""),
-        )
-        _, error, session_id, topic_count = r.read("ihii")
-        if error or not topic_count:
-            return {
-                "error": error,
-                "session_id": session_id,
-                "records": [],
-                "end": None,
-                "start": None,
-            }
-        r.read_string()
-        _, _, error, end, _, start = r.read("iihqqq")
-        r.read_array(lambda: r.read("qq")), r.read("i")
-        batches, records, epochs = MemoryRecords(r.read_bytes() or b""), [], []
-        while batches.has_next():
-            batch = batches.next_batch()
-            assert batch.validate_crc(), "CRC mismatch"
-            epochs.append(batch.leader_epoch)
-            records += [(x.offset, x.key, x.value, x.timestamp, x.headers) for x in batch]
-        return {
-            "error": error,
-            "start": start,
-            "end": end,
-            "records": records,
-            "session_id": session_id,
-            "epochs": epochs,
-        }
-
-    def list_offset(self, name, partition, timestamp):
-        r = self.call(
-            2,
-            5,
-            struct.pack(">ibi", -1, 0, 1)
-            + encode_string(name)
-            + struct.pack(">iiiq", 1, partition, -1, timestamp),
-        )
-        r.read("ii"), r.read_string()
-        _, _, error, timestamp, offset, epoch = r.read("iihqqi")
-        return {"error": error, "offset": offset, "timestamp": timestamp, "epoch": epoch}
-
     def create_topic(self, name, partition_count, configs):
         r = self.call(
             19,
@@ -748,17 +644,6 @@ class KafkaConnection:
         r = self.call(20, 3, encode_array([encode_string(name)]) + struct.pack(">i", 5000))
         r.read("ii"), r.read_string()
         return {"error": r.read("h")}
-
-    def add_partitions(self, name, partition_count):
-        r = self.call(
-            37,
-            1,
-            struct.pack(">i", 1)
-            + encode_string(name)
-            + struct.pack(">iiib", partition_count, -1, 5000, 0),
-        )
-        r.read("ii"), r.read_string()
-        return {"error": r.read("h"), "message": r.read_string()}
 
     def delete_records(self, name, partition, offset):
         r = self.call(
@@ -787,25 +672,6 @@ class KafkaConnection:
             )
         )
         return {"error": error, "configs": {row[0]: row[1] for row in rows}}
-
-    def alter_configs(self, name, configs):
-        r = self.call(
-            44,
-            0,
-            struct.pack(">ib", 1, 2)
-            + encode_string(name)
-            + encode_array(
-                encode_string(k) + b"\0" + encode_string(str(v)) for k, v in configs.items()
-            )
-            + b"\0",
-        )
-        return {"error": r.read("iih")[2], "message": r.read_string()}
-
-    def find_coordinator(self, group):
-        r = self.call(10, 2, encode_string(group) + b"\0")
-        error = r.read("ih")[1]
-        r.read_string()
-        return {"error": error, "node_id": r.read("i")}
 
     def commit_offset(self, group, name, partition, offset, metadata=""):
         r = self.call(

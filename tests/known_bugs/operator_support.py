@@ -15,10 +15,9 @@ import urllib.error
 import urllib.request
 from pathlib import Path
 
-from confluent_kafka import OFFSET_BEGINNING, Consumer, KafkaError, Producer, TopicPartition
+from confluent_kafka import Producer
 
 BINARY = os.environ["FORKLOG_BINARY"]
-OLD_BINARY = os.environ.get("FORKLOG_OLD_BINARY")
 BASE_PORT = int(os.environ.get("FORKLOG_BASE_PORT", "28000"))
 IS_CONTROL = "--control" in sys.argv
 START_TIME = time.monotonic()
@@ -105,9 +104,6 @@ class Node:
 
     def is_ready(self):
         return self.send_http("/readyz")[0] == 200
-
-    def read_log(self):
-        return self.log_path.read_text(errors="replace")
 
 
 def get_bootstrap(nodes):
@@ -202,33 +198,6 @@ def produce_values(nodes, topic, values_by_partition, batch_size=None, timeout_s
             producer.produce(topic, value, partition=partition, on_delivery=record_delivery)
     producer.flush(timeout_s + 5)
     return acknowledged
-
-
-def read_records(nodes, topic, partitions, timeout_s=30, **config):
-    """Returns ({(partition, offset): value}, the partitions whose end was not reached)."""
-    consumer = Consumer(
-        {
-            "bootstrap.servers": get_bootstrap(nodes),
-            "group.id": "unused",
-            "enable.auto.commit": False,
-            "enable.partition.eof": True,
-            "fetch.wait.max.ms": 50,
-            "log_level": 0,
-        }
-        | config
-    )
-    consumer.assign(
-        [TopicPartition(topic, partition, OFFSET_BEGINNING) for partition in partitions]
-    )
-    records, pending, deadline = {}, set(partitions), time.monotonic() + timeout_s
-    while pending and time.monotonic() < deadline:
-        for message in consumer.consume(10000, 0.1):
-            if message.error() is None:
-                records[message.partition(), message.offset()] = message.value()
-            elif message.error().code() == KafkaError._PARTITION_EOF:
-                pending.discard(message.partition())
-    consumer.close()
-    return records, pending
 
 
 def run_test(test):

@@ -14,7 +14,6 @@ import pytest
 from support.cluster import get_binary
 from support.known_bugs import SCRIPT_DIRECTORY, list_known_bugs
 from support.markdown import ROOT
-from support.object_store import INSTALLED_BINARY as MINIO_BINARY
 
 MAX_RUN_COUNT = 3
 RUN_TIMEOUT_S = 480
@@ -44,7 +43,6 @@ def run_script(name: str, arguments: list[str], directory: Path) -> str | None:
     variables = os.environ | {
         "FORKLOG_BINARY": str(get_binary()),
         "FORKLOG_BASE_PORT": "22000",
-        "PATH": f"{MINIO_BINARY.parent}:{os.environ['PATH']}",
         "PYTHONPATH": f"{ROOT / 'python'}:{ROOT / 'tests'}",
         "TMPDIR": str(data_directory),
     }
@@ -71,13 +69,10 @@ def run_script(name: str, arguments: list[str], directory: Path) -> str | None:
 
 def list_cases() -> Iterator:
     for bug in list_known_bugs():
-        variable = bug.required_variable
-        is_skipped = variable is not None and variable not in os.environ
-        mark = pytest.mark.skipif(is_skipped, reason=f"{variable} is not set")
         for mode in bug.modes:
             arguments = [] if mode == "default" else mode.split()
             case_id = " ".join([bug.script_name, *arguments])
-            yield pytest.param(bug, arguments, id=case_id, marks=mark)
+            yield pytest.param(bug, arguments, id=case_id)
 
 
 @pytest.mark.parametrize(("bug", "arguments"), list(list_cases()))

@@ -12,13 +12,12 @@ class KnownBug:
     script_name: str
     is_strict: bool
     modes: list[str]
-    required_variable: str | None
 
 
 def parse_row(row: str) -> KnownBug:
-    name, kind, modes, variable = (cell.strip(" `") for cell in row.strip("|").split("|"))
+    name, kind, modes = (cell.strip(" `") for cell in row.strip("|").split("|"))
     is_strict = {"strict": True, "race": False}[kind]
-    return KnownBug(name, is_strict, modes.split(", "), None if variable == "-" else variable)
+    return KnownBug(name, is_strict, modes.split(", "))
 
 
 def list_known_bugs() -> list[KnownBug]:
