@@ -130,6 +130,17 @@ def test_revocation_names_the_nodes_that_it_has_not_reached(tmp_path: Path) -> N
         assert "no user has that name" in attempt_command(cluster, "user", "drop", "router").stderr
 
 
+def test_reset_of_own_password_prints_the_credential_while_a_node_is_down(tmp_path: Path) -> None:
+    with run_cluster(tmp_path, ["initial_shard_count=2"], is_secure=True) as cluster:
+        token = cluster.run_command("user", "create", "operator", "--role=admin")["token"]
+        cluster.kill_nodes([3])
+        arguments = ("user", "reset-password", "operator", "--json")
+        result = attempt_command(cluster, *arguments, token=token)
+        assert result.returncode == 1 and "the nodes [3] have not confirmed" in result.stderr
+        cluster.run_command("user", "list", token=json.loads(result.stdout)["token"])
+        assert "is wrong" in attempt_command(cluster, "user", "list", token=token).stderr
+
+
 def test_login_survives_a_change_of_the_user(
     secure: Cluster, monkeypatch: pytest.MonkeyPatch, caplog: pytest.LogCaptureFixture
 ) -> None:

@@ -5,6 +5,7 @@
 use std::collections::VecDeque;
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 
 use bytes::Bytes;
 use forklog_access::OriginTracker;
@@ -43,6 +44,9 @@ pub(crate) struct Connection {
     pub fetch_session: FetchSession,
     pub group_logs: Arc<ConnectionLogs>,
     pub produce_state: ProduceState,
+    /// An administrator has asked for its own new password, so only [`Client::check_principal`]
+    /// ends the connection after a change of the user.
+    pub has_own_password_reset: Arc<AtomicBool>,
     /// When the node shut down its own direction, after a late request or a refusal with `acks=0`.
     pub shutdown_time: Option<Instant>,
     /// The memory that `output` holds.
@@ -92,6 +96,7 @@ impl Connection {
             fetch_session: FetchSession::default(),
             group_logs: Arc::default(),
             produce_state: ProduceState::default(),
+            has_own_password_reset: Arc::default(),
             shutdown_time: None,
             response_permit: None,
             replayed_bytes: 0,

@@ -1,10 +1,13 @@
 //! Decodes each request that is not pipelined, and passes it to its handler.
 
 use std::io;
+use std::sync::atomic::Ordering;
 
 use bytes::{BufMut, Bytes};
 use forklog_admission::{ForkWork, MemoryUse};
-use forklog_api::{ADMIN_API_KEY, AdminError, AdminErrorKind, estimate_parsed_json_bytes};
+use forklog_api::{
+    ADMIN_API_KEY, AdminError, AdminErrorKind, AdminRequest, estimate_parsed_json_bytes,
+};
 use forklog_cluster::TrafficClass;
 use forklog_groups::ConnectionFlag;
 use forklog_kafka::protocol::ResponseError;
@@ -203,10 +206,14 @@ impl Connection {
         request_id: Option<Bytes>,
         body: Bytes,
     ) -> io::Result<()> {
+        if self.has_own_password_reset.load(Ordering::Acquire) {
+            self.client.check_principal().await?;
+        }
         let (operations, principal) =
             (self.client.broker.operations.clone(), self.client.principal.clone());
         let class = self.client.get_class();
         let pool = class.get_worker_pool();
+        let has_own_password_reset = self.has_own_password_reset.clone();
         let response = self.client.access.cluster.environment.spawn_with_handle(pool, async move {
             serde_json::to_vec(
                 &async {
@@ -217,6 +224,12 @@ impl Connection {
                         .reserve_memory_if_large(&principal, MemoryUse::AgentCall, parsed_bytes)
                         .await;
                     let request = parse_admin_request(&body)?;
+                    if let AdminRequest::ResetPassword { name, .. } = &request
+                        && *name == *principal.name
+                        && principal.require_admin().is_ok()
+                    {
+                        has_own_password_reset.store(true, Ordering::Release);
+                    }
                     let work = ForkWork::from_admin_request(&request);
                     // The connection has admitted a plain request.
                     if class == TrafficClass::Fork && !matches!(work, ForkWork::Request) {

@@ -66,7 +66,8 @@ impl Connection {
             }
             self.identify_principal(&mut stream, &mut slot).await?;
             self.frames.set_max_frame_size(MAX_REQUEST_SIZE);
-            Ok(slot.guard_stream(&self.client.principal, stream))
+            let has_own_password_reset = self.has_own_password_reset.clone();
+            Ok(slot.guard_stream(&self.client.principal, has_own_password_reset, stream))
         };
         timeout(time_limit, handshake).await?
     }

@@ -29,6 +29,7 @@ pub(crate) async fn watch_connections(
     let check_revocation = |connection: &Weak<ConnectionState>| {
         if let Some(state) =
             connection.upgrade().filter(|state| state.identity.is_revoked(&security.cluster))
+            && !state.has_own_password_reset.load(Ordering::Acquire)
         {
             state.close_connection("the user was changed or dropped");
         }

@@ -17,15 +17,18 @@ pub(crate) struct ConnectionState {
     pub(crate) waker: AtomicWaker,
     /// The stream was read or written since the last check.
     pub(crate) was_active: AtomicBool,
+    /// See [`ConnectionSlot::guard_stream`](crate::ConnectionSlot::guard_stream).
+    pub(crate) has_own_password_reset: Arc<AtomicBool>,
 }
 
 impl ConnectionState {
-    pub fn new(principal: &Principal) -> Arc<Self> {
+    pub fn new(principal: &Principal, has_own_password_reset: Arc<AtomicBool>) -> Arc<Self> {
         Arc::new(ConnectionState {
             identity: principal.identity.clone(),
             close_reason: OnceLock::new(),
             waker: AtomicWaker::new(),
             was_active: AtomicBool::new(true),
+            has_own_password_reset,
         })
     }
 

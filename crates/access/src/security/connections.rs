@@ -4,7 +4,7 @@
 use std::io;
 use std::pin::Pin;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::task::{Context, Poll};
 
 use forklog_cluster::Result;
@@ -140,8 +140,15 @@ impl ConnectionSlot {
     }
 
     /// Returns `stream`, which fails once it is idle or the credential of `principal` has ended.
-    pub fn guard_stream(self, principal: &Principal, stream: Box<dyn Stream>) -> Box<dyn Stream> {
-        let state = ConnectionState::new(principal);
+    /// Once `has_own_password_reset` is set, the stream outlives the credential, so that it delivers
+    /// the new one. The caller must refuse the next request.
+    pub fn guard_stream(
+        self,
+        principal: &Principal,
+        has_own_password_reset: Arc<AtomicBool>,
+        stream: Box<dyn Stream>,
+    ) -> Box<dyn Stream> {
+        let state = ConnectionState::new(principal, has_own_password_reset);
         let table = &self.security.connections;
         let _ = table.all_connections.send(Arc::downgrade(&state));
         if let Some(branch) = principal.get_branch() {
