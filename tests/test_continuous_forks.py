@@ -10,6 +10,8 @@ from typing import Any
 
 import confluent_kafka
 import pytest
+from confluent_kafka.admin import AdminClient, NewPartitions
+from kafka.partitioner.default import murmur2
 
 from support.clients import Client, ConfluentClient, make_records, make_values
 from support.cluster import Cluster
@@ -177,3 +179,27 @@ def test_command_appends_each_key_to_the_partition_of_its_history(
     records = confluent.read_topic(fork)
     assert len(records) == 2 * len(keys)
     assert len({(record.value, record.partition) for record in records}) == len(keys)
+
+
+@pytest.mark.parametrize(("earlier_count", "partition_count"), [(1, 4), (3, 8)])
+def test_command_keeps_murmur2_after_a_topic_gains_partitions(
+    cluster: Cluster,
+    confluent: ConfluentClient,
+    name: str,
+    earlier_count: int,
+    partition_count: int,
+) -> None:
+    confluent.create_topic(name, earlier_count)
+    command = [cluster.get_node().command[0], "produce", name, "--key-separator", "="]
+    command += ["--bootstrap-server", cluster.bootstrap_servers]
+    keys = [f"truck-{index}" for index in range(40)]
+    lines = "".join(f"{key}=history\n" for key in keys)
+    subprocess.run(command, input=lines, text=True, timeout=TIMEOUT_S, check=True)
+    admin = AdminClient({"bootstrap.servers": cluster.bootstrap_servers})
+    admin.create_partitions([NewPartitions(name, partition_count)])[name].result(TIMEOUT_S)
+    lines = "".join(f"{key}={key}\n" for key in keys)
+    subprocess.run(command, input=lines, text=True, timeout=TIMEOUT_S, check=True)
+    records = [record for record in confluent.read_topic(name) if record.value != b"history"]
+    assert {record.value: record.partition for record in records} == {
+        key.encode(): (murmur2(key.encode()) & 0x7FFFFFFF) % partition_count for key in keys
+    }

@@ -2,6 +2,7 @@
 //! its key's history.
 
 use std::cmp::Reverse;
+use std::collections::BTreeSet;
 
 use forklog_api::{PageLimits, Partitioner, ReadRequest, execute_admin};
 use forklog_client::{Client, select_crc32_partition, select_partition};
@@ -11,8 +12,32 @@ use crate::partitions::fetch_offset_ranges;
 
 const SAMPLED_PARTITION_COUNT: usize = 8;
 const SAMPLED_RECORD_COUNT: u32 = 32;
+const MIN_CRC32_MATCH_PERCENT: usize = 90;
 
-/// Returns CRC32 if it explains more of the latest keys of the longest partitions than Murmur2.
+/// A key, and the partition that holds it.
+type KeySample = (Vec<u8>, u32);
+
+/// Counts the samples that `select` explains with `partition_count` or with one earlier count. The
+/// API does not report earlier counts, so it takes the one that explains the most.
+fn count_matches(
+    samples: &[KeySample],
+    partition_count: u32,
+    select: fn(&[u8], usize) -> i32,
+) -> usize {
+    // With 2^32 partitions, the partition is the key's hash.
+    let hashes = samples.iter().map(|(key, partition)| (select(key, 1 << 32) as u32, *partition));
+    let hashes = Vec::from_iter(hashes);
+    let count_with = |earlier_count: u32| {
+        let is_match = |(hash, partition): &&(u32, u32)| {
+            [hash % partition_count, hash % earlier_count].contains(partition)
+        };
+        hashes.iter().filter(is_match).count()
+    };
+    (1..=partition_count).map(count_with).max().unwrap_or(0)
+}
+
+/// Returns CRC32 if it explains nearly all of the latest keys of the longest partitions, and more
+/// than Murmur2 does.
 pub async fn detect_partitioner(client: &Client, name: &str) -> anyhow::Result<Partitioner> {
     let partition_count = client.get_topic_metadata(name).await?.partitions.len();
     if partition_count == 1 {
@@ -22,7 +47,7 @@ pub async fn detect_partitioner(client: &Client, name: &str) -> anyhow::Result<P
     let mut ranges = Vec::from_iter(fetch_offset_ranges(client, name, &partitions).await?);
     ranges.retain(|(_, offsets)| !offsets.is_empty());
     ranges.sort_by_key(|(_, offsets)| Reverse(offsets.end - offsets.start));
-    let count_crc32_lead = async |partition: u32| {
+    let read_samples = async |partition: u32| {
         let limits = PageLimits {
             record_count: SAMPLED_RECORD_COUNT,
             byte_count: 1 << 20,
@@ -32,13 +57,14 @@ pub async fn detect_partitioner(client: &Client, name: &str) -> anyhow::Result<P
         let request = ReadRequest { offset, ..ReadRequest::new(name.into(), partition, limits) };
         let page = execute_admin!(client, ReadRecords(request))?;
         let keys = page.records.iter().filter_map(|record| record.key.as_deref());
-        let compare_partitioners = |key: &[u8]| {
-            i32::from(select_crc32_partition(key, partition_count) == partition as i32)
-                - i32::from(select_partition(key, partition_count) == partition as i32)
-        };
-        anyhow::Ok(keys.filter(|key| !key.is_empty()).map(compare_partitioners).sum::<i32>())
+        let keys = BTreeSet::from_iter(keys.filter(|key| !key.is_empty()));
+        anyhow::Ok(Vec::from_iter(keys.into_iter().map(|key| (key.to_vec(), partition))))
     };
-    let samples = ranges.iter().take(SAMPLED_PARTITION_COUNT);
-    let leads = try_join_all(samples.map(|(partition, _)| count_crc32_lead(*partition))).await?;
-    Ok(if leads.iter().sum::<i32>() > 0 { Partitioner::Crc32 } else { Partitioner::Murmur2 })
+    let sampled_ranges = ranges.iter().take(SAMPLED_PARTITION_COUNT);
+    let reads = sampled_ranges.map(|(partition, _)| read_samples(*partition));
+    let samples = try_join_all(reads).await?.concat();
+    let crc32_count = count_matches(&samples, partition_count as u32, select_crc32_partition);
+    let is_crc32 = crc32_count * 100 >= samples.len() * MIN_CRC32_MATCH_PERCENT
+        && crc32_count > count_matches(&samples, partition_count as u32, select_partition);
+    Ok(if is_crc32 { Partitioner::Crc32 } else { Partitioner::Murmur2 })
 }
