@@ -345,6 +345,24 @@ def test_replay_nodes_forget_what_a_restore_has_undone(cluster: Cluster) -> None
         assert describe_routes(node, "undone-0")[1] == []
 
 
+def test_replay_node_restarts_itself_after_its_executable_was_removed(tmp_path: Path) -> None:
+    with run_cluster(tmp_path, ["initial_shard_count=2"]) as cluster:
+        node = cluster.replay_nodes[4] = describe_new_node(cluster, 4)
+        node.command[0] = str(shutil.copy(get_binary(), tmp_path / "forklog"))
+        process = node.process = start_process(node.command, tmp_path / "replay.log")
+        wait_until(node.is_ready, "the replay node to be ready")
+        os.remove(node.command[0])
+        cluster.kill_nodes(cluster.storage_nodes)
+        cluster.restart_nodes(cluster.storage_nodes)
+
+        def has_restarted() -> bool:
+            assert process.poll() is None
+            return Path(f"/proc/{process.pid}/comm").read_text() == "exe\n"
+
+        wait_until(has_restarted, "the replay node to execute /proc/self/exe")
+        wait_until(node.is_ready, "the restarted replay node to be ready")
+
+
 def test_replay_node_waits_for_protocol_version_4(tmp_path: Path) -> None:
     with run_cluster(tmp_path, ["max_protocol_version=3"]) as cluster:
         node = cluster.replay_nodes[4] = describe_new_node(cluster, 4)

@@ -100,7 +100,6 @@ pub fn run_server(arguments: ServerArguments) -> anyhow::Result<()> {
     };
     let environment = create_node_environment(thread_counts, ALLOCATOR_CONTROL)
         .context("cannot start threads")?;
-    let program = std::env::current_exe().context("cannot find the path of this program")?;
     // The main thread only waits for signals, so a node with stuck pools still ends on SIGTERM.
     block_on(async {
         let termination = listen_for_termination()?;
@@ -112,7 +111,9 @@ pub fn run_server(arguments: ServerArguments) -> anyhow::Result<()> {
                 NodeEnd::Removed => Ok(()),
                 // On the main thread, whose parent-death signal the new image keeps.
                 NodeEnd::RestartRequired => {
-                    let error = Command::new(program).args(std::env::args_os().skip(1)).exec();
+                    let mut arguments = std::env::args_os();
+                    let program_name = arguments.next().unwrap_or_default();
+                    let error = Command::new(find_own_executable()).arg0(program_name).args(arguments).exec();
                     Err(error).context("cannot restart this process")
                 }
             },
@@ -130,6 +131,13 @@ pub fn run_server(arguments: ServerArguments) -> anyhow::Result<()> {
         task.forget();
         Ok(())
     })
+}
+
+/// Returns a path of the running image. `/proc/self/exe` is valid after the file was removed or
+/// replaced, but executing it changes the process's name to "exe".
+fn find_own_executable() -> PathBuf {
+    let path = std::env::current_exe().ok().filter(|path| path.exists());
+    path.unwrap_or_else(|| "/proc/self/exe".into())
 }
 
 enum NodeEnd {
