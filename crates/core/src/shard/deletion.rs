@@ -122,7 +122,7 @@ impl Shard {
                 // All replicas were restored to a state older than the catalog's.
                 continue;
             }
-            log.start_offset = log.start_offset.max(start_offset);
+            log.advance_start(start_offset);
             if let Some(pins) = pins {
                 self.delete_chunks(log_id, start_offset, &pins, &mut budget);
             }

@@ -24,6 +24,8 @@ pub(super) struct LogState {
     /// The batches after the last seal, up to the log's end.
     pub open_chunk: OpenChunk,
     pub producers: ProducerTable,
+    /// No record below the log's start was appended later. 0 if that is unknown.
+    pub max_trimmed_time_ms: i64,
     /// The log has changes that no checkpoint has.
     pub is_dirty: bool,
 }
@@ -35,8 +37,8 @@ enum StoredState {
     Unpacked(Box<LogState>),
 }
 
-/// The chunks, the producers, and the highest expired producer ID.
-type PackedFields = (SmallVec<[Chunk; MAX_PACKED_CHUNK_COUNT]>, Vec<Producer>, i64);
+/// The chunks, the producers, the highest expired producer ID, and `max_trimmed_time_ms`.
+type PackedFields = (SmallVec<[Chunk; MAX_PACKED_CHUNK_COUNT]>, Vec<Producer>, i64, i64);
 
 /// The checkpoint value of a log. Its chunks and producers have their own keys.
 #[derive(Serialize, Deserialize)]
@@ -45,9 +47,15 @@ pub(super) struct LogHeader {
     base_offset: i64,
     end_offset: i64,
     max_expired_producer_id: i64,
-    /// Releases before 0.3 ignore this last field, and do not write it.
+    /// Releases before 0.3 ignore this field and the next, and do not write them.
     #[serde(deserialize_with = "decode_postdated_offsets")]
     postdated_offsets: Option<Box<PostdatedOffsets>>,
+    #[serde(deserialize_with = "decode_trimmed_time")]
+    max_trimmed_time_ms: i64,
+}
+
+fn decode_trimmed_time<'de, D: Deserializer<'de>>(deserializer: D) -> Result<i64, D::Error> {
+    Ok(Deserialize::deserialize(deserializer).unwrap_or(0))
 }
 
 /// Without the field, any record can be postdated.
@@ -99,12 +107,13 @@ impl Log {
             end_offset,
             max_expired_producer_id,
             mut postdated_offsets,
+            max_trimmed_time_ms,
         } = header;
         if let Some(unknown) = postdated_offsets.as_mut().filter(|offsets| offsets.is_empty()) {
             unknown.add_range(base_offset..end_offset);
         }
         let state = LogState::new(chunks, producers, max_expired_producer_id);
-        let state = StoredState::Unpacked(Box::new(state));
+        let state = StoredState::Unpacked(Box::new(LogState { max_trimmed_time_ms, ..state }));
         let mut log = Self { start_offset, base_offset, end_offset, postdated_offsets, state };
         log.pack_if_small();
         log
@@ -112,7 +121,8 @@ impl Log {
 
     pub(super) fn get_header(&self) -> LogHeader {
         let Self { start_offset, base_offset, end_offset, .. } = *self;
-        let max_expired_producer_id = self.get_state().producers.max_expired_id;
+        let state = self.get_state();
+        let max_expired_producer_id = state.producers.max_expired_id;
         let postdated_offsets = self.postdated_offsets.clone();
         LogHeader {
             start_offset,
@@ -120,7 +130,27 @@ impl Log {
             end_offset,
             max_expired_producer_id,
             postdated_offsets,
+            max_trimmed_time_ms: state.max_trimmed_time_ms,
         }
+    }
+
+    /// Call it before the chunks below `start_offset` are deleted.
+    pub(super) fn advance_start(&mut self, start_offset: i64) {
+        if start_offset <= self.start_offset {
+            return;
+        }
+        self.start_offset = start_offset;
+        let state = self.get_state_mut();
+        let batches = &state.open_chunk.batches;
+        let trimmed_count = batches.partition_point(|c| c.batch.base_offset < start_offset);
+        let open_time_ms = batches[..trimmed_count].last().map(|cached| cached.append_time_ms);
+        let sealed_time_ms = || Some(state.chunks.find_chunk(start_offset - 1)?.max_append_time_ms);
+        state.max_trimmed_time_ms = open_time_ms.or_else(sealed_time_ms).unwrap_or(0);
+    }
+
+    /// Whether all records below `offset` are trimmed, and were appended before `time_ms`.
+    pub fn has_trimmed_only_before(&self, offset: i64, time_ms: i64) -> bool {
+        offset <= self.start_offset && (1..time_ms).contains(&self.get_state().max_trimmed_time_ms)
     }
 
     pub(super) fn may_have_postdated_records(&self, offsets: &Range<i64>) -> bool {
@@ -144,9 +174,10 @@ impl Log {
         match &self.state {
             StoredState::Unpacked(state) => Cow::Borrowed(state),
             StoredState::Packed(bytes) => {
-                let (chunks, producers, max_expired_id): PackedFields =
+                let (chunks, producers, max_expired_id, max_trimmed_time_ms): PackedFields =
                     postcard::from_bytes(bytes).expect("`pack_if_small` wrote these fields");
-                Cow::Owned(LogState::new(chunks, producers, max_expired_id))
+                let state = LogState::new(chunks, producers, max_expired_id);
+                Cow::Owned(LogState { max_trimmed_time_ms, ..state })
             }
         }
     }
@@ -171,7 +202,7 @@ impl Log {
             return;
         }
         let chunks: SmallVec<[_; MAX_PACKED_CHUNK_COUNT]> = state.chunks.iter().collect();
-        let fields = (chunks, producers, state.producers.max_expired_id);
+        let fields = (chunks, producers, state.producers.max_expired_id, state.max_trimmed_time_ms);
         let mut buffer = [0; 2048];
         let Ok(bytes) = postcard::to_slice(&fields, &mut buffer) else { return };
         drop(fields);

@@ -94,10 +94,12 @@ impl PartitionWork<'_> {
                 start_offset,
                 time_ms,
             )?;
-            Ok(later.start)
+            let log = access.shard.get_log(log.source.log_id);
+            let has_no_trimmed_successor = later.start > start_offset
+                || log.is_some_and(|log| log.has_trimmed_only_before(start_offset, time_ms));
+            Ok(if has_no_trimmed_successor { later.start } else { 0 })
         };
-        let offset = parent.logs.query_shard(&parent.address, find_offset).await?;
-        Ok(if offset > start_offset { offset } else { 0 })
+        parent.logs.query_shard(&parent.address, find_offset).await
     }
 
     /// A refusal is the error POLICY_VIOLATION.

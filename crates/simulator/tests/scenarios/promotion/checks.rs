@@ -106,6 +106,28 @@ fn check_is_refused_if_another_partition_has_lost_records_that_can_follow_the_fo
 }
 
 #[test]
+fn check_passes_if_an_excluded_partition_has_lost_only_records_that_precede_the_fork() {
+    run_scenario(async |scenario| {
+        scenario.create_wide_forks(3, &[]).await?;
+        for partition in [1, 2] {
+            scenario.append_key("wide", partition, "a").await?;
+        }
+        scenario.client.delete_records(&TopicPartition::new("wide", 1), 1).await?;
+        sleep(Duration::from_secs(2)).await;
+        let options = ForkOptions { partitions: Some(vec![0]), ..ForkOptions::new("wide") };
+        scenario.client.create_fork(FORK, &options).await?;
+        scenario.append_key(FORK, 0, "a").await?;
+        scenario.client.delete_records(&TopicPartition::new("wide", 2), 1).await?;
+        assert_eq!(scenario.check_promotion(FORK).await?.status, Ready);
+        scenario.append_key("wide", 1, "other").await?;
+        assert_eq!(scenario.check_promotion(FORK).await?.status, Ready);
+        scenario.append_key("wide", 2, "a").await?;
+        assert_eq!(scenario.expect_status(FORK, Keys, Refused).await?.conflict_count, 1);
+        Ok(())
+    });
+}
+
+#[test]
 fn dry_run_and_promotion_refuse_all_partitions_at_the_limit_on_promotions() {
     run_scenario(async |scenario| {
         scenario.create_wide_forks(2, &[]).await?;
