@@ -124,7 +124,8 @@ fn fork_that_is_created_during_a_recovery_gets_no_id_of_a_lost_entry() {
             scenario.client.create_fork(FORK, &options),
         )
         .await;
-        (recovery?, creation?);
+        recovery?;
+        creation?;
         let fork = describe_fork(scenario, FORK).await?.unwrap();
         assert!(fork["id"].as_u64() > Some(1 << 28), "{fork}");
         Ok(())
