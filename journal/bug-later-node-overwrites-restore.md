@@ -12,3 +12,7 @@ A node asks its seeds for a map only while it knows no controller that is in its
 **Test.** `scenarios::node_that_joined_after_the_backup_changes_nothing_in_the_restored_cluster`.
 
 **Cost.** A node that a forced recovery's map lacks must be erased too.
+
+**An incomplete first fix.** The independent test of it replaced two of three nodes after the backup. The later node's map then listed all peers of node 1 as
+removed, and the restored cluster adopted it and deleted its replicas. A peer that still reports now never counts as replaced
+(`scenarios::node_that_replaced_members_after_the_backup_changes_nothing_in_the_restored_cluster`). A restored node that starts beside the later node, and before all its peers, still adopts the map.

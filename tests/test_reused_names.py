@@ -21,7 +21,11 @@ from typing import Any
 import confluent_kafka
 import forklog
 import pytest
-from kafka.protocol.consumer import OffsetCommitRequest, OffsetForLeaderEpochRequest
+from kafka.protocol.consumer import (
+    OffsetCommitRequest,
+    OffsetFetchRequest,
+    OffsetForLeaderEpochRequest,
+)
 
 from support.clients import ConfluentClient
 from support.cluster import Cluster, get_binary, run_cluster
@@ -243,6 +247,34 @@ def test_position_outlives_its_connection_and_a_restart_of_each_node(tmp_path: P
         for use_position in (commit_position, fetch_position):
             assert list(map(use_position, topics)) == [ErrorCode.OFFSET_OUT_OF_RANGE, 0]
         assert fetch_position(topics[0]) == ErrorCode.NONE
+
+
+def test_commit_in_the_next_log_is_not_taken_for_another_readers_position(
+    api: HttpClient, raw: RawClient, topic: str, fork: str
+) -> None:
+    api.create_fork(fork, topic)
+    api.append_values(fork, ["old"] * OLD_RECORD_COUNT)
+    assert raw.connect_leader(fork).fetch_partition(fork, 0).records
+    time.sleep(1.5)
+    api.fetch_json("DELETE", f"/v1/forks/{fork}")
+    api.create_fork(fork, topic)
+    api.append_values(fork, ["new"] * NEW_RECORD_COUNT)
+    coordinator = raw.connect_coordinator(fork)
+
+    def fetch_commit() -> Any:
+        entry = OffsetFetchRequest.OffsetFetchRequestTopic(name=fork, partition_indexes=[0])
+        response = coordinator.call(OffsetFetchRequest(version=3, group_id=fork, topics=[entry]))
+        return response if response.error_code else response.topics[0].partitions[0]
+
+    assert wait_for_error_code(fetch_commit) == ErrorCode.NONE
+    entry_type = OffsetCommitRequest.OffsetCommitRequestTopic
+    partitions = [entry_type.OffsetCommitRequestPartition(committed_offset=1)]
+    entries = [entry_type(name=fork, partitions=partitions)]
+    commit = OffsetCommitRequest(version=3, group_id=fork, topics=entries)
+    assert wait_for_error_code(lambda: coordinator.call(commit).topics[0].partitions[0]) == 0
+    assert fetch_commit().committed_offset == 1
+    fetch_offset = functools.partial(raw.connect_leader(fork).fetch_partition, fork, 1)
+    assert wait_for_error_code(fetch_offset) == ErrorCode.NONE
 
 
 @pytest.mark.parametrize("is_new_connection", [False, True])

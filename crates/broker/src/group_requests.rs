@@ -8,7 +8,10 @@ use forklog_kafka::protocol::protocol::Request;
 use futures::future::BoxFuture;
 
 use crate::group_caller::GroupCaller;
-use crate::lost_positions::{compute_client_digest, compute_reader_digest, is_epoch_of_other_name};
+use crate::lost_positions::{
+    compute_client_digest, compute_reader_digest, is_epoch_of_other_name,
+    withdraw_superseded_positions,
+};
 
 pub(crate) trait GroupRequest: Request {
     /// Passes the request to this node's coordinator.
@@ -36,6 +39,17 @@ impl GroupRequest for messages::OffsetCommitRequest {
             }
             let coordinator = caller.broker.coordinators.select(caller.principal);
             coordinator.commit_offsets(&caller.create_context(true), self).await
+        })
+    }
+}
+
+impl GroupRequest for messages::OffsetFetchRequest {
+    fn coordinate<'a>(self, caller: &'a GroupCaller<'_>) -> BoxFuture<'a, Self::Response> {
+        Box::pin(async move {
+            let coordinator = caller.broker.coordinators.select(caller.principal);
+            let response = coordinator.fetch_offsets(&caller.create_context(false), self).await;
+            withdraw_superseded_positions(&response, caller).await;
+            response
         })
     }
 }
@@ -103,7 +117,6 @@ implement_group_requests! {
     HeartbeatRequest => heartbeat,
     LeaveGroupRequest => leave_group,
     ConsumerGroupHeartbeatRequest => heartbeat_consumer,
-    OffsetFetchRequest => fetch_offsets,
     DescribeGroupsRequest => describe_groups,
     ConsumerGroupDescribeRequest => describe_consumer_groups,
 }

@@ -1,6 +1,7 @@
 //! The readers' positions whose log is gone, which every node is told. The next log of that name can
 //! have another leader, which would take such a position for a deliberate seek.
 
+mod committed_offsets;
 mod foreign_epochs;
 mod open_positions;
 
@@ -21,6 +22,7 @@ use forklog_core::{TopicId, compute_digest};
 use forklog_env::Pool;
 use tokio::sync::{Mutex, mpsc};
 
+pub(crate) use self::committed_offsets::withdraw_superseded_positions;
 pub(crate) use self::foreign_epochs::is_epoch_of_other_name;
 use self::open_positions::copy_open_positions;
 pub(crate) use self::open_positions::{ReaderPositions, SharedPositions};

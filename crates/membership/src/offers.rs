@@ -88,7 +88,11 @@ pub(crate) async fn consider_offer(
     // While another known member remains, that one supplies the map. The sender can have joined
     // after the backup from which this cluster was restored.
     let own_map = cluster.map.load_full();
-    let is_replaced = |id| id == cluster.config.node_id || map.topology.is_removed(id);
+    let view = cluster.gossip.get_view().clone();
+    let is_replaced = |id| {
+        id == cluster.config.node_id
+            || map.topology.is_removed(id) && !view.live_nodes.contains_key(&id)
+    };
     if !own_map.topology.iter_members().all(|(node_id, _)| is_replaced(node_id)) {
         return Ok(());
     }

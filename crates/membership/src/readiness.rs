@@ -21,8 +21,8 @@ fn find_awaited_replica(topology: &Topology, node_id: NodeId) -> Option<Group> {
     Some(group)
 }
 
-pub(crate) const POSSIBLE_GROWTH_MESSAGE: &str = "the data directory is a copy of a one-node \
-    cluster that can have grown since, so the node waits for a peer; if the cluster has no other \
+pub(crate) const POSSIBLE_GROWTH_MESSAGE: &str = "the data directory can be a copy of a one-node \
+    cluster that has grown since, so the node waits for a peer; if the cluster has no other \
     node, start it without initial_nodes and seed_addresses";
 
 /// Whether this node is the only one that `topology` has ever had, but may admit others.

@@ -117,15 +117,23 @@ impl Announcer {
             return None;
         }
         let changes = PositionChanges { client_digest: self.client_digest, entries };
-        let cluster = self.cluster.clone();
-        Some(self.cluster.environment.spawn_with_handle(class.get_worker_pool(), async move {
-            let node_ids = list_receivers(&cluster, class);
-            let send = |node_id| {
-                cluster.call(node_id, class, ChangeLostPositions { changes: changes.clone() })
-            };
-            join_all(node_ids.into_iter().map(send)).await;
-        }))
+        Some(broadcast_position_changes(&self.cluster, class, changes))
     }
+}
+
+pub(crate) fn broadcast_position_changes(
+    cluster: &Arc<Cluster>,
+    class: TrafficClass,
+    changes: PositionChanges,
+) -> RemoteHandle<()> {
+    let (environment, cluster) = (&cluster.environment, cluster.clone());
+    environment.spawn_with_handle(class.get_worker_pool(), async move {
+        let node_ids = list_receivers(&cluster, class);
+        let send = |node_id| {
+            cluster.call(node_id, class, ChangeLostPositions { changes: changes.clone() })
+        };
+        join_all(node_ids.into_iter().map(send)).await;
+    })
 }
 
 /// The nodes that a client of `class` can turn to next.

@@ -2,6 +2,7 @@
 
 use forklog_api::Health;
 use forklog_client::OffsetQuery;
+use forklog_client::{Client, ClientConfig};
 use forklog_simenv::DiskImage;
 
 use super::*;
@@ -202,6 +203,45 @@ fn node_that_returns_after_all_its_peers_were_replaced_catches_up() {
             Ok(())
         })
         .await
+    });
+}
+
+#[test]
+fn node_that_replaced_members_after_the_backup_changes_nothing_in_the_restored_cluster() {
+    run_scenario_with(&create_settings(3, 2, 1), async |scenario| {
+        let (cluster, mut images) = (&scenario.cluster, Vec::new());
+        let (first_nodes, later_node) = (&cluster.nodes[..3], cluster.get_node(4));
+        scenario.append_records(TOPIC, 0..10).await?;
+        first_nodes.iter().for_each(|node| node.host.kill_process());
+        for node in first_nodes {
+            images.push(node.host.get_disk().copy_files().await);
+        }
+        cluster.start_servers()?;
+        scenario.join_spare_nodes().await?;
+        for node_id in [2, 3] {
+            scenario
+                .execute_until_accepted(later_node, AdminRequest::RemoveNode { node_id })
+                .await?;
+            scenario.wait_until_vacant(later_node, node_id).await?;
+            sleep(Duration::from_secs(5)).await;
+        }
+        for index in 0..50 {
+            scenario.client.create_topic(&format!("abandoned-{index}"), 1, &[]).await?;
+        }
+        cluster.nodes.iter().for_each(|node| node.host.kill_process());
+        first_nodes.iter().zip(&images).for_each(|(node, image)| node.host.restore_disk(image));
+        first_nodes.iter().try_for_each(Node::start_server)?;
+        // The earlier client knows only the later nodes.
+        let config = ClientConfig::new(&first_nodes[0].config.kafka_address, "service");
+        let client = Client::new(scenario.client.get_environment().clone(), config);
+        let scenario = Scenario { cluster: cluster.clone(), client };
+        scenario.append_records(TOPIC, 10..20).await?;
+
+        later_node.start_server()?;
+        sleep(Duration::from_secs(10)).await;
+        let nodes = first_nodes[0].get_cluster_status().await?.nodes;
+        assert_eq!(Vec::from_iter(nodes.iter().map(|node| node.node_id)), [1, 2, 3]);
+        scenario.check_records(TOPIC, 0..20).await
     });
 }
 

@@ -1,0 +1,67 @@
+//! An offset that OffsetFetch returns belongs to the current log, so the copies of other readers'
+//! positions in earlier logs must not refuse its fetch.
+
+use std::collections::BTreeMap;
+
+use forklog_cluster::TrafficClass;
+use forklog_cluster::protocol::{PositionChanges, TopicKey};
+use forklog_core::compute_digest;
+use forklog_kafka::protocol::messages::{OffsetFetchResponse, TopicName};
+use tokio::time::timeout;
+
+use super::{compute_client_digest, compute_reader_digest, select_keys};
+use crate::deadlines::SHARED_METADATA_TIMEOUT;
+use crate::group_caller::GroupCaller;
+use crate::session::broadcast_position_changes;
+
+/// The partition index and the offset of each commit in `response`, by topic.
+fn list_commits(response: &OffsetFetchResponse) -> BTreeMap<&TopicName, Vec<(i32, i64)>> {
+    let mut commits = BTreeMap::<_, Vec<_>>::new();
+    for topic in &response.topics {
+        let entries = topic.partitions.iter().map(|p| (p.partition_index, p.committed_offset));
+        commits.entry(&topic.name).or_default().extend(entries);
+    }
+    for topic in response.groups.iter().flat_map(|group| &group.topics) {
+        let entries = topic.partitions.iter().map(|p| (p.partition_index, p.committed_offset));
+        commits.entry(&topic.name).or_default().extend(entries);
+    }
+    commits
+}
+
+/// Call it before `response` is sent.
+pub(crate) async fn withdraw_superseded_positions(
+    response: &OffsetFetchResponse,
+    caller: &GroupCaller<'_>,
+) {
+    let (access, principal) = (&caller.broker.operations.access, caller.principal);
+    let client_digest = compute_client_digest(principal, caller.client_id, caller.remote_address);
+    let mut entries = Vec::new();
+    for (name, commits) in list_commits(response) {
+        let name_hash = u64::from_le_bytes(compute_digest(&name.as_str()));
+        let mut log_ids = Vec::new();
+        {
+            let copies = caller.broker.lost_positions.copies.lock().await;
+            for (partition, offset) in commits.into_iter().filter(|(_, offset)| *offset > 0) {
+                let digest = compute_reader_digest(client_digest, (name_hash, partition));
+                let matches = copies.range(select_keys(digest));
+                let matches = matches.filter(|(_, copy)| copy.contains_offset(offset));
+                log_ids.extend(matches.map(|(key, copy)| (*key, copy.log_id)));
+            }
+        }
+        if log_ids.is_empty() {
+            continue;
+        }
+        let key = TopicKey::Name(principal.get_stored_name(name.to_string()));
+        let Ok(target) = access.directory.look_up(key, None).await else { continue };
+        log_ids.retain(|(_, log_id)| *log_id < target.get_id());
+        entries.extend(log_ids.into_iter().map(|(key, _)| (key, None)));
+    }
+    if !entries.is_empty() {
+        let changes = PositionChanges { client_digest, entries };
+        // This class reaches the nodes of both roles.
+        let class = TrafficClass::Fork;
+        let mut task = broadcast_position_changes(&access.cluster, class, changes);
+        let _ = timeout(SHARED_METADATA_TIMEOUT, &mut task).await;
+        task.forget();
+    }
+}
