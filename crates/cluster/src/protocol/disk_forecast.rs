@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 use forklog_core::TopicId;
 use serde::{Deserialize, Serialize};
 
-/// Forks leave this share of the limit free.
-const FORK_RESERVE_PERCENT: u64 = 10;
+/// Forks leave 10% of the limit free, and continuous ones take 3% more before they are stopped.
+const FORK_RESERVE_PERCENT: u64 = 13;
 
 /// Forks may hold this share whatever the forecast is. Topics' limits often add up to more than the
 /// disk, and would otherwise forbid the smallest fork.

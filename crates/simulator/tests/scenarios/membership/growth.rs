@@ -219,6 +219,8 @@ fn node_that_replaced_members_after_the_backup_changes_nothing_in_the_restored_c
         cluster.start_servers()?;
         scenario.join_spare_nodes().await?;
         for node_id in [2, 3] {
+            // The simulator does not restart a node that has exited as removed.
+            cluster.get_node(node_id).host.kill_process();
             scenario
                 .execute_until_accepted(later_node, AdminRequest::RemoveNode { node_id })
                 .await?;
