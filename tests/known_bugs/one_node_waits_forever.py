@@ -20,7 +20,7 @@ def check_restart(directory):
     if wait_until(node.start().is_ready, "/readyz", 20, is_required=False):
         return False, "the node serves"
     reason = node.send_http("/readyz")[1].strip()
-    if "is a copy" not in reason:
+    if "waits for a peer" not in reason:
         raise HarnessError(f"/readyz says {reason!r}")
     return True, f"not ready after 20 s: {reason}"
 
