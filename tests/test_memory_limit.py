@@ -90,10 +90,12 @@ def cluster(tmp_path: Path) -> Iterator[Cluster]:
         producer, is_finished = open_producer(cluster), threading.Event()
 
         def produce_orders() -> None:
-            while not is_finished.wait(0.1):
+            while True:
                 for partition in range(6):
                     producer.send_value("orders", partition, bytes(100 + 10_000 * partition))
                 producer.poll_outcomes()
+                if is_finished.wait(0.1):
+                    break
             producer.close()
 
         with ThreadPoolExecutor(1) as pool:

@@ -249,9 +249,7 @@ def test_position_outlives_its_connection_and_a_restart_of_each_node(tmp_path: P
         assert fetch_position(topics[0]) == ErrorCode.NONE
 
 
-def test_commit_in_the_next_log_is_not_taken_for_another_readers_position(
-    api: HttpClient, raw: RawClient, topic: str, fork: str
-) -> None:
+def recreate_fork_under_idle_reader(api: HttpClient, raw: RawClient, topic: str, fork: str) -> None:
     api.create_fork(fork, topic)
     api.append_values(fork, ["old"] * OLD_RECORD_COUNT)
     assert raw.connect_leader(fork).fetch_partition(fork, 0).records
@@ -259,6 +257,22 @@ def test_commit_in_the_next_log_is_not_taken_for_another_readers_position(
     api.fetch_json("DELETE", f"/v1/forks/{fork}")
     api.create_fork(fork, topic)
     api.append_values(fork, ["new"] * NEW_RECORD_COUNT)
+
+
+def test_reader_of_the_next_log_continues_on_a_new_connection(
+    api: HttpClient, raw: RawClient, topic: str, fork: str
+) -> None:
+    recreate_fork_under_idle_reader(api, raw, topic, fork)
+    for offset in (0, 1):
+        fetch_offset = functools.partial(raw.connect_leader(fork).fetch_partition, fork, offset)
+        assert wait_for_error_code(fetch_offset) == ErrorCode.NONE
+        time.sleep(0.5)
+
+
+def test_commit_in_the_next_log_is_not_taken_for_another_readers_position(
+    api: HttpClient, raw: RawClient, topic: str, fork: str
+) -> None:
+    recreate_fork_under_idle_reader(api, raw, topic, fork)
     coordinator = raw.connect_coordinator(fork)
 
     def fetch_commit() -> Any:

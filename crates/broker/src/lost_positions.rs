@@ -193,6 +193,17 @@ impl LostPositions {
         Ok(Some(announcer_id))
     }
 
+    /// The reader's copies in logs before `log_id`. Empty while another thread has the table.
+    pub(crate) fn list_earlier_copies(
+        &self,
+        reader_digest: u64,
+        log_id: TopicId,
+    ) -> Vec<PositionKey> {
+        let Ok(copies) = self.copies.try_lock() else { return Vec::new() };
+        let copies = copies.range(select_keys(reader_digest));
+        copies.filter(|(_, copy)| copy.log_id < log_id).map(|(key, _)| *key).collect()
+    }
+
     /// The latest log in which the reader is known to be at `offset`.
     pub(crate) async fn find_log_id(&self, reader_digest: u64, offset: i64) -> Option<TopicId> {
         let copies = self.copies.lock().await;

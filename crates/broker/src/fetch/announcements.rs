@@ -112,9 +112,40 @@ impl Connection {
         shard_id: ShardId,
         log_id: TopicId,
     ) -> Result<bool> {
+        let position = self.fetch_session.find_position(slot_index);
+        if position.is_some_and(|position| position.log_id == log_id) {
+            return Ok(false);
+        }
+        let is_lost = self.claim_lost_position(slot_index, shard_id, log_id)?;
+        if !is_lost {
+            self.withdraw_earlier_copies(slot_index, log_id);
+        }
+        Ok(is_lost)
+    }
+
+    /// Consumers with one client ID count as one reader. Once that reads the log `log_id`, its
+    /// positions in earlier logs would refuse its valid offsets on a new connection.
+    fn withdraw_earlier_copies(&mut self, slot_index: u32, log_id: TopicId) {
+        let client_digest = self.open_announcer().client_digest;
+        let slot = &self.fetch_session.slots[slot_index as usize];
+        let key = (self.fetch_session.topics[slot.topic_index].name_hash, slot.partition);
+        let digest = compute_reader_digest(client_digest, key);
+        let keys = self.client.broker.lost_positions.list_earlier_copies(digest, log_id);
+        if !keys.is_empty() {
+            let announcer = self.open_announcer();
+            announcer.unsent_changes.extend(keys.into_iter().map(|key| (key, None)));
+            announcer.send_changes().into_iter().for_each(RemoteHandle::forget);
+        }
+    }
+
+    fn claim_lost_position(
+        &mut self,
+        slot_index: u32,
+        shard_id: ShardId,
+        log_id: TopicId,
+    ) -> Result<bool> {
         let session = &mut self.fetch_session;
-        let position_log_id = session.find_position(slot_index).map(|position| position.log_id);
-        if position_log_id == Some(log_id) || session.slots[slot_index as usize].fetch_offset <= 0 {
+        if session.slots[slot_index as usize].fetch_offset <= 0 {
             return Ok(false);
         }
         // After an out-of-range error, aiokafka keeps asking the same node for an offset.

@@ -74,8 +74,12 @@ pub(super) async fn load_large_records(
         return Ok(());
     };
     let byte_count: usize = records.iter().map(|(_, record)| record.get_size()).sum();
-    let reservation =
-        access.reserve_memory(principal, MemoryUse::LargeRecord, COPY_COUNT * byte_count);
+    // The request tracks its own forks, so this wait must not count for all of the principal's.
+    let reservation = access.admission.memory.reserve_bytes(
+        principal.key,
+        MemoryUse::LargeRecord,
+        COPY_COUNT * byte_count,
+    );
     let permit = Arc::new(timeout(RESERVATION_TIMEOUT, reservation).await.map_err(|_| {
         let message = format!(
             "{byte_count} bytes of large records got no memory within {RESERVATION_TIMEOUT:?}"
