@@ -19,3 +19,6 @@ A replica used to store its commit index only with its next entry, so a restarte
 
 **Cost.** A recovery can lose forks of the survivor's last second that it has whole. If records of that second had been deleted, they return. The controller's part needs
 protocol 5. An idle node syncs up to a quarter more often while a commit index is unrecorded. Speed was not measured.
+
+**A changed test.** `pytest::test_revocations_that_the_survivor_missed_still_hold` killed the survivor right after a branch's creation, which the recovery then discarded in one
+of three runs, so that no `branch.revoke` was audited. Its setup now commits one more entry first. Its assertions are unchanged.

@@ -79,6 +79,8 @@ def test_revocations_that_the_survivor_missed_still_hold(cluster: Cluster) -> No
     ]
     for arguments, token in commands:
         cluster.run_command(*arguments, token=token)
+    # With this entry, node 2 stores that the branch's creation is committed.
+    cluster.run_command("topic", "create", "later", "--partitions=1")
     cluster.restart_nodes([1])
     cluster.kill_nodes([2])
     cluster.run_command("fork", "share", "private", "--without=reader")
