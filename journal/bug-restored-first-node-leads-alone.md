@@ -8,8 +8,8 @@ beside the real leaders, and at its third start got all clients. It acknowledged
 **Fix.** A recovering sole voter waits until its node knows that it has the latest map: 3 s have passed since the start, all members report, and none has a later one. It also
 asks the voters of its target, since the map can lag the group. Members offer their map to a node with an older one, and a node whose map has no peer adopts it.
 
-That left the case in which no peer reaches the node within 3 s. Its disk is then that of a restored one-node cluster, but its settings are not: a node admits others only with `initial_nodes` or
-`seed_addresses`, and then needs one of them to start. With either, a copy whose map has never had another node waits for a peer, and `/readyz` and the log say why. Without both, it serves.
+That left the case in which no peer reaches the node within 3 s. Its disk is then that of a restored one-node cluster, but its settings are not: the only node of a cluster admits another only
+while its settings [name one](bug-one-node-waits-forever.md). With such settings, a copy whose map has never had another node waits for a peer, and `/readyz` and the log say why. Otherwise it serves.
 
 **What cannot be told apart.** If the settings are restored too, or the copy is a block snapshot, every input of the node equals that of a one-node cluster after a restore or a power loss. Refusing would stop each
 of those. Once the node gets a map with later voters, it stops leading and following, keeps its log, and the status names it as diverged.
@@ -17,4 +17,4 @@ of those. Once the node gets a map with later voters, it stops leading and follo
 **Tests.** `scenarios::copy_of_the_one_node_period_finds_the_current_voters_and_never_leads_alone`, `scenarios::copy_of_the_one_node_period_that_no_peer_reaches_waits_for_one`,
 `scenarios::copy_of_the_one_node_period_that_ran_alone_stops_when_its_peers_return`.
 
-**Cost.** A restored one-node cluster serves 3 to 4 s later, and must first start without `initial_nodes` and `seed_addresses`.
+**Cost.** A restored one-node cluster serves 3 to 4 s later.

@@ -23,9 +23,10 @@ from operator_support import (
 
 def check_initialization(directory):
     first_node = Node(directory, 1, 0, initial_shard_count=1)
-    first_node.settings["initial_nodes"] = format_initial_nodes([first_node])
-    run_cli([first_node.start()], "cluster", "init")
     peers = [Node(directory, i, i, seed_addresses=first_node.peer_address).start() for i in (2, 3)]
+    first_node.settings["initial_nodes"] = format_initial_nodes([first_node])
+    first_node.settings["seed_addresses"] = peers[0].peer_address
+    run_cli([first_node.start()], "cluster", "init")
     wait_until_healthy([first_node, *peers])
     wait_until(lambda: not get_status(peers)["moves"], "the end of all moves")
     run_cli(peers, "topic", "create", "orders", "--partitions", 1)

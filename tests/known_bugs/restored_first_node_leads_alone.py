@@ -31,9 +31,10 @@ def check_restored_node(directory):
     first_node.stop()
     shutil.copytree(first_node.data_dir, directory / "backup")
 
-    first_node.settings["initial_nodes"] = format_initial_nodes([first_node])
-    first_node.start()
     peers = [Node(directory, i, i, seed_addresses=first_node.peer_address).start() for i in (2, 3)]
+    first_node.settings["initial_nodes"] = format_initial_nodes([first_node])
+    first_node.settings["seed_addresses"] = peers[0].peer_address
+    first_node.start()
     wait_until_healthy([first_node, *peers])
     wait_until(lambda: not get_status(peers)["moves"], "the end of all moves")
     first_node.stop()

@@ -19,6 +19,7 @@ use tokio::time::{Instant, sleep, timeout};
 use crate::announcements::announce_address;
 use crate::contacts::{
     are_contacts_in_different_clusters, detect_foreign_directory, is_own_address_taken,
+    list_contacts,
 };
 use crate::formation::DISCOVERY_DURATION;
 use crate::membership::Membership;
@@ -141,10 +142,13 @@ async fn admit_node(
     if map.version == 0 || ![0, map.cluster_uid].contains(&cluster_uid) {
         return Err(RequestError::not_leader(FOREIGN_CONTACT_MESSAGE));
     }
-    // With an erased disk, it would form a second cluster beside the nodes that it has admitted.
-    if cluster.config.is_standalone() && !map.topology.nodes.contains_key(&node_id) {
+    // After an erasure or a restore of `data_dir`, only the settings show that the cluster has grown.
+    if map.topology.iter_members().nth(1).is_none()
+        && list_contacts(&cluster.config).is_empty()
+        && !map.topology.nodes.contains_key(&node_id)
+    {
         return Err(RequestError::not_leader(format!(
-            "node {} admits no other node until it runs with initial_nodes or seed_addresses",
+            "node {} admits no other node until it runs with seed_addresses={peer_address}",
             cluster.config.node_id
         )));
     }

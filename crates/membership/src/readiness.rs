@@ -3,6 +3,7 @@
 use forklog_core::NodeId;
 use forklog_core::membership::{Assignment, Group, NodeState, REPLICATION_FACTOR, Topology};
 
+use crate::contacts::list_contacts;
 use crate::formation::explain_missing_map;
 use crate::membership::{Membership, list_replica_statuses};
 
@@ -23,11 +24,12 @@ fn find_awaited_replica(topology: &Topology, node_id: NodeId) -> Option<Group> {
 
 pub(crate) const POSSIBLE_GROWTH_MESSAGE: &str = "the data directory can be a copy of a one-node \
     cluster that has grown since, so the node waits for a peer; if the cluster has no other \
-    node, start it without initial_nodes and seed_addresses";
+    node, start it without seed_addresses";
 
-/// Whether this node is the only one that `topology` has ever had, but may admit others.
+/// Whether this node is the only one that `topology` has ever had, but its settings name another.
+/// Only then does it admit a second storage node.
 pub(crate) fn can_have_grown(membership: &Membership, topology: &Topology) -> bool {
-    topology.nodes.len() == 1 && !membership.cluster.config.is_standalone()
+    topology.nodes.len() == 1 && !list_contacts(&membership.cluster.config).is_empty()
 }
 
 /// Whether a replica waits for a later map, or for the operator to say that none exists.

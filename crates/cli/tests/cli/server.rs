@@ -127,27 +127,33 @@ fn serves_http_and_keeps_records_across_a_signal() {
 }
 
 #[test]
-fn standalone_node_admits_another_only_once_it_has_initial_nodes() {
+fn only_node_admits_another_only_once_its_settings_name_one() {
     let (directory, ports) = (create_directory(), reserve_ports(6));
     let (data_dir, log_path) = (directory.path().join("first"), directory.path().join("log"));
-    let mut first = start_server(&data_dir, ports.base_port);
-    let seed_address = format!("127.0.0.1:{}", ports.base_port + 2);
-    let _second = BackgroundProcess::spawn(
-        create_server_command(&directory.path().join("second"), ports.base_port + 3)
-            .args(["--node-id", "2", "--seed-addresses", &seed_address])
-            .stderr(fs::File::create(&log_path).unwrap()),
-    );
-    wait_until("the second node is refused", || {
-        fs::read_to_string(&log_path).unwrap().find("until it runs with initial_nodes")
-    });
+    let [first_address, second_address] =
+        [2, 5].map(|index| format!("127.0.0.1:{}", ports.base_port + index));
+    let start_first_node = |arguments: &[&str]| {
+        BackgroundProcess::spawn(create_server_command(&data_dir, ports.base_port).args(arguments))
+    };
+    let start_second_node = || {
+        BackgroundProcess::spawn(
+            create_server_command(&directory.path().join("second"), ports.base_port + 3)
+                .args(["--node-id", "2", "--seed-addresses", &first_address])
+                .stderr(fs::File::create(&log_path).unwrap()),
+        )
+    };
     let runner = CommandRunner { bootstrap_servers: format!("127.0.0.1:{}", ports.base_port) };
-    assert_eq!(runner.run_json("cluster status")["nodes"].as_array().unwrap().len(), 1);
+    for arguments in [&[][..], &["--initial-nodes", &format!("1@{first_address}")]] {
+        let (mut first, _second) = (start_first_node(arguments), start_second_node());
+        wait_until("the second node is refused", || {
+            let expected = format!("until it runs with seed_addresses={second_address}");
+            fs::read_to_string(&log_path).unwrap().find(&expected)
+        });
+        assert_eq!(runner.run_json("cluster status")["nodes"].as_array().unwrap().len(), 1);
+        assert!(first.stop_with(Signal::TERM).success());
+    }
 
-    assert!(first.stop_with(Signal::TERM).success());
-    let _first = BackgroundProcess::spawn(
-        create_server_command(&data_dir, ports.base_port)
-            .args(["--initial-nodes", &format!("1@{seed_address}")]),
-    );
+    let _nodes = (start_first_node(&["--seed-addresses", &second_address]), start_second_node());
     let http_address = format!("127.0.0.1:{}", ports.base_port + 4);
     wait_until("the second node is ready", || fetch_http(&http_address, "/readyz").ok());
 }

@@ -48,24 +48,17 @@ fn copy_of_the_one_node_period_finds_the_current_voters_and_never_leads_alone() 
     });
 }
 
-/// Also has the settings of a node that has never admitted another.
-fn restore_standalone_node(scenario: &Scenario, image: &DiskImage) -> Result<Node> {
-    let mut first = restore_first_node(scenario, image)?;
-    first.config.initial_nodes.clear();
-    first.host.restore_disk(image);
-    first.start_server()?;
-    Ok(first)
-}
-
 #[test]
 fn copy_of_the_one_node_period_that_no_peer_reaches_waits_for_one() {
     run_scenario_with(&create_settings(1, 2, 1), async |scenario| {
         let image = copy_and_grow(scenario).await?;
         scenario.cluster.nodes.iter().for_each(|node| node.host.kill_process());
-        let first = restore_first_node(scenario, &image)?;
+        let first = scenario.cluster.get_node(1);
+        first.host.restore_disk(&image);
+        first.start_server()?;
         scenario.check_no_service(TOPIC).await;
         let error = format!("{:#}", first.check_readiness().unwrap_err());
-        assert!(error.contains("without initial_nodes and seed_addresses"), "{error}");
+        assert!(error.contains("without seed_addresses"), "{error}");
         scenario.cluster.start_servers()?;
         scenario.cluster.wait_until_healthy().await?;
         scenario.check_records(TOPIC, 0..20).await
@@ -78,7 +71,7 @@ fn copy_of_the_one_node_period_that_ran_alone_stops_when_its_peers_return() {
     run_scenario_with(&create_settings(1, 2, 1), async |scenario| {
         let image = copy_and_grow(scenario).await?;
         scenario.cluster.isolate_node(scenario.cluster.get_node(1));
-        let first = restore_standalone_node(scenario, &image)?;
+        let first = restore_first_node(scenario, &image)?;
         wait_until(TIMEOUT, async || first.check_readiness()).await?;
         scenario.cluster.get_network().heal_links(1.0);
         wait_until(TIMEOUT, async || {
@@ -115,7 +108,7 @@ fn wal_that_corruption_cuts_back_to_one_voter_waits_for_the_later_voters() {
 #[test]
 fn restored_one_node_cluster_serves_without_the_operator() {
     run_scenario_with(&create_settings(1, 0, 1), async |scenario| {
-        restore_standalone_node(scenario, &copy_and_grow(scenario).await?)?;
+        restore_first_node(scenario, &copy_and_grow(scenario).await?)?;
         scenario.check_records(TOPIC, 0..10).await
     });
 }

@@ -1,0 +1,45 @@
+"""A one-node cluster with itself as `initial_nodes` serves from a disk that it distrusts."""
+
+import contextlib
+import shutil
+import subprocess
+import time
+from collections.abc import Iterator
+from pathlib import Path
+
+import pytest
+
+from support.cluster import Cluster, find_free_base_port, get_binary, start_process
+from support.waiting import wait_until
+
+
+@contextlib.contextmanager
+def run_node(directory: Path) -> Iterator[Cluster]:
+    description_path = directory / "cluster.json"
+    description_path.unlink(missing_ok=True)
+    command = [str(get_binary()), "dev", "--nodes=1", f"--data-dir={directory}"]
+    command += [f"--base-port={find_free_base_port()}", "--set=initial_shard_count=2"]
+    with start_process(command, directory.with_suffix(".log")) as process:
+        try:
+            wait_until(description_path.exists, "cluster.json")
+            yield Cluster(directory)
+        finally:
+            process.terminate()
+
+
+@pytest.mark.parametrize("change", ["copy", "chmod"])
+def test_one_node_serves_after_a_change_of_its_files(tmp_path: Path, change: str) -> None:
+    directory = tmp_path / "original"
+    with run_node(directory) as cluster:
+        cluster.run_command("topic", "create", "orders", "--partitions=1")
+        cluster.kill_nodes([1])
+    if change == "copy":
+        directory = shutil.copytree(directory, tmp_path / "copy")
+    else:
+        # Above the 2 s by which a WAL file's change time may follow its last record.
+        time.sleep(3)
+        subprocess.run(["chmod", "-R", "g+rw", directory], check=True)
+
+    with run_node(directory) as cluster:
+        assert [topic["name"] for topic in cluster.run_command("topic", "list")] == ["orders"]
+    assert "replicas will recover from peers" in (directory / "node-1.log").read_text()
