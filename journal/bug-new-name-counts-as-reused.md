@@ -6,11 +6,15 @@
 
 **Cause.** Names share 4,096 epoch bases, so nearly every log may have a predecessor. Every lower epoch but the parent's and the root's then counted as that predecessor's.
 
-**Fix.** OffsetForLeaderEpoch, and a commit without a membership, look up the log of such an epoch. A live log with another name is no predecessor.
+**Fix.** The catalog keeps a tombstone with the name's digest for each of the last 65,536 dropped logs. OffsetForLeaderEpoch, each commit and a fetch with
+`last_fetched_epoch` look up the log of such an epoch, and one with another name is no predecessor. A first fix knew only live logs, and left out members' commits, fetches and topics.
 
-**Test.** `test_position_of_a_live_grandparent_is_not_taken_for_that_of_a_dropped_fork`.
+Epochs repeat after 2^30 IDs, so two logs of one name could also have equal epochs. The catalog now skips an ID whose epoch is that of a live log or of a tombstone.
 
-**Cost.** A lookup of the fork in each such commit, and of the epoch's log; not measured.
+**Tests.** `test_position_of_a_grandparent_is_not_taken_for_that_of_a_dropped_fork`, `test_member_commits_and_reads_a_position_of_a_dropped_log_with_another_name`,
+`log_gets_no_epoch_of_a_live_log_or_of_its_predecessor_after_the_ids_wrap`.
 
-**What remains.** The epoch of a *dropped* log with another name still counts as a predecessor's, and so does any such epoch in a member's commit or in a fetch. A producer that is older than a new name can still
-start with a gap. An exact answer needs every name that was ever dropped. Forgetting old names instead would let their consumers skip records.
+**Cost.** A checkpoint key and a catalog query at protocol version 5, and that query for each such epoch; not measured.
+
+**What remains.** An epoch counts as a predecessor's if its log has no tombstone, or if it is used on a topic and the controller does not answer in 200 ms. The nodes then cannot
+tell it from a predecessor's, and accepting that would skip records. An epoch has 31 bits, so some ID must repeat that of a log without a tombstone. A producer that is older than a new name can still start with a gap.

@@ -313,8 +313,9 @@ def test_offset_inside_the_last_response_continues_only_in_inherited_records(
         assert wait_for_error_code(fetch_offset) == expected_code
 
 
-def test_position_of_a_live_grandparent_is_not_taken_for_that_of_a_dropped_fork(
-    api: HttpClient, raw: RawClient, topic: str, fork: str
+@pytest.mark.parametrize("is_grandparent_dropped", [False, True])
+def test_position_of_a_grandparent_is_not_taken_for_that_of_a_dropped_fork(
+    api: HttpClient, raw: RawClient, topic: str, fork: str, is_grandparent_dropped: bool
 ) -> None:
     api.append_values(topic, ["inherited"] * OLD_RECORD_COUNT)
     grandparent, parent, epochs = f"{fork}-grandparent", f"{fork}-parent", []
@@ -324,6 +325,8 @@ def test_position_of_a_live_grandparent_is_not_taken_for_that_of_a_dropped_fork(
         epochs.append(split_batches(records)[0].leader_epoch)
     api.fetch_json("DELETE", f"/v1/forks/{fork}")
     api.create_fork(fork, parent)
+    if is_grandparent_dropped:
+        api.fetch_json("DELETE", f"/v1/forks/{grandparent}")
     leader, coordinator = raw.connect_leader(fork), raw.connect_coordinator(fork)
 
     def find_epoch_end(epoch: int) -> int:
@@ -344,3 +347,22 @@ def test_position_of_a_live_grandparent_is_not_taken_for_that_of_a_dropped_fork(
 
     assert list(map(find_epoch_end, epochs[:2])) == [0, OLD_RECORD_COUNT]
     assert list(map(commit_position, epochs[:2])) == [ErrorCode.OFFSET_OUT_OF_RANGE, 0]
+
+
+@pytest.mark.parametrize("is_fork", [False, True])
+def test_member_commits_and_reads_a_position_of_a_dropped_log_with_another_name(
+    cluster: Cluster, api: HttpClient, raw: RawClient, old_fork: str, is_fork: bool
+) -> None:
+    records = raw.connect_leader(old_fork).fetch_partition(old_fork, 0).records
+    epoch = split_batches(records)[0].leader_epoch
+    api.fetch_json("DELETE", f"/v1/forks/{old_fork}")
+    log = ReusedName(cluster, is_fork)
+    log.create_log("old", OLD_RECORD_COUNT)
+    log.admin.delete_topic(log.name)
+    log.create_log("new", NEW_RECORD_COUNT)
+    positions = [confluent_kafka.TopicPartition(log.name, 0, 1, leader_epoch=epoch)]
+    config = {"bootstrap.servers": cluster.bootstrap_servers, "group.id": log.name}
+    with contextlib.closing(confluent_kafka.Consumer(config)) as consumer:
+        consumer.subscribe([log.name], on_assign=lambda member, _: member.assign(positions))
+        assert consumer.poll(TIMEOUT_S).offset() == 1
+        assert consumer.commit(offsets=positions, asynchronous=False)[0].error is None

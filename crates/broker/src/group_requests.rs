@@ -1,17 +1,25 @@
 //! The requests that a group's coordinator answers.
 
+use std::collections::BTreeMap;
+use std::time::Duration;
+
 use forklog_cluster::protocol::TopicKey;
 use forklog_core::compute_digest;
 use forklog_groups::LogEpoch;
 use forklog_kafka::protocol::messages;
 use forklog_kafka::protocol::protocol::Request;
 use futures::future::BoxFuture;
+use tokio::time::Instant;
 
+use crate::deadlines::finish_fork_work;
 use crate::group_caller::GroupCaller;
 use crate::lost_positions::{
     compute_client_digest, compute_reader_digest, is_epoch_of_other_name,
     withdraw_superseded_positions,
 };
+
+/// For all lookups of one OffsetCommit's epochs.
+const FOREIGN_EPOCH_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub(crate) trait GroupRequest: Request {
     /// Passes the request to this node's coordinator.
@@ -35,8 +43,8 @@ impl GroupRequest for messages::OffsetCommitRequest {
         Box::pin(async move {
             if self.generation_id_or_member_epoch < 0 {
                 adopt_reader_logs(&self, caller).await;
-                replace_foreign_epochs(&mut self, caller).await;
             }
+            replace_foreign_epochs(&mut self, caller).await;
             let coordinator = caller.broker.coordinators.select(caller.principal);
             coordinator.commit_offsets(&caller.create_context(true), self).await
         })
@@ -54,31 +62,37 @@ impl GroupRequest for messages::OffsetFetchRequest {
     }
 }
 
-/// An offset that is copied from a live log of another name counts like one from the fork's parent.
-/// If a lookup fails, the coordinator decides by the epoch alone.
+/// An offset that is copied from a log of another name counts like one from a fork's parent. If a
+/// lookup fails, the coordinator decides by the epoch alone.
 async fn replace_foreign_epochs(
     request: &mut messages::OffsetCommitRequest,
     caller: &GroupCaller<'_>,
 ) {
     let access = &caller.broker.operations.access;
+    let deadline = Instant::now() + FOREIGN_EPOCH_TIMEOUT;
     for topic in &mut request.topics {
-        let key = TopicKey::Name(caller.principal.get_stored_name(topic.name.to_string()));
-        let has_epoch = topic
-            .partitions
-            .iter()
-            .any(|entry| LogEpoch::identifies_log(entry.committed_leader_epoch));
-        if !has_epoch || access.directory.find_topic(&key).is_some() {
+        // The usual commit has the epoch of the log that its connection used last, and needs no lookup.
+        let last_log_id = caller.connection_logs.get_log_id(&request.group_id, &topic.name);
+        let may_be_foreign = |epoch| {
+            LogEpoch::identifies_log(epoch)
+                && last_log_id.is_none_or(|id| LogEpoch::decode_log_id(epoch, id) != id)
+        };
+        if !topic.partitions.iter().any(|entry| may_be_foreign(entry.committed_leader_epoch)) {
             continue;
         }
-        let Ok(target) = access.directory.look_up(key, None).await else { continue };
+        let key = TopicKey::Name(caller.principal.get_stored_name(topic.name.to_string()));
+        let lookup = finish_fork_work(deadline, access.directory.look_up(key, None));
+        let Ok(target) = lookup.await else { continue };
         let Some(log_epoch) = target.get_log_epoch(&access.cluster.map.load()) else { continue };
+        let mut replacements = BTreeMap::new();
         for epoch in topic.partitions.iter_mut().map(|entry| &mut entry.committed_leader_epoch) {
-            if log_epoch.supersedes(*epoch) {
-                match is_epoch_of_other_name(access, &target, *epoch).await {
-                    Ok(true) => *epoch = log_epoch.get_ancestor_value(),
-                    _ => break,
-                }
+            if log_epoch.supersedes(*epoch) && !replacements.contains_key(epoch) {
+                let check = is_epoch_of_other_name(access, &target, *epoch, deadline);
+                let Ok(is_foreign) = check.await else { break };
+                replacements
+                    .insert(*epoch, if is_foreign { LogEpoch::FOREIGN_VALUE } else { *epoch });
             }
+            *epoch = *replacements.get(epoch).unwrap_or(epoch);
         }
     }
 }

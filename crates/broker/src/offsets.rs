@@ -235,9 +235,13 @@ impl Client {
             if let (Some(log_epoch), Ok(confirmed)) = (log_epoch, &*log)
                 && log_epoch.supersedes(partition.leader_epoch)
             {
-                let check =
-                    is_epoch_of_other_name(&self.access, &confirmed.target, partition.leader_epoch);
-                match finish_fork_work(deadline, check).await {
+                let check = is_epoch_of_other_name(
+                    &self.access,
+                    &confirmed.target,
+                    partition.leader_epoch,
+                    deadline,
+                );
+                match check.await {
                     Ok(true) => {}
                     Ok(false) => answer = (EARLIEST, log_epoch.get_value()),
                     Err(error) => *log = Err(error),

@@ -7,7 +7,7 @@ use forklog_api::{BRANCH_SEPARATOR, BranchPage, BranchSummary, ForkMode};
 use forklog_cluster::protocol::{
     CatalogQuery, CheckNameNotReused, DescribeBranch, FindBranch, FindDroppedBranches,
     GetCopiedOffsets, GetMapVersion, GetQuotaUsage, GetStartOffsets, GetStartedPromotion,
-    GetUserVersion, GroupOffsets, HasUnfinishedStop, ListAuditEvents, ListBranches,
+    GetUserVersion, GroupOffsets, HasOtherName, HasUnfinishedStop, ListAuditEvents, ListBranches,
     ListInexactSources, ListStartedPromotions, respond_now,
 };
 use forklog_core::catalog::{BranchEntry, Catalog, ForkScope};
@@ -70,6 +70,11 @@ pub(crate) fn answer_query(catalog: &Catalog, query: CatalogQuery, now_ms: i64) 
         CatalogQuery::GetStartOffsets(request) => {
             respond_now(request, |GetStartOffsets { topic_id }| {
                 Ok(catalog.get_start_offsets(topic_id).to_vec())
+            })
+        }
+        CatalogQuery::HasOtherName(request) => {
+            respond_now(request, |HasOtherName { log_id, name }| {
+                Ok(catalog.has_other_name(log_id, &name))
             })
         }
         CatalogQuery::HasUnfinishedStop(request) => {

@@ -21,6 +21,9 @@ pub struct LogEpoch {
 }
 
 impl LogEpoch {
+    /// Stands for the epoch of a log with another name. No log has or supersedes it.
+    pub const FOREIGN_VALUE: i32 = i32::MAX;
+
     /// `may_have_predecessor` is false if the name of the log `log_id` was never used before.
     pub fn new(log_id: u64, ancestor_ids: [u64; 2], may_have_predecessor: bool) -> Self {
         let encode_id = |id| FIRST_EPOCH + (id % EPOCH_COUNT) as i32;
@@ -33,9 +36,9 @@ impl LogEpoch {
         self.value
     }
 
-    /// An epoch that a position in this log's parent has.
-    pub fn get_ancestor_value(self) -> i32 {
-        self.ancestor_values[0]
+    /// The IDs below `log_id` that have its epoch.
+    pub fn iter_colliding_ids(log_id: u64) -> impl Iterator<Item = u64> {
+        (log_id % EPOCH_COUNT..log_id).step_by(EPOCH_COUNT as usize)
     }
 
     /// The highest log ID up to `max_log_id` that has `epoch`, which identifies a log.

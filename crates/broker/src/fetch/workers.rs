@@ -1,6 +1,7 @@
 //! The parts of a fetch that may read the disk or re-encode a batch, and so run on worker threads.
 
-use std::collections::VecDeque;
+use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use forklog_admission::{ForkWork, MemoryUse};
@@ -20,6 +21,7 @@ use super::pass::{Content, Pass, count_bytes};
 use crate::client::Client;
 use crate::connection::Connection;
 use crate::deadlines::{FORK_ADMISSION_TIMEOUT, finish_fork_work};
+use crate::lost_positions::is_epoch_of_other_name;
 
 pub(super) const MAX_CONCURRENT_READS: usize = 16;
 /// A production response takes this part of the memory that is free for such responses.
@@ -68,8 +70,37 @@ impl Connection {
         )
     }
 
+    /// Whether the slot's `last_fetched_epoch` is that of an earlier log of its name. kafka-python can
+    /// fetch before it has validated its position. `results` is a cache by topic index and epoch.
+    async fn has_old_epoch(
+        &mut self,
+        slot_index: u32,
+        results: &mut BTreeMap<(usize, i32), Result<bool>>,
+    ) -> Result<bool> {
+        let slot = &self.fetch_session.slots[slot_index as usize];
+        let Ok(target) = &self.fetch_session.topics[slot.topic_index].target else {
+            return Ok(false);
+        };
+        let (access, epoch) = (&self.client.access, slot.last_fetched_epoch);
+        let log_epoch = target.get_log_epoch(&access.cluster.map.load());
+        if slot.fetch_offset <= 0 || !log_epoch.is_some_and(|log| log.supersedes(epoch)) {
+            return Ok(false);
+        }
+        let key = (slot.topic_index, epoch);
+        if let Entry::Vacant(entry) = results.entry(key) {
+            let deadline = self.client.get_fork_deadline();
+            let result = Box::pin(is_epoch_of_other_name(access, target, epoch, deadline)).await;
+            entry.insert(result.map(|is_foreign| !is_foreign));
+        }
+        results[&key].clone()
+    }
+
     /// Fails if the client may mean an earlier log of the slot's name.
-    fn build_source(&mut self, slot_index: u32) -> Result<(ShardId, Arc<LogSource>)> {
+    fn build_source(
+        &mut self,
+        slot_index: u32,
+        has_old_epoch: bool,
+    ) -> Result<(ShardId, Arc<LogSource>)> {
         let session = &self.fetch_session;
         let slot = &session.slots[slot_index as usize];
         let target = session.topics[slot.topic_index].target.as_ref().map_err(Clone::clone)?;
@@ -81,9 +112,6 @@ impl Connection {
         }
         let routes = self.client.create_routes();
         let (map, leader_version) = (&routes.map, routes.get_leader_version(shard_id));
-        // kafka-python can fetch before it has validated its position.
-        let has_old_epoch = slot.fetch_offset > 0
-            && target.get_log_epoch(map).is_some_and(|log| log.supersedes(slot.last_fetched_epoch));
         let has_old_metadata = LogEpoch::identifies_log(slot.leader_epoch)
             && slot.leader_epoch < target.get_leader_epoch(map, leader_version);
         if self.take_lost_position(slot_index, shard_id, source.log_id.owner_id)? || has_old_epoch {
@@ -106,12 +134,13 @@ impl Connection {
         slot_indexes: &[u32],
         pass: &mut Pass,
     ) -> Vec<SlotRead> {
-        let mut resolutions = Vec::new();
+        let (mut resolutions, mut epoch_results) = (Vec::new(), BTreeMap::new());
         for &slot_index in slot_indexes {
             if self.fetch_session.slots[slot_index as usize].source.is_some() {
                 continue;
             }
-            match self.build_source(slot_index) {
+            let has_old_epoch = self.has_old_epoch(slot_index, &mut epoch_results).await;
+            match has_old_epoch.and_then(|is_old| self.build_source(slot_index, is_old)) {
                 Err(error) => pass.add_failure(slot_index, error),
                 Ok((shard_id, source)) if source.prefix.is_resolved() => {
                     self.fetch_session.slots[slot_index as usize].source = Some((shard_id, source));

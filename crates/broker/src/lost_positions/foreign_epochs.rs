@@ -3,27 +3,39 @@
 
 use forklog_access::LogAccess;
 use forklog_cluster::Result;
-use forklog_cluster::protocol::TopicKey;
+use forklog_cluster::protocol::{HasOtherName, RELEASE_0_3_VERSION, TopicKey};
 use forklog_groups::LogEpoch;
 use forklog_logs::Target;
+use tokio::time::{Instant, timeout};
 
-/// Whether `epoch`, which the epoch of `target` supersedes, is that of a live log with another name.
+use crate::deadlines::{SHARED_METADATA_TIMEOUT, finish_fork_work};
+
+/// Whether `epoch`, which the epoch of `target` supersedes, is known to be that of a log with another name.
 pub(crate) async fn is_epoch_of_other_name(
     access: &LogAccess,
     target: &Target,
     epoch: i32,
+    fork_deadline: Instant,
 ) -> Result<bool> {
-    let key = TopicKey::Id(LogEpoch::decode_log_id(epoch, target.get_id()));
-    if !target.is_fork() {
-        // A topic's readers must not need the controller.
-        return Ok(access
-            .directory
-            .find_topic(&key)
-            .is_some_and(|topic| topic.name != target.get_name()));
+    let log_id = LogEpoch::decode_log_id(epoch, target.get_id());
+    let key = TopicKey::Id(log_id);
+    if let Some(topic) = access.directory.find_topic(&key) {
+        return Ok(topic.name != target.get_name());
     }
-    match access.directory.look_up(key, None).await {
-        Ok(other) => Ok(other.get_name() != target.get_name()),
-        Err(error) if error.is_not_found() => Ok(false),
-        Err(error) => Err(error),
+    let has_tombstones = access.cluster.map.load().protocol_version >= RELEASE_0_3_VERSION;
+    let query =
+        access.cluster.query_catalog(HasOtherName { log_id, name: target.get_name().into() });
+    match (target.is_fork(), has_tombstones) {
+        (true, true) => finish_fork_work(fork_deadline, query).await,
+        (true, false) => {
+            match finish_fork_work(fork_deadline, access.directory.look_up(key, None)).await {
+                Ok(other) => Ok(other.get_name() != target.get_name()),
+                Err(error) if error.is_not_found() => Ok(false),
+                Err(error) => Err(error),
+            }
+        }
+        // A topic's readers must not need the controller.
+        (false, true) => Ok(matches!(timeout(SHARED_METADATA_TIMEOUT, query).await, Ok(Ok(true)))),
+        (false, false) => Ok(false),
     }
 }

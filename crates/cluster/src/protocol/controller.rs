@@ -115,6 +115,9 @@ define_requests! {
         GetStartedPromotion { fork_id: TopicId } -> Option<StartedPromotion>;
         /// Those of the live and the dropped forks named `fork_name`.
         ListStartedPromotions { fork_name: String } -> Vec<StartedPromotion>;
+        /// Whether the live or dropped log `log_id` is known to have another name than `name`. Since
+        /// protocol version 5.
+        HasOtherName { log_id: TopicId, name: String } -> bool;
         /// The committed start of each partition. Since protocol version 5.
         GetStartOffsets { topic_id: TopicId } -> Vec<i64>;
         /// Whether one of the forks is stopped, but not yet in all shards. Since protocol version 5.

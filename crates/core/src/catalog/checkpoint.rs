@@ -36,6 +36,8 @@ pub(super) enum Key {
     AuditShares,
     /// By fork. Since protocol version 5.
     Promotion(TopicId),
+    /// Since protocol version 5.
+    Tombstone(TopicId),
 }
 
 fn encode_fork(descriptor: &ForkDescriptor) -> Bytes {
@@ -58,6 +60,7 @@ impl Catalog {
                 Key::RequestHistory(key) => self.request_history.get_entry(*key).map(encode),
                 Key::Stops => Some(encode(&self.stops)),
                 Key::Promotion(id) => self.get_started_promotion(*id).map(encode),
+                Key::Tombstone(id) => self.tombstones.get_entry(*id).map(encode),
                 Key::Map => Some(encode(&self.map)),
                 Key::StartOffsets(topic_id) => self.start_offsets.get(topic_id).map(encode),
                 Key::EpochFloor(bucket) => self.epoch_floors.get(bucket).map(encode),
@@ -98,6 +101,7 @@ impl Catalog {
                 Key::AuditShares => catalog.audit_shares = decode(&value)?,
                 Key::Stops => catalog.stops = decode(&value)?,
                 Key::Promotion(_) => catalog.insert_promotion(decode(&value)?),
+                Key::Tombstone(id) => catalog.tombstones.insert_entry(id, decode(&value)?),
                 Key::Map => catalog.map = decode(&value)?,
                 Key::StartOffsets(topic_id) => {
                     drop(catalog.start_offsets.insert(topic_id, decode(&value)?))

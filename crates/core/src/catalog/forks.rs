@@ -336,6 +336,7 @@ impl Catalog {
         if let Some(branch) = descriptor.branch_id.and_then(|id| self.branches.get_mut(&id)) {
             branch.fork_ids.remove(&fork_id);
         }
+        self.record_tombstone(fork_id, &descriptor.name);
         self.raise_epoch_floor(
             &descriptor.name,
             descriptor.placement.root_id,

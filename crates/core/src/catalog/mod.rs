@@ -21,6 +21,7 @@ mod request_history;
 mod requests;
 mod rewind;
 mod stops;
+mod tombstones;
 mod topic_config;
 mod usage;
 mod users;
@@ -98,6 +99,7 @@ pub struct Catalog {
     /// The names of the topics that were deleted last, each with the index of its deletion. Their
     /// clients may still be running.
     reserved_names: BTreeMap<String, u64>,
+    tombstones: tombstones::Tombstones,
     applied_requests: requests::AppliedRequests,
     request_history: request_history::RequestHistory,
     promotions: promotions::StartedPromotions,
@@ -279,6 +281,9 @@ impl Catalog {
 
     fn allocate_id(&mut self) -> TopicId {
         self.counters.last_id += 1;
+        while self.is_epoch_in_use(self.counters.last_id) {
+            self.counters.last_id += 1;
+        }
         self.counters.last_id
     }
 
@@ -394,6 +399,7 @@ impl Catalog {
         };
         let topic = self.get_map_mut().deleted_topics.remove(index);
         self.raise_epoch_floor(&topic.name, topic_id, topic.epoch_base);
+        self.record_tombstone(topic_id, &topic.name);
         self.start_offsets.remove(&topic_id);
         self.dirty_keys.insert(Key::StartOffsets(topic_id));
         self.release_index = self.counters.index;

@@ -179,3 +179,31 @@ fn leader_epochs_rise_across_name_reuse_and_continue_the_parent() {
         cluster.finish_topic_deletion(topic_id);
     }
 }
+
+#[test]
+fn log_gets_no_epoch_of_a_live_log_or_of_its_predecessor_after_the_ids_wrap() {
+    const EPOCH_COUNT: u64 = 1 << 30;
+    let mut cluster = Cluster::new();
+    cluster.commit(CatalogCommand::RaiseProtocolVersion { version: 5 }).unwrap();
+    let topic_id = cluster.create_topic("orders", 1);
+    let old_id = cluster.commit_fork(describe_fork("reused", topic_id, &[])).unwrap();
+    let skip_ids = |cluster: &mut Cluster, lost_count| {
+        let (last_id, map) = (cluster.catalog.get_last_id(), cluster.catalog.get_map().clone());
+        let seen_index = cluster.catalog.get_index() + 1 + lost_count;
+        cluster.commit(CatalogCommand::SkipLostEntries { seen_index, map }).unwrap();
+        cluster.catalog.get_last_id() - last_id
+    };
+    let margin = skip_ids(&mut Cluster::new(), 0);
+    skip_ids(&mut cluster, EPOCH_COUNT - old_id - margin);
+    assert_eq!(cluster.catalog.get_last_id(), EPOCH_COUNT);
+    cluster.drop_name("reused");
+    cluster.restart_catalog();
+    for name in ["other", "reused"] {
+        let new_id = cluster.commit_fork(describe_fork(name, topic_id, &[])).unwrap();
+        assert!(
+            ![topic_id, old_id].contains(&(new_id % EPOCH_COUNT)),
+            "{name} has the ID {new_id}"
+        );
+        assert_eq!(cluster.catalog.has_other_name(old_id, name), name == "other");
+    }
+}

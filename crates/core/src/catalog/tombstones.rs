@@ -1,0 +1,76 @@
+//! The names of the logs that were dropped last. They tell the epoch of an earlier log of a name from
+//! the epoch of an unrelated log.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use forklog_kafka::LogEpoch;
+use serde::{Deserialize, Serialize};
+
+use super::Catalog;
+use super::checkpoint::Key;
+use crate::{TopicId, compute_digest};
+
+/// The protocol version since which drops leave tombstones, and ID allocation avoids equal epochs.
+const TOMBSTONE_VERSION: u32 = 5;
+const MAX_TOMBSTONE_COUNT: usize = 65_536;
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct Tombstone {
+    drop_index: u64,
+    name_digest: [u8; 8],
+}
+
+#[derive(Default)]
+pub(super) struct Tombstones {
+    entries: BTreeMap<TopicId, Tombstone>,
+    /// (drop index, log)
+    eviction_queue: BTreeSet<(u64, TopicId)>,
+}
+
+impl Tombstones {
+    pub fn get_entry(&self, log_id: TopicId) -> Option<&Tombstone> {
+        self.entries.get(&log_id)
+    }
+
+    pub fn insert_entry(&mut self, log_id: TopicId, tombstone: Tombstone) {
+        self.eviction_queue.insert((tombstone.drop_index, log_id));
+        self.entries.insert(log_id, tombstone);
+    }
+}
+
+impl Catalog {
+    pub(super) fn record_tombstone(&mut self, log_id: TopicId, name: &str) {
+        if self.map.protocol_version < TOMBSTONE_VERSION {
+            return;
+        }
+        let (drop_index, name_digest) = (self.counters.index, compute_digest(&name));
+        self.tombstones.insert_entry(log_id, Tombstone { drop_index, name_digest });
+        self.dirty_keys.insert(Key::Tombstone(log_id));
+        if self.tombstones.eviction_queue.len() > MAX_TOMBSTONE_COUNT
+            && let Some((_, evicted_id)) = self.tombstones.eviction_queue.pop_first()
+        {
+            self.tombstones.entries.remove(&evicted_id);
+            self.dirty_keys.insert(Key::Tombstone(evicted_id));
+        }
+    }
+
+    fn find_name_digest(&self, log_id: TopicId) -> Option<[u8; 8]> {
+        let mut deleted_topics = self.map.deleted_topics.iter();
+        let topic = (self.map.get_topic_by_id(log_id))
+            .or_else(|| deleted_topics.find(|topic| topic.placement.root_id == log_id));
+        let name = (topic.map(|topic| &topic.name))
+            .or_else(|| Some(&self.forks.get(&log_id)?.descriptor.name));
+        name.map(compute_digest).or_else(|| Some(self.tombstones.get_entry(log_id)?.name_digest))
+    }
+
+    /// Whether the live or dropped log `log_id` is known to have another name than `name`.
+    pub fn has_other_name(&self, log_id: TopicId, name: &str) -> bool {
+        self.find_name_digest(log_id).is_some_and(|digest| digest != compute_digest(&name))
+    }
+
+    /// Whether an earlier log that is live or has a tombstone has the same epoch as `log_id`.
+    pub(super) fn is_epoch_in_use(&self, log_id: TopicId) -> bool {
+        self.map.protocol_version >= TOMBSTONE_VERSION
+            && LogEpoch::iter_colliding_ids(log_id).any(|id| self.find_name_digest(id).is_some())
+    }
+}
