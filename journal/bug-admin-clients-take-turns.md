@@ -1,15 +1,22 @@
-# Admin clients that take turns get NOT_CONTROLLER
+# Two admin clients that change one topic in turn are refused
 
-**Found by** the independent check of all features. **Not fixed.**
+**Found by** the independent test of the fixes for late requests. Release 0.2 has it too: `admin_clients_take_turns` got 3 refusals in 8 changes on `5e3eb1c`.
 
-**Symptom.** Two long-lived librdkafka admin clients that alternately change one config, or delete one recreated name, are refused for most changes.
+**Cause.** The [guard](late-requests.md) refuses a change if another connection has made one since this connection's last response, and librdkafka does not repeat it.
 
-**Cause.** The catalog refuses a request if another connection has changed its target since its own connection's last response.
+**Why it stays.** In both of these runs, client A gets a response at 0 s, client B sets `retention.ms` at 3 s, and A's request to lower it arrives at 4 s:
 
-**Why it stays.** In both of these histories, client A gets a response at 0 s, client B creates the topic again at 3 s, and A's deletion arrives at 4 s:
+1. A sent it at 4 s, and waits.
+2. A sent it at 0.1 s with a timeout of 1 s. The link delayed it, and B raised the retention after A had reported the timeout.
 
-1. A sent it at 4 s, and means the new topic.
-2. A sent it at 0.1 s, and timed out at 2 s. Running it destroys the new topic's acknowledged records.
+The node receives the same bytes at the same times. The request has no send time, deadline or expected value, and librdkafka keeps its connection after that timeout
+(`test_deletion_that_timed_out_spares_the_recreated_topic` uses it afterwards). Executing it in the second run undoes B's change and deletes acknowledged records.
+So both get the retriable error, whose message says to send the request again.
 
-The node receives the same bytes at the same times, so accepting the first accepts the second. Looking for a closed connection, as the group coordinator does, cannot replace the refusal:
-librdkafka keeps its connection after the timeout (`pytest::test_deletion_that_timed_out_spares_the_recreated_topic`). It reports the refusal instead of repeating the request, so the application must repeat it.
+| Alternative, not built | Defect |
+| --- | --- |
+| Execute it unless the connection has closed | It executes the second run. |
+| Execute it if the last response is recent | Clients that take turns after minutes are still refused, and a short timeout is unprotected. |
+| Close idle connections when another makes a change | A node cannot tell an idle admin client from an idle producer, and any request that crosses the close fails, also one for another topic. |
+
+DescribeConfigs on the same connection just before the change avoids the refusal.

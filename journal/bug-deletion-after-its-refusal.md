@@ -18,3 +18,20 @@ Otherwise a caller that repeats at once could write to the closing connection.
 - **A late request behind one that was not refused.** A node sees Metadata, its response, and then DeleteTopics, whether both were sent before the name was reused or after it.
   Refusing on every connection that is older than the reuse would separate them. It would also fail the deletions of every long-lived admin client of librdkafka, which does not retry, without any fault.
 - **An append whose retry another node refused.** The shard would have to keep the refusals; not built.
+
+## A late request behind an answered one
+
+**Fix.** DeleteTopics by name, DeleteRecords, CreatePartitions and changes of configs are also refused if another client has reused the name since the connection's handshake, whatever responses followed.
+A client is a principal, client ID and host, and 16 bits of its digest are part of each of its connection IDs. Java's and kafka-python's admin clients do not pipeline, and a request with an ID
+is answered from its retry's outcome, so those keep the earlier rule.
+
+**Tests.** `test_deletion_behind_an_answered_request_spares_the_recreated_topic` and `test_administrator_reuses_its_own_name_without_any_refusal`.
+
+**Cost.** One retriable error for a connection that is older than the reuse, also if it was not idle. One more query of the controller if the target is newer than the connection; not measured. It needs protocol version 5.
+
+**A failed attempt.** The first version also counted the client's own reuse. A single librdkafka client could then not delete and create one name repeatedly. Exempting only the connection that made the reuse is not enough:
+each node names itself as the controller, so the client's next request can take any of its connections.
+
+**What remains.** The client creates the name on connection 2, and connection 1 then carries Metadata, its response, and DeleteTopics. The node sees the same bytes at the same times whether the
+client sent them after the creation, which is that plain use, or before it. Refusing fails a lone client that has no fault and no rival. Appends, commits and changes without a reuse
+still count any response as proof of a recent request.

@@ -80,16 +80,24 @@ def test_deletion_that_timed_out_spares_the_recreated_topic(
         return response
 
     with run_proxy(
-        cluster, lambda request, forward: forward(request), delay_deletion, observe_response
+        cluster,
+        lambda request, forward: forward(request),
+        delay_deletion,
+        observe_response,
+        is_pipelined=True,
     ) as address:
         admin = ConfluentClient(address).admin
-        admin.list_topics(timeout=TIMEOUT_S)
+        controller_id = admin.list_topics(timeout=TIMEOUT_S).controller_id
         with pytest.raises(confluent_kafka.KafkaException):
             admin.delete_topics([topic], request_timeout=1)[topic].result()
         confluent.delete_topic(topic)
         confluent.create_topic(topic)
         api.append_values(topic, ["acknowledged"])
+        resource = confluent_kafka.admin.ConfigResource("broker", str(controller_id))
+        description = admin.describe_configs([resource])[resource]
         is_link_restored.set()
+        # The refusal fails no other request of its connection.
+        description.result(TIMEOUT_S)
         assert is_answered.wait(TIMEOUT_S)
     assert api.read_values(topic) == ["acknowledged"]
 
@@ -172,12 +180,17 @@ def open_idle_http_connection(node: Node) -> http.client.HTTPConnection:
     return connection
 
 
+@pytest.mark.parametrize("has_topic_traffic", [False, True])
 def test_late_append_without_acks_does_not_reach_a_newer_fork(
-    api: HttpClient, raw: RawClient, topic: str, fork: str
+    api: HttpClient, raw: RawClient, topic: str, fork: str, has_topic_traffic: bool
 ) -> None:
     api.create_fork(fork, topic)
     connection, producer_ids = raw.connect_leader(fork), [raw.allocate_producer_id() for _ in "ab"]
-    api.append_values(topic, ["kept"])
+    if has_topic_traffic:
+        batch = build_batch([b"kept"], producer_ids[0])
+        assert connection.produce_batch(topic, batch).error_code == 0
+    else:
+        api.append_values(topic, ["kept"])
     api.fetch_json("DELETE", f"/v1/forks/{fork}")
     api.create_fork(fork, topic)
     for producer_id in producer_ids:
@@ -190,26 +203,78 @@ def test_late_append_without_acks_does_not_reach_a_newer_fork(
     wait_until(lambda: api.read_values(fork) == ["kept", "new"], "the new connection's append")
 
 
+@pytest.mark.parametrize("clock_lead_ms", [0, 30_000])
 def test_late_append_without_acks_to_a_fork_keeps_the_connection_of_a_topic(
-    api: HttpClient, raw: RawClient, topic: str, fork: str
+    api: HttpClient, raw: RawClient, topic: str, fork: str, clock_lead_ms: int
 ) -> None:
+    def read_clock_ms() -> int:
+        return time.time_ns() // 1_000_000 + clock_lead_ms
+
     api.create_fork(fork, topic)
     connection, producer_id = raw.connect_leader(fork), raw.allocate_producer_id()
-    assert connection.produce_batch(topic, build_batch([b"kept"], producer_id)).error_code == 0
-    send_time_ms = time.time_ns() // 1_000_000 - 100
+    start_time_ms = read_clock_ms()
+    batch = build_batch([b"kept"], producer_id, timestamps=[start_time_ms])
+    connection.send_requests(build_produce(topic, batch, acks=0))
+    wait_until(lambda: api.read_values(topic) == ["kept"], "the topic's append")
+    # The node underestimates a clock's lead by the delay of the first append.
+    send_time_ms = (start_time_ms if clock_lead_ms else read_clock_ms()) - 100
     api.fetch_json("DELETE", f"/v1/forks/{fork}")
     api.create_fork(fork, topic)
 
-    def append_to_fork(value: bytes, timestamps: list[int] | None = None) -> list[str]:
+    def append_to_fork(value: bytes, timestamp: int | None = None) -> list[str]:
+        timestamps = [timestamp or read_clock_ms()]
         batch = build_batch([value], raw.allocate_producer_id(), timestamps=timestamps)
         connection.send_requests(build_produce(fork, batch, acks=0))
         return api.read_values(fork)[1:]
 
     append_to_fork(b"late")
     time.sleep(1.3)
-    append_to_fork(b"later", [send_time_ms])
+    append_to_fork(b"later", send_time_ms)
     assert set(wait_until(lambda: append_to_fork(b"new"), "an append", interval_s=0.3)) == {"new"}
     assert connection.produce_batch(topic, build_batch([b"next"], producer_id, 1)).error_code == 0
+
+
+def test_deletion_behind_an_answered_request_spares_the_recreated_topic(
+    cluster: Cluster, confluent: ConfluentClient, api: HttpClient, topic: str
+) -> None:
+    with contextlib.closing(Connection(cluster.get_node().kafka_address)) as connection:
+        connection.call(build_metadata(topic))
+        confluent.delete_topic(topic)
+        confluent.create_topic(topic)
+        api.append_values(topic, ["acknowledged"])
+        connection.call(build_metadata(topic))
+        time.sleep(0.3)
+        request = DeleteTopicsRequest(version=3, topic_names=[topic], timeout_ms=5000)
+        assert is_retriable(connection.call(request).responses[0].error_code)
+    assert api.read_values(topic) == ["acknowledged"]
+
+
+def test_administrator_reuses_its_own_name_without_any_refusal(
+    confluent: ConfluentClient, topic: str
+) -> None:
+    # It connects to every node, and each names itself as the controller.
+    confluent.admin.list_consumer_groups().result(TIMEOUT_S)
+    for _ in range(10):
+        confluent.delete_topic(topic)
+        confluent.create_topic(topic)
+        confluent.admin.list_topics(timeout=TIMEOUT_S)
+
+
+def test_requests_behind_a_refused_one_are_answered(
+    cluster: Cluster, confluent: ConfluentClient, topic: str
+) -> None:
+    names = [topic, f"{topic}-other"]
+    confluent.create_topic(names[1])
+    deletions = [DeleteTopicsRequest(version=3, topic_names=[n], timeout_ms=5000) for n in names]
+    with contextlib.closing(Connection(cluster.get_node().kafka_address)) as connection:
+        connection.call(build_metadata(topic))
+        confluent.delete_topic(topic)
+        confluent.create_topic(topic)
+        connection.send_requests(deletions[0], build_metadata(topic), deletions[1])
+        assert is_retriable(connection.receive_response().responses[0].error_code)
+        assert connection.receive_response().topics[0].error_code == 0
+        assert connection.receive_response().responses[0].error_code == 0
+        assert connection.receive_frame() is None
 
 
 def test_deletion_that_arrives_after_a_refusal_spares_the_recreated_topic(

@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
 """A client pipelines Metadata and DeleteTopics for an old topic. The link delays both until the
-name is reused, and the deletion until after the Metadata response. It deletes the new topic. The
-script delays the requests by opening the connection first and writing them later.
+same client has reused the name on another connection, and the deletion until after the Metadata
+response. It deletes the new topic. The script delays the requests by opening the connection first
+and writing them later.
 
 --control: no Metadata request precedes the deletion.
 """
@@ -19,7 +20,8 @@ def run_test(cluster, is_control):
     connection.init_producer()
     time.sleep(0.5)
     cluster.run_json("topic", "drop", "pipelined")
-    cluster.create_topic("pipelined", 1)
+    result = cluster.open_kafka(1).create_topic("pipelined", 1, {})
+    assert result["error"] == 0, result
     cluster.append_records("pipelined", 0, ["new"])
     time.sleep(0.5)
 

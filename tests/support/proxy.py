@@ -2,6 +2,7 @@
 
 import contextlib
 import queue
+import socket
 import socketserver
 import threading
 from collections.abc import Callable, Iterator
@@ -36,32 +37,48 @@ def run_proxy(
     handle_produce: Callable[[bytes, Forward], bytes],
     on_request: Callable[[bytes], None],
     change_response: Callable[[bytes], bytes] = bytes,
+    is_pipelined: bool = False,
 ) -> Iterator[str]:
-    """Yields a bootstrap address. `on_request` runs even while an earlier request is handled."""
+    """Yields a bootstrap address. `on_request` runs even while an earlier request is handled.
+
+    With `is_pipelined`, no request waits for a response, and `handle_produce` is unused.
+    """
     node_ports: dict[int, int] = {}
 
     class Handler(socketserver.StreamRequestHandler):
-        def read_requests(self, requests: queue.SimpleQueue[bytes]) -> None:
+        def read_requests(self, deliver_request: Callable[[bytes], None]) -> None:
             with contextlib.suppress(OSError, ValueError):
                 while request := self.rfile.read(int.from_bytes(self.rfile.read(4), "big")):
                     on_request(request)
-                    requests.put(request)
-            requests.put(b"")
+                    deliver_request(request)
+            with contextlib.suppress(OSError):
+                deliver_request(b"")
 
         def handle(self) -> None:
             node = Connection(f"{HOST}:{node_ports[self.request.getsockname()[1]]}")
 
             def forward_request(request: bytes) -> bytes:
                 node.socket.sendall(add_length(request))
-                response = node.receive_frame() or b""
+                return rewrite_response(node.receive_frame() or b"")
+
+            def send_request(request: bytes) -> None:
+                if request:
+                    node.socket.sendall(add_length(request))
+                else:
+                    node.socket.shutdown(socket.SHUT_WR)
+
+            def rewrite_response(response: bytes) -> bytes:
                 for port, node_port in node_ports.items():
                     response = response.replace(encode_endpoint(node_port), encode_endpoint(port))
                 return change_response(response)
 
             requests: queue.SimpleQueue[bytes] = queue.SimpleQueue()
-            threading.Thread(target=self.read_requests, args=[requests], daemon=True).start()
+            deliver_request = send_request if is_pipelined else requests.put
+            threading.Thread(target=self.read_requests, args=[deliver_request], daemon=True).start()
             with contextlib.closing(node), contextlib.suppress(OSError):
-                while request := requests.get():
+                while is_pipelined and (response := node.receive_frame()):
+                    self.wfile.write(add_length(rewrite_response(response)))
+                while not is_pipelined and (request := requests.get()):
                     if int.from_bytes(request[:2], "big") == ProduceRequest.API_KEY:
                         self.wfile.write(add_length(handle_produce(request, forward_request)))
                     else:

@@ -110,7 +110,10 @@ impl Client {
 
     /// Call it for each target that a request changes by name.
     pub async fn check_name_not_reused(&self, target: &Target) -> Result<()> {
-        let check = self.access.guards.check_name_not_reused(&self.principal, target);
+        let check = async {
+            self.access.guards.check_name_not_reused(&self.principal, target).await?;
+            self.access.guards.check_pipelined_change(&self.principal, target).await
+        };
         if target.is_fork() {
             Box::pin(finish_fork_work(self.get_fork_deadline(), check)).await
         } else {
@@ -134,6 +137,11 @@ impl Client {
             }
         }
         result
+    }
+
+    /// The admin clients of Java and kafka-python wait for each response before the next request.
+    pub fn may_pipeline_changes(&self) -> bool {
+        !self.is_java_or_kafka_python && self.late_refusal_flag.is_some()
     }
 
     /// Whether the connection ends after the responses that are due.

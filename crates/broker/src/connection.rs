@@ -23,6 +23,7 @@ use futures::stream::FuturesOrdered;
 use tokio::time::Instant;
 
 use crate::client::Client;
+use crate::lost_positions::compute_client_digest;
 use crate::session::{FetchSession, ProduceOutcome, ProduceState};
 use crate::versions::is_supported;
 
@@ -49,6 +50,10 @@ pub(crate) struct Connection {
     pub has_own_password_reset: Arc<AtomicBool>,
     /// When the node shut down its own direction, after a late request or a refusal with `acks=0`.
     pub shutdown_time: Option<Instant>,
+    /// See [`Self::is_draining`].
+    pub drain_deadline: Option<Instant>,
+    /// No request after the handshake was sent before it.
+    pub handshake_time: Option<CatalogTime>,
     /// The memory that `output` holds.
     pub response_permit: Option<MemoryPermit>,
     /// What its fetches have asked for since one last reached the end of all its partitions.
@@ -98,6 +103,8 @@ impl Connection {
             produce_state: ProduceState::default(),
             has_own_password_reset: Arc::default(),
             shutdown_time: None,
+            drain_deadline: None,
+            handshake_time: None,
             response_permit: None,
             replayed_bytes: 0,
             unread_bytes: 0,
@@ -127,6 +134,15 @@ impl Connection {
             .take_if(|permit| permit.memory_use.get_class() == TrafficClass::Production);
     }
 
+    pub(crate) fn record_handshake(&mut self) {
+        let Client { principal, client_id, remote_address, .. } = &mut self.client;
+        self.origin_tracker.set_client(compute_client_digest(principal, client_id, remote_address));
+        let origin = self.origin_tracker.get_catalog_origin();
+        // The first request can be decoded already.
+        principal.attempt.origin = Some(origin);
+        self.handshake_time = Some(origin.min_send_time);
+    }
+
     pub(crate) fn decode_frame(
         &mut self,
         frame: Option<Bytes>,
@@ -135,7 +151,16 @@ impl Connection {
         let header = decode_request_header(&mut frame).map_err(create_protocol_error)?;
         self.client.set_client_id(header.client_id.as_deref().unwrap_or_default());
         self.client.principal.attempt.origin = Some(self.origin_tracker.get_catalog_origin());
+        self.client.principal.attempt.handshake_time = self
+            .handshake_time
+            .filter(|_| is_log_administration(&header) && self.client.may_pipeline_changes());
         Ok((header, frame))
+    }
+
+    /// Between a late request and the shutdown, the node serves requests but holds their responses.
+    /// The client's callers then all wait, so the shutdown finds none of their requests unanswered.
+    pub(crate) fn is_draining(&self) -> bool {
+        self.shutdown_time.is_none() && self.client.has_late_refusal()
     }
 
     pub fn push_request(&mut self, key: ApiKey, size: usize, outcome: BoxFuture<'static, Outcome>) {
@@ -173,6 +198,19 @@ impl Connection {
         }
         Ok(())
     }
+}
+
+/// Whether the request alters or deletes a log, so that its refusal as late ends the connection.
+fn is_log_administration(header: &RequestHeader) -> bool {
+    use ApiKey::*;
+    matches!(
+        ApiKey::try_from(header.request_api_key),
+        Ok(DeleteTopics
+            | DeleteRecords
+            | AlterConfigs
+            | IncrementalAlterConfigs
+            | CreatePartitions)
+    )
 }
 
 pub(crate) fn check_version(key: ApiKey, version: i16) -> io::Result<()> {

@@ -43,6 +43,10 @@ impl Connection {
         window: WindowMonitor,
         class: TrafficClass,
     ) -> io::Result<()> {
+        if self.is_draining() {
+            (self.call_permit, self.replay_turn) = (None, None);
+            return Ok(());
+        }
         if self.client.has_late_refusal() {
             // A client that sees the response before the shutdown can lose its retry.
             window.cork_socket();

@@ -2,6 +2,7 @@
 
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use forklog_access::ConnectionSlot;
@@ -14,7 +15,7 @@ use forklog_kafka::protocol::messages::{ApiKey, RequestHeader};
 use forklog_kafka::wire::OutputBuffer;
 use futures::StreamExt;
 use tokio::io::{AsyncWrite, AsyncWriteExt};
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::broker::Broker;
 use crate::client::Client;
@@ -27,6 +28,10 @@ const MAX_PIPELINED_REQUESTS: usize = 1024;
 const MAX_OVERLAPPING_LOOKUP_SIZE: usize = 320;
 const MAX_PIPELINED_BYTES: usize = 16 << 20;
 const MAX_BUFFERED_OUTPUT: usize = 64 << 10;
+/// After a late request, the connection ends once it has had no request in progress for this long.
+const DRAIN_IDLE_TIMEOUT: Duration = Duration::from_millis(250);
+/// It also ends after this long, since a client can send requests without waiting for any.
+const MAX_DRAIN_DURATION: Duration = Duration::from_secs(1);
 
 impl Broker {
     pub fn serve_client(
@@ -63,7 +68,10 @@ impl Broker {
 impl Connection {
     pub async fn start(mut self, stream: Box<dyn Stream>, slot: ConnectionSlot) {
         match Box::pin(self.perform_handshake(stream, slot)).await {
-            Ok(stream) => self.move_to_pool(stream),
+            Ok(stream) => {
+                self.record_handshake();
+                self.move_to_pool(stream);
+            }
             Err(error) => self.log_end(&error),
         }
     }
@@ -92,8 +100,17 @@ impl Connection {
         tracing::debug!(client_id = &*self.client.client_id, self.client.remote_address, %error, "a connection ended");
     }
 
-    fn is_shutdown_due(&self) -> bool {
-        self.shutdown_time.is_none() && self.client.has_late_refusal()
+    /// Draining ends early if it would hold reserved memory, or delay the responses by a long poll.
+    fn is_shutdown_due(&mut self) -> bool {
+        if !self.is_draining() {
+            return false;
+        }
+        let now = Instant::now();
+        *self.drain_deadline.get_or_insert(now + MAX_DRAIN_DURATION) <= now
+            || self.output.len() >= MAX_BUFFERED_OUTPUT
+            || self.request_permit.is_some()
+            || self.response_permit.is_some()
+            || self.next_request.as_ref().is_some_and(|(header, _)| is_long_poll(header))
     }
 
     fn accept_frame(&mut self, frame: Option<Bytes>) -> io::Result<()> {
@@ -116,8 +133,8 @@ impl Connection {
         loop {
             if self.is_shutdown_due() {
                 self.drain_pipeline().await?;
-                self.write_response(&mut writer, window, class).await?;
                 self.shutdown_time = Some(Instant::now());
+                self.write_response(&mut writer, window, class).await?;
             }
             if self.shutdown_time.is_some() {
                 if !std::mem::replace(&mut is_shut_down, true) {
@@ -215,11 +232,12 @@ impl Connection {
             if self.client.get_class() != class {
                 continue;
             }
+            let is_draining = self.is_draining();
             tokio::select! {
                 biased;
                 // Polling an empty pipeline costs each fetch a cache miss.
                 Some(outcome) = self.pipeline.next(), if !self.pipeline.is_empty() => self.finish_request(outcome)?,
-                result = self.output.write_to(&mut writer), if !self.output.is_empty() => result?,
+                result = self.output.write_to(&mut writer), if !self.output.is_empty() && !is_draining => result?,
                 frame = self.client.read_frame(&mut self.frames, &mut self.origin_tracker, &mut self.request_permit, &mut reader), if may_read => {
                     if let Err(error) = frame.and_then(|frame| self.accept_frame(frame)) {
                         self.request_permit = None;
@@ -230,6 +248,9 @@ impl Connection {
                     }
                 }
                 Some(log_id) = self.fetch_session.wait_for_lost_log() => self.announce_lost_log(log_id),
+                () = async { Box::pin(sleep(DRAIN_IDLE_TIMEOUT)).await }, if is_draining && self.pipeline.is_empty() => {
+                    self.drain_deadline = Some(Instant::now());
+                }
             }
         }
     }

@@ -58,7 +58,9 @@ async fn resolve_managed_target(
     };
     let resolve = || access.names.resolve(principal, key.clone(), Permission::Manage);
     let result = access.confirmer.run_on_confirmed_map(principal, dependence, resolve).await;
-    access.guards.commit_refusal(principal, TrafficClass::Fork, name, result).await
+    let target = access.guards.commit_refusal(principal, TrafficClass::Fork, name, result).await?;
+    access.guards.check_pipelined_change(principal, &target).await?;
+    Ok(target)
 }
 
 fn check_config_version(access: &LogAccess, config: &TopicConfig) -> Result<()> {

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use forklog_api::{AdminError, AdminErrorKind};
-use forklog_cluster::protocol::{CheckNameNotReused, RELEASE_0_2_VERSION};
+use forklog_cluster::protocol::{CheckNameNotReused, RELEASE_0_2_VERSION, RELEASE_0_3_VERSION};
 use forklog_cluster::{Cluster, RequestError, Result, TrafficClass, commit_command};
 use forklog_core::TopicId;
 use forklog_core::catalog::{
@@ -97,7 +97,46 @@ impl RequestGuards {
         principal: &Principal,
         target: &Target,
     ) -> Result<()> {
-        let is_target_newer = |RequestOrigin { min_send_time, .. }: &RequestOrigin| match target {
+        match principal.attempt.origin.filter(|origin| self.is_target_newer(target, origin)) {
+            Some(origin) if self.guards_requests() => {
+                let class = principal.get_class(target);
+                let time_limit = (class == TrafficClass::Production).then_some(TOPIC_CHECK_TIMEOUT);
+                Box::pin(self.query_name_reuse(class, origin, target, time_limit)).await
+            }
+            Some(_) if self.has_peer_with_newer_map() => {
+                Err(RequestError::not_leader("this node's cluster map is outdated; retry"))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Fails if another client has reused the name of `target` since `attempt.handshake_time`. The
+    /// connection's later responses do not show that a pipelined request was sent after them.
+    pub async fn check_pipelined_change(
+        &self,
+        principal: &Principal,
+        target: &Target,
+    ) -> Result<()> {
+        let origin = (principal.attempt.origin.zip(principal.attempt.handshake_time))
+            // The catalog answers a request with an ID from the outcome of its retry.
+            .filter(|_| principal.attempt.digest.is_none())
+            .map(|(origin, handshake_time)| origin.to_client_origin(handshake_time));
+        match origin.filter(|origin| self.is_target_newer(target, origin)) {
+            // An earlier controller would count the client's own creations against it.
+            Some(origin) if self.cluster.map.load().protocol_version >= RELEASE_0_3_VERSION => {
+                Box::pin(self.query_name_reuse(principal.get_class(target), origin, target, None))
+                    .await
+            }
+            _ => Ok(()),
+        }
+    }
+
+    fn is_target_newer(
+        &self,
+        target: &Target,
+        RequestOrigin { min_send_time, .. }: &RequestOrigin,
+    ) -> bool {
+        match target {
             // Reusing a name raises its epoch base.
             Target::Topic(topic) => {
                 topic.epoch_base > 0
@@ -108,15 +147,6 @@ impl RequestGuards {
                 descriptor.epoch_base > 0
                     && descriptor.created_at_ms >= min_send_time.time_us / 1000
             }
-        };
-        match principal.attempt.origin.filter(is_target_newer) {
-            Some(origin) if self.guards_requests() => {
-                Box::pin(self.query_name_reuse(principal.get_class(target), origin, target)).await
-            }
-            Some(_) if self.has_peer_with_newer_map() => {
-                Err(RequestError::not_leader("this node's cluster map is outdated; retry"))
-            }
-            _ => Ok(()),
         }
     }
 
@@ -137,12 +167,13 @@ impl RequestGuards {
         class: TrafficClass,
         origin: RequestOrigin,
         target: &Target,
+        time_limit: Option<Duration>,
     ) -> Result<()> {
         let query = CheckNameNotReused { origin, name: target.get_name().into() };
         let call = self.cluster.call_controller(class, query);
-        let response: Result<(Result<(), CatalogError>, u64)> = match class {
-            TrafficClass::Production => async { timeout(TOPIC_CHECK_TIMEOUT, call).await? }.await,
-            TrafficClass::Fork => call.await,
+        let response: Result<(Result<(), CatalogError>, u64)> = match time_limit {
+            Some(time_limit) => async { timeout(time_limit, call).await? }.await,
+            None => call.await,
         };
         let (result, index) = response.map_err(|error| RequestError::not_leader(error.message))?;
         self.cluster.record_catalog_index(index);

@@ -32,6 +32,11 @@ impl OriginTracker {
         Self { origin, min_send_instant: Instant::now(), exchange_count: 0, response_time: None }
     }
 
+    /// Call it before the connection's first change.
+    pub fn set_client(&mut self, client_digest: u64) {
+        self.origin.set_client(client_digest);
+    }
+
     pub fn get_origin(&self) -> RequestOrigin {
         self.origin
     }

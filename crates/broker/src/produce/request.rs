@@ -96,6 +96,8 @@ impl Connection {
             (topic.name.clone(), target)
         });
         let mut targets: Vec<_> = targets.collect();
+        self.produce_state.has_unanswered_topic_append |= request.acks == 0
+            && targets.iter().any(|(_, target)| matches!(target, Ok(Target::Topic(_))));
         for ((name, result), topic) in targets.iter_mut().zip(&request.topic_data) {
             if let (Ok(target), Some(fork_id)) = (&*result, self.produce_state.bound_fork_id)
                 && let Err(error) = check_bound_fork(name, target, fork_id)
@@ -113,25 +115,42 @@ impl Connection {
                 *result = Err(error);
             }
         }
+        if request.acks == 0 {
+            self.record_clock_lead(request);
+        }
         targets
     }
 
+    fn record_clock_lead(&mut self, request: &ProduceRequest) {
+        let now_ms = self.client.access.cluster.gossip.get_view().clock.get_append_time_ms();
+        let max_lead_ms = &mut self.produce_state.max_clock_lead_ms;
+        for timestamp in request.topic_data.iter().flat_map(iter_base_timestamps) {
+            *max_lead_ms = timestamp.saturating_sub(now_ms).max(*max_lead_ms);
+        }
+    }
+
     /// With `acks=0` no response makes the connection's next request more recent. So a target is
-    /// checked once, and after a refusal the client needs a new connection. A fork should not end a
-    /// topic's connection, so there its records count as recent once their timestamps are.
+    /// checked once, and after a refusal the client needs a new connection. A fork must not cost a
+    /// topic its records, so beside those its own count as recent once the sender's clock says so.
     async fn check_unanswered_append(
         &mut self,
         target: &Target,
         topic: &TopicProduceData,
     ) -> Result<()> {
-        let ProduceState { checked_ids, refusal_times, .. } = &mut self.produce_state;
+        let ProduceState {
+            checked_ids,
+            refusal_times,
+            max_clock_lead_ms,
+            has_unanswered_topic_append,
+            ..
+        } = &mut self.produce_state;
         if checked_ids.contains(&target.get_id()) {
             return Ok(());
         }
         let mut result = self.client.check_name_not_reused(target).await;
-        let mut is_refusal_permanent = !target.is_fork();
+        let mut is_refusal_permanent = !target.is_fork() || is_refused_as_late(&result);
         if let Target::Fork { descriptor, .. } = target
-            && self.client.has_production_traffic
+            && *has_unanswered_topic_append
             && is_refused_as_late(&result)
         {
             if refusal_times.len() >= MAX_CHECKED_ID_COUNT {
@@ -139,7 +158,9 @@ impl Connection {
             }
             let refusal_time = refusal_times.entry(target.get_id()).or_insert_with(Instant::now);
             if refusal_time.elapsed() >= LATE_REFUSAL_DELAY
-                && are_batches_newer(topic, descriptor.created_at_ms)
+                && iter_base_timestamps(topic).all(|timestamp| {
+                    timestamp.saturating_sub(*max_clock_lead_ms) > descriptor.created_at_ms
+                })
             {
                 result = Ok(());
             }
@@ -349,12 +370,10 @@ impl PartitionAppend {
     }
 }
 
-/// Whether the first record of each batch has a later timestamp than `time_ms`.
-fn are_batches_newer(topic: &TopicProduceData, time_ms: i64) -> bool {
+/// The timestamp of the first record of each batch.
+fn iter_base_timestamps(topic: &TopicProduceData) -> impl Iterator<Item = i64> {
     let batches = topic.partition_data.iter().filter_map(|data| data.records.as_ref());
-    batches
-        .flat_map(|batch| BatchHeader::parse(batch))
-        .all(|header| header.base_timestamp > time_ms)
+    batches.flat_map(|batch| BatchHeader::parse(batch)).map(|header| header.base_timestamp)
 }
 
 /// IDs only rise, so a lower one is from an outdated lookup.

@@ -11,6 +11,9 @@ use crate::{LogId, NodeId, TopicId, compute_digest};
 /// For fork work and for the rest, so that a burst of forks cannot evict the entry of a topic.
 const MAX_ENTRY_COUNT: usize = 65_536;
 
+/// The bits of a connection ID that all Kafka connections of one client share.
+const CLIENT_MASK: u64 = 0xffff_0000;
+
 /// A point in time on two clocks. A node's index can lag, and wall clocks differ, so one time
 /// precedes another if either clock says so.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -24,6 +27,23 @@ pub struct CatalogTime {
 pub struct RequestOrigin {
     pub connection_id: u64,
     pub min_send_time: CatalogTime,
+}
+
+impl RequestOrigin {
+    pub fn set_client(&mut self, client_digest: u64) {
+        let client_bits = (client_digest & CLIENT_MASK).max(1 << CLIENT_MASK.trailing_zeros());
+        self.connection_id = self.connection_id & !CLIENT_MASK | client_bits;
+    }
+
+    /// An origin that only the events of other clients supersede. Its ID has only the client's bits.
+    pub fn to_client_origin(self, min_send_time: CatalogTime) -> Self {
+        Self { connection_id: self.connection_id & CLIENT_MASK, min_send_time }
+    }
+
+    fn includes_connection(&self, connection_id: u64) -> bool {
+        self.connection_id == connection_id
+            || (self.connection_id != 0 && self.connection_id == connection_id & CLIENT_MASK)
+    }
 }
 
 /// What a request acts on.
@@ -59,7 +79,7 @@ pub(super) struct Event {
 impl Event {
     /// Pipelined requests share a `connection_id` and run in order, so none supersedes a later one.
     pub fn supersedes(&self, origin: &RequestOrigin) -> bool {
-        self.connection_id != origin.connection_id
+        !origin.includes_connection(self.connection_id)
             && self.time.index > origin.min_send_time.index
             && self.time.time_us >= origin.min_send_time.time_us
     }
