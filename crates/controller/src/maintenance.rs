@@ -11,7 +11,8 @@ use forklog_cluster::protocol::{
 use forklog_cluster::{Cluster, Result, TrafficClass, publish_map, raise_protocol_version};
 use forklog_core::catalog::{Catalog, CatalogCommand, PinTable};
 use forklog_core::membership::{
-    NodeEntry, NodeState, Topology, assign_replicas, get_controller_size,
+    LINEAGE_VERSION, NodeEntry, NodeState, Topology, TopologyCommand, assign_replicas,
+    get_controller_size,
 };
 use forklog_core::{NodeId, ShardId, TopicId};
 use tokio::time::{Instant, sleep};
@@ -38,6 +39,13 @@ pub(crate) async fn maintain_catalog(replica: Arc<CatalogReplica>) {
         publish_map(&replica.cluster, map.clone());
         if map.topology.shards.is_empty() {
             let _ = bootstrap_cluster(&replica).await;
+        }
+        let boot_id = replica.cluster.get_process_identity().boot_id;
+        if map.protocol_version >= LINEAGE_VERSION
+            && map.lineage.get_last_boot_id() != Some(boot_id)
+        {
+            let command = CatalogCommand::Topology(TopologyCommand::RecordLeader { boot_id });
+            let _ = replica.commit(&command).await;
         }
         raise_protocol_version(&replica.cluster).await;
         let topics = map.deleted_topics.iter().map(|topic| {

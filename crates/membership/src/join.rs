@@ -8,7 +8,7 @@ use forklog_api::NodeRole;
 use forklog_cluster::protocol::{GetMapVersion, JoinCluster, RELEASE_0_2_VERSION};
 use forklog_cluster::{
     Cluster, PeerVerification, RequestError, Result, TrafficClass, change_topology,
-    describe_duplicate, list_peer_addresses, publish_map, wait_for_map, wait_for_map_everywhere,
+    describe_duplicate, list_peer_addresses, wait_for_map, wait_for_map_everywhere,
 };
 use forklog_core::NodeId;
 use forklog_core::catalog::{CatalogError, ClusterMap};
@@ -23,7 +23,7 @@ use crate::contacts::{
 };
 use crate::formation::DISCOVERY_DURATION;
 use crate::membership::Membership;
-use crate::offers::consider_offer;
+use crate::offers::{adopt_contact_map, consider_offer};
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(500);
 const CONTACT_TIMEOUT: Duration = Duration::from_secs(2);
@@ -172,26 +172,34 @@ fn is_possibly_cut_off(cluster: &Cluster, map: &ClusterMap) -> bool {
         || view.controller_leader.is_none_or(|node_id| !map.topology.nodes.contains_key(&node_id))
 }
 
-/// Asks the seeds and the known peers in turn, or this node itself if it has none.
+/// Asks the seeds and the known peers in turn, or this node itself if it has none, and takes a newer
+/// map from the answer.
 async fn send_request(
-    cluster: &Cluster,
+    membership: &Membership,
     map: &ClusterMap,
     request: JoinCluster,
     turn: usize,
-) -> Result<Option<Arc<ClusterMap>>> {
+) -> Result<()> {
+    let cluster = &membership.cluster;
     let peers = cluster.peers.list_addresses(&cluster.config, map);
     let addresses = cluster.config.seed_addresses.iter().chain(peers.values());
     let contacts: Vec<_> = addresses.filter(|&address| *address != request.peer_address).collect();
     let Some(index) = turn.checked_rem(contacts.len()) else {
-        return admit_node(cluster, cluster.config.node_id, request).await;
+        return admit_node(cluster, cluster.config.node_id, request).await.map(drop);
     };
     if request.is_new && are_contacts_in_different_clusters(cluster).await {
         return Err(RequestError::not_leader("seed_addresses has nodes of different clusters"));
     }
     let contact = contacts[index];
     let result = cluster.peers.call_address(contact, request).await;
-    result
-        .map_err(|error| RequestError { message: format!("{contact}: {}", error.message), ..error })
+    let newer_map = result.map_err(|error| RequestError {
+        message: format!("{contact}: {}", error.message),
+        ..error
+    })?;
+    if let Some(newer_map) = newer_map {
+        adopt_contact_map(membership, contact, newer_map).await;
+    }
+    Ok(())
 }
 
 /// Whether a refusal shows that this process is no member. It can also come from another cluster
@@ -205,7 +213,8 @@ async fn is_refusal_final(cluster: &Cluster, is_outdated: bool) -> bool {
 
 /// Sends a [`JoinCluster`] while this node's entry is missing or outdated, and
 /// while it may be cut off from the map.
-pub(crate) async fn maintain_registration(cluster: Arc<Cluster>) {
+pub(crate) async fn maintain_registration(membership: Arc<Membership>) {
+    let cluster = membership.cluster.clone();
     let config = &cluster.config;
     let (peer_address, rack) = (config.get_advertised_peer_address(), &config.rack);
     let is_initial_node = !config.get_initial_nodes().is_empty();
@@ -225,10 +234,9 @@ pub(crate) async fn maintain_registration(cluster: Arc<Cluster>) {
                 peer_addresses = announce_address(&cluster, peer_addresses).await;
             }
             let request = JoinCluster::new(config, &map);
-            let result = send_request(&cluster, &map, request, attempt_count).await;
+            let result = send_request(&membership, &map, request, attempt_count).await;
             attempt_count += 1;
             match result {
-                Ok(Some(map)) => publish_map(&cluster, map),
                 Err(error)
                     if !error.is_retriable() && is_refusal_final(&cluster, is_outdated).await =>
                 {

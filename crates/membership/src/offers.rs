@@ -1,6 +1,7 @@
 //! Members offer their map to an empty node at a member's address. That node is either the erased
 //! member, or a node of a new cluster that has got its address.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -13,7 +14,7 @@ use futures::future::join_all;
 use tokio::time::{Instant, timeout};
 
 use crate::formation::{DISCOVERY_DURATION, list_initial_node_ids};
-use crate::membership::Membership;
+use crate::membership::{Membership, list_replica_statuses};
 
 const MEMBER_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -23,6 +24,8 @@ pub(crate) struct DeclinedOffers {
     foreign_cluster_uid: Option<u64>,
     /// The time and the sender's address of the last offer that can be of this node's cluster.
     last_undecided: Option<(Instant, String)>,
+    /// The senders of the maps that [`adopt_contact_map`] has refused.
+    logged_addresses: BTreeSet<String>,
 }
 
 impl DeclinedOffers {
@@ -101,7 +104,7 @@ pub(crate) async fn consider_offer(
             declined.lock().last_undecided.replace((Instant::now(), address.to_owned())).is_none();
         if has_contradicting_member(cluster, &map.topology).await {
             *declined.lock() =
-                DeclinedOffers { foreign_cluster_uid: Some(cluster_uid), last_undecided: None };
+                DeclinedOffers { foreign_cluster_uid: Some(cluster_uid), ..Default::default() };
             return Ok(());
         }
         if !has_configured_addresses(&map.topology, &cluster.config) {
@@ -114,6 +117,38 @@ pub(crate) async fn consider_offer(
             return Ok(());
         }
     }
-    publish_map(cluster, map);
+    adopt_contact_map(membership, address, map).await;
     Ok(())
+}
+
+/// Adopts `map` of the node at `address`, unless that can have joined after the backup from which this
+/// node's cluster was restored.
+pub(crate) async fn adopt_contact_map(
+    membership: &Membership,
+    address: &str,
+    map: Arc<ClusterMap>,
+) {
+    let (cluster, own_map) = (&membership.cluster, membership.cluster.map.load_full());
+    let statuses = list_replica_statuses(membership);
+    // A restored cluster has a lineage of its own only once its controller has recovered.
+    let can_be_abandoned = map.lineage.diverges_from(&own_map.lineage, own_map.version)
+        || !statuses.is_empty() && statuses.iter().all(|(_, status)| status.is_recovering);
+    // A copy of a one-node cluster has no other source, and would go on leading beside its peers.
+    let has_peer = own_map.topology.iter_members().nth(1).is_some();
+    if can_be_abandoned && has_peer {
+        let probe = timeout(MEMBER_TIMEOUT, cluster.peers.dialer.probe_address(address));
+        let Ok(Ok(identity)) = probe.await else { return };
+        if identity.is_some_and(|sender| !own_map.topology.nodes.contains_key(&sender.node_id)) {
+            if membership.formation.declined_offers.lock().logged_addresses.insert(address.into()) {
+                tracing::error!(
+                    "ignoring the cluster map of the unknown node at {address}, since one of the two \
+                     data directories can be outdated; if the cluster was restored from a backup, \
+                     erase that node's data_dir; otherwise start an earlier peer of this node, or \
+                     erase this node's data_dir"
+                );
+            }
+            return;
+        }
+    }
+    publish_map(cluster, map);
 }

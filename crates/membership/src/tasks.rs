@@ -12,7 +12,7 @@ use crate::replicas::{follow_maps, record_configurations};
 impl Membership {
     pub fn spawn_tasks(self: &Arc<Self>) {
         let environment = &self.cluster.environment;
-        environment.spawn(Pool::Background, maintain_registration(self.cluster.clone()));
+        environment.spawn(Pool::Background, maintain_registration(self.clone()));
         environment.spawn(Pool::Background, contact_absent_members(self.cluster.clone()));
         environment.spawn(Pool::Background, follow_maps(self.clone()));
         environment.spawn(Pool::Background, record_configurations(self.clone()));

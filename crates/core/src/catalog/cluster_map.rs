@@ -9,7 +9,7 @@ use serde::de::{self, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use super::{StoreBinding, TopicConfig};
-use crate::membership::{NodeState, Topology, TopologyError};
+use crate::membership::{LINEAGE_VERSION, MapLineage, NodeState, Topology, TopologyError};
 use crate::replay::ReplaySet;
 use crate::shard::{IDEMPOTENCY_KEY_LIFETIME_MS, MIN_IDEMPOTENCY_KEY_LIFETIME_MS};
 use crate::{NodeId, Placement, TopicId};
@@ -63,6 +63,9 @@ pub struct ClusterMap {
     /// Encoded since protocol version 4.
     #[serde(skip)]
     pub object_store: Option<StoreBinding>,
+    /// Encoded since protocol version 5.
+    #[serde(skip)]
+    pub lineage: MapLineage,
 }
 
 impl Serialize for ClusterMap {
@@ -70,16 +73,18 @@ impl Serialize for ClusterMap {
         #[derive(Serialize)]
         struct BaseFields<'map>(#[serde(with = "ClusterMap")] &'map ClusterMap);
 
-        match self.protocol_version >= REPLAY_PROTOCOL_VERSION {
-            true => (BaseFields(self), &self.replay, &self.object_store).serialize(serializer),
-            false => (BaseFields(self),).serialize(serializer),
+        let (base, Self { replay, object_store, lineage, .. }) = (BaseFields(self), self);
+        match self.protocol_version {
+            LINEAGE_VERSION.. => (base, replay, object_store, lineage).serialize(serializer),
+            REPLAY_PROTOCOL_VERSION => (base, replay, object_store).serialize(serializer),
+            _ => (base,).serialize(serializer),
         }
     }
 }
 
 impl<'de> Deserialize<'de> for ClusterMap {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        deserializer.deserialize_tuple(3, MapVisitor)
+        deserializer.deserialize_tuple(4, MapVisitor)
     }
 }
 
@@ -101,6 +106,9 @@ impl<'de> Visitor<'de> for MapVisitor {
         if map.protocol_version >= REPLAY_PROTOCOL_VERSION {
             map.replay = parts.next_element()?.ok_or_else(|| create_error(1))?;
             map.object_store = parts.next_element()?.ok_or_else(|| create_error(2))?;
+        }
+        if map.protocol_version >= LINEAGE_VERSION {
+            map.lineage = parts.next_element()?.ok_or_else(|| create_error(3))?;
         }
         Ok(map)
     }

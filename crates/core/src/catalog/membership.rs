@@ -27,6 +27,10 @@ impl Catalog {
             {
                 return self.change_replay_set(|set| set.set_node_state(node_id, state));
             }
+            TopologyCommand::RecordLeader { boot_id } => {
+                let previous_version = self.map.version;
+                self.get_map_mut().lineage.add_leader(previous_version, boot_id);
+            }
             _ => {}
         }
         let mut topology = self.map.topology.clone();

@@ -6,6 +6,7 @@
 mod balancing;
 mod configuration;
 mod layout;
+mod lineage;
 mod placement;
 mod planner;
 mod slowness;
@@ -17,6 +18,7 @@ pub use forklog_api::NodeState;
 use serde::{Deserialize, Serialize};
 
 pub use self::configuration::{Configuration, Target};
+pub use self::lineage::{LINEAGE_VERSION, MapLineage};
 pub use self::placement::{assign_replicas, get_controller_size};
 pub use self::planner::{
     Health, MAX_INCOMING_REPLICAS, NodeObservation, Observation, ShardObservation, create_plan,

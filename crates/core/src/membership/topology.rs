@@ -34,6 +34,8 @@ pub enum TopologyCommand {
     RecordConfigurations(Vec<(Group, Configuration)>),
     /// The planner's result. It is refused unless the cluster map still has `map_version`.
     ApplyPlan { map_version: u64, plan: Plan },
+    /// Adds the controller's leader to the map's lineage. Since protocol version 5.
+    RecordLeader { boot_id: u64 },
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -156,6 +158,7 @@ impl Topology {
                 }
             }
             TopologyCommand::ApplyPlan { plan, .. } => self.apply_plan(plan),
+            TopologyCommand::RecordLeader { .. } => {}
         }
         self.finish_removals();
         Ok(())

@@ -4,6 +4,7 @@ use forklog_api::Health;
 use forklog_client::OffsetQuery;
 use forklog_client::{Client, ClientConfig};
 use forklog_simenv::DiskImage;
+use forklog_simulator::Cluster;
 
 use super::*;
 use crate::disks::flip_bit_in_record;
@@ -269,4 +270,54 @@ fn node_that_joined_after_the_backup_changes_nothing_in_the_restored_cluster() {
         cluster.start_servers()?;
         cluster.wait_until_healthy().await
     });
+}
+
+/// Runs only node 1 and node 4, which is among its seeds, and then only nodes 1 to 3.
+async fn run_beside_later_node(cluster: &Cluster) -> Result<()> {
+    cluster.nodes.iter().for_each(|node| node.host.kill_process());
+    [4, 1].into_iter().try_for_each(|node_id| cluster.get_node(node_id).start_server())?;
+    sleep(Duration::from_secs(15)).await;
+    cluster.get_node(4).host.kill_process();
+    cluster.nodes[1..3].iter().try_for_each(Node::start_server)?;
+    sleep(Duration::from_secs(10)).await;
+    let nodes = cluster.get_node(1).get_cluster_status().await?.nodes;
+    assert_eq!(Vec::from_iter(nodes.iter().map(|node| node.node_id)), [1, 2, 3]);
+    Ok(())
+}
+
+#[test]
+fn restored_node_that_starts_before_its_peers_takes_no_map_from_a_later_node() {
+    for replaced_ids in [&[][..], &[2, 3]] {
+        run_scenario_with(&create_settings(3, 2, 1), async |scenario| {
+            let (cluster, mut images) = (&scenario.cluster, Vec::new());
+            let (first_nodes, later_node) = (&cluster.nodes[..3], cluster.get_node(4));
+            scenario.append_records(TOPIC, 0..10).await?;
+            first_nodes.iter().for_each(|node| node.host.kill_process());
+            for node in first_nodes {
+                images.push(node.host.get_disk().copy_files().await);
+            }
+            cluster.start_servers()?;
+            scenario.join_spare_nodes().await?;
+            for &node_id in replaced_ids {
+                cluster.get_node(node_id).host.kill_process();
+                let request = AdminRequest::RemoveNode { node_id };
+                scenario.execute_until_accepted(later_node, request).await?;
+                scenario.wait_until_vacant(later_node, node_id).await?;
+                sleep(Duration::from_secs(5)).await;
+            }
+            for index in 0..100 {
+                scenario.client.create_topic(&format!("abandoned-{index}"), 1, &[]).await?;
+            }
+            cluster.nodes.iter().for_each(|node| node.host.kill_process());
+            first_nodes.iter().zip(&images).for_each(|(node, image)| node.host.restore_disk(image));
+
+            run_beside_later_node(cluster).await?;
+            let config = ClientConfig::new(&first_nodes[0].config.kafka_address, "service");
+            let client = Client::new(scenario.client.get_environment().clone(), config);
+            let scenario = Scenario { cluster: cluster.clone(), client };
+            scenario.append_records(TOPIC, 10..20).await?;
+            run_beside_later_node(cluster).await?;
+            scenario.check_records(TOPIC, 0..20).await
+        });
+    }
 }

@@ -170,6 +170,7 @@ fn new_node_waits_while_its_seeds_are_in_different_clusters() {
 #[test]
 fn member_of_a_larger_cluster_does_not_start_without_the_address_of_a_peer() {
     run_with_spare_hosts(async |scenario| {
+        get_config(scenario, 3).seed_addresses = vec![get_config(scenario, 4).peer_address.clone()];
         start_second_cluster(scenario, &[3])?;
         initialize_cluster(&scenario.cluster.nodes[3]).await?;
         let seed = get_config(scenario, 3).peer_address.clone();
@@ -179,6 +180,7 @@ fn member_of_a_larger_cluster_does_not_start_without_the_address_of_a_peer() {
         sleep(Duration::from_secs(2)).await;
 
         get_config(scenario, 3).initial_nodes.clear();
+        get_config(scenario, 3).seed_addresses.clear();
         let node = &scenario.cluster.nodes[3];
         node.host.kill_process();
         node.start_server()?;
