@@ -3,7 +3,6 @@
 **A clock far ahead with two live nodes** suspends a partition's retention. Dating appends by the clock that agrees with the node's monotonic time was considered, and not built. A resumed
 virtual machine's wall and monotonic clocks are behind together, so the node would date records too early, and retention would delete them early. The present rule only keeps them too long.
 
-**`chown` or a removed hard link** makes an intact disk suspect. After a clean stop, a witness that no tool can link or restore would excuse both, such as a directory whose birth time the file `stop` records. It is unsafe on a file system
-without birth times, which reuses inode numbers, and was not built.
+**`chown` or a changed hard link after a crash** makes an intact disk suspect, since it [looks like a restore in place](bug-chown-distrusts-disk.md).
 
 **A follower above its `disk_limit_mb`** still takes entries while its volume has space. Withholding them would leave its shards without a quorum after one more failure, until something is deleted.

@@ -103,3 +103,34 @@ def test_links_do_not_hide_a_restore_in_place(
     cluster.restart_nodes([1])
     log = (cluster.directory / "restarted-node-1.log").read_text()
     assert "the WAL's files were changed after its last record" in log
+
+
+@pytest.mark.parametrize("script", ["chown -R $(id -u) .", "cp -al . ../links && rm -r ../links"])
+def test_changed_attributes_after_a_clean_stop_need_no_recovery(
+    cluster: Cluster, confluent: ConfluentClient, topic: str, script: str
+) -> None:
+    cluster.kill_nodes([3])
+    cluster.kill_nodes([1], signal.SIGTERM)
+    time.sleep(CHANGE_DELAY_S)
+    subprocess.run(["sh", "-c", script], cwd=cluster.nodes[1].data_dir, check=True)
+
+    # A recovery would need node 3.
+    cluster.restart_nodes([1])
+    confluent.produce_values(topic, {0: make_values("a", 10)})
+
+
+@pytest.mark.parametrize("copy_options", ["-a", "-alf"])
+def test_restore_in_place_of_a_clean_stop_is_detected(
+    cluster: Cluster, tmp_path: Path, copy_options: str
+) -> None:
+    data_dir, copy_dir = cluster.nodes[1].data_dir, tmp_path / "copy"
+    cluster.kill_nodes([1], signal.SIGTERM)
+    subprocess.run(["cp", copy_options, data_dir, copy_dir], check=True)
+    time.sleep(CHANGE_DELAY_S)
+    cluster.restart_nodes([1])
+    cluster.kill_nodes([1])
+    subprocess.run(["cp", copy_options, "-T", copy_dir, data_dir], check=True)
+
+    cluster.restart_nodes([1])
+    log = (cluster.directory / "restarted-node-1.log").read_text()
+    assert "the WAL's files were changed after its last record" in log

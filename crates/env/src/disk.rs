@@ -5,6 +5,7 @@ use std::any::Any;
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
+use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::{Buf, Bytes, BytesMut};
@@ -53,6 +54,15 @@ pub trait Disk: Send + Sync {
     async fn sync_directory(&self, path: &Path) -> io::Result<()>;
     async fn rename(&self, from: &Path, to: &Path) -> io::Result<()>;
     async fn remove_file(&self, path: &Path) -> io::Result<()>;
+    /// Removes an empty directory.
+    async fn remove_directory(&self, _path: &Path) -> io::Result<()> {
+        Err(io::ErrorKind::Unsupported.into())
+    }
+    /// Returns when a file or directory was created, since the Unix epoch, or `None` if the file
+    /// system does not record that. No tool can set it.
+    async fn get_birth_time(&self, _path: &Path) -> io::Result<Option<Duration>> {
+        Ok(None)
+    }
     /// Returns a value that a copy of the file or directory does not share with the original.
     async fn get_file_identity(&self, path: &Path) -> io::Result<u64>;
     /// Returns the wall time of a file's or directory's last change, which a tool that restores it

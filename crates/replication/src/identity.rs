@@ -7,6 +7,7 @@
 
 use std::io;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use forklog_env::{ChangeTime, Environment};
 use forklog_storage::{read_checked_file, retry_while_full, write_checked_file};
@@ -21,6 +22,25 @@ const MAX_REMEMBERED_BOOTS: usize = 256;
 const MAX_UNRECORDED_MS: i64 = 2000;
 const FILE_NAME: &str = "identity";
 const STOP_FILE_NAME: &str = "stop";
+const STOP_MARKER_NAME: &str = "stopped";
+
+/// Birth times that last exactly from a clean stop to the next start, which no restore brings back.
+#[derive(PartialEq, Eq, Serialize, Deserialize)]
+struct StopMarker {
+    /// Of an empty directory that a start removes. Unlike a file, it survives in no hard link.
+    directory_birth_time: Duration,
+    /// Releases 0.1 and 0.2 leave that directory, but replace the identity file at each start.
+    identity_birth_time: Duration,
+}
+
+async fn read_stop_marker(environment: &Environment, directory: &Path) -> Option<StopMarker> {
+    let get_birth_time =
+        async |name| environment.disk.get_birth_time(&directory.join(name)).await.ok().flatten();
+    Some(StopMarker {
+        directory_birth_time: get_birth_time(STOP_MARKER_NAME).await?,
+        identity_birth_time: get_birth_time(FILE_NAME).await?,
+    })
+}
 
 /// Records where the WAL ended at a clean stop.
 pub(crate) async fn write_stop_file(
@@ -28,7 +48,10 @@ pub(crate) async fn write_stop_file(
     directory: &Path,
     position: DiskPosition,
 ) -> io::Result<()> {
-    let payload = forklog_core::encode(&position);
+    if environment.disk.get_birth_time(directory).await?.is_some_and(|time| !time.is_zero()) {
+        environment.disk.create_directory(&directory.join(STOP_MARKER_NAME)).await?;
+    }
+    let payload = forklog_core::encode(&(position, read_stop_marker(environment, directory).await));
     write_checked_file(environment, &directory.join(STOP_FILE_NAME), &payload).await
 }
 
@@ -137,12 +160,18 @@ impl DiskIdentity {
         let path = directory.join(FILE_NAME);
         let stored: Option<BootHistory> = read_state_file(environment, &path).await?;
         let last_boot_id = stored.as_ref().and_then(|history| Some(history.boots.last()?.id));
-        let stop: Option<DiskPosition> =
+        let stop: Option<(DiskPosition, Option<StopMarker>)> =
             read_state_file(environment, &directory.join(STOP_FILE_NAME)).await?;
-        // A new link hides a restore, unless the WAL is known to reach the end of the last run.
-        let change_time_ms = match stop.filter(|stop| Some(stop.boot_id) == last_boot_id) {
-            Some(stop) if stop.wal_sequence <= wal.last_sequence => change_time.without_links_ms,
-            _ => change_time.with_links_ms,
+        let stop = stop.filter(|(position, _)| {
+            Some(position.boot_id) == last_boot_id && position.wal_sequence <= wal.last_sequence
+        });
+        let marker = read_stop_marker(environment, directory).await;
+        let change_time_ms = match stop {
+            // The WAL reaches the end of a run that no other has followed, whatever has changed it.
+            Some((_, stored_marker)) if marker.is_some() && marker == stored_marker => 0,
+            // A new link hides a restore, unless the WAL is known to reach the end of the last run.
+            Some(_) => change_time.without_links_ms,
+            None => change_time.with_links_ms,
         };
         let directory_identity = environment.disk.get_file_identity(directory).await?;
         let mismatch = match &stored {
@@ -180,6 +209,10 @@ impl DiskIdentity {
             identity.save().await?
         } else {
             identity.renew(highest_incarnation).await?
+        }
+        if read_stop_marker(environment, directory).await.is_some() {
+            environment.disk.remove_directory(&directory.join(STOP_MARKER_NAME)).await?;
+            environment.disk.sync_directory(directory).await?;
         }
         Ok(identity)
     }

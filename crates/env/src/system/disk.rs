@@ -147,6 +147,14 @@ impl Disk for SystemDisk {
         run_on_path(path, |path| fs::remove_file(path)).await
     }
 
+    async fn remove_directory(&self, path: &Path) -> io::Result<()> {
+        run_on_path(path, |path| fs::remove_dir(path)).await
+    }
+
+    async fn get_birth_time(&self, path: &Path) -> io::Result<Option<Duration>> {
+        Ok(get_birth_time(&run_on_path(path, |path| fs::metadata(path)).await?))
+    }
+
     async fn get_file_identity(&self, path: &Path) -> io::Result<u64> {
         let metadata = run_on_path(path, |path| fs::metadata(path)).await?;
         // File systems reuse inode numbers; the birth time tells such files apart.
