@@ -18,6 +18,8 @@ use crate::{GroupFiles, GroupId, StateMachine};
 
 const LINK_EVENT_CAPACITY: usize = 1024;
 const CONCURRENT_CHECKPOINT_READS: usize = 8;
+/// A node without peers keeps this many checkpoints open, since it has no other copy of a deleted one.
+const MAX_OPEN_CHECKPOINTS: GroupId = 256;
 
 impl<M: StateMachine> Host<M> {
     /// Recovers every replica that the WAL names, and starts the host's task.
@@ -95,7 +97,10 @@ impl<M: StateMachine> Host<M> {
     ) -> io::Result<impl FnOnce(&mut Replicas<M>) + Send + use<M>> {
         let environment = self.0.options.dialer.environment.clone();
         let path = self.get_checkpoint_path(group_id);
-        let (file, recovery) = CheckpointFile::open(&environment, path).await?;
+        let (mut file, recovery) = CheckpointFile::open(&environment, path).await?;
+        if self.0.options.is_only_node && group_id < MAX_OPEN_CHECKPOINTS {
+            file.retain_handle().await?;
+        }
         if let Some(damage) = recovery.damage {
             // Whether anything was lost shows in whether the WAL continues the intact prefix.
             tracing::error!(group_id, damage, "the checkpoint is damaged");

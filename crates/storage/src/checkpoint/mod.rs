@@ -5,9 +5,10 @@ mod frames;
 use std::collections::BTreeMap;
 use std::io;
 use std::path::PathBuf;
+use std::sync::Arc;
 
 use bytes::Bytes;
-use forklog_env::{Environment, HashMap};
+use forklog_env::{Environment, File, HashMap};
 
 use self::frames::{BaseWriter, Frame, FrameReader, Layout, decode_frame, encode_commit};
 use crate::files::{
@@ -77,14 +78,17 @@ async fn recover_checkpoint(mut reader: FrameReader) -> io::Result<(CheckpointRe
     Ok((CheckpointRecovery { checkpoint, damage }, reader.layout))
 }
 
-/// The checkpoint of one Raft group. It keeps no entry in memory and no file open. After a write
-/// is cancelled, open the file again.
+/// The checkpoint of one Raft group. It keeps no entry in memory, and by default no file open. After
+/// a write is cancelled, open the file again.
 pub struct CheckpointFile {
     environment: Environment,
     path: PathBuf,
     layout: Layout,
     /// Whether damaged bytes follow `layout.end`, so that the next write must replace the file.
     is_damaged: bool,
+    is_handle_retained: bool,
+    /// The file that `layout` describes, if `is_handle_retained`.
+    retained_handle: Option<Arc<dyn File>>,
 }
 
 impl CheckpointFile {
@@ -108,7 +112,23 @@ impl CheckpointFile {
         };
         recovery.damage = recovery.damage.map(|reason| format!("{}: {reason}", path.display()));
         let is_damaged = recovery.damage.is_some();
-        Ok((Self { environment: environment.clone(), path, layout, is_damaged }, recovery))
+        let file = Self {
+            environment: environment.clone(),
+            path,
+            layout,
+            is_damaged,
+            is_handle_retained: false,
+            retained_handle: None,
+        };
+        Ok((file, recovery))
+    }
+
+    /// Keeps the file open from now on, so that `append` writes it again if it has been deleted.
+    pub async fn retain_handle(&mut self) -> io::Result<()> {
+        self.is_handle_retained = true;
+        self.retained_handle =
+            allow_not_found(self.environment.disk.open(&self.path, OPEN_DIRECT).await)?;
+        Ok(())
     }
 
     /// Applies `changes` atomically and durably, and may be retried after `StorageFull`.
@@ -129,10 +149,11 @@ impl CheckpointFile {
         }
         let commit = encode_commit(&self.environment, end, Some(&metadata), changes);
         let new_end = end + commit.len() as u64;
-        let file = self.environment.disk.open(&self.path, OPEN_DIRECT).await?;
-        if file.has_other_links().await? {
-            return self.compact(&metadata, changes).await;
-        }
+        let file = match allow_not_found(self.environment.disk.open(&self.path, OPEN_DIRECT).await)?
+        {
+            Some(file) if !file.has_other_links().await? => file,
+            _ => return self.compact(&metadata, changes).await,
+        };
         if file.get_length().await? > end {
             // A torn or failed append left these bytes.
             file.set_length(end).await?;
@@ -162,11 +183,7 @@ impl CheckpointFile {
 
     /// Replaces all content atomically and durably.
     pub async fn replace(&mut self, checkpoint: &Checkpoint) -> io::Result<()> {
-        if let Some(directory) = self.path.parent() {
-            // It can have been deleted with the file.
-            self.environment.disk.create_directory(directory).await?;
-        }
-        let temporary = TemporaryFile::create(&self.environment, &self.path, CREATE_DIRECT).await?;
+        let temporary = self.create_temporary_file().await?;
         let result = async {
             let mut writer = BaseWriter::new(&self.environment, &*temporary.file).await?;
             for (key, value) in &checkpoint.entries {
@@ -187,12 +204,25 @@ impl CheckpointFile {
         Ok(())
     }
 
+    async fn create_temporary_file(&self) -> io::Result<TemporaryFile> {
+        let create_file = || TemporaryFile::create(&self.environment, &self.path, CREATE_DIRECT);
+        match (create_file().await, self.path.parent()) {
+            // It can have been deleted with the file.
+            (Err(error), Some(directory)) if error.kind() == io::ErrorKind::NotFound => {
+                self.environment.disk.create_directory(directory).await?;
+                create_file().await
+            }
+            (result, _) => result,
+        }
+    }
+
     /// Returns `None` if no frame is valid.
     async fn open_reader(&self) -> io::Result<Option<FrameReader>> {
         if self.layout.end == 0 {
             return Ok(None);
         }
         let file = allow_not_found(self.environment.disk.open(&self.path, OPEN_DIRECT).await)?
+            .or_else(|| self.retained_handle.clone())
             .ok_or_else(|| {
                 add_path_to_error(&self.path, create_corruption_error("the file is missing"))
             })?;
@@ -216,15 +246,16 @@ impl CheckpointFile {
         result: io::Result<Layout>,
     ) -> io::Result<()> {
         let layout = result.as_ref().copied().unwrap_or_default();
+        let handle = self.is_handle_retained.then(|| temporary.file.clone());
         temporary.finish(&self.environment, &self.path, result.map(drop)).await?;
-        (self.layout, self.is_damaged) = (layout, false);
+        (self.layout, self.is_damaged, self.retained_handle) = (layout, false, handle);
         Ok(())
     }
 
     /// Merges all frames and `changes` into a new base.
     async fn compact(&mut self, metadata: &Bytes, changes: &[Change]) -> io::Result<()> {
         let change_counts = self.count_changes(changes).await?;
-        let temporary = TemporaryFile::create(&self.environment, &self.path, CREATE_DIRECT).await?;
+        let temporary = self.create_temporary_file().await?;
         let result = self.write_last_changes(&temporary, change_counts, metadata, changes).await;
         self.install_file(temporary, result).await
     }

@@ -74,6 +74,26 @@ fn deleted_directories_and_checkpoints_are_restored_on_a_running_node() {
 }
 
 #[test]
+fn only_node_writes_its_deleted_checkpoint_again() {
+    let mut settings = create_settings(1);
+    settings.node_count = 1;
+    for entry in ["shards/checkpoints/0", "shards/checkpoints"] {
+        run_scenario_with(&settings, async |scenario| {
+            let node = scenario.cluster.get_node(1);
+            append_paced_records(scenario, 0..3000).await?;
+            // The second deletion is of a file that an earlier process has created.
+            for record_ids in [3000..12_000, 12_000..21_000] {
+                node.host.get_disk().remove_recursively(node.get_data_path(entry))?;
+                append_paced_records(scenario, record_ids.clone()).await?;
+                scenario.restart_cluster().await?;
+                scenario.check_records(TOPIC, 0..record_ids.end).await?;
+            }
+            Ok(())
+        });
+    }
+}
+
+#[test]
 fn replica_that_cannot_write_hands_over_and_blocks_no_other_shard() {
     run_scenario_with(&create_settings(6), async |scenario| {
         scenario.client.create_topic("wide", 6, &[]).await?;
