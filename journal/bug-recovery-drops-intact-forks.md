@@ -11,10 +11,14 @@ ancestor or for an unresolved timestamp.
 **Fix.** The survivor checks those prefixes against its merge lists and chunk summaries, and the catalog checks the
 others. `RewindCheckedShard` drops the forks that fail, with a `fork.lose` event each, and the command lists them.
 
-Three cases still count as lost although the records may be whole: a fork whose creation commits after the survivor's
-check, and whose bounds pass an end; a fork whose continuous ancestor has lost all of its own records in a partition,
-since a read then finds no merge list; and, under a stop, a fork point after the ancestor's last surviving own record
-if later ones are lost, since the prefix need not name the follower whose stop applies.
+A fork whose continuous ancestor had lost all of its own records in a partition was still dropped, since a read would
+find no merge list. Those records followed the survivor's end, so a fork point below it is whole. The rewind now keeps
+that fork, and sets the ancestor's record count in its prefix to 0. It then pins that ancestor's later own records.
+Under a stop, the same holds below the stop's offset.
+
+Two cases still count as lost although the records may be whole: a fork whose creation commits after the survivor's
+check, and whose bounds pass an end; and a fork point after both the topic's earliest stop and the ancestor's last
+surviving own record, if later ones are lost, since the prefix need not name the follower whose stop applies.
 
 **Test.** `exact_ranges.rs` in `forklog-core`, and `tests/test_forced_recovery.py`.
 

@@ -115,7 +115,35 @@ impl Catalog {
                 ..AuditEvent::default()
             });
         }
+        self.clear_lost_merges(shard_id, &end_offsets);
         Ok(sequence)
+    }
+
+    /// A read waits for the merge list of each ancestor that its prefix counts own records of. The
+    /// remaining forks precede all own records of an ancestor that has no log in `end_offsets`.
+    fn clear_lost_merges(&mut self, shard_id: ShardId, end_offsets: &EndOffsets) {
+        let mut changed_forks = Vec::new();
+        for ForkEntry { descriptor: fork, .. } in self.forks.values() {
+            let is_lost = |owner_id, partition| {
+                fork.placement.get_shard_id(partition) == shard_id
+                    && !end_offsets.contains_key(&LogId { owner_id, partition })
+            };
+            let mut has_lost_merge = false;
+            fork.prefixes.visit_shard_rows(fork.placement, shard_id, |partition, prefix| {
+                let mut merges = prefix.merges.iter().filter(|merge| merge.record_count > 0);
+                has_lost_merge |= merges.any(|merge| is_lost(merge.owner_id, partition));
+            });
+            if has_lost_merge {
+                let mut changed_fork = ForkDescriptor::clone(fork);
+                changed_fork.prefixes.clear_record_counts(is_lost);
+                self.fork_bytes += changed_fork.estimate_memory_bytes();
+                self.fork_bytes -= fork.estimate_memory_bytes();
+                changed_forks.push(changed_fork);
+            }
+        }
+        for fork in changed_forks {
+            let _ = self.replace_descriptor(fork);
+        }
     }
 
     /// The apply of `RewindShard`, which takes bounds for exact ranges. Returns the number of

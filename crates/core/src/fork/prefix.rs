@@ -172,6 +172,19 @@ impl PrefixTable {
         fork_ids
     }
 
+    /// Sets `record_count` to 0 in the merges for whose owner and partition `is_lost` holds.
+    pub(crate) fn clear_record_counts(&mut self, is_lost: impl Fn(TopicId, u32) -> bool) {
+        let mut prefixes = Vec::new();
+        self.visit_rows(|partition, prefix| {
+            let mut prefix = prefix.clone();
+            for merge in prefix.merges.iter_mut().filter(|m| is_lost(m.owner_id, partition)) {
+                merge.record_count = 0;
+            }
+            prefixes.push(prefix);
+        });
+        self.merges = MergeColumns::new(prefixes.iter());
+    }
+
     pub(crate) fn has_merges(&self) -> bool {
         self.merges.as_ref().is_some_and(|merges| merges.merge_count > 0)
     }

@@ -33,6 +33,16 @@ impl StopTable {
         Some(stop.end_offsets.get(&log_id.partition).copied().unwrap_or(0))
     }
 
+    /// The lowest result of [`Self::find_end_offset`] for any follower up to `max_follower_id`.
+    pub(super) fn find_lowest_end_offset(
+        &self,
+        log_id: LogId,
+        max_follower_id: TopicId,
+    ) -> Option<i64> {
+        let first_id = *self.0.get(&log_id.owner_id)?.first()?.follower_ids.start();
+        self.find_end_offset(log_id, first_id.min(max_follower_id))
+    }
+
     /// The topic's followers up to this ID are stopped. The ends of dropped ones can be deleted.
     pub fn get_last_stop_id(&self, topic_id: TopicId) -> TopicId {
         let last_stop = self.0.get(&topic_id).and_then(|stops| stops.last());

@@ -191,3 +191,37 @@ fn recovery_keeps_a_fork_whose_timestamp_resolves_on_the_survivor() {
     }
     assert_eq!(recover_shard(&mut cluster, &survivor), ["lost"]);
 }
+
+#[test]
+fn recovery_keeps_a_fork_that_precedes_all_own_records_of_its_ancestor() {
+    let (mut cluster, topic_id) = Cluster::with_chunks(0);
+    let parent_id = create_continuous_fork(&mut cluster, "parent", topic_id);
+    append_chunks(&mut cluster, &[topic_id], 0..2);
+    let survivor = copy_survivor(&mut cluster);
+    append_chunks(&mut cluster, &[parent_id], 2..3);
+    let fork_id = cluster.create_fork("kept", parent_id, 0..2);
+    cluster.create_fork("lost", parent_id, 0..3);
+    create_continuous_fork(&mut cluster, "lost-follower", parent_id);
+    assert_eq!(recover_shard(&mut cluster, &survivor), ["lost", "lost-follower"]);
+    cluster.restart_catalog();
+    assert_eq!(cluster.get_target(fork_id).prefixes.get(0).merges[0].record_count, 0);
+}
+
+#[test]
+fn recovery_limits_a_stopped_ancestor_to_its_stop_offset() {
+    for own_record_count in [0, 1] {
+        let (mut cluster, topic_id) = Cluster::with_chunks(0);
+        let parent_id = create_continuous_fork(&mut cluster, "parent", topic_id);
+        append_chunks(&mut cluster, &[parent_id], 0..own_record_count);
+        append_chunks(&mut cluster, &[topic_id], own_record_count..4);
+        let stop = ShardCommand::StopForks { topic_id, stop_ids: vec![parent_id] };
+        cluster.commit_to_shard(0, &stop);
+        append_chunks(&mut cluster, &[topic_id], 4..10);
+        let survivor = copy_survivor(&mut cluster);
+        append_chunks(&mut cluster, &[parent_id], 10..12);
+        cluster.create_fork("kept", parent_id, 0..4);
+        let lost_id = cluster.create_fork("lost", parent_id, 0..5);
+        create_continuous_fork(&mut cluster, "lost-follower", lost_id);
+        assert_eq!(recover_shard(&mut cluster, &survivor), ["lost", "lost-follower"]);
+    }
+}

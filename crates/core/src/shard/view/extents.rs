@@ -1,6 +1,7 @@
 //! The exact offsets that a prefix reads in each log. Below a continuous ancestor, a descriptor gives
 //! only bounds on them.
 
+use std::cell::Cell;
 use std::ops::Range;
 
 use crate::LogId;
@@ -67,19 +68,32 @@ impl Shard {
             prefix.end_timestamp.is_some() && self.tighten_bounds(source, &mut tightened).is_ok();
         let offsets = prefix.start..if is_tightened { tightened.end } else { prefix.end };
         // Offsets past an ancestor's end here map past its parent's end, unless a stop ended it.
-        let may_be_stopped = prefix.tails.is_empty() && self.stops.get_last_stop_id(*root_id) > 0;
+        // Below both, they precede the own records that this replica lacks.
+        let root_limit = Cell::new(i64::MAX);
         let extents = prefix.split_offsets(*root_id, offsets, |merge, offsets| {
-            let is_complete = self.has_all_records(merge, partition);
             let log_id = LogId { owner_id: merge.owner_id, partition };
-            let is_known = is_complete
-                || !may_be_stopped
-                || self.find_own_records(log_id, offsets.end - 1).is_some();
-            let split = self.split_merge(log_id, offsets.clone());
-            split.or(is_complete.then_some((0..0, offsets))).filter(|_| is_known)
+            let follows_root = prefix.tails.first().is_none_or(|(_, id)| *id > merge.owner_id);
+            let has_log =
+                |&(_, owner_id): &_| self.get_log(LogId { owner_id, partition }).is_some();
+            if follows_root
+                && !prefix.tails.iter().any(has_log)
+                && !self.has_all_records(merge, partition)
+                && self.find_own_records(log_id, offsets.end - 1).is_none()
+            {
+                // A severed prefix omits a follower that had no own record.
+                let root_log_id = LogId { owner_id: *root_id, partition };
+                let stop_offset = self.stops.find_lowest_end_offset(root_log_id, merge.owner_id);
+                root_limit.update(|limit| limit.min(stop_offset.unwrap_or(limit)));
+            }
+            let is_unmerged =
+                self.has_all_records(merge, partition) || self.get_log(log_id).is_none();
+            self.split_merge(log_id, offsets.clone()).or(is_unmerged.then_some((0..0, offsets)))
         });
         extents.into_iter().any(|Extent { owner_id, offsets }| {
-            let log = self.get_log(LogId { owner_id, partition });
-            !offsets.is_empty() && offsets.end > log.map_or(0, |log| log.end_offset)
+            let end_offset =
+                self.get_log(LogId { owner_id, partition }).map_or(0, |log| log.end_offset);
+            let limit = if owner_id == *root_id { root_limit.get() } else { i64::MAX };
+            !offsets.is_empty() && offsets.end > end_offset.min(limit)
         })
     }
 }
