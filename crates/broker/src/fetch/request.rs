@@ -124,6 +124,7 @@ impl Connection {
             }
             self.read_planned_batches(&mut pass, max_bytes).await;
             if !self.release_if_delayed(&pass) {
+                self.fetch_session.fail_delayed_slots(&mut pass);
                 break;
             }
             context.is_final = false;

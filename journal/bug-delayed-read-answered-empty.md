@@ -1,0 +1,11 @@
+# A partition that waited for the store was answered as empty
+
+**Found by** the simulator, with seed 12 and an object store, after an unrelated change had shifted its timing. A fetch at offset 0 of a fork with 189 records returned no record and no error.
+
+**Cause.** Another partition's `OFFSET_OUT_OF_RANGE` ended the fetch while the first one's [read was delayed](bug-hung-store-stalls-local-reads.md). Only a fetch without errors waited for such a read, or failed it.
+
+**Fix.** In a response without records, a partition with a delayed read gets a retriable error.
+
+**Test.** `seeds_with_an_object_store_have_no_violation`.
+
+**Cost.** The client refreshes its metadata for that partition.
