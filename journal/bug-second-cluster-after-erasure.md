@@ -11,3 +11,6 @@ operator's request are also exactly what the nodes of a new cluster see, so a re
 
 What can be told apart is handled. The two clusters have different UIDs, so neither accepts [anything of the other](bug-foreign-data-directory.md) when the network heals.
 And `cluster init` is refused while a cluster contacts an initial node, unless that cluster is evidently another one.
+
+Three further ways were examined, and none separates the two runs. A cluster UID in the settings or in the command is also what the first formation was given. Waiting for all of `seed_addresses` would
+refuse a first node whose seeds name the nodes that it is to admit, and no setting of three initial nodes names a later one. A record on the operator's machine is missing on any other, and would refuse a new cluster at old addresses.
