@@ -22,3 +22,4 @@ protocol 5. An idle node syncs up to a quarter more often while a commit index i
 
 **A changed test.** `pytest::test_revocations_that_the_survivor_missed_still_hold` killed the survivor right after a branch's creation, which the recovery then discarded in one
 of three runs, so that no `branch.revoke` was audited. Its setup now commits one more entry first. Its assertions are unchanged.
+`pytest::test_snapshot_of_a_continuous_fork_survives` has the same sequence, and got the same entry.

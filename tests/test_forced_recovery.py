@@ -60,6 +60,8 @@ def test_snapshot_of_a_continuous_fork_survives(cluster: Cluster) -> None:
             with client.get_topic(name) as topic:
                 topic.append_record(name)
     cluster.run_command("fork", "create", "snapshot", "--parent=shadow")
+    # With this entry, node 2 stores that the snapshot's creation is committed.
+    cluster.run_command("topic", "create", "later", "--partitions=1")
     cluster.kill_nodes([3])
 
     assert [group["dropped_fork_count"] for group in recover_from_node_2(cluster)] == [0, 0, 0]
