@@ -36,6 +36,7 @@ pub use version_check::check_format_versions;
 pub use wal::{Wal, WalOptions, WalRecovery};
 #[cfg(fuzzing)]
 pub use {
-    chunk_cache::decode_cache_files, segment::fuzzing::decode_segment_index,
+    chunk_cache::decode_cache_files,
+    segment::fuzzing::{decode_segment_index, encode_object_envelopes},
     wal::fuzzing::decode_wal_file,
 };

@@ -39,3 +39,8 @@ pub fn decode_segment_index(root: &[u8], group: &[u8], ordinal: u32, offset: i64
         run.split_content(&Bytes::copy_from_slice(group)).for_each(drop);
     }
 }
+
+/// Returns `payload` as a manifest and as a chunk header, each with valid checksums.
+pub fn encode_object_envelopes(payload: &[u8]) -> [Bytes; 2] {
+    [Format::MANIFEST, Format::CHUNK_HEADER].map(|format| format.encode_envelope(payload))
+}
