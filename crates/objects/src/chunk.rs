@@ -140,15 +140,9 @@ impl ObjectChunk {
     ) -> Result<T, SegmentError> {
         let (key, range, decode) = (self.get_object_key(), &range, &decode);
         let read = |is_first| async move {
-            let parts = self.reader.buffer.read_range(key, range.clone(), is_first).await;
-            if parts.as_ref().is_err_and(|error| error.kind() == io::ErrorKind::NotFound)
-                && self.locator.is_deleted(self.address).await
-            {
-                return Err(SegmentError::Missing);
-            }
-            decode(parts?)
+            decode(self.reader.buffer.read_range(key, range.clone(), is_first).await?)
         };
-        self.reader.read_verified(key, read).await
+        self.reader.read_verified(&*self.locator, self.address, key, read).await
     }
 
     async fn read_header(&self) -> Result<Header, SegmentError> {

@@ -25,6 +25,7 @@ use tokio::time::timeout;
 
 use crate::chunk::{check_index, get_chunk_key};
 use crate::hedging::{Hedger, Origin};
+use crate::read_ahead::ChunkLocator;
 use crate::reader::ObjectReader;
 
 /// A storage node's calls end before the request to the store that they stand in for.
@@ -85,13 +86,14 @@ impl PeerReader {
     /// Reads a manifest with `store_reader`, or has a storage node read it.
     pub async fn read_manifest(
         &self,
-        store_reader: Option<&ObjectReader>,
+        store_reader: Option<(&ObjectReader, &dyn ChunkLocator)>,
         address: ChunkAddress,
     ) -> Result<Arc<[Chunk]>, SegmentError> {
         let ChunkAddress { shard_id, log_id, chunk } = address;
         let read = |origin| async move {
             let Origin::Node(node_id) = origin else {
-                return store_reader.ok_or(SegmentError::Missing)?.read_manifest(address).await;
+                let (reader, locator) = store_reader.ok_or(SegmentError::Missing)?;
+                return reader.read_manifest(locator, address).await;
             };
             let request = ListUploadedChunks { shard_id, log_id, offset: chunk.base_offset };
             let chunks = self.call_node(node_id, request).await?;

@@ -14,6 +14,7 @@ use tokio::time::Instant;
 use crate::client::StoreClient;
 use crate::peer_chunk::PeerReader;
 use crate::range_buffer::{MAX_RANGE_LENGTH, ObjectKey, RangeBuffer};
+use crate::read_ahead::ChunkLocator;
 use crate::streams::Streams;
 
 const MAX_BUFFER_BYTES: u64 = 1 << 30;
@@ -65,6 +66,8 @@ impl ObjectReader {
     /// Its argument is true for the first attempt.
     pub(crate) async fn read_verified<T, F: Future<Output = Result<T, SegmentError>>>(
         &self,
+        locator: &dyn ChunkLocator,
+        address: ChunkAddress,
         (shard_id, object_id): ObjectKey,
         read: impl Fn(bool) -> F,
     ) -> Result<T, SegmentError> {
@@ -75,6 +78,9 @@ impl ObjectReader {
         let damage = match result {
             Err(SegmentError::Corrupt(message)) => format!("is corrupt: {message}"),
             Err(SegmentError::Io(error)) if error.kind() == io::ErrorKind::NotFound => {
+                if locator.is_deleted(address).await {
+                    return Err(SegmentError::Missing);
+                }
                 "is missing".into()
             }
             Err(SegmentError::Io(error)) => return Err(self.redact_error(error).into()),
@@ -88,11 +94,13 @@ impl ObjectReader {
         Err(io::Error::new(io::ErrorKind::InvalidData, message).into())
     }
 
-    /// Returns the chunks of the manifest at `address`.
+    /// Returns the chunks of the manifest at `address`, or `Missing` if its shard has deleted it.
     pub async fn read_manifest(
         &self,
-        ChunkAddress { shard_id, log_id, chunk }: ChunkAddress,
+        locator: &dyn ChunkLocator,
+        address: ChunkAddress,
     ) -> Result<Arc<[Chunk]>, SegmentError> {
+        let ChunkAddress { shard_id, log_id, chunk } = address;
         let range = chunk.object.ok_or(SegmentError::Missing)?;
         let read = |_| async move {
             let (stored_id, chunks) = self.client.read_manifest(shard_id, range.object_id).await?;
@@ -102,6 +110,8 @@ impl ObjectReader {
             Ok(Arc::from(chunks))
         };
         let key = (shard_id, range.object_id);
-        self.manifests.get_or_insert_async(&key, self.read_verified(key, read)).await
+        self.manifests
+            .get_or_insert_async(&key, self.read_verified(locator, address, key, read))
+            .await
     }
 }

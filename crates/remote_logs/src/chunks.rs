@@ -93,7 +93,7 @@ impl ChunkStore {
 
     /// Without the store, or if that fails, a storage node reads the manifest.
     pub async fn read_manifest(&self, address: ChunkAddress) -> Result<Arc<[Chunk]>, SegmentError> {
-        let store_reader = self.objects.as_ref().map(|objects| &*objects.reader);
+        let store_reader = self.objects.as_ref().map(|objects| (&*objects.reader, &**objects as _));
         self.peers.read_manifest(store_reader, address).await
     }
 

@@ -102,7 +102,8 @@ impl LogReader for ShardService {
     }
 
     async fn read_manifest(&self, class: ReadClass, address: ChunkAddress) -> Result<Arc<[Chunk]>> {
-        Ok(self.get_tiering()?.objects.get_reader(class).read_manifest(address).await?)
+        let tiering = self.get_tiering()?;
+        Ok(tiering.objects.get_reader(class).read_manifest(tiering, address).await?)
     }
 
     fn open_chunk(

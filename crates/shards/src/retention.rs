@@ -73,8 +73,9 @@ type BoundaryTimes = BTreeMap<LogId, (u64, i64)>;
 
 /// Returns a cached manifest, or starts to load it, so that a slow store delays no other log.
 fn poll_manifest(service: &ShardService, address: ChunkAddress) -> Option<Arc<[Chunk]>> {
-    let reader = service.tiering.as_ref()?.objects.get_reader(ReadClass::CatchUp).clone();
-    let mut read = Box::pin(async move { reader.read_manifest(address).await.ok() });
+    let tiering = service.tiering.clone()?;
+    let reader = tiering.objects.get_reader(ReadClass::CatchUp).clone();
+    let mut read = Box::pin(async move { reader.read_manifest(&*tiering, address).await.ok() });
     (&mut read).now_or_never().unwrap_or_else(|| {
         service.cluster.environment.spawn(Pool::Background, read.map(drop));
         None

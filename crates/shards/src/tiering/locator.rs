@@ -31,7 +31,7 @@ impl Tiering {
         match self.query_shard(shard_id, list).await?[..] {
             [chunk] if chunk.is_manifest() => {
                 let address = ChunkAddress { shard_id, log_id, chunk };
-                let chunks = self.objects.get_reader(class).read_manifest(address).await?;
+                let chunks = self.objects.get_reader(class).read_manifest(self, address).await?;
                 Ok(chunks.iter().copied().filter(|chunk| chunk.end_offset > offset).collect())
             }
             ref chunks => Ok(chunks.to_vec()),

@@ -95,3 +95,30 @@ fn a_search_and_a_lookup_by_time_that_outlast_their_topic_report_no_damage() {
         deletion
     });
 }
+
+#[test]
+fn a_read_of_a_manifest_that_outlasts_its_topic_reports_no_damage() {
+    let settings = create_settings(|config| config.object_manifest_chunks = 8);
+    run_scenario_with(&settings, async |scenario| {
+        scenario.append_evicted_records(0..8000).await?;
+        sleep(Duration::from_secs(40)).await;
+        scenario.restart_cluster().await?;
+        let (store, (leader, _)) = (scenario.get_store(), scenario.get_roles().await?);
+        let (connection, partition) = (scenario.connect(leader).await?, get_partition(TOPIC));
+        let fixed_delay = Duration::from_secs(9);
+        store.set_faults(ObjectStoreFaults { fixed_delay, ..Default::default() });
+        let delete_topic = async {
+            sleep(Duration::from_millis(100)).await;
+            store.set_faults(Default::default());
+            scenario.client.delete_topic(TOPIC).await?;
+            scenario.cluster.list_objects().keys().for_each(|url| store.replace_object(url, None));
+            anyhow::Ok(())
+        };
+        let lookup = connection.list_offset(&partition, OffsetQuery::Timestamp(1500));
+        let (position, deletion) = futures::join!(lookup, delete_topic);
+        let code = position.expect_err("the topic is deleted").get_code();
+        assert_eq!(code, Some(ResponseError::NotLeaderOrFollower));
+        assert_eq!(leader.get_metric("object_damaged_reads_total")?, 0);
+        deletion
+    });
+}
