@@ -4,8 +4,8 @@
 
 **Cause.** Another partition's `OFFSET_OUT_OF_RANGE` ended the fetch while the first one's [read was delayed](bug-hung-store-stalls-local-reads.md). Only a fetch without errors waited for such a read, or failed it.
 
-**Fix.** In a response without records, a partition with a delayed read gets a retriable error.
+**Fix.** In a response without records, a partition with a delayed read gets a retriable error. A fetch with `min_bytes` of 0 had the same fault, and now waits for such a read.
 
-**Test.** `seeds_with_an_object_store_have_no_violation`.
+**Tests.** `scenarios::delayed_partition_is_not_empty_beside_a_failed_one`, `scenarios::delayed_partition_is_not_empty_with_zero_min_bytes`.
 
 **Cost.** The client refreshes its metadata for that partition.

@@ -65,7 +65,9 @@ pub async fn list_nodes_without_map(cluster: &Cluster, version: u64) -> Result<V
         async { (list_lagging_nodes(cluster, storage_ids, has_stored_map).await, Instant::now()) };
     let ((mut lagging_ids, confirmation_time), lagging_replay_ids) =
         join(check_storage_nodes, list_lagging_nodes(cluster, replay_ids, has_map)).await;
-    if !has_leases || !lagging_ids.is_empty() {
+    // One that has not learned of its removal still renews leases on its last map.
+    let has_removed_node = map.topology.iter_members().count() < map.topology.nodes.len();
+    if !has_leases || !lagging_ids.is_empty() || has_removed_node {
         lagging_ids.extend(lagging_replay_ids);
     } else if !lagging_replay_ids.is_empty() {
         // No storage node renews a lease on an earlier map. Two clocks can differ by 10%.

@@ -50,7 +50,7 @@ impl Connection {
         self.fetch_session.check_name_bytes().map_err(create_protocol_error)?;
         let deadline =
             Instant::now() + Duration::from_millis(request.max_wait_ms.max(0) as u64).min(MAX_WAIT);
-        let (max_bytes, min_bytes) =
+        let (max_bytes, mut min_bytes) =
             (request.max_bytes.max(0) as usize, request.min_bytes.max(0) as usize);
         drop(request);
         let pool_class = self.client.get_class();
@@ -127,7 +127,8 @@ impl Connection {
                 self.fetch_session.fail_delayed_slots(&mut pass);
                 break;
             }
-            context.is_final = false;
+            // With `min_bytes` of 0, the next pass would not wait for the delayed reads.
+            (min_bytes, context.is_final) = (min_bytes.max(1), false);
             pass = Box::pin(self.repeat_pass(pass, context.clone())).await;
         }
         if ticket.is_some() {

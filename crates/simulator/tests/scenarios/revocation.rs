@@ -78,3 +78,23 @@ fn replay_node_restarts_only_if_no_storage_process_remains() {
         Ok(())
     });
 }
+
+#[test]
+fn drop_of_a_user_fails_while_a_replay_node_reaches_only_a_removed_node() {
+    let settings =
+        ClusterSettings { node_count: 4, replay_node_count: 1, ..ClusterSettings::default() };
+    run_scenario_with(&settings, async |scenario| {
+        let cluster = &scenario.cluster;
+        scenario.create_user("reviewer", json!({"role": "agent"})).await?;
+        cluster.isolate_nodes(&[cluster.get_node(4).clone(), cluster.replay_nodes[0].clone()]);
+        sleep(Duration::from_secs(10)).await;
+        let connection = scenario.connect(cluster.get_node(1)).await?;
+        connection.execute_admin(&forklog_api::AdminRequest::RemoveNode { node_id: 4 }).await?;
+        sleep(Duration::from_secs(60)).await;
+        let connection = scenario.connect(cluster.get_node(1)).await?;
+        let request = serde_json::from_value(json!({"drop_user": {"name": "reviewer"}}))?;
+        let error = connection.execute_admin(&request).await.unwrap_err();
+        assert!(error.to_string().contains("nodes [5]"), "{error}");
+        Ok(())
+    });
+}

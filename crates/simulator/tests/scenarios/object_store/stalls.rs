@@ -222,3 +222,30 @@ fn a_common_outage_of_the_store_moves_no_leader() {
         Ok(())
     });
 }
+
+/// Fetches evicted records beside [`LOCAL_TOPIC`] at `local_offset`, where that has none.
+fn check_delayed_partition_fails(local_offset: i64, min_bytes: i32) {
+    run_store_scenario(async |scenario| {
+        let connection = scenario.connect(prepare_outage(scenario).await?).await?;
+        let topics = [(TOPIC, 0), (LOCAL_TOPIC, local_offset)].map(|(name, offset)| {
+            let partition = FetchPartition::default().with_partition_max_bytes(1 << 20);
+            let topic = FetchTopic::default().with_topic(create_topic_name(name));
+            topic.with_partitions(vec![partition.with_fetch_offset(offset)])
+        });
+        let request = FetchRequest::default().with_max_wait_ms(500).with_min_bytes(min_bytes);
+        let request = request.with_max_bytes(8 << 20).with_topics(topics.into());
+        let response = connection.send(&request.with_session_epoch(-1)).await?;
+        assert_ne!(response.responses[0].partitions[0].error_code, 0);
+        Ok(())
+    });
+}
+
+#[test]
+fn delayed_partition_is_not_empty_beside_a_failed_one() {
+    check_delayed_partition_fails(1000, 1);
+}
+
+#[test]
+fn delayed_partition_is_not_empty_with_zero_min_bytes() {
+    check_delayed_partition_fails(300, 0);
+}
