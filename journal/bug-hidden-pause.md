@@ -15,4 +15,5 @@ design therefore needs a round trip after each request: to the shard's quorum fo
 **What a fix would take.** That round trip for every fetch and every use of a fork, which is the design that the leases replaced. It is possible,
 and was not attempted. A peer's clock cannot replace it, by the same argument.
 
-**Test.** None on real processes, since a signal does not stop their clocks. The simulator's `Host::set_frozen` does.
+**Test.** `tests/known_bugs/frozen_node_serves_stale_reads.py` shows the stale high watermark and the dropped fork, but not the revoked user.
+A signal does not stop a process's clocks, so a preloaded library subtracts the pause. The simulator has `Host::set_frozen`.
