@@ -12,10 +12,16 @@ That left a caller who may no longer read the fork, and an entry that was propos
 promotions (`RecordPromotionStart`), and keeps that for the last 4,096 dropped forks. A request that cannot resolve the fork fences the attempts up to its own
 principal's last start, so nobody can interrupt another user's later promotion. An attempt is authorized again after its start, since that can follow the retry.
 
-**What remains.** A retry that fails to authenticate never reaches the promotion, and fences nothing.
+A retry that fails to authenticate never reaches the promotion. So before a node finally refuses a login, it fences the attempts that this name started before its user last changed,
+or before its user or branch was dropped. A wrong password for a valid credential therefore stops nothing. The node remembers what it has fenced, so repeated failures write nothing.
+Such a refusal costs a second query of the controller, and is retriable while a shard to be fenced has no leader.
+
+**What remains.** The catalog does not know when `admin_password_hash` changes, so a failed login of the configured administrator fences nothing. Its attempt would have to stay in flight
+while another node restarts with the new hash.
 
 **Tests.** `promotion_that_is_delayed_between_nodes_appends_nothing_after_its_retry_got_a_final_error`, which no longer waits after a drop, and
-`promotion_that_is_delayed_between_nodes_appends_nothing_after_its_caller_lost_the_fork`.
+`promotion_that_is_delayed_between_nodes_appends_nothing_after_its_caller_lost_the_fork`, and
+`promotion_that_is_delayed_between_nodes_appends_nothing_after_its_retry_failed_to_log_in`.
 
 **Cost.** Such an error takes a catalog entry and one entry in each shard, and is retriable while a shard has no leader. Each promoted partition takes one more validation; not measured.
 A catalog command, a checkpoint key and three peer requests are new in protocol 5.

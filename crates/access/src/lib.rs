@@ -20,6 +20,7 @@ pub use self::authorization::Permission;
 pub use self::direct_append::handle_direct_append;
 pub use self::late_requests::{
     AuditedAction, BacklogMonitor, GuardedRequest, OriginTracker, RequestGuards, classify_request,
+    fence_promotion,
 };
 pub use self::log_access::LogAccess;
 pub use self::map_confirmation::{MapConfirmer, MapDependence};

@@ -8,7 +8,7 @@ use forklog_cluster::protocol::{
     CatalogQuery, CheckNameNotReused, DescribeBranch, FindBranch, FindDroppedBranches,
     GetCopiedOffsets, GetMapVersion, GetQuotaUsage, GetStartOffsets, GetStartedPromotion,
     GetUserVersion, GroupOffsets, HasOtherName, HasUnfinishedStop, ListAuditEvents, ListBranches,
-    ListInexactSources, ListStartedPromotions, respond_now,
+    ListInexactSources, ListRevokedPromotions, ListStartedPromotions, respond_now,
 };
 use forklog_core::catalog::{BranchEntry, Catalog, ForkScope};
 use forklog_core::{TopicId, decode};
@@ -65,6 +65,11 @@ pub(crate) fn answer_query(catalog: &Catalog, query: CatalogQuery, now_ms: i64) 
         CatalogQuery::ListStartedPromotions(request) => {
             respond_now(request, |ListStartedPromotions { fork_name }| {
                 Ok(catalog.list_started_promotions(&fork_name))
+            })
+        }
+        CatalogQuery::ListRevokedPromotions(request) => {
+            respond_now(request, |ListRevokedPromotions { sender_name, after_index }| {
+                Ok(catalog.list_revoked_promotions(&sender_name, after_index))
             })
         }
         CatalogQuery::GetStartOffsets(request) => {

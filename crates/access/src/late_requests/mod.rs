@@ -3,10 +3,13 @@
 mod audit;
 mod classification;
 mod guards;
+mod promotion_fences;
 mod refused_appends;
 mod send_time;
 
 pub use self::audit::AuditedAction;
 pub use self::classification::{GuardedRequest, classify_request};
 pub use self::guards::RequestGuards;
+pub(crate) use self::promotion_fences::RevokedPromotions;
+pub use self::promotion_fences::fence_promotion;
 pub use self::send_time::{BacklogMonitor, OriginTracker};

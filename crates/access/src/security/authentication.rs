@@ -109,13 +109,27 @@ impl Security {
     /// "wrong credential", so it is retriable unless the controller has the same user as this node.
     pub async fn refuse_credential(&self, login: Login) -> RequestError {
         let Login { user_name: name, identity, .. } = login;
-        if name == CONFIG_ADMIN_NAME || name.starts_with(BRANCH_USER_PREFIX) {
+        if name == CONFIG_ADMIN_NAME {
             return SaslError::WrongCredential.into();
         }
-        match identity {
-            Some(Identity::User(user)) => self.confirm_refusal(name, Some(&user)).await,
-            _ => self.confirm_refusal(name, None).await,
+        let error = match identity {
+            _ if name.starts_with(BRANCH_USER_PREFIX) => SaslError::WrongCredential.into(),
+            Some(Identity::User(user)) => self.confirm_refusal(name.clone(), Some(&user)).await,
+            _ => self.confirm_refusal(name.clone(), None).await,
+        };
+        self.finish_refusal(&name, error).await
+    }
+
+    /// A final `error` can answer the retry of a promotion, so no earlier attempt may append after it.
+    async fn finish_refusal(&self, user_name: &str, error: RequestError) -> RequestError {
+        if !error.is_retriable()
+            && Box::pin(self.revoked_promotions.fence_attempts(&self.cluster, user_name))
+                .await
+                .is_err()
+        {
+            return create_outdated_users_error();
         }
+        error
     }
 
     /// `local_user` is what this node has under `name`.
@@ -143,7 +157,8 @@ impl Security {
             && identity.is_revoked(&self.cluster)
         {
             let owner = self.cluster.find_user(&branch.owner);
-            return Err(self.confirm_refusal(branch.owner.clone(), owner.as_deref()).await);
+            let error = self.confirm_refusal(branch.owner.clone(), owner.as_deref()).await;
+            return Err(self.finish_refusal(&login.user_name, error).await);
         }
         Ok(self.create_principal(identity))
     }

@@ -15,6 +15,7 @@ use super::connection_table::{ConnectionTable, ConnectionWatcher};
 use super::metrics::SecurityMetrics;
 use super::tls::{load_tls, read_authorities};
 use crate::accounts::Accounts;
+use crate::late_requests::RevokedPromotions;
 
 /// Each traffic class has its own state, so agents cannot delay the login of a service.
 pub(crate) struct PasswordVerifier {
@@ -59,6 +60,7 @@ pub struct Security {
     pub(crate) passwords: PasswordVerifier,
     pub(crate) connections: ConnectionTable,
     pub(crate) accounts: Accounts,
+    pub(crate) revoked_promotions: RevokedPromotions,
 }
 
 impl Security {
@@ -77,6 +79,7 @@ impl Security {
             passwords: PasswordVerifier::new(),
             connections,
             accounts: Accounts::default(),
+            revoked_promotions: RevokedPromotions::default(),
         };
         (Arc::new(security), watcher)
     }

@@ -118,6 +118,11 @@ define_requests! {
         /// Whether the live or dropped log `log_id` is known to have another name than `name`. Since
         /// protocol version 5.
         HasOtherName { log_id: TopicId, name: String } -> bool;
+        /// See `Catalog::list_revoked_promotions`. Since protocol version 5.
+        ListRevokedPromotions {
+            sender_name: String,
+            after_index: u64,
+        } -> Vec<(u64, StartedPromotion)>;
         /// The committed start of each partition. Since protocol version 5.
         GetStartOffsets { topic_id: TopicId } -> Vec<i64>;
         /// Whether one of the forks is stopped, but not yet in all shards. Since protocol version 5.

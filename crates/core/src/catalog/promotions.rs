@@ -3,6 +3,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use forklog_api::BRANCH_USER_PREFIX;
 use serde::{Deserialize, Serialize};
 
 use super::checkpoint::Key;
@@ -76,6 +77,32 @@ impl Catalog {
         let fork_ids = dropped_ids.chain(self.fork_ids.get(fork_name));
         let promotions = fork_ids.filter_map(|fork_id| self.get_started_promotion(*fork_id));
         promotions.filter(|promotion| promotion.fork_name == fork_name).cloned().collect()
+    }
+
+    /// The last attempts of `sender_name` after `after_index` that started before its credential
+    /// last changed or ended, with their catalog indexes, ascending.
+    pub fn list_revoked_promotions(
+        &self,
+        sender_name: &str,
+        after_index: u64,
+    ) -> Vec<(u64, StartedPromotion)> {
+        let user_version = self.map.users.get(sender_name).map_or(u64::MAX, |user| user.version);
+        let valid_branch = (sender_name.strip_prefix(BRANCH_USER_PREFIX))
+            .and_then(|name| self.branches.get(self.branch_ids.get(name)?))
+            .filter(|entry| {
+                let owner_id = self.map.users.get(&entry.branch.owner).map(|owner| owner.id);
+                entry.branch.owner_id.is_none() || entry.branch.owner_id == owner_id
+            });
+        let mut promotions =
+            Vec::from_iter(self.promotions.by_fork.values().filter_map(|promotion| {
+                let start_index = promotion.find_start_index(sender_name)?;
+                // The forks of an earlier branch of that name have lower IDs.
+                let is_revoked = start_index < user_version
+                    && valid_branch.is_none_or(|entry| promotion.fork_id < entry.branch.id);
+                (is_revoked && start_index > after_index).then(|| (start_index, promotion.clone()))
+            }));
+        promotions.sort_unstable_by_key(|(start_index, _)| *start_index);
+        promotions
     }
 
     pub(super) fn start_promotion(&mut self, start: PromotionStart) -> CatalogResult {

@@ -1,16 +1,12 @@
 //! Records a promotion's start and its final answer, so that no attempt appends after that answer.
 
-use std::collections::BTreeMap;
-
-use forklog_access::{AuditedAction, LogAccess, Permission, Principal};
+use forklog_access::{AuditedAction, LogAccess, Permission, Principal, fence_promotion};
 use forklog_api::{AdminError, AdminErrorKind, PartitionState, PromotionReport, PromotionStatus};
 use forklog_cluster::protocol::{
-    FencePromotions, Fencing, ListStartedPromotions, PartitionResult, RELEASE_0_3_VERSION,
+    Fencing, ListStartedPromotions, PartitionResult, RELEASE_0_3_VERSION,
 };
 use forklog_cluster::{RequestError, Result, TrafficClass, commit_command, wait_for_map};
-use forklog_core::LogId;
 use forklog_core::catalog::{CatalogCommand, CatalogError, CatalogResult, PromotionStart, Subject};
-use futures::future::try_join_all;
 
 use super::coordinator::{Coordinator, resolve_parent};
 use crate::forks::resolve_fork;
@@ -34,16 +30,7 @@ pub(crate) async fn fence_own_attempts(
     }
     for promotion in cluster.query_catalog(ListStartedPromotions { fork_name }).await? {
         let Some(catalog_index) = promotion.find_start_index(&principal.name) else { continue };
-        let mut shards = BTreeMap::<_, Vec<_>>::new();
-        for partition in 0..promotion.placement.partition_count {
-            let log_id = LogId { owner_id: promotion.fork_id, partition };
-            shards.entry(promotion.placement.get_shard_id(partition)).or_default().push(log_id);
-        }
-        let calls = shards.into_iter().map(|(shard_id, fork_log_ids)| {
-            let request = FencePromotions { shard_id, catalog_index, fork_log_ids };
-            cluster.call_shard_leader(TrafficClass::Fork, shard_id, request)
-        });
-        try_join_all(Vec::from_iter(calls)).await?;
+        fence_promotion(cluster, &promotion, catalog_index).await?;
     }
     Ok(())
 }

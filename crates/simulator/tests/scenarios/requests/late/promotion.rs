@@ -2,10 +2,12 @@
 
 use std::time::Duration;
 
+use anyhow::Context;
 use forklog_api::{
     AdminErrorKind, AdminRequest, AdminResponse, FORK_PROMOTE_ENABLE, PromotionReport,
     PromotionRequest, PromotionStatus,
 };
+use forklog_client::protocol::ResponseError;
 use forklog_client::{Client, ClientConfig, Connection, OffsetQuery, TopicPartition};
 use futures::future::join;
 use serde_json::json;
@@ -178,6 +180,50 @@ fn promotion_that_is_delayed_between_nodes_appends_nothing_after_its_caller_lost
                         promote_fork(&reviewer.connect(other_node).await?, name, None).await;
                     let error = anyhow::Error::from(result.unwrap_err());
                     let is_final = get_error_kind(&error) == Some(AdminErrorKind::NotFound);
+                    if is_final { Ok(()) } else { Err(error) }
+                })
+                .await?;
+                let record_ids = scenario.read_records(TOPIC).await;
+                network.heal_links(0.0);
+                record_ids
+            };
+            let expected =
+                join(promote_fork(&sender.connection, name, None), refuse_retry).await.1?;
+            sleep(Duration::from_secs(1)).await;
+            scenario.check_records(TOPIC, expected).await?;
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn promotion_that_is_delayed_between_nodes_appends_nothing_after_its_retry_failed_to_log_in() {
+    run_scenario(async |scenario| {
+        scenario.enable_promotion(TOPIC).await?;
+        let (leader, [coordinator, other_node]) = scenario.get_roles().await?;
+        let network = scenario.cluster.get_network();
+        for delay_ms in 0..MAX_DELAY_MS {
+            let (name, user_name) =
+                (&format!("{FORK}-{delay_ms}"), &format!("reviewer-{delay_ms}"));
+            let settings =
+                json!({"role": "service", "grants": {"read": [TOPIC], "write": [TOPIC]}});
+            let reviewer = scenario.create_user(user_name, settings).await?;
+            scenario.create_fork(name, TOPIC).await?;
+            scenario.append_records(name, 0..1).await?;
+            let shares = json!({"name": name, "added_users": [user_name], "removed_users": []});
+            scenario.execute_json(json!({"share_fork": shares})).await?;
+            let sender = Sender::connect(&reviewer, coordinator).await?;
+            let refuse_retry = async {
+                sleep(Duration::from_millis(delay_ms)).await;
+                network.block_link(&coordinator.host, &leader.host);
+                let action = ["drop_user", "reset_password"][delay_ms as usize % 2];
+                let request = serde_json::from_value(json!({action: {"name": user_name}}))?;
+                forklog_simulator::wait_until(TIMEOUT, async || {
+                    // The login shows whether it has taken effect.
+                    let _ = scenario.connect(other_node).await?.execute_admin(&request).await;
+                    let error = reviewer.connect(other_node).await.err().context("it is valid")?;
+                    let code = error.downcast_ref().and_then(forklog_client::ClientError::get_code);
+                    let is_final = code == Some(ResponseError::SaslAuthenticationFailed);
                     if is_final { Ok(()) } else { Err(error) }
                 })
                 .await?;
