@@ -9,10 +9,10 @@ closed without an answer.
 bytes, so the response could not be encoded.
 
 **Fix.** After 16 MiB of values the remaining resources get `INVALID_REQUEST`. An agent's response of over 128 KiB is built again under
-a reservation. A value that the version cannot carry gives its resource `INVALID_REQUEST`, with the alternatives.
+a reservation. A list that the version cannot carry is split into `NAME.0`, `NAME.1` and so on. A request that names it gets `INVALID_REQUEST`, with the alternatives.
 
-**Rejected.** A cut or null `fork.offsets` would be a wrong answer.
+**Rejected.** A cut or null `fork.offsets` would be a wrong answer. The first fix refused every such description, so librdkafka, which sends neither version 4 nor config names, could read no config of the fork.
 
-**Test.** `test_descriptions_of_a_wide_fork`.
+**Tests.** `test_descriptions_of_a_wide_fork`, `test_librdkafka_gets_long_configs_in_parts`.
 
-**Cost.** librdkafka, which sends neither version 4 nor config names, cannot describe such a fork.
+**Cost.** A librdkafka program must join the parts.

@@ -19,7 +19,13 @@ A header of an older release has no list, so all of its records count as listed,
 | Skip a record whose successors are much older, at first use | It changes the content of existing forks, and the bound that a fork pins can lie before the new point. |
 | The same at creation, where apply has seen disorder | Apply reads only batch headers, which do not show it. Listing every batch that spans over a minute makes forks of ordinary backfills read the store. |
 
-The last would work if validation passed a flag to apply, in new append commands. It was not built.
+No rule can be right, since two runs append the same records:
+
+1. The sixth record's timestamp is wrong. The fork at `-20m` should have 580 records.
+2. The sixth is a live producer's event of a minute ago, between the batches of another producer's backfill. A fork at `-20m` must not have it, so it has at most 5.
+
+A fork is a prefix, and the present rule gives the longest one without a later record. A refusal would be wrong in the second run, where 5 is the documented answer.
+It would also hit every topic in which one late event crosses the requested time.
 
 **Tests.** `record_that_is_postdated_only_for_the_start_of_its_chunk_moves_no_fork_point`, `fork_by_time_and_copied_group_with_a_known_fork_point_need_no_store`.
 

@@ -7,6 +7,7 @@ import uuid
 from typing import Any
 
 import pytest
+from confluent_kafka.admin import AdminClient, ConfigResource
 from kafka.protocol.admin import DescribeConfigsRequest
 from kafka.record.default_records import DefaultRecordBatchBuilder
 
@@ -113,6 +114,22 @@ def test_fetch_session_with_many_long_names(raw: RawClient, partition_count: int
         error_code, session_id = struct.unpack_from(">hi", frame, 8)
         assert error_code == 0
     assert (frame is None) == (partition_count > 0)
+
+
+def test_librdkafka_gets_long_configs_in_parts(
+    agent: HttpClient, cluster: Cluster, confluent: ConfluentClient
+) -> None:
+    partitions = list(range(0, 20_000, 2))
+    confluent.create_topic("shipments", 20_000)
+    agent.create_fork("even", "shipments", partitions=partitions)
+    admin = AdminClient({"bootstrap.servers": cluster.bootstrap_servers, "client.id": AGENT_ID})
+    [future] = admin.describe_configs([ConfigResource("topic", "even")]).values()
+    configs = {name: entry.value for name, entry in future.result().items()}
+    assert configs["fork.parent"] == "shipments"
+    for name, suffix in (("fork.partitions", ""), ("fork.offsets", ":0")):
+        part_count = sum(key.startswith(name) for key in configs)
+        value = ",".join(configs[f"{name}.{index}"] for index in range(part_count))
+        assert value == ",".join(f"{partition}{suffix}" for partition in partitions)
 
 
 def test_descriptions_of_a_wide_fork(

@@ -1,5 +1,6 @@
 """What a handle of the `forklog` package confirms, and which log it reaches."""
 
+import asyncio
 import subprocess
 import sys
 import time
@@ -134,6 +135,35 @@ def test_failure_reaches_the_handle_that_queued_the_record_although_another_flus
     with pytest.raises(forklog.DeliveryError, match="1 records"):
         limited_topic.flush()
     limited_topic.flush()
+
+
+@pytest.mark.parametrize("flushes_in_thread", [False, True])
+@pytest.mark.parametrize("is_handle_shared", [False, True])
+def test_failure_reaches_the_task_that_queued_the_record_although_another_flushed_first(
+    service: forklog.Client,
+    limited_topic: forklog.Topic,
+    is_handle_shared: bool,
+    flushes_in_thread: bool,
+) -> None:
+    def get_handle() -> forklog.Topic:
+        return limited_topic if is_handle_shared else service.get_topic(limited_topic.name)
+
+    async def flush_handle() -> None:
+        if flushes_in_thread:
+            await asyncio.to_thread(get_handle().flush)
+        else:
+            get_handle().flush()
+
+    async def append_and_flush() -> None:
+        other_task = asyncio.create_task(flush_handle())
+        get_handle().append_record(OVERSIZED_VALUE)
+        with pytest.raises(forklog.DeliveryError):
+            await other_task
+        with pytest.raises(forklog.DeliveryError, match="1 records"):
+            await flush_handle()
+        get_handle().flush()
+
+    asyncio.run(append_and_flush())
 
 
 @pytest.mark.parametrize("is_temporary", [False, True])

@@ -1,34 +1,55 @@
-"""Tells each thread that shares a handle about the records that were not acknowledged."""
+"""Tells each thread or task that shares a handle about the records that were not acknowledged."""
 
+import asyncio
 import threading
+import weakref
 from collections.abc import Iterable
+from contextvars import ContextVar
 from dataclasses import dataclass
+from typing import Any
 
 from forklog.errors import DeliveryError, ForklogError
 
 # The number of failed records, and the first one's error.
 FailureReport = tuple[int, ForklogError | None]
+TaskReference = weakref.ref[asyncio.Task[Any]]
+
+# The last task that has used a handle in this context. `asyncio.to_thread` passes it to its thread.
+_context_task: ContextVar[TaskReference | None] = ContextVar("forklog_task", default=None)
+
+
+def _get_current_task() -> asyncio.Task[Any] | None:
+    try:
+        return asyncio.current_task()
+    except RuntimeError:
+        return None
 
 
 @dataclass(eq=False)
 class ThreadFailures:
-    """The failed records of one thread that it has not been told about."""
+    """The failed records of one thread or asyncio task that it has not been told about."""
 
     # The thread need not be told about other threads' failures up to this sequence number.
     cursor: int
     record_count: int = 0
     last_sequence: int = 0
     first_error: ForklogError | None = None
+    task: TaskReference | None = None
+
+    def has_task_ended(self) -> bool:
+        return self.task is not None and ((task := self.task()) is None or task.done())
 
 
 class FailureTracker:
     """A failure is always raised in the thread that queued the record. Until then, it is also
     raised once in each other thread that flushes, since that may be flushing for the first.
+    Each asyncio task counts as a thread.
     """
 
     def __init__(self) -> None:
         self._lock = threading.Lock()
         self._local = threading.local()
+        self._tasks = weakref.WeakKeyDictionary[asyncio.Task[Any], ThreadFailures]()
         self._pending: dict[ThreadFailures, None] = {}
         self._sequence = 0
         self._raised_sequence = 0
@@ -36,6 +57,12 @@ class FailureTracker:
 
     def get_thread_failures(self) -> ThreadFailures:
         """A thread that is new to the handle is not told what another has already been told."""
+        if task := _get_current_task():
+            _context_task.set(reference := weakref.ref(task))
+            with self._lock:
+                if task not in self._tasks:
+                    self._tasks[task] = ThreadFailures(self._raised_sequence, task=reference)
+                return self._tasks[task]
         failures: ThreadFailures | None = getattr(self._local, "failures", None)
         if failures is None:
             failures = self._local.failures = ThreadFailures(self._raised_sequence)
@@ -55,17 +82,25 @@ class FailureTracker:
             return bool(self._pending)
 
     def take_report(self) -> FailureReport | None:
-        """Returns what the calling thread has not been told yet."""
-        own = self.get_thread_failures()
+        """Returns what the calling thread, or the task that it runs for, has not been told yet."""
+        own, reference = self.get_thread_failures(), _context_task.get()
+        task = reference() if reference else None
         with self._lock:
-            untold = [item for item in self._pending if item.last_sequence > own.cursor]
+            task_failures = self._tasks.get(task) if task else None
+            untold = [
+                item
+                for item in self._pending
+                if item.last_sequence > own.cursor or item is task_failures
+            ]
             if not untold:
                 return None
             record_count = sum(item.record_count for item in untold)
             cause = own.first_error or untold[0].first_error
             own.cursor = self._raised_sequence = self._sequence
-            own.record_count, own.first_error = 0, None
-            self._pending.pop(own, None)
+            for item in untold:
+                if item in (own, task_failures) or item.has_task_ended():
+                    item.cursor, item.record_count, item.first_error = self._sequence, 0, None
+                    del self._pending[item]
         return record_count, cause
 
 

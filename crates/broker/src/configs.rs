@@ -209,13 +209,35 @@ fn get_value_length(config: &DescribeConfigsResourceResult) -> usize {
     config.value.as_ref().map_or(0, |value| value.len())
 }
 
-/// Keeps the configs among `keys`, and fails if `version` cannot encode one of them.
+/// Splits a list of over `i16::MAX` bytes at commas, into the configs `NAME.0`, `NAME.1` and so on.
+/// `NAME` itself is omitted, so that no client takes a part for the whole value.
+fn split_long_config(config: DescribeConfigsResourceResult) -> Vec<DescribeConfigsResourceResult> {
+    let (mut remainder, mut parts) = (config.value.as_deref().unwrap_or_default(), Vec::new());
+    while let Some(prefix) = remainder.as_bytes().get(..=i16::MAX as usize)
+        && let Some(index) = prefix.iter().rposition(|&byte| byte == b',')
+    {
+        parts.push(&remainder[..index]);
+        remainder = &remainder[index + 1..];
+    }
+    if parts.is_empty() {
+        return vec![config];
+    }
+    let create_part = |(index, part)| {
+        create_entry(&format!("{}.{index}", config.name.as_str()), part, false, true)
+    };
+    parts.into_iter().chain([remainder]).enumerate().map(create_part).collect()
+}
+
+/// Keeps the configs among `keys`, and fails if `version` cannot encode one that `keys` names.
 fn select_configs(
     mut configs: Vec<DescribeConfigsResourceResult>,
     keys: &[StrBytes],
     version: i16,
 ) -> Result<Vec<DescribeConfigsResourceResult>> {
     configs.retain(|config| is_requested(keys, &config.name));
+    if keys.is_empty() && version < COMPACT_STRING_VERSION {
+        configs = configs.into_iter().flat_map(split_long_config).collect();
+    }
     match configs.iter().find(|config| get_value_length(config) > i16::MAX as usize) {
         Some(config) if version < COMPACT_STRING_VERSION => {
             Err(RequestError::invalid_request(format!(

@@ -7,7 +7,8 @@ use std::time::Duration;
 use forklog_access::{LogAccess, Permission, Principal};
 use forklog_admission::MemoryUse;
 use forklog_api::{
-    FORK_PROMOTE_ENABLE, PartitionState, PromotionReport, PromotionRequest, PromotionStatus,
+    ConflictCheck, FORK_PROMOTE_ENABLE, PartitionState, PromotionReport, PromotionRequest,
+    PromotionStatus,
 };
 use forklog_cluster::protocol::{
     Fencing, GetStartedPromotion, KeyList, KeyScope, KeySearch, PartitionAnswer, PartitionCounts,
@@ -258,7 +259,16 @@ impl Coordinator<'_> {
         let keyed = self.results.iter().filter(|(_, result)| result.keys.get_byte_count() > 0);
         let lists = BTreeMap::from_iter(keyed.map(|(index, result)| (*index, result.keys.clone())));
         let has_other_keys = |partition: &u32| lists.keys().any(|other| other != partition);
-        let partitions = (0..counts.parent).filter(has_other_keys);
+        // Under a new partition count, the keys of any partition can map to any other.
+        let ready = self.results.iter().filter(|(_, r)| r.report.state == PartitionState::Ready);
+        let pending_partitions = Vec::from_iter(ready.map(|(index, _)| *index));
+        let checks_all_partitions = self.request.check == ConflictCheck::Unchanged
+            && counts.parent > counts.fork
+            && !pending_partitions.is_empty();
+        let partitions = (0..counts.parent).filter(|partition| {
+            has_other_keys(partition)
+                || (checks_all_partitions && pending_partitions.binary_search(partition).is_err())
+        });
         self.planned_searches = partitions.map(|index| (index, KeyList::default())).collect();
         let digest = u64::from_le_bytes(compute_digest(&own_ends));
         *scope = KeyScope { digest, key_hashes: Some(lists) };

@@ -1,9 +1,12 @@
 //! Searches one partition of the parent for the keys that the fork wrote to other partitions.
+//! With the check `unchanged`, every record after the fork point is a conflict.
 
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::ops::Range;
 
-use forklog_api::{FORK_PARTITIONS, FORK_TIMESTAMP, PartitionPromotion, PartitionState};
+use forklog_api::{
+    ConflictCheck, FORK_PARTITIONS, FORK_TIMESTAMP, PartitionPromotion, PartitionState,
+};
 use forklog_cluster::protocol::{KeyList, KeySearch, PartitionAddress, PartitionResult};
 use forklog_cluster::{RequestError, Result};
 use forklog_kafka::partitioner::compute_key_hash;
@@ -124,6 +127,12 @@ impl PartitionWork<'_> {
         if skip_promoted_offsets(&promoted_offsets, offset) >= offsets.end {
             self.service.promotions.set_scanned_offset(scan_id, offset);
             return Ok(PartitionState::Ready);
+        }
+        if self.query.check == ConflictCheck::Unchanged {
+            return Err(RequestError::refused(format!(
+                "the parent has since received records, and every partition counts because its partition count has grown from {} to {}; the check `keys` compares only the fork's keys",
+                search.partition_counts.fork, search.partition_counts.parent
+            )));
         }
         let Some(keys) = self.get_searched_keys(search) else {
             return Ok(PartitionState::Unchecked);

@@ -240,3 +240,23 @@ fn check_that_takes_several_requests_finishes_and_misses_no_conflict() {
         Ok(())
     });
 }
+
+#[test]
+fn unchanged_covers_all_partitions_once_the_parent_has_gained_some() {
+    run_scenario(async |scenario| {
+        scenario.create_wide_forks(2, &[]).await?;
+        for (partition_count, partition) in [(3, 2), (4, 1)] {
+            let name = &format!("{FORK}-{partition}");
+            scenario.create_fork(name, "wide").await?;
+            scenario.append_key(name, 1, "a").await?;
+            scenario.client.create_partitions("wide", partition_count).await?;
+            scenario.expect_status(name, ConflictCheck::Unchanged, Promoted).await?;
+            scenario.append_key(name, 0, "a").await?;
+            scenario.expect_status(name, ConflictCheck::Unchanged, Promoted).await?;
+            scenario.append_key(name, 0, "a").await?;
+            scenario.append_key("wide", partition, "b").await?;
+            scenario.expect_status(name, ConflictCheck::Unchanged, Refused).await?;
+        }
+        Ok(())
+    });
+}
