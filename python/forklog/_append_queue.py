@@ -10,7 +10,8 @@ from forklog._http import HttpApi
 from forklog._settings import Settings
 
 _registry_lock = threading.Lock()
-# The queues with unacknowledged records or unreported failures, by client and by log name.
+# The queues with unacknowledged records or unreported failures, by client and by log name. A
+# branch's fork has the name `BRANCH:TOPIC`, whichever credential appends to it.
 _unflushed_queues: dict[tuple[HttpApi, str], list["AppendQueue"]] = {}
 
 
@@ -19,8 +20,12 @@ class AppendQueue:
 
     def __init__(self, settings: Settings, api: HttpApi, name: str, fork_id: int | None) -> None:
         self._settings = settings
-        self._key = (api, name)
+        self._name = name
+        prefix = "" if settings.branch_name is None else f"{settings.branch_name}:"
+        self._key = (api.owner or api, f"{prefix}{name}")
         self._fork_id = fork_id
+        # A branch's credential, like a fork ID, reaches no newer log of the name.
+        self._binding = api if api.owner else fork_id
         self._failed_handles: dict[HandleFailures, None] = {}
         self._appender: Appender | None = None
         self._appender_lock = threading.Lock()
@@ -32,7 +37,7 @@ class AppendQueue:
             queues = _unflushed_queues.get(self._key, ())
             if self in queues:
                 return self
-            return next((item for item in queues if item._fork_id == self._fork_id), self)
+            return next((item for item in queues if item._binding == self._binding), self)
 
     def append_record(
         self, failures: HandleFailures, value: bytes | str | None, **fields: object
@@ -67,19 +72,19 @@ class AppendQueue:
         _unregister_idle_queues(queues)
 
     def _list_queues(self, includes_unbound: bool) -> list["AppendQueue"]:
-        """Returns this queue and the unflushed ones of its log. An unbound queue, whose `fork_id`
+        """Returns this queue and the unflushed ones of its log. An unbound queue, whose `_binding`
         is `None`, stands for any log of its name."""
-        fork_ids = (self._fork_id, None) if includes_unbound else (self._fork_id,)
+        bindings = (self._binding, None) if includes_unbound else (self._binding,)
         with _registry_lock:
             queues = dict.fromkeys([self, *_unflushed_queues.get(self._key, ())])
-        return [queue for queue in queues if self._fork_id is None or queue._fork_id in fork_ids]
+        return [queue for queue in queues if self._binding is None or queue._binding in bindings]
 
     def _start_appender(self) -> Appender:
         # A reference to `self` would be a cycle, which delays the producer's release.
         on_failure = functools.partial(_add_failed_handle, self._failed_handles)
         with self._appender_lock:
             self._appender = self._appender or Appender(
-                self._settings, self._key[1], self._fork_id, on_failure
+                self._settings, self._name, self._fork_id, on_failure
             )
             return self._appender
 

@@ -1,5 +1,6 @@
 """Appends records to one topic or fork through an idempotent Kafka producer."""
 
+import itertools
 import threading
 import time
 from collections.abc import Callable
@@ -12,6 +13,8 @@ from forklog._settings import Settings
 from forklog.errors import NotFoundError, convert_kafka_error
 
 _QUEUE_POLL_TIMEOUT_S = 0.01
+# An acknowledged record occupies memory until a poll serves its delivery report.
+_POLL_INTERVAL_RECORD_COUNT = 1024
 
 
 def _bind_to_fork(fork_id: int | None) -> dict[str, str]:
@@ -36,6 +39,9 @@ class Appender:
         # No record is queued after `discard_records` has purged the queue.
         self._queue_lock = threading.Lock()
         self._is_closed = False
+        self._sequences = itertools.count(1)
+        # The records whose result is not recorded yet.
+        self._pending_sequences: set[int] = set()
         self._producer = Producer(
             {
                 # The default of the Java client, the `forklog` command and the HTTP API.
@@ -44,7 +50,7 @@ class Appender:
                 "queue.buffering.max.kbytes": 64 << 10,
                 **settings.kafka_config,
                 "enable.idempotence": True,
-                "delivery.report.only.error": True,
+                "delivery.report.only.error": False,
                 **_bind_to_fork(fork_id),
             }
         )
@@ -58,18 +64,28 @@ class Appender:
     ) -> None:
         """Blocks while the queue is full."""
         owner, name, on_failure = failures.get_thread_failures(), self._name, self._on_failure
+        sequence, pending_sequences = next(self._sequences), self._pending_sequences
 
         def on_delivery(error: KafkaError | None, _message: Message) -> None:
             if error is not None:
                 failures.record_failure(owner, convert_kafka_error(error, name))
                 on_failure(failures)
+            pending_sequences.discard(sequence)
 
+        if sequence % _POLL_INTERVAL_RECORD_COUNT == 0:
+            self._producer.poll(0)
         while True:
             try:
                 with self._queue_lock:
                     if self._is_closed:
                         raise NotFoundError(f"{self._name} was dropped")
-                    self._producer.produce(self._name, value, on_delivery=on_delivery, **fields)
+                    # Another thread can serve the delivery report before `produce` returns.
+                    pending_sequences.add(sequence)
+                    try:
+                        self._producer.produce(self._name, value, on_delivery=on_delivery, **fields)
+                    except Exception:
+                        pending_sequences.discard(sequence)
+                        raise
                     return
             except BufferError:
                 self._producer.poll(_QUEUE_POLL_TIMEOUT_S)
@@ -81,8 +97,13 @@ class Appender:
         return len(self._producer) > 0
 
     def wait_for_deliveries(self) -> None:
-        # `message.timeout.ms` bounds this.
-        self._producer.flush()
+        """Waits for the records that were queued before the call, so at most for
+        `message.timeout.ms`. Other threads can keep the producer's queue from ever being empty."""
+        with self._queue_lock:
+            sequences = self._pending_sequences.copy()
+        while self._producer.flush(_QUEUE_POLL_TIMEOUT_S) > 0:
+            if sequences.isdisjoint(self._pending_sequences):
+                return
 
     def discard_records(self) -> None:
         """The queued records count as failed."""

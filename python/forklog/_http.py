@@ -38,6 +38,8 @@ class HttpApi:
     """Thread-safe. Every request that it is given must be safe to repeat."""
 
     def __init__(self, settings: Settings, address: str | None) -> None:
+        # The API of the `Client` that this is a copy of.
+        self.owner: HttpApi | None = None
         self._settings = settings
         self._configured_address = address
         self._address = address
@@ -49,7 +51,7 @@ class HttpApi:
     def copy_with_settings(self, settings: Settings) -> "HttpApi":
         """Returns a client of the same node, with another credential."""
         api = HttpApi(settings, self._configured_address)
-        api._address = self._address
+        api.owner, api._address = self.owner or self, self._address
         return api
 
     def close(self) -> None:
