@@ -87,6 +87,20 @@ def test_shows_markup_in_records_as_text(
     assert "default-src 'none'" in policy and "unsafe" not in policy
 
 
+def test_page_link_does_not_show_a_newer_fork_of_the_name(
+    page: Page, api: HttpClient, topic: str, fork: str
+) -> None:
+    api.append_values(topic, [f"value-{index}" for index in range(160)])
+    api.create_fork(fork, topic)
+    page.goto(f"/#/records?name={fork}")
+    expect(page.locator(".record").last).to_contain_text("value-159")
+    api.send_request("DELETE", f"/v1/forks/{fork}")
+    api.create_fork(fork, topic)
+    page.get_by_role("link", name="Older").click()
+    expect(page.get_by_role("alert")).to_contain_text(fork)
+    expect(page.locator(".record")).to_have_count(0)
+
+
 def test_pages_searches_and_follows_records(page: Page, api: HttpClient, topic: str) -> None:
     api.append_records(topic, [{"key": f"k{i % 2}", "value": f"value-{i}"} for i in range(160)])
     page.goto("/#/records")

@@ -5,6 +5,7 @@ import json
 import os
 import subprocess
 import sys
+import zlib
 from pathlib import Path
 from typing import Any
 
@@ -179,6 +180,23 @@ def test_command_appends_each_key_to_the_partition_of_its_history(
     records = confluent.read_topic(fork)
     assert len(records) == 2 * len(keys)
     assert len({(record.value, record.partition) for record in records}) == len(keys)
+
+
+def test_command_follows_crc32_with_one_key_in_a_topic_that_never_grew(
+    cluster: Cluster, confluent: ConfluentClient, name: str
+) -> None:
+    # With an earlier count of 1, Murmur2 would explain any key in partition 0.
+    keys = (f"truck-{index}".encode() for index in range(100))
+    key = next(key for key in keys if zlib.crc32(key) % 6 == 0 != (murmur2(key) & 0x7FFFFFFF) % 6)
+    confluent.create_topic(name, 6)
+    producer = confluent_kafka.Producer({"bootstrap.servers": cluster.bootstrap_servers})
+    producer.produce(name, b"loaded", key)
+    assert producer.flush(TIMEOUT_S) == 0
+    command = [cluster.get_node().command[0], "produce", name, "--key-separator", "="]
+    command += ["--bootstrap-server", cluster.bootstrap_servers]
+    subprocess.run(command, input=key + b"=delayed\n", timeout=TIMEOUT_S, check=True)
+    partitions = {record.value: record.partition for record in confluent.read_topic(name)}
+    assert partitions == {b"loaded": 0, b"delayed": 0}
 
 
 @pytest.mark.parametrize(("earlier_count", "partition_count"), [(1, 4), (3, 8)])

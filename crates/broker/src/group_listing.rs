@@ -42,11 +42,12 @@ impl Client {
     pub(crate) fn check_broker_list(&self) -> io::Result<()> {
         let cluster = &self.access.cluster;
         let view = cluster.gossip.get_view();
-        let mut shard_ids = 0..cluster.map.load().topology.initial_shard_count;
-        if self.is_forklog_client
-            || cluster.config.is_replay_node()
-            || shard_ids.all(|id| find_last_move(&view, id) <= Some(self.accept_time))
-        {
+        let shard_ids = 0..cluster.map.load().topology.initial_shard_count;
+        let last_move = match cluster.config.is_replay_node() {
+            true => cluster.get_last_replay_move(),
+            false => shard_ids.filter_map(|id| find_last_move(&view, id)).max(),
+        };
+        if self.is_forklog_client || last_move <= Some(self.accept_time) {
             return Ok(());
         }
         let mut times =
@@ -68,15 +69,25 @@ impl GroupCaller<'_> {
         time.is_some_and(|time| time.elapsed() < BROKER_REFRESH_DURATION)
     }
 
+    /// Whether `move_time` precedes the first request of the client's listing. `forklog-client` opens
+    /// all its connections before that request, and repeats them all after an error.
+    fn precedes_listing(&self, move_time: Instant, arrival_time: Instant) -> bool {
+        move_time + MIN_LEADERSHIP_AGE <= arrival_time
+            && (!self.is_forklog_client || move_time < self.min_send_instant)
+    }
+
+    /// Whether the client also asks the other replay nodes, which list the groups that this one omits.
+    pub(crate) fn has_stable_replay_nodes(&self, arrival_time: Instant) -> bool {
+        let last_move = self.broker.operations.access.cluster.get_last_replay_move();
+        last_move.is_none_or(|time| self.precedes_listing(time, arrival_time))
+            && !self.may_have_old_broker_list()
+    }
+
     /// Whether each shard with groups has a leader, and has not moved since the client's first request.
-    /// `forklog-client` opens all its connections before that request, and repeats them all after an error.
     fn has_stable_coordinators(&self, arrival_time: Instant) -> bool {
         let cluster = &self.broker.operations.access.cluster;
         let (view, led_ids) = (cluster.gossip.get_view(), self.broker.replicas.list_led_shards());
-        let is_old = |term_start: Instant| {
-            term_start + MIN_LEADERSHIP_AGE <= arrival_time
-                && (!self.is_forklog_client || term_start < self.min_send_instant)
-        };
+        let is_old = |term_start| self.precedes_listing(term_start, arrival_time);
         (0..cluster.map.load().topology.initial_shard_count.max(1)).all(|shard_id| {
             let shard = view.get_shard(shard_id);
             let is_own = shard.leader.map(|leader| leader == cluster.config.node_id);

@@ -15,6 +15,7 @@ use forklog_kafka::protocol::messages::{self, GroupId};
 use forklog_kafka::protocol::protocol::Decodable;
 use forklog_replication::Channel;
 use futures::future::join_all;
+use tokio::time::Instant;
 
 use crate::client::Client;
 use crate::group_caller::GroupCaller;
@@ -25,6 +26,7 @@ pub(crate) struct GroupLocator {
     routes: ClientRoutes,
     namespace: String,
     own_id: NodeId,
+    arrival_time: Instant,
 }
 
 impl GroupLocator {
@@ -61,7 +63,13 @@ pub(crate) trait ProxiedRequest: GroupRequest {
     fn merge_response(_merged: &mut Self::Response, _other: Self::Response) {}
 
     /// Corrects the response to one part. `is_forwarded` is false if no storage node answered it.
-    fn adapt_response(_response: &mut Self::Response, _: &GroupLocator, _is_forwarded: bool) {}
+    fn adapt_response(
+        _response: &mut Self::Response,
+        _: &GroupLocator,
+        _: &GroupCaller<'_>,
+        _is_forwarded: bool,
+    ) {
+    }
 }
 
 macro_rules! implement_for_one_group {
@@ -137,14 +145,22 @@ impl ProxiedRequest for messages::ListGroupsRequest {
         merged.groups.extend(other.groups);
     }
 
-    fn adapt_response(response: &mut Self::Response, locator: &GroupLocator, is_forwarded: bool) {
-        if !is_forwarded {
-            response.error_code = ResponseError::CoordinatorLoadInProgress.code();
-        }
+    fn adapt_response(
+        response: &mut Self::Response,
+        locator: &GroupLocator,
+        caller: &GroupCaller<'_>,
+        is_forwarded: bool,
+    ) {
+        let group_count = response.groups.len();
         response.groups.retain(|group| {
             let shard_id = locator.find_shard(&group.group_id);
             shard_id.and_then(|id| locator.routes.find_coordinator(id)) == Some(locator.own_id)
         });
+        let omits_groups = response.groups.len() < group_count;
+        if !is_forwarded || (omits_groups && !caller.has_stable_replay_nodes(locator.arrival_time))
+        {
+            response.error_code = ResponseError::CoordinatorLoadInProgress.code();
+        }
     }
 }
 
@@ -187,6 +203,7 @@ pub(crate) async fn proxy_request<R: ProxiedRequest>(
         routes: client.create_routes(),
         namespace: caller.principal.get_group_namespace(),
         own_id: client.access.cluster.config.node_id,
+        arrival_time: Instant::now(),
     };
     let answer_part = |(leader, part): (_, R)| async move {
         let (mut response, is_forwarded) = match forward_part(client, caller, leader, &part).await {
@@ -196,7 +213,7 @@ pub(crate) async fn proxy_request<R: ProxiedRequest>(
                 (part.coordinate(caller).await, false)
             }
         };
-        R::adapt_response(&mut response, locator, is_forwarded);
+        R::adapt_response(&mut response, locator, caller, is_forwarded);
         (response, is_forwarded)
     };
     let parts = request.split_by_leader(locator, caller.version);

@@ -15,6 +15,7 @@ use forklog_env::Environment;
 use forklog_replication::{Dialer, LocalProcess, ProcessIdentity, RpcHandler, VersionRange};
 use forklog_security::NodeTls;
 use prometheus_client::metrics::counter::Counter;
+use tokio::time::Instant;
 
 use crate::error::{RequestError, Result};
 use crate::gossip::Gossip;
@@ -44,6 +45,8 @@ pub struct Cluster {
     pub(crate) start_time: Duration,
     pub(crate) map_lease_end_ms: AtomicU64,
     pub(crate) stored_map_version: AtomicU64,
+    /// See [`Self::get_last_replay_move`].
+    pub(crate) last_replay_move: parking_lot::Mutex<Option<Instant>>,
     /// Weak, because the services own the `Cluster`.
     local_node: OnceLock<Weak<dyn LocalNode>>,
 }
@@ -96,6 +99,7 @@ impl Cluster {
             gossip: Gossip::new(&environment),
             config_admin: config.admin_password_hash.clone().map(create_config_admin),
             gained_leaderships: Counter::default(),
+            last_replay_move: parking_lot::Mutex::default(),
             claiming_cluster_uid: AtomicU64::new(0),
             start_time: environment.get_time_since_boot(),
             map_lease_end_ms: AtomicU64::new(0),

@@ -7,7 +7,7 @@ use std::time::Duration;
 use forklog_core::NodeId;
 use forklog_core::catalog::ClusterMap;
 use forklog_replication::{Channel, LocalProcess};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::cluster::Cluster;
 use crate::error::Result;
@@ -35,6 +35,12 @@ pub fn publish_map(cluster: &Cluster, map: Arc<ClusterMap>) {
         return tracing::error!("a peer has the map of another cluster with the same cluster_id");
     }
     let is_successor = |current: &ClusterMap| map.version > current.version;
+    // The time is recorded first, so that a reader of the new map never has an older one.
+    let current = cluster.map.load_full();
+    if is_successor(&current) && current.replay.iter_serving_ids().ne(map.replay.iter_serving_ids())
+    {
+        *cluster.last_replay_move.lock() = Some(Instant::now());
+    }
     let previous = cluster
         .map
         .rcu(|current| if is_successor(current) { map.clone() } else { current.clone() });
@@ -104,6 +110,11 @@ pub async fn wait_for_map_on_replay_nodes(cluster: &Cluster) {
 }
 
 impl Cluster {
+    /// When this node last learned of a change of the serving replay nodes.
+    pub fn get_last_replay_move(&self) -> Option<Instant> {
+        *self.last_replay_move.lock()
+    }
+
     /// A replay node without `object_store_url` knows it from the map.
     pub fn has_object_store(&self) -> bool {
         self.config.object_store_url.is_some() || self.map.load().object_store.is_some()

@@ -195,7 +195,7 @@ class RecordView {
 
   /** Without a partition it takes the largest, and without an offset its last page. */
   async browsePartition() {
-    const { name, offset, live } = this.parameters;
+    const { name, offset, live, topic_id } = this.parameters;
     const topic = await this.call(["topics", name]);
     const getLength = (entry) => entry.end_offset - entry.start_offset;
     const partition = Number(
@@ -204,7 +204,7 @@ class RecordView {
     );
     const path = ["topics", name, "partitions", partition, "records"];
     const [page, diff] = await Promise.all([
-      this.readWholePage(path, { offset: offset ?? -PAGE_SIZE }),
+      this.readWholePage(path, { offset: offset ?? -PAGE_SIZE, topic_id }),
       topic.is_fork &&
         this.call(["forks", name, "diff"], {
           first_partition: partition,
@@ -238,10 +238,11 @@ class RecordView {
       firstOffset > page.start_offset,
       page.next_offset < page.end_offset,
     ];
+    const log = { name, partition, topic_id: page.topic_id };
     const createLink = (text, isEnabled, parameters) =>
       html(
         "a.button",
-        { href: isEnabled && createViewUrl("records", { name, partition, ...parameters }) },
+        { href: isEnabled && createViewUrl("records", { ...log, ...parameters }) },
         text,
       );
     setChildren(

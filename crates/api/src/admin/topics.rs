@@ -26,6 +26,10 @@ pub struct TopicDescription {
     pub topic_id: u64,
     pub is_fork: bool,
     pub partition_count: u32,
+    /// Whether all records were appended with `partition_count`. It is false if partitions were added
+    /// to the topic, or to the topic of a fork.
+    #[serde(default)]
+    pub has_initial_partition_count: bool,
     /// The readable records of all partitions.
     pub record_count: i64,
     pub partitions: Vec<PartitionOffsets>,

@@ -6,6 +6,7 @@ use forklog_cluster::Result;
 use forklog_logs::Target;
 
 use crate::forks::query_offsets;
+use crate::records::may_have_grown;
 
 const MAX_PAGE_SIZE: usize = 10_000;
 
@@ -52,5 +53,14 @@ pub(crate) async fn describe_topic(
         end_offset: range.end,
     });
     let (topic_id, is_fork, partitions) = (target.get_id(), target.is_fork(), partitions.collect());
-    Ok(TopicDescription { name, topic_id, is_fork, partition_count, record_count, partitions })
+    let has_initial_partition_count = !may_have_grown(&access.cluster.map.load(), &target);
+    Ok(TopicDescription {
+        name,
+        topic_id,
+        is_fork,
+        partition_count,
+        has_initial_partition_count,
+        record_count,
+        partitions,
+    })
 }

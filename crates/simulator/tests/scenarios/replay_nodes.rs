@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use anyhow::Result;
+use forklog_client::protocol::messages::{ApiVersionsRequest, ListGroupsRequest};
 use forklog_client::{Connection, FetchOptions, OffsetQuery};
 use forklog_simulator::ClusterSettings;
 use futures::future::join;
@@ -90,6 +91,27 @@ fn replay_node_takes_no_end_offset_from_a_deposed_leader() {
         );
         let ((records, end), ()) = join(reads, resume_leader).await;
         assert!(records.is_err() && end.is_err(), "{records:?}, {end:?}");
+        Ok(())
+    });
+}
+
+/// librdkafka asks a restarted node for its groups only after a new connection has refreshed its brokers.
+#[test]
+fn stock_client_must_reconnect_to_list_groups_after_a_replay_node_returns() {
+    let settings = ClusterSettings { replay_node_count: 2, ..ClusterSettings::default() };
+    run_scenario_with(&settings, async |scenario| {
+        let nodes = &scenario.cluster.replay_nodes;
+        nodes[0].host.kill_process();
+        sleep(Duration::from_secs(10)).await;
+        let (connection, request) =
+            (scenario.connect(&nodes[1]).await?, ListGroupsRequest::default());
+        // Only `forklog-client` sends version 0 last.
+        connection.send(&ApiVersionsRequest::default()).await?;
+        assert_eq!(connection.send(&request).await?.error_code, 0);
+        nodes[0].start_server()?;
+        scenario.cluster.wait_for_replay_nodes().await?;
+        sleep(Duration::from_secs(5)).await;
+        assert!(connection.send(&request).await.is_err());
         Ok(())
     });
 }
