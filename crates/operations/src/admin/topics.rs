@@ -6,7 +6,6 @@ use forklog_cluster::Result;
 use forklog_logs::Target;
 
 use crate::forks::query_offsets;
-use crate::records::may_have_grown;
 
 const MAX_PAGE_SIZE: usize = 10_000;
 
@@ -53,7 +52,12 @@ pub(crate) async fn describe_topic(
         end_offset: range.end,
     });
     let (topic_id, is_fork, partitions) = (target.get_id(), target.is_fork(), partitions.collect());
-    let has_initial_partition_count = !may_have_grown(&access.cluster.map.load(), &target);
+    let map = access.cluster.map.load();
+    let has_initial_partition_count =
+        map.get_topic_by_id(target.get_placement().root_id).is_some_and(|topic| {
+            topic.earlier_partition_counts.is_empty()
+                && topic.placement.partition_count == partition_count
+        });
     Ok(TopicDescription {
         name,
         topic_id,

@@ -50,7 +50,7 @@ impl Cursor {
 }
 
 /// Whether producers may have mapped keys with another partition count than that of `target`.
-pub(crate) fn may_have_grown(map: &ClusterMap, target: &Target) -> bool {
+fn may_have_grown(map: &ClusterMap, target: &Target) -> bool {
     let placement = target.get_placement();
     map.get_topic_by_id(placement.root_id).is_none_or(|topic| {
         !topic.earlier_partition_counts.is_empty()
