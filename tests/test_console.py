@@ -97,7 +97,7 @@ def test_page_link_does_not_show_a_newer_fork_of_the_name(
     api.send_request("DELETE", f"/v1/forks/{fork}")
     api.create_fork(fork, topic)
     page.get_by_role("link", name="Older").click()
-    expect(page.get_by_role("alert")).to_contain_text(fork)
+    expect(page.get_by_role("alert")).to_contain_text("was dropped")
     expect(page.locator(".record")).to_have_count(0)
 
 

@@ -189,7 +189,8 @@ def test_command_follows_crc32_with_one_key_in_a_topic_that_never_grew(
     keys = (f"truck-{index}".encode() for index in range(100))
     key = next(key for key in keys if zlib.crc32(key) % 6 == 0 != (murmur2(key) & 0x7FFFFFFF) % 6)
     confluent.create_topic(name, 6)
-    producer = confluent_kafka.Producer({"bootstrap.servers": cluster.bootstrap_servers})
+    config = {"bootstrap.servers": cluster.bootstrap_servers, "enable.idempotence": True}
+    producer = confluent_kafka.Producer(config)
     producer.produce(name, b"loaded", key)
     assert producer.flush(TIMEOUT_S) == 0
     command = [cluster.get_node().command[0], "produce", name, "--key-separator", "="]
