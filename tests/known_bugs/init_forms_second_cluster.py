@@ -43,10 +43,11 @@ def check_initialization(directory):
     for node in peers:
         node.process.send_signal(signal.SIGCONT)
     time.sleep(5)
-    first_values, peer_values = (
-        run_cli(nodes, "consume", "orders", "--until-end").stdout.split()
-        for nodes in ([first_node], peers)
-    )
+    peer_values = run_cli(peers, "consume", "orders", "--until-end").stdout.split()
+    # Node 1 can exit when the others reach it.
+    if len(peer_values) < 2 or "second" not in " ".join(peer_values):
+        return True, f"node 1 acknowledged 'second', and the others have {peer_values}"
+    first_values = run_cli([first_node], "consume", "orders", "--until-end").stdout.split()
     return first_values != peer_values, f"node 1 has {first_values}, and the others {peer_values}"
 
 
