@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A librdkafka producer writes a topic and a fork with `acks=0`. One early record is postdated by an
+"""A librdkafka producer writes a topic and a fork with `acks=0`. One record is postdated by an
 hour. The fork is created again, with no fault or delay, and its records are dropped for 10 s.
 
 --control: no record is postdated.
