@@ -196,16 +196,12 @@ pub(crate) async fn alter_user(
     check_settings(&settings)?;
     let command = CatalogCommand::AlterUser { settings: settings.clone(), expected_version };
     let action = describe_change("user.alter", &settings);
-    // This node's map can be old. Only `expected_version` ensures that the command replaces the
-    // settings that it has. A request that changes nothing can be the repetition of a revocation.
-    let only_adds_access = access.cluster.find_user(&settings.name).is_some_and(|user| {
-        expected_version == Some(user.version)
-            && user.settings != settings
-            && keeps_access(&user.settings, &settings)
-    });
-    match only_adds_access {
-        true => commit_user_change(access, principal, action, command).await?,
-        false => enforce_revocation(access, principal, action, command).await?,
+    match access.cluster.find_user(&settings.name) {
+        // A request that changes nothing can be the repetition of a revocation.
+        Some(user) if user.settings == settings || !keeps_access(&user.settings, &settings) => {
+            enforce_revocation(access, principal, action, command).await?
+        }
+        _ => commit_user_change(access, principal, action, command).await?,
     }
     Ok(settings)
 }
