@@ -9,6 +9,7 @@ import signal
 import threading
 import time
 from collections.abc import Iterator
+from pathlib import Path
 
 import confluent_kafka
 import kafka
@@ -39,6 +40,14 @@ def cluster(tmp_path_factory: pytest.TempPathFactory, replay_node_count: int) ->
     with run_cluster(
         tmp_path_factory.mktemp("late"), replay_node_count=replay_node_count
     ) as cluster:
+        yield cluster
+
+
+@pytest.fixture
+def dedicated_cluster(tmp_path: Path, replay_node_count: int) -> Iterator[Cluster]:
+    """For a test that pauses a node. Its leaders return seconds later, which would make the raw
+    connections of subsequent tests fail with NOT_LEADER_OR_FOLLOWER."""
+    with run_cluster(tmp_path, replay_node_count=replay_node_count) as cluster:
         yield cluster
 
 
@@ -118,13 +127,11 @@ def test_idle_administrators_can_delete_a_recreated_topic(
 
 @pytest.mark.parametrize("headers", [{}, {"Forklog-Request-Id": "1"}], ids=["plain", "with-id"])
 def test_http_requests_in_the_backlog_do_not_run_after_their_retries(
-    cluster: Cluster,
-    confluent: ConfluentClient,
-    api: HttpClient,
-    name: str,
-    fork: str,
-    headers: dict[str, str],
+    dedicated_cluster: Cluster, name: str, fork: str, headers: dict[str, str]
 ) -> None:
+    cluster = dedicated_cluster
+    api = HttpClient(cluster.get_node().http_address)
+    confluent = ConfluentClient(cluster.bootstrap_servers)
     confluent.create_topic(name, 1, {"fork.promote.enable": "true"})
     api.create_fork(fork, name)
     api.append_values(fork, ["reviewed"])

@@ -1,0 +1,10 @@
+# A test of late appends timed out after an earlier test's pause
+
+**Found by** CI, in three full runs. The test passed alone.
+
+**Symptom.** `test_late_append_without_acks_to_a_fork_keeps_the_connection_of_a_topic` waited 60 s for its append.
+
+**Cause.** An earlier test of the module paused node 1 of the shared cluster. Leadership returns to a preferred leader five election timeouts after it has caught up,
+which was during this test. Its raw connection stayed with the former leader: a diagnostic showed the leader change from 3 to 1, and `NOT_LEADER_OR_FOLLOWER` for the topic too.
+
+**Fix.** The test that pauses a node has a cluster of its own. No assertion or timeout changed.
