@@ -9,6 +9,6 @@ HTTP also gave a pipelined request the time of the previous response, although i
 **Fix.** HTTP uses `OriginTracker`. An exchange ends at the first read from the socket after a response, so a request that was already buffered keeps the earlier time.
 Waiting for a read that blocks, as Kafka does, would miss the end of an exchange when the next request arrives at once. A 503 also closes the connection, so nothing that was sent behind the refused request can pass for its retry.
 
-**Test.** `test_pipelined_http_request_is_as_old_as_the_one_before_it`. The cut link needs network namespaces, and was checked with the tester's script.
+**Test.** `test_pipelined_http_request_is_as_old_as_the_one_before_it`. The cut link needs network namespaces, and was checked with the script that found it.
 
 **Cost.** A new connection after each 503; not measured.

@@ -10,38 +10,10 @@ A preloaded library subtracts the pause from the node's clocks. Building it need
 import contextlib
 import signal
 import struct
-import subprocess
 import time
 
+from clock_support import ShiftedClocks
 from known_support import Decoder, encode_string, run_scenario, wait_until
-
-LIBRARY_SOURCE = """
-#include <fcntl.h>
-#include <sys/mman.h>
-#include <sys/syscall.h>
-#include <time.h>
-#include <unistd.h>
-
-static volatile long *pause_ns;
-
-__attribute__((constructor)) static void map_pause_file(void) {
-    pause_ns = mmap(0, sizeof(long), PROT_READ, MAP_SHARED, open(PAUSE_PATH, O_RDONLY), 0);
-}
-
-int clock_gettime(clockid_t clock_id, struct timespec *time) {
-    if (!pause_ns || !(clock_id == CLOCK_REALTIME || clock_id == CLOCK_MONOTONIC
-                       || clock_id == CLOCK_BOOTTIME))
-        return syscall(SYS_clock_gettime, clock_id, time);
-    long offset_ns;
-    do {
-        offset_ns = *pause_ns;
-        syscall(SYS_clock_gettime, clock_id, time);
-    } while (offset_ns != *pause_ns);
-    long time_ns = time->tv_sec * 1000000000 + time->tv_nsec - offset_ns;
-    *time = (struct timespec){time_ns / 1000000000, time_ns % 1000000000};
-    return 0;
-}
-"""
 
 
 def send_fetch(connection, name):
@@ -63,20 +35,8 @@ def receive_high_watermark(connection):
 
 
 def run_test(cluster, is_control):
-    pause_path, library_path = cluster.directory / "pause", cluster.directory / "clock.so"
-    pause_path.write_bytes(bytes(8))
-    command = [
-        "cc",
-        "-shared",
-        "-fPIC",
-        f'-DPAUSE_PATH="{pause_path}"',
-        "-o",
-        library_path,
-        "-xc",
-        "-",
-    ]
-    subprocess.run(command, input=LIBRARY_SOURCE, text=True, check=True)
-    cluster.environment["LD_PRELOAD"] = str(library_path)
+    clocks = ShiftedClocks(cluster.directory, ["REALTIME", "MONOTONIC", "BOOTTIME"])
+    cluster.environment["LD_PRELOAD"] = str(clocks.library_path)
     cluster.start()
     cluster.create_topic("orders", 1)
     cluster.append_records("orders", 0, ["first"])
@@ -101,8 +61,7 @@ def run_test(cluster, is_control):
     cluster.run_json("fork", "drop", "draft", node_ids=peer_ids)
     if not is_control:
         # The 20 ms cover the signal's delivery, so that no clock goes back.
-        with pause_path.open("r+b") as file:
-            file.write(struct.pack("q", time.monotonic_ns() - stop_time_ns - 20_000_000))
+        clocks.set_lag_ns(time.monotonic_ns() - stop_time_ns - 20_000_000)
     topic_end, fork_end = fetch_both_logs()
     message = f"the high watermark is {topic_end} after 2 appends, and {fork_end} in a dropped fork"
     return topic_end == 1 or fork_end is not None, message

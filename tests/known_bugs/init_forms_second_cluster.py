@@ -11,6 +11,7 @@ import time
 
 from operator_support import (
     IS_CONTROL,
+    HarnessError,
     Node,
     format_initial_nodes,
     get_status,
@@ -44,8 +45,10 @@ def check_initialization(directory):
         node.process.send_signal(signal.SIGCONT)
     time.sleep(5)
     peer_values = run_cli(peers, "consume", "orders", "--until-end").stdout.split()
+    if peer_values[:1] != ["first"]:
+        raise HarnessError(f"the original cluster has {peer_values}, and must start with 'first'")
     # Node 1 can exit when the others reach it.
-    if len(peer_values) < 2 or "second" not in " ".join(peer_values):
+    if "second" not in peer_values:
         return True, f"node 1 acknowledged 'second', and the others have {peer_values}"
     first_values = run_cli([first_node], "consume", "orders", "--until-end").stdout.split()
     return first_values != peer_values, f"node 1 has {first_values}, and the others {peer_values}"

@@ -1,0 +1,39 @@
+#!/usr/bin/env python3
+"""A node that writes small batches as blobs is killed. Its start reads each batch on its own, so it
+takes over 15 s for 1 MB of records on a disk that needs 5 ms for a read. strace adds that delay.
+
+--control: the blob settings have their defaults.
+"""
+
+import os
+import time
+
+from confluent_kafka import Producer
+
+from known_support import run_scenario
+
+BATCH_COUNT, START_LIMIT_S = 5000, 15
+
+
+def run_test(cluster, is_control):
+    if not is_control:
+        cluster.settings += ["blob_min_batch_bytes=64", "blob_min_rate_mb_s=0"]
+    cluster.start().create_topic("orders", 1)
+    config = {"enable.idempotence": True, "batch.num.messages": 1}
+    producer = Producer(cluster.get_librdkafka_config() | config)
+    for _ in range(BATCH_COUNT):
+        producer.produce("orders", os.urandom(200))
+    assert producer.flush(200) == 0, "records are undelivered"
+    cluster.stop_node(1)
+    cluster.command_prefix = [
+        *("strace", "--daemonize", "--follow-forks", "--seccomp-bpf", "--output=/dev/null"),
+        *("--trace=pread64", "--inject=pread64:delay_enter=5ms"),
+    ]
+    start_time = time.monotonic()
+    cluster.start_node(1)
+    cluster.wait_until_ready(200)
+    duration_s = time.monotonic() - start_time
+    return duration_s > START_LIMIT_S, f"the start took {duration_s:.1f} s"
+
+
+run_scenario(run_test, is_started=False, storage_count=1)
