@@ -16,8 +16,7 @@ A retry that fails to authenticate never reaches the promotion. So before a node
 or before its user or branch was dropped. A wrong password for a valid credential therefore stops nothing. The node remembers what it has fenced, so repeated failures write nothing.
 Such a refusal costs a second query of the controller, and is retriable while a shard to be fenced has no leader.
 
-**What remains.** The catalog does not know when `admin_password_hash` changes, so a failed login of the configured administrator fences nothing. Its attempt would have to stay in flight
-while another node restarts with the new hash.
+The configured administrator has [its own fix](bug-promotion-after-failed-admin-login.md).
 
 **Tests.** `promotion_that_is_delayed_between_nodes_appends_nothing_after_its_retry_got_a_final_error`, which no longer waits after a drop, and
 `promotion_that_is_delayed_between_nodes_appends_nothing_after_its_caller_lost_the_fork`, and

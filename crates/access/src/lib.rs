@@ -19,8 +19,8 @@ mod security;
 pub use self::authorization::Permission;
 pub use self::direct_append::handle_direct_append;
 pub use self::late_requests::{
-    AuditedAction, BacklogMonitor, GuardedRequest, OriginTracker, RequestGuards, classify_request,
-    fence_promotion,
+    AuditedAction, BacklogMonitor, GuardedRequest, OriginTracker, RequestGuards, check_admin_login,
+    classify_request, fence_promotion,
 };
 pub use self::log_access::LogAccess;
 pub use self::map_confirmation::{MapConfirmer, MapDependence};

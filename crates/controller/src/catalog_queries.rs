@@ -5,10 +5,11 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use forklog_api::{BRANCH_SEPARATOR, BranchPage, BranchSummary, ForkMode};
 use forklog_cluster::protocol::{
-    CatalogQuery, CheckNameNotReused, DescribeBranch, FindBranch, FindDroppedBranches,
-    GetCopiedOffsets, GetMapVersion, GetQuotaUsage, GetStartOffsets, GetStartedPromotion,
-    GetUserVersion, GroupOffsets, HasOtherName, HasUnfinishedStop, ListAuditEvents, ListBranches,
-    ListInexactSources, ListRevokedPromotions, ListStartedPromotions, respond_now,
+    CatalogQuery, CheckAdminLogin, CheckNameNotReused, DescribeBranch, FindBranch,
+    FindDroppedBranches, GetCopiedOffsets, GetMapVersion, GetQuotaUsage, GetStartOffsets,
+    GetStartedPromotion, GetUserVersion, GroupOffsets, HasOtherName, HasUnfinishedStop,
+    ListAuditEvents, ListBranches, ListInexactSources, ListRevokedPromotions,
+    ListStartedPromotions, respond_now,
 };
 use forklog_core::catalog::{BranchEntry, Catalog, ForkScope};
 use forklog_core::{TopicId, decode};
@@ -50,6 +51,11 @@ pub(crate) fn answer_query(catalog: &Catalog, query: CatalogQuery, now_ms: i64) 
         CatalogQuery::CheckNameNotReused(request) => {
             respond_now(request, |CheckNameNotReused { origin, name }| {
                 Ok((catalog.check_name_not_reused(&origin, name), catalog.get_index()))
+            })
+        }
+        CatalogQuery::CheckAdminLogin(request) => {
+            respond_now(request, |CheckAdminLogin { origin }| {
+                Ok((catalog.check_admin_login(origin), catalog.get_index()))
             })
         }
         CatalogQuery::ListInexactSources(request) => {

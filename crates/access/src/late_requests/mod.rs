@@ -1,5 +1,6 @@
 //! Keeps a request from taking effect after its sender gave up. See `journal/late-requests.md`.
 
+mod admin_login;
 mod audit;
 mod classification;
 mod guards;
@@ -7,6 +8,8 @@ mod promotion_fences;
 mod refused_appends;
 mod send_time;
 
+pub use self::admin_login::check_admin_login;
+pub(crate) use self::admin_login::record_failed_admin_login;
 pub use self::audit::AuditedAction;
 pub use self::classification::{GuardedRequest, classify_request};
 pub use self::guards::RequestGuards;

@@ -13,6 +13,7 @@ use forklog_security::sasl::{ClientLogin, SaslError};
 use forklog_security::{PasswordHash, generate_password};
 
 use super::state::Security;
+use crate::late_requests::record_failed_admin_login;
 use crate::principal::Principal;
 
 const PASSWORD_LENGTH_RANGE: std::ops::RangeInclusive<usize> = 16..=256;
@@ -110,7 +111,7 @@ impl Security {
     pub async fn refuse_credential(&self, login: Login) -> RequestError {
         let Login { user_name: name, identity, .. } = login;
         if name == CONFIG_ADMIN_NAME {
-            return SaslError::WrongCredential.into();
+            return Box::pin(self.refuse_admin_credential()).await;
         }
         let error = match identity {
             _ if name.starts_with(BRANCH_USER_PREFIX) => SaslError::WrongCredential.into(),
@@ -118,6 +119,21 @@ impl Security {
             _ => self.confirm_refusal(name.clone(), None).await,
         };
         self.finish_refusal(&name, error).await
+    }
+
+    async fn refuse_admin_credential(&self) -> RequestError {
+        let stop_promotions = async {
+            let Some(hash) = &self.cluster.config.admin_password_hash else { return Ok(()) };
+            record_failed_admin_login(&self.cluster, hash).await?;
+            self.revoked_promotions.fence_attempts(&self.cluster, CONFIG_ADMIN_NAME).await
+        };
+        match stop_promotions.await {
+            Ok(()) => SaslError::WrongCredential.into(),
+            Err(_) => RequestError::not_leader(
+                "the password does not match this node's admin_password_hash, and the promotions \
+                 that started under another hash cannot be stopped yet",
+            ),
+        }
     }
 
     /// A final `error` can answer the retry of a promotion, so no earlier attempt may append after it.

@@ -127,6 +127,8 @@ define_requests! {
         GetStartOffsets { topic_id: TopicId } -> Vec<i64>;
         /// Whether one of the forks is stopped, but not yet in all shards. Since protocol version 5.
         HasUnfinishedStop { fork_ids: Vec<TopicId> } -> bool;
+        /// See `Catalog::check_admin_login`. Also reads the catalog index. Since protocol version 5.
+        CheckAdminLogin { origin: Option<RequestOrigin> } -> ((u64, bool), u64);
     }
 }
 

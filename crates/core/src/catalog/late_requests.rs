@@ -207,6 +207,17 @@ impl Catalog {
         self.check_effect(origin, &(Effect::Use, Subject::LogName(name)))
     }
 
+    pub(super) fn find_admin_login_event(&self) -> Option<Event> {
+        self.find_history(&Subject::AdminLogin).map(|entry| entry.change)
+    }
+
+    /// Returns the digest in [`Subject::AdminLogin`], and whether it can have changed since `origin`.
+    pub fn check_admin_login(&self, origin: Option<RequestOrigin>) -> (u64, bool) {
+        let effect = (Effect::Change, Subject::AdminLogin);
+        let digest = self.find_admin_login_event().map_or(0, |event| event.connection_id);
+        (digest, origin.is_some_and(|origin| self.check_effect(&origin, &effect).is_err()))
+    }
+
     fn check_request_open(&self, guard: &RequestGuard) -> Result<(), CatalogError> {
         let find_outcome = |digest| self.find_history(&Subject::Request(digest))?.outcome;
         let outcome = guard.request_digest.and_then(find_outcome);
@@ -272,7 +283,7 @@ impl Catalog {
         let Some(subject) = subject else { return Ok(0) };
         let result = self.find_history(&subject).map_or(0, |_| self.counters.index);
         self.update_history(&guard, &subject, |entry, event| {
-            if matches!(subject, Subject::Promotions(_)) {
+            if matches!(subject, Subject::Promotions(_) | Subject::AdminLogin) {
                 entry.change = event;
             }
         });

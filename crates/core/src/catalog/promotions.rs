@@ -3,7 +3,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use forklog_api::BRANCH_USER_PREFIX;
+use forklog_api::{BRANCH_USER_PREFIX, CONFIG_ADMIN_NAME};
 use serde::{Deserialize, Serialize};
 
 use super::checkpoint::Key;
@@ -86,7 +86,11 @@ impl Catalog {
         sender_name: &str,
         after_index: u64,
     ) -> Vec<(u64, StartedPromotion)> {
-        let user_version = self.map.users.get(sender_name).map_or(u64::MAX, |user| user.version);
+        let user_version = match sender_name {
+            CONFIG_ADMIN_NAME => self.find_admin_login_event().map(|event| event.time.index),
+            _ => self.map.users.get(sender_name).map(|user| user.version),
+        };
+        let user_version = user_version.unwrap_or(u64::MAX);
         let valid_branch = (sender_name.strip_prefix(BRANCH_USER_PREFIX))
             .and_then(|name| self.branches.get(self.branch_ids.get(name)?))
             .filter(|entry| {

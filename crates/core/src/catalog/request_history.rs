@@ -62,6 +62,10 @@ pub enum Subject {
     NodeState(NodeId),
     /// The digest of a request with an ID.
     Request(u64),
+    /// The failed logins of the configured administrator, whose hash only the nodes have. In place of
+    /// a connection ID, the event has the digest of the refusing node's hash, or 0 once a node with
+    /// another hash has taken note of it. Since protocol version 5.
+    AdminLogin,
 }
 
 impl Subject {

@@ -1,8 +1,8 @@
 //! The catalog's history of names, beyond its capacity.
 
 use forklog_core::catalog::{
-    CatalogCommand, CatalogError, CatalogTime, MAX_TICK_MS, NewFork, RequestGuard, RequestOrigin,
-    Subject,
+    CatalogCommand, CatalogError, CatalogTime, MAX_TICK_MS, NewFork, PromotionStart, RequestGuard,
+    RequestOrigin, Subject,
 };
 
 use crate::cluster::{Cluster, describe_fork};
@@ -76,4 +76,34 @@ fn late_creation_that_found_the_name_taken_stays_refused_after_a_drop() {
     assert_eq!(cluster.commit(create_fork(1)), Err(CatalogError::AlreadyExists));
     cluster.commit(CatalogCommand::Drop { name: "what-if".into(), expected_id: None }).unwrap();
     assert_eq!(cluster.commit(create_fork(1)), Err(CatalogError::Superseded));
+}
+
+#[test]
+fn failed_admin_login_revokes_only_the_promotions_that_started_before_its_event() {
+    let (mut cluster, topic_id) = Cluster::with_chunks(0);
+    let start_promotion = |cluster: &mut Cluster, name| {
+        let fork = Box::new(describe_fork(name, topic_id, &[]));
+        let fork_id = cluster.commit(CatalogCommand::CreateFork(fork)).unwrap();
+        let start = PromotionStart {
+            fork_id,
+            sender_name: forklog_api::CONFIG_ADMIN_NAME.into(),
+            request_digest: None,
+            promoted_record_count: 0,
+            final_record_count: 1,
+        };
+        cluster.commit(CatalogCommand::RecordPromotionStart(Box::new(start))).unwrap();
+        fork_id
+    };
+    let earlier_fork_id = start_promotion(&mut cluster, "earlier");
+    let origin = Some(RequestOrigin { connection_id: 7, ..RequestOrigin::default() });
+    let guard = RequestGuard { origin, ..RequestGuard::default() };
+    let subject = Some(Subject::AdminLogin);
+    cluster.commit(CatalogCommand::CloseRequest { guard, subject, outcome: Ok(()) }).unwrap();
+    start_promotion(&mut cluster, "later");
+    cluster.restart_catalog();
+
+    assert_eq!(cluster.catalog.check_admin_login(None), (7, false));
+    let revoked = cluster.catalog.list_revoked_promotions(forklog_api::CONFIG_ADMIN_NAME, 0);
+    let revoked_ids = Vec::from_iter(revoked.iter().map(|(_, promotion)| promotion.fork_id));
+    assert_eq!(revoked_ids, [earlier_fork_id]);
 }

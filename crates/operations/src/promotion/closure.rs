@@ -1,6 +1,8 @@
 //! Records a promotion's start and its final answer, so that no attempt appends after that answer.
 
-use forklog_access::{AuditedAction, LogAccess, Permission, Principal, fence_promotion};
+use forklog_access::{
+    AuditedAction, LogAccess, Permission, Principal, check_admin_login, fence_promotion,
+};
 use forklog_api::{AdminError, AdminErrorKind, PartitionState, PromotionReport, PromotionStatus};
 use forklog_cluster::protocol::{
     Fencing, ListStartedPromotions, PartitionResult, RELEASE_0_3_VERSION,
@@ -74,6 +76,7 @@ impl Coordinator<'_> {
         if principal.identity.is_revoked(&access.cluster) {
             return Err(RequestError::not_leader(format!("{} has changed; retry", principal.name)));
         }
+        check_admin_login(&access.cluster, principal).await?;
         let fork =
             resolve_fork(&access.names, principal, &self.request.name, Permission::Use).await?;
         resolve_parent(&access.directory, principal, &fork).await.map(drop)
