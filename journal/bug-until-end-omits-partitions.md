@@ -11,6 +11,6 @@ their metadata has that count.
 
 **Rejected.** Confirming Metadata on the server. Production's clients must not need the controller.
 
-**Tests.** `pytest::test_until_end_reads_partitions_that_the_first_metadata_lacks`.
+**Tests.** `pytest::test_command_finds_a_partition_that_the_first_metadata_lacks`.
 
 **Cost.** Without the controller they fail, unless `--partitions` names the partitions.

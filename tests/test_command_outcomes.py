@@ -107,8 +107,18 @@ def test_produce_uses_added_partitions(
     wait_until(lambda: append_line(1), "a record in partition 1")
 
 
-def test_until_end_reads_partitions_that_the_first_metadata_lacks(
-    cluster: Cluster, api: HttpClient, topic: str
+@pytest.mark.parametrize(
+    ("command", "expected_output"),
+    [
+        ("consume {} --until-end", "added\n"),
+        ("consume {} --until-end --partitions=1", "added\n"),
+        ("group reset-offsets billing --topic={} --offsets=1:1", "PARTITION"),
+        ("topic delete-records {} --before=1:1", "START"),
+        ("produce {} --partition=1", ""),
+    ],
+)
+def test_command_finds_a_partition_that_the_first_metadata_lacks(
+    cluster: Cluster, api: HttpClient, topic: str, command: str, expected_output: str
 ) -> None:
     steps: list[str] = []
 
@@ -126,7 +136,9 @@ def test_until_end_reads_partitions_that_the_first_metadata_lacks(
         ) as address,
         manage_commands(address) as start,
     ):
-        assert finish_command(start(f"consume {topic} --until-end"))[:2] == (0, "added\n")
+        status, output, errors = finish_command(start(command.format(topic)))
+    assert status == 0, errors
+    assert output == expected_output if "consume" in command else expected_output in output
 
 
 def test_until_end_continues_after_deleted_records(

@@ -166,6 +166,103 @@ def test_failure_reaches_the_task_that_queued_the_record_although_another_flushe
     asyncio.run(append_and_flush())
 
 
+@pytest.mark.parametrize("is_handle_shared", [False, True])
+def test_failure_of_a_child_task_reaches_its_parent_although_another_flushed_first(
+    service: forklog.Client, limited_topic: forklog.Topic, is_handle_shared: bool
+) -> None:
+    def get_handle() -> forklog.Topic:
+        return limited_topic if is_handle_shared else service.get_topic(limited_topic.name)
+
+    async def append_record() -> None:
+        get_handle().append_record(OVERSIZED_VALUE)
+
+    async def flush_handle() -> None:
+        get_handle().flush()
+
+    async def append_and_flush() -> None:
+        await asyncio.gather(append_record(), append_record())
+        with pytest.raises(forklog.DeliveryError):
+            await asyncio.create_task(flush_handle())
+        with pytest.raises(forklog.DeliveryError, match="2 records"):
+            await flush_handle()
+        await flush_handle()
+        await asyncio.create_task(flush_handle())
+
+    asyncio.run(append_and_flush())
+
+
+def test_failure_of_a_child_thread_reaches_its_parent_although_another_flushed_first(
+    limited_topic: forklog.Topic, other_thread: ThreadPoolExecutor
+) -> None:
+    def append_in_child_thread() -> None:
+        with ThreadPoolExecutor(1) as executor:
+            executor.submit(limited_topic.append_record, OVERSIZED_VALUE).result()
+
+    other_thread.submit(append_in_child_thread).result()
+    with pytest.raises(forklog.DeliveryError, match="1 records"):
+        limited_topic.flush()
+    with pytest.raises(forklog.DeliveryError, match="1 records"):
+        other_thread.submit(limited_topic.flush).result()
+    other_thread.submit(limited_topic.flush).result()
+
+
+@pytest.mark.xfail(
+    raises=pytest.fail.Exception,
+    strict=True,
+    reason="a thread of a pool does not know for which task it runs",
+)
+def test_failure_reaches_a_task_that_uses_the_handle_only_through_a_pool(
+    limited_topic: forklog.Topic, other_thread: ThreadPoolExecutor
+) -> None:
+    async def flush_in_pool() -> None:
+        await asyncio.wrap_future(other_thread.submit(limited_topic.flush))
+
+    async def append_and_flush() -> None:
+        await asyncio.wrap_future(other_thread.submit(limited_topic.append_record, OVERSIZED_VALUE))
+        (error,) = await asyncio.gather(flush_in_pool(), return_exceptions=True)
+        assert isinstance(error, forklog.DeliveryError)
+        with pytest.raises(forklog.DeliveryError):
+            await flush_in_pool()
+
+    asyncio.run(append_and_flush())
+
+
+def test_header_text_is_stored_whole_or_refused(service: forklog.Client, topic: str) -> None:
+    handle = service.get_topic(topic)
+    with pytest.raises(forklog.InvalidArgumentError, match="U\\+0000"):
+        handle.append_record("refused", headers={"a\0b": "value"})
+    handle.append_record("stored", headers={"route": "a\0b", "empty": None})
+    headers = [list(record.headers) for record in handle.replay_records()]
+    assert headers == [[("route", b"a\0b"), ("empty", None)]]
+
+
+CHILD_PROCESS_PROGRAM = """
+import os, sys, forklog
+client = forklog.Client(sys.argv[1], client_id="service", kafka_config={"linger.ms": 20_000})
+topic = client.get_topic(sys.argv[2])
+topic.get_offsets()
+topic.append_record("parent", partition=0)
+get_address = lambda: client._api._idle_connections[-1].sock.getsockname()
+parent_address = get_address()
+if os.fork() == 0:
+    client.list_topics()
+    assert get_address() != parent_address, "the child uses the connection of its parent"
+    topic.append_record("child", partition=0)
+    sys.exit()
+assert os.wait()[1] == 0
+client.list_topics()
+assert get_address() == parent_address
+"""
+
+
+def test_child_process_has_its_own_connection_and_producer(
+    cluster: Cluster, api: HttpClient, topic: str
+) -> None:
+    command = [sys.executable, "-c", CHILD_PROCESS_PROGRAM, cluster.bootstrap_servers, topic]
+    subprocess.run(command, check=True, timeout=60, cwd=f"{forklog.__path__[0]}/..")
+    assert sorted(api.read_values(topic)) == ["child", "parent"]
+
+
 @pytest.mark.parametrize("is_temporary", [False, True])
 def test_read_leaves_the_failure_of_another_handle_to_the_next_flush(
     service: forklog.Client, limited_topic: forklog.Topic, is_temporary: bool

@@ -1,8 +1,11 @@
 """Keeps queued records until a flush has reported their result, even if their handle is gone."""
 
 import atexit
+import ctypes
 import functools
+import os
 import threading
+import weakref
 
 from forklog._appender import Appender
 from forklog._failures import FailureReport, HandleFailures, raise_failures
@@ -13,6 +16,7 @@ _registry_lock = threading.Lock()
 # The queues with unacknowledged records or unreported failures, by client and by log name. A
 # branch's fork has the name `BRANCH:TOPIC`, whichever credential appends to it.
 _unflushed_queues: dict[tuple[HttpApi, str], list["AppendQueue"]] = {}
+_started_queues = weakref.WeakSet["AppendQueue"]()
 
 
 class AppendQueue:
@@ -82,6 +86,7 @@ class AppendQueue:
     def _start_appender(self) -> Appender:
         # A reference to `self` would be a cycle, which delays the producer's release.
         on_failure = functools.partial(_add_failed_handle, self._failed_handles)
+        _started_queues.add(self)
         with self._appender_lock:
             self._appender = self._appender or Appender(
                 self._settings, self._name, self._fork_id, on_failure
@@ -119,6 +124,23 @@ def _unregister_idle_queues(queues: list[AppendQueue]) -> None:
                 registered.remove(queue)
                 if not registered:
                     del _unflushed_queues[queue._key]
+
+
+def _abandon_inherited_producers() -> None:
+    """A child process has none of librdkafka's threads, and its parent delivers what is queued."""
+    global _registry_lock
+    _registry_lock = threading.Lock()
+    for queue in _started_queues:
+        if queue._appender:
+            # The producer's destructor would wait for those threads, even at the exit.
+            ctypes.pythonapi.Py_IncRef(ctypes.py_object(queue._appender))
+        queue._appender, queue._appender_lock = None, threading.Lock()
+        queue._failed_handles = {}
+    _unflushed_queues.clear()
+
+
+if os.name == "posix":
+    os.register_at_fork(after_in_child=_abandon_inherited_producers)
 
 
 @atexit.register

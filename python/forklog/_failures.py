@@ -35,6 +35,7 @@ class ThreadFailures:
     last_sequence: int = 0
     first_error: ForklogError | None = None
     task: TaskReference | None = None
+    loop: asyncio.AbstractEventLoop | None = None
 
     def has_task_ended(self) -> bool:
         return self.task is not None and ((task := self.task()) is None or task.done())
@@ -48,7 +49,7 @@ class FailureTracker:
 
     def __init__(self) -> None:
         self._lock = threading.Lock()
-        self._local = threading.local()
+        self._threads = weakref.WeakKeyDictionary[threading.Thread, ThreadFailures]()
         self._tasks = weakref.WeakKeyDictionary[asyncio.Task[Any], ThreadFailures]()
         self._pending: dict[ThreadFailures, None] = {}
         self._sequence = 0
@@ -56,17 +57,45 @@ class FailureTracker:
         self.get_thread_failures()
 
     def get_thread_failures(self) -> ThreadFailures:
-        """A thread that is new to the handle is not told what another has already been told."""
+        """A thread is not told what another was told before it started."""
         if task := _get_current_task():
-            _context_task.set(reference := weakref.ref(task))
-            with self._lock:
-                if task not in self._tasks:
-                    self._tasks[task] = ThreadFailures(self._raised_sequence, task=reference)
-                return self._tasks[task]
-        failures: ThreadFailures | None = getattr(self._local, "failures", None)
-        if failures is None:
-            failures = self._local.failures = ThreadFailures(self._raised_sequence)
-        return failures
+            _context_task.set(weakref.ref(task))
+        with self._lock:
+            if task:
+                return self._register_task(task)
+            return self._register_thread(threading.current_thread())
+
+    def _register_task(self, task: asyncio.Task[Any]) -> ThreadFailures:
+        if task not in self._tasks:
+            self._tasks[task] = ThreadFailures(
+                self._raised_sequence, task=weakref.ref(task), loop=task.get_loop()
+            )
+        return self._tasks[task]
+
+    def _register_thread(self, thread: threading.Thread) -> ThreadFailures:
+        if thread not in self._threads:
+            self._threads[thread] = ThreadFailures(self._raised_sequence)
+        return self._threads[thread]
+
+    def _register_possible_parents(self, items: list[ThreadFailures]) -> None:
+        """Any running task or thread may have started the one that queued the records of `items`,
+        and may flush for it without having used the handle."""
+        for loop in {item.loop for item in items}:
+            if loop is None:
+                for thread in threading.enumerate():
+                    self._register_thread(thread)
+            else:
+                for task in asyncio.all_tasks(loop):
+                    self._register_task(task)
+
+    def _remove_ended_tasks(self) -> None:
+        """Removes the failures of ended tasks that every running task has been told about."""
+        if ended := [item for item in self._pending if item.has_task_ended()]:
+            cursors = [item.cursor for item in self._tasks.values() if not item.has_task_ended()]
+            min_cursor = min([self._raised_sequence, *cursors])
+            for item in ended:
+                if item.last_sequence <= min_cursor:
+                    del self._pending[item]
 
     def record_failure(self, failures: ThreadFailures, error: ForklogError) -> None:
         with self._lock:
@@ -79,6 +108,7 @@ class FailureTracker:
     def has_failures(self) -> bool:
         """Whether a thread has not been told about a record that it queued."""
         with self._lock:
+            self._remove_ended_tasks()
             return bool(self._pending)
 
     def take_report(self) -> FailureReport | None:
@@ -86,6 +116,7 @@ class FailureTracker:
         own, reference = self.get_thread_failures(), _context_task.get()
         task = reference() if reference else None
         with self._lock:
+            self._remove_ended_tasks()
             task_failures = self._tasks.get(task) if task else None
             untold = [
                 item
@@ -96,9 +127,11 @@ class FailureTracker:
                 return None
             record_count = sum(item.record_count for item in untold)
             cause = own.first_error or untold[0].first_error
+            others = [item for item in untold if item not in (own, task_failures)]
+            self._register_possible_parents(others)
             own.cursor = self._raised_sequence = self._sequence
             for item in untold:
-                if item in (own, task_failures) or item.has_task_ended():
+                if item in (own, task_failures):
                     item.cursor, item.record_count, item.first_error = self._sequence, 0, None
                     del self._pending[item]
         return record_count, cause

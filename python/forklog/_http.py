@@ -4,6 +4,7 @@ import contextlib
 import http.client
 import itertools
 import json
+import os
 import random
 import ssl
 import time
@@ -44,6 +45,7 @@ class HttpApi:
         self._configured_address = address
         self._address = address
         self._idle_connections: list[http.client.HTTPConnection] = []
+        self._process_id = os.getpid()
         self._headers = {"X-Client-Id": settings.kafka_config["client.id"]}
         if settings.token:
             self._headers["Authorization"] = f"Bearer {settings.token}"
@@ -98,6 +100,10 @@ class HttpApi:
                 return
 
     def _open_connection(self, deadline: float) -> http.client.HTTPConnection:
+        # Processes that share an inherited connection would read each other's responses.
+        if self._process_id != os.getpid():
+            self.close()
+            self._process_id = os.getpid()
         with contextlib.suppress(IndexError):
             return self._idle_connections.pop()
         address = self._address = self._address or discover_http_address(self._settings, deadline)

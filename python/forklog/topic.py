@@ -27,6 +27,16 @@ def _list_headers(headers: Headers) -> list[tuple[str, bytes | str | None]]:
     return list(headers.items() if isinstance(headers, Mapping) else headers)
 
 
+def _encode_headers(headers: Headers) -> list[tuple[str, bytes | None]]:
+    """confluent-kafka cuts a `str` at its first U+0000, and takes no other type as a name."""
+    encoded = []
+    for name, value in _list_headers(headers):
+        if "\0" in name:
+            raise InvalidArgumentError(f"the header name {name!r} contains U+0000")
+        encoded.append((name, None if value is None else encode_bytes(value)))
+    return encoded
+
+
 def _has_header(record: Record, name: str, value: bytes | str | None) -> bool:
     if value is None:
         return any(header_name == name for header_name, _ in record.headers)
@@ -175,7 +185,7 @@ class Topic(Resource):
             self._failures,
             value,
             key=key,
-            headers=_list_headers(headers) if headers else None,
+            headers=_encode_headers(headers) if headers else None,
             partition=-1 if partition is None else partition,
             timestamp=timestamp_ms or 0,
         )

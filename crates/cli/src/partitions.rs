@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use anyhow::{Context, anyhow, ensure};
-use forklog_api::{execute_admin, parse_partitions};
+use forklog_api::{execute_admin, parse_partition_ranges, parse_partitions};
 use forklog_client::{Client, OffsetQuery, TopicPartition};
 use tokio::time::{Instant, sleep};
 
@@ -29,13 +29,29 @@ pub async fn confirm_partitions(client: &Client, name: &str) -> anyhow::Result<(
     Ok(())
 }
 
+/// Fails if `name` has no partition `index`. Only a failure needs the controller.
+pub async fn check_partition_exists(client: &Client, name: &str, index: i32) -> anyhow::Result<()> {
+    if client.get_topic_metadata(name).await?.get_partition(index).is_err() {
+        confirm_partitions(client, name).await?;
+        client.get_topic_metadata(name).await?.get_partition(index)?;
+    }
+    Ok(())
+}
+
 /// Parses the value of `--partitions`, whose default is all partitions of `name`.
 pub async fn select_partitions(
     client: &Client,
     name: &str,
     text: Option<&str>,
 ) -> anyhow::Result<Vec<u32>> {
-    let partition_count = client.get_topic_metadata(name).await?.partitions.len() as u32;
+    let get_count =
+        async || anyhow::Ok(client.get_topic_metadata(name).await?.partitions.len() as u32);
+    if let Some(Ok(ranges)) = text.map(|text| parse_partition_ranges(text, u32::MAX))
+        && ranges.last().map(|range| range.end) > Some(get_count().await?)
+    {
+        confirm_partitions(client, name).await?;
+    }
+    let partition_count = get_count().await?;
     match text {
         Some(text) => parse_partitions(text, partition_count)
             .map_err(|error| anyhow!("--partitions: {error}")),
@@ -63,6 +79,9 @@ pub async fn fetch_offset_ranges(
     name: &str,
     partitions: &[u32],
 ) -> anyhow::Result<BTreeMap<u32, Range<i64>>> {
+    if let Some(Ok(last_index)) = partitions.iter().max().map(|&index| i32::try_from(index)) {
+        check_partition_exists(client, name, last_index).await?;
+    }
     let list_offsets = async |query| {
         let create_query = |index: &u32| {
             let index =

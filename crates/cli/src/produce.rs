@@ -19,7 +19,7 @@ use tokio::time::{Instant, timeout};
 
 use crate::output::Output;
 use crate::partitioner::detect_partitioner;
-use crate::partitions::METADATA_INTERVAL;
+use crate::partitions::{METADATA_INTERVAL, check_partition_exists};
 use crate::progress::Progress;
 
 /// Bounds the memory that input without line breaks takes. The server has its own limit.
@@ -78,7 +78,7 @@ pub async fn run_produce(
 ) -> anyhow::Result<()> {
     let name = &arguments.name;
     // A wrong name or partition is reported before any input is read.
-    client.get_topic_metadata(name).await?.get_partition(arguments.partition.unwrap_or(0))?;
+    check_partition_exists(client, name, arguments.partition.unwrap_or(0)).await?;
 
     let summary = Arc::new(Mutex::new(DeliverySummary::default()));
     let callback_summary = summary.clone();
