@@ -8,3 +8,9 @@
 which was during this test. Its raw connection stayed with the former leader: a diagnostic showed the leader change from 3 to 1, and `NOT_LEADER_OR_FOLLOWER` for the topic too.
 
 **Fix.** The test that pauses a node has a cluster of its own. No assertion or timeout changed.
+
+## A second failure in the same module
+
+`test_late_append_without_acks_does_not_reach_a_newer_fork` waited in vain for the end of its connection, once in CI and in 2 of 480 repetitions on a loaded machine.
+Neither late append was stored. On a connection with topic traffic, fork work is given up after 25 ms, and by the code such an append is dropped before it is known to be late.
+The test now repeats its late appends until the connection ends, and still requires that none is stored.

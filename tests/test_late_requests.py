@@ -5,6 +5,7 @@ import http.client
 import json
 import os
 import re
+import select
 import signal
 import threading
 import time
@@ -200,9 +201,17 @@ def test_late_append_without_acks_does_not_reach_a_newer_fork(
         api.append_values(topic, ["kept"])
     api.fetch_json("DELETE", f"/v1/forks/{fork}")
     api.create_fork(fork, topic)
-    for producer_id in producer_ids:
-        connection.send_requests(build_produce(fork, build_batch([b"late"], producer_id), acks=0))
-        time.sleep(0.1)
+
+    def send_late_appends() -> bool:
+        """Returns whether the node has ended the connection."""
+        for producer_id in producer_ids:
+            batch = build_batch([b"late"], producer_id)
+            connection.send_requests(build_produce(fork, batch, acks=0))
+            time.sleep(0.1)
+        return bool(select.select([connection.socket], [], [], 1)[0])
+
+    # Beside a topic, an append whose check takes over 25 ms is dropped, and ends no connection.
+    wait_until(send_late_appends, "the end of the connection")
     assert api.read_values(fork) == ["kept"]
     assert connection.receive_frame() is None
     batch = build_batch([b"new"], producer_ids[0])
