@@ -24,4 +24,5 @@ of those. Once the node gets a map with later voters, it stops leading and follo
 Run A copies a one-node cluster with its settings, and restores it. Run B makes the same copy, grows the cluster, and restores the copy while no peer reaches the node. The growth changed only the disk and the
 settings, and the restore undid both. So the node has the same inputs in both runs, and serves in both or in neither. No timeout separates them, since the peers can be away for any time.
 
-With a block snapshot, run A is a power loss, after which a one-node cluster must serve. With a file copy, refusing was tried for all nodes with `initial_nodes`, and [stopped every restored one-node cluster](bug-one-node-waits-forever.md).
+With a block snapshot, run A is a power loss, after which a one-node cluster must serve. That holds under current settings too: it gets its seeds before it grows, and must serve while those nodes
+are down. Its peers have [3 s to reach it](bug-block-snapshot-serves-at-once.md). With a file copy, refusing was tried for all nodes with `initial_nodes`, and [stopped every restored one-node cluster](bug-one-node-waits-forever.md).

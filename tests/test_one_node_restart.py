@@ -42,7 +42,5 @@ def test_one_node_serves_after_a_change_of_its_files(tmp_path: Path, change: str
 
     with run_node(directory) as cluster:
         names = [topic["name"] for topic in cluster.run_command("topic", "list")]
-        if change == "copy" and not names:
-            pytest.xfail("a one-node cluster can list no topic when it starts on a copy")
         assert names == ["orders"]
     assert "replicas will recover from peers" in (directory / "node-1.log").read_text()

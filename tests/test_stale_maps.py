@@ -1,12 +1,13 @@
 """A node that missed changes of a topic gives no final answer until it has learned them."""
 
+import subprocess
 from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
 
 from support.clients import ConfluentClient
-from support.cluster import Cluster, run_cluster, start_process
+from support.cluster import Cluster, get_binary, run_cluster, start_process
 from support.http import HttpClient, get_records_path
 from support.waiting import wait_until
 
@@ -36,3 +37,24 @@ def test_added_partition_is_not_denied(
     cluster.restart_nodes([1, 2])
     assert api.read_values(topic, 1) == ["acknowledged"]
     assert api.send_request("GET", get_records_path(topic, 2)).status == 404
+
+
+def test_command_lists_no_topics_from_an_old_map(tmp_path: Path) -> None:
+    """Two nodes have the old map, since one without a peer would close the connection."""
+    with run_cluster(tmp_path, node_count=5) as cluster:
+        stale_nodes = [cluster.nodes[4], cluster.nodes[5]]
+        for node in stale_nodes:
+            wait_until(Path(node.data_dir, "cluster-map").exists, "the map")
+        cluster.kill_nodes([4, 5])
+        cluster.run_command("topic", "create", "orders")
+        cluster.kill_nodes([1, 2, 3])
+        for node in stale_nodes:
+            log_path = cluster.directory / f"restarted-node-{node.node_id}.log"
+            node.process = start_process(node.command, log_path)
+            wait_until(lambda path=log_path: "started forklog" in path.read_text(), "the start")
+
+        command = [get_binary(), "topic", "list", "--timeout=5s", "--bootstrap-server"]
+        result = subprocess.run([*command, node.kafka_address], capture_output=True, text=True)
+        assert (result.returncode, result.stdout) == (1, "")
+        cluster.restart_nodes([1, 2, 3])
+        assert cluster.run_command("topic", "list") == [{"name": "orders", "partition_count": 1}]

@@ -169,12 +169,13 @@ def run_cluster(
     is_secure: bool = False,
     binary: Path | None = None,
     replay_node_count: int = 0,
+    node_count: int = NODE_COUNT,
 ) -> Iterator[Cluster]:
     """Runs a cluster in `directory`. Afterwards it deletes the nodes' data and keeps their logs."""
     binary = binary or get_binary()
     log_path = directory / "dev.log"
     data_directory = directory / "cluster"
-    command = [str(binary), "dev", "--nodes", str(NODE_COUNT), "--data-dir", str(data_directory)]
+    command = [str(binary), "dev", "--nodes", str(node_count), "--data-dir", str(data_directory)]
     command += [f"--set={setting}" for setting in settings]
     command += ["--secure"] if is_secure else []
     command += [f"--replay-nodes={replay_node_count}"] if replay_node_count else []

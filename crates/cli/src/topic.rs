@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use anyhow::{Context, ensure};
-use forklog_api::{RETENTION_BYTES, RETENTION_MS, parse_fork_offsets};
+use forklog_api::{RETENTION_BYTES, RETENTION_MS, execute_admin, parse_fork_offsets};
 use forklog_client::{Client, ResponseError, TopicPartition};
 use futures::future::try_join_all;
 use serde_json::json;
@@ -12,6 +12,8 @@ use crate::deletion::{TopicKind, drop_topics};
 use crate::output::{Output, format_list, format_optional, format_table};
 use crate::partitions::fetch_offset_ranges;
 use crate::values::{parse_assignment, parse_duration_limit_ms, parse_size_limit};
+
+const PAGE_SIZE: u32 = 1000;
 
 #[derive(clap::Args)]
 pub struct TopicArguments {
@@ -166,9 +168,18 @@ pub async fn run_topic(
     }
 }
 
+/// Does not use Metadata, which a node answers from its own map without the controller's confirmation.
 async fn list_topics(client: &Client, output: &mut Output) -> anyhow::Result<()> {
-    let topics = client.list_topics().await?;
-    let counts = topics.iter().map(|topic| (&topic.name, topic.partitions.len()));
+    let (mut topics, mut after_name) = (Vec::new(), None);
+    loop {
+        let page = execute_admin!(client, ListTopics { after_name, limit: PAGE_SIZE })?;
+        topics.extend(page.topics);
+        after_name = page.next_cursor;
+        if after_name.is_none() {
+            break;
+        }
+    }
+    let counts = topics.iter().map(|topic| (&topic.name, topic.partition_count));
     let entries =
         counts.clone().map(|(name, count)| json!({"name": name, "partition_count": count}));
     output.print_result(&entries.collect::<Vec<_>>(), || {

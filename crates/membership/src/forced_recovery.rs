@@ -14,7 +14,7 @@ use forklog_cluster::{
 };
 use forklog_controller::CONTROLLER_GROUP_ID;
 use forklog_core::catalog::{CatalogCommand, CatalogError, ClusterMap};
-use forklog_core::membership::{Assignment, Group, TopologyError};
+use forklog_core::membership::{Assignment, Group, TERM_AND_VERSION_STEP, TopologyError};
 use forklog_core::{LogId, NodeId, ShardId, encode};
 use forklog_replication::{
     GroupId, Host, Priority, ReplicaError, ReplicaSummary, StateMachine, SuffixReplacement,
@@ -23,10 +23,6 @@ use forklog_shards::{ShardMachine, ShardService};
 
 use crate::membership::Membership;
 use crate::rewind::{create_overtaken_error, rewind_catalog};
-
-/// The lost replicas can have reached terms and versions that no survivor has seen. Leader epochs
-/// follow the term, and clients ignore a leader whose epoch is below one that they know.
-const TERM_AND_VERSION_STEP: u64 = 1000;
 
 type Survivors = Vec<(NodeId, ReplicaSummary)>;
 

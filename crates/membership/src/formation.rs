@@ -14,7 +14,7 @@ use forklog_cluster::protocol::{
 use forklog_cluster::{Cluster, RequestError, Result, TrafficClass, wait_for_map};
 use forklog_core::NodeId;
 use futures::future::join_all;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::membership::Membership;
 
@@ -75,6 +75,14 @@ pub async fn load_formation_request(membership: &Membership) -> io::Result<()> {
         ));
     }
     Ok(())
+}
+
+/// Returns when the node may serve clients. The only member of a cluster elects itself at once, but
+/// its disk can be a block snapshot from before a growth, which only the later members can show.
+pub async fn wait_for_later_members(membership: &Membership) {
+    if membership.formation.has_started_alone {
+        sleep_until(membership.formation.start_time + DISCOVERY_DURATION).await;
+    }
 }
 
 /// Returns what a node without a cluster map waits for.

@@ -19,15 +19,18 @@ pub(crate) struct Formation {
     pub(crate) start_time: Instant,
     /// Random, so that no two processes of a node share it.
     pub(crate) boot_id: u64,
+    /// The map in `data_dir` had only one member at the start.
+    pub(crate) has_started_alone: bool,
     pub(crate) is_requested: AtomicBool,
     pub(crate) declined_offers: Mutex<DeclinedOffers>,
 }
 
 impl Formation {
-    pub fn new(boot_id: u64) -> Self {
+    pub fn new(boot_id: u64, has_started_alone: bool) -> Self {
         Self {
             start_time: Instant::now(),
             boot_id,
+            has_started_alone,
             is_requested: AtomicBool::new(false),
             declined_offers: Mutex::default(),
         }
@@ -54,7 +57,8 @@ impl Membership {
         controller: Arc<ControllerService>,
         sync_monitor: Arc<SyncMonitor>,
     ) -> Self {
-        let formation = Formation::new(cluster.get_process_identity().boot_id);
+        let member_count = cluster.map.load().topology.iter_members().count();
+        let formation = Formation::new(cluster.get_process_identity().boot_id, member_count == 1);
         Self { cluster, shards, controller, sync_monitor, load: Mutex::default(), formation }
     }
 }

@@ -24,12 +24,13 @@ fn find_awaited_replica(topology: &Topology, node_id: NodeId) -> Option<Group> {
 
 pub(crate) const POSSIBLE_GROWTH_MESSAGE: &str = "the data directory can be a copy of a one-node \
     cluster that has grown since, so the node waits for a peer; if the cluster has no other \
-    node, start it without seed_addresses";
+    node, start it without seed_addresses, or, if it has had others, without initial_nodes and \
+    with only its own peer address in seed_addresses";
 
-/// Whether this node is the only one that `topology` has ever had, but its settings name another.
-/// Only then does it admit a second storage node.
+/// Whether this node is the only member of `topology`, but its settings name another node. Only
+/// then does it admit a second storage node.
 pub(crate) fn can_have_grown(membership: &Membership, topology: &Topology) -> bool {
-    topology.nodes.len() == 1 && !list_contacts(&membership.cluster.config).is_empty()
+    topology.iter_members().count() == 1 && !list_contacts(&membership.cluster.config).is_empty()
 }
 
 /// Whether a replica waits for a later map, or for the operator to say that none exists.

@@ -8,6 +8,7 @@ use forklog_access::{BacklogMonitor, SecuritySettings};
 use forklog_api::NodeConfig;
 use forklog_cluster::check_directory_owner;
 use forklog_env::{Environment, Listener, Pool, Stream};
+use forklog_membership::wait_for_later_members;
 use forklog_storage::check_format_versions;
 use tokio::time::{Instant, sleep};
 
@@ -59,6 +60,9 @@ pub async fn start_node(
             serve_peer(&peer_services, accept_connection(&mut peer_listener).await.0);
         }
     });
+    if let Some(storage) = services.get_storage() {
+        wait_for_later_members(&storage.membership).await;
+    }
     let (broker, cluster) = (services.broker.clone(), services.cluster.clone());
     let mut backlog = BacklogMonitor::new(bind_time, move || cluster.get_catalog_time());
     environment.spawn(Pool::Background, async move {

@@ -7,6 +7,11 @@ use serde::{Deserialize, Serialize};
 
 use crate::NodeId;
 
+/// A forced recovery adds this to a group's term and configuration version, since the lost replicas
+/// can have reached values that no survivor has seen. Leader epochs follow the term, and clients
+/// ignore a leader whose epoch is below one that they know.
+pub const TERM_AND_VERSION_STEP: u64 = 1000;
+
 /// The voters that a group should have.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Target {

@@ -17,7 +17,7 @@ use std::fmt::{self, Display};
 pub use forklog_api::NodeState;
 use serde::{Deserialize, Serialize};
 
-pub use self::configuration::{Configuration, Target};
+pub use self::configuration::{Configuration, TERM_AND_VERSION_STEP, Target};
 pub use self::lineage::{LINEAGE_VERSION, MapLineage};
 pub use self::placement::{assign_replicas, get_controller_size};
 pub use self::planner::{

@@ -7,6 +7,7 @@ use std::ops::Range;
 use forklog_api::NodeConfig;
 use forklog_cluster::Result;
 use forklog_cluster::protocol::Pins;
+use forklog_core::membership::TERM_AND_VERSION_STEP;
 use forklog_core::shard::{Chunk, ObjectCommand, ObjectId, ObjectState, PinnedRanges, Shard};
 use forklog_core::{LogId, ShardId};
 use forklog_storage::SegmentError;
@@ -125,6 +126,24 @@ async fn remove_unreadable_chunks(
     missing.retain(|(_, _, range)| range.as_ref().is_none_or(is_readable));
 }
 
+/// Returns the epochs whose objects can be of a lost state of the shard that no claim has given up.
+/// `first_epoch` is that of its present state.
+fn get_lost_epochs(tiering: &Tiering, shard_id: ShardId, first_epoch: u32) -> Range<u32> {
+    let (takeover_epoch, statuses) = (tiering.get_takeover_epoch(), tiering.host.get_status());
+    let can_be_forced = statuses
+        .get(&shard_id)
+        .is_none_or(|status| status.configuration.version >= TERM_AND_VERSION_STEP);
+    if takeover_epoch >= first_epoch {
+        0..0
+    } else if can_be_forced {
+        // The claim can precede the loss of the state that needed them.
+        0..first_epoch
+    } else {
+        // The shard had uploaded nothing at the claim, or did not exist.
+        takeover_epoch + 1..first_epoch
+    }
+}
+
 /// An object below the fence that nothing refers to now can never be referred to, so the state is
 /// read once, and the result stays valid however long the sweep takes.
 pub(super) async fn sweep_objects(
@@ -187,8 +206,7 @@ pub(super) async fn sweep_objects(
     result?;
     let unknown = stored_ids.iter().zip(is_known).filter(|(_, is_known)| !is_known);
     let unused_ids = unknown.map(|(id, _)| *id).filter(|id| id.epoch < fence.epoch);
-    // Only a claim that is newer than the shard's state gives up the objects from before that state.
-    let lost_epochs = 0..if tiering.get_takeover_epoch() < first_epoch { first_epoch } else { 0 };
+    let lost_epochs = get_lost_epochs(tiering, shard_id, first_epoch);
     let (kept_ids, mut unused_ids): (BTreeSet<_>, BTreeSet<_>) =
         unused_ids.partition(|id| lost_epochs.contains(&id.epoch));
     tiering.kept_objects.lock().insert(shard_id, (kept_ids.len(), first_epoch));

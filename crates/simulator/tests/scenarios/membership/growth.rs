@@ -6,6 +6,7 @@ use forklog_client::{Client, ClientConfig};
 use forklog_simenv::DiskImage;
 use forklog_simulator::Cluster;
 
+use super::lost_majority::recover_cluster;
 use super::*;
 use crate::disks::flip_bit_in_record;
 
@@ -21,6 +22,15 @@ async fn copy_and_grow(scenario: &Scenario) -> Result<DiskImage> {
     Ok(image)
 }
 
+/// Like [`copy_and_grow`], after a forced recovery that removes nodes 2 and 3.
+async fn recover_copy_and_grow(scenario: &Scenario) -> Result<DiskImage> {
+    scenario.cluster.nodes[1..3].iter().for_each(Node::destroy);
+    sleep(Duration::from_secs(5)).await;
+    recover_cluster(scenario.cluster.get_node(1), &[2, 3], true).await?;
+    sleep(Duration::from_secs(10)).await;
+    copy_and_grow(scenario).await
+}
+
 /// Restarts node 1 from `image`. It knows no address of another node.
 fn restore_first_node(scenario: &Scenario, image: &DiskImage) -> Result<Node> {
     let mut first = scenario.cluster.get_node(1).clone();
@@ -30,21 +40,48 @@ fn restore_first_node(scenario: &Scenario, image: &DiskImage) -> Result<Node> {
     Ok(first)
 }
 
+/// Checks that `node` returns no other end offset during 10 s.
+async fn check_end_offsets(scenario: &Scenario, node: &Node, expected_offset: i64) {
+    for _ in 0..200 {
+        sleep(Duration::from_millis(50)).await;
+        if let Ok(connection) = scenario.connect(node).await
+            && let Ok(end) =
+                connection.list_offset(&get_partition(TOPIC), OffsetQuery::Latest).await
+        {
+            assert_eq!(end.offset, expected_offset);
+        }
+    }
+}
+
 #[test]
 fn copy_of_the_one_node_period_finds_the_current_voters_and_never_leads_alone() {
     run_scenario_with(&create_settings(1, 2, 1), async |scenario| {
         let first = restore_first_node(scenario, &copy_and_grow(scenario).await?)?;
-        for _ in 0..200 {
-            sleep(Duration::from_millis(50)).await;
-            if let Ok(connection) = scenario.connect(&first).await
-                && let Ok(end) =
-                    connection.list_offset(&get_partition(TOPIC), OffsetQuery::Latest).await
-            {
-                assert_eq!(end.offset, 20);
-            }
-        }
+        check_end_offsets(scenario, &first, 20).await;
         scenario.cluster.wait_until_healthy().await?;
         scenario.cluster.get_node(2).host.kill_process();
+        scenario.check_records(TOPIC, 0..20).await
+    });
+}
+
+#[test]
+fn block_snapshot_of_the_one_node_period_answers_no_client_before_its_peers_reach_it() {
+    run_scenario_with(&create_settings(1, 2, 1), async |scenario| {
+        let first = scenario.cluster.get_node(1);
+        scenario.append_records(TOPIC, 0..10).await?;
+        first.host.cut_power();
+        let image = first.host.get_disk().take_snapshot();
+        first.start_server()?;
+        scenario.join_spare_nodes().await?;
+        scenario.append_records(TOPIC, 10..20).await?;
+
+        scenario.cluster.isolate_node(first);
+        let first = restore_first_node(scenario, &image)?;
+        let heal_links = async {
+            sleep(Duration::from_secs(1)).await;
+            scenario.cluster.get_network().heal_links(1.0);
+        };
+        futures::join!(heal_links, check_end_offsets(scenario, &first, 20));
         scenario.check_records(TOPIC, 0..20).await
     });
 }
@@ -63,6 +100,40 @@ fn copy_of_the_one_node_period_that_no_peer_reaches_waits_for_one() {
         scenario.cluster.start_servers()?;
         scenario.cluster.wait_until_healthy().await?;
         scenario.check_records(TOPIC, 0..20).await
+    });
+}
+
+#[test]
+fn copy_of_the_only_survivor_of_a_forced_recovery_waits_for_a_peer() {
+    for has_seeds in [true, false] {
+        run_scenario_with(&create_settings(3, 2, 1), async |scenario| {
+            let mut survivor = scenario.cluster.get_node(1).clone();
+            let image = recover_copy_and_grow(scenario).await?;
+            scenario.cluster.nodes.iter().for_each(|node| node.host.kill_process());
+            // Without seeds, its settings name only the removed nodes.
+            survivor.config.seed_addresses.retain(|_| has_seeds);
+            survivor.host.restore_disk(&image);
+            survivor.start_server()?;
+            scenario.check_no_service(TOPIC).await;
+            let error = format!("{:#}", survivor.check_readiness().unwrap_err());
+            assert!(error.contains("its own peer address"), "{error}");
+            scenario.cluster.start_servers()?;
+            scenario.cluster.wait_until_healthy().await?;
+            scenario.check_records(TOPIC, 0..20).await
+        });
+    }
+}
+
+#[test]
+fn copy_of_the_only_survivor_serves_once_its_settings_name_no_other_node() {
+    run_scenario_with(&create_settings(3, 0, 1), async |scenario| {
+        let mut survivor = scenario.cluster.get_node(1).clone();
+        let image = recover_copy_and_grow(scenario).await?;
+        survivor.config.initial_nodes.clear();
+        survivor.config.seed_addresses = vec![survivor.config.peer_address.clone()];
+        survivor.host.restore_disk(&image);
+        survivor.start_server()?;
+        scenario.check_records(TOPIC, 0..10).await
     });
 }
 

@@ -51,7 +51,7 @@ impl Scenario {
     }
 
     /// Returns a topic and its replicas in ascending order, of which at most one votes in the controller.
-    pub(super) async fn create_topic_outside_controller(&self) -> Result<(String, Vec<u32>)> {
+    pub async fn create_topic_outside_controller(&self) -> Result<(String, Vec<u32>)> {
         let shards = self.cluster.get_node(1).get_cluster_status().await?.shards;
         let shard = shards.iter().find(|s| s.replicas.iter().filter(|&&id| id > 3).count() >= 2);
         let mut shard = shard.expect("a shard has two replicas outside the controller").clone();

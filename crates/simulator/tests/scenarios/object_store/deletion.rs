@@ -167,15 +167,59 @@ fn an_object_that_is_older_than_its_shard_stays_until_a_claim() {
 }
 
 #[test]
-fn a_claim_that_is_older_than_a_shard_gives_up_none_of_its_objects() {
+fn a_claim_that_is_older_than_the_loss_of_a_shard_gives_up_none_of_its_objects() {
+    let settings = create_settings(|config| config.initial_shard_count = Some(7));
+    run_scenario_with(&ClusterSettings { node_count: 7, ..settings }, async |scenario| {
+        let (topic, replica_ids) = scenario.create_topic_outside_controller().await?;
+        scenario.append_records(&topic, 0..300).await?;
+        scenario.cluster.wait_until_segments_are_deleted().await?;
+        let expected = scenario.cluster.list_objects();
+        assert!(!expected.is_empty());
+        scenario.cluster.nodes[0].execute_admin(AdminRequest::ClaimObjects).await?;
+        sleep(Duration::from_secs(5)).await;
+        replica_ids.iter().for_each(|&id| scenario.cluster.get_node(id).host.erase_disk());
+        scenario.cluster.start_servers()?;
+        scenario.accept_data_loss().await?;
+        scenario.wait_for_problem("objects that are older than its state").await?;
+        sleep(TIMEOUT).await;
+        assert_eq!(scenario.cluster.list_objects(), expected);
+        Ok(())
+    });
+}
+
+/// A restored cluster adds the shards again that its backup lacks.
+#[test]
+fn a_claim_gives_up_the_earlier_objects_of_a_shard_that_is_added_later() {
+    let settings = create_settings(|config| {
+        (config.initial_shard_count, config.object_deletion_delay_ms) = (Some(3), 100_000);
+    });
+    run_scenario_with(&ClusterSettings { spare_node_count: 1, ..settings }, async |scenario| {
+        scenario.append_evicted_records(0..300).await?;
+        let (url, _) = scenario.cluster.list_objects().pop_first().expect("a chunk is uploaded");
+        let shards_url = url.rsplitn(3, '/').last().expect("an object is in a shard's directory");
+        let old_url = format!("{shards_url}/3/60000000-0000000000000001");
+        scenario.get_store().replace_object(&old_url, Some("records".into()));
+        let is_stored = || scenario.get_store().list_objects().contains_key(&old_url);
+        scenario.cluster.nodes[0].execute_admin(AdminRequest::ClaimObjects).await?;
+        sleep(Duration::from_secs(5)).await;
+        // The fourth node adds shard 3, which starts without a state.
+        scenario.cluster.start_spare_node()?;
+        sleep(Duration::from_secs(94)).await;
+        assert!(is_stored());
+        sleep(Duration::from_secs(200)).await;
+        assert!(!is_stored());
+        scenario.wait_until_uploaded().await?;
+        scenario.check_records(TOPIC, 0..300).await
+    });
+}
+
+#[test]
+fn an_added_shard_keeps_the_earlier_objects_in_its_directory_without_a_claim() {
     let settings = create_settings(|config| config.initial_shard_count = Some(3));
     run_scenario_with(&ClusterSettings { spare_node_count: 1, ..settings }, async |scenario| {
         scenario.append_evicted_records(0..300).await?;
         let (url, _) = scenario.cluster.list_objects().pop_first().expect("a chunk is uploaded");
         let shards_url = url.rsplitn(3, '/').last().expect("an object is in a shard's directory");
-        scenario.cluster.nodes[0].execute_admin(AdminRequest::ClaimObjects).await?;
-        sleep(Duration::from_secs(5)).await;
-        // The fourth node adds shard 3, which starts without a state.
         let old_url = format!("{shards_url}/3/60000000-0000000000000001");
         scenario.get_store().replace_object(&old_url, Some("records".into()));
         scenario.cluster.start_spare_node()?;
