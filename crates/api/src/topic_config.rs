@@ -11,6 +11,9 @@ pub const FORK_LEASE_MS: &str = "fork.lease.ms";
 pub const FORK_MODE: &str = "fork.mode";
 /// Read-only: the end of the fork's lease, in epoch milliseconds.
 pub const FORK_EXPIRES_AT_MS: &str = "fork.expires.at.ms";
+/// Internal, beside [`FORK_PARTITIONS`]: a time that is not after the fork's creation. Its
+/// `created_at_ms` is from a clock that can be ahead.
+pub const FORK_MIN_CREATED_AT_MS: &str = "fork.min.created.at.ms";
 pub const FORK_STOPPED: &str = "fork.stopped";
 /// Lets the forks of a topic or fork be promoted into it. It is off because a promotion appends to the
 /// parent irreversibly. Turn it on where writes are validated on a fork first. See

@@ -5,10 +5,10 @@ use std::sync::Arc;
 use forklog_access::{LogAccess, Permission, Principal};
 use forklog_admission::MemoryUse;
 use forklog_api::{
-    FORK_EXPIRES_AT_MS, FORK_LEASE_MS, FORK_MODE, FORK_OFFSETS, FORK_PARENT, FORK_PARTITIONS,
-    FORK_PROMOTE_ENABLE, FORK_STOPPED, LOCAL_RETENTION_MS, MAX_MESSAGE_BYTES, NodeConfig,
-    PRODUCER_IDEMPOTENCE_REQUIRED, REQUEST_ID_TAG, RETENTION_BYTES, RETENTION_MS,
-    format_fork_offsets, format_partitions,
+    FORK_EXPIRES_AT_MS, FORK_LEASE_MS, FORK_MIN_CREATED_AT_MS, FORK_MODE, FORK_OFFSETS,
+    FORK_PARENT, FORK_PARTITIONS, FORK_PROMOTE_ENABLE, FORK_STOPPED, LOCAL_RETENTION_MS,
+    MAX_MESSAGE_BYTES, NodeConfig, PRODUCER_IDEMPOTENCE_REQUIRED, REQUEST_ID_TAG, RETENTION_BYTES,
+    RETENTION_MS, format_fork_offsets, format_partitions,
 };
 use forklog_cluster::{RequestError, Result, TrafficClass};
 use forklog_core::fork::ForkDescriptor;
@@ -73,7 +73,7 @@ async fn describe_fork(
 ) -> Result<Vec<(String, String)>> {
     let (mut configs, partitions) = (fork.configs.clone(), list_inherited_partitions(fork));
     // The caller reports the limit in effect.
-    configs.retain(|(name, _)| name != MAX_MESSAGE_BYTES);
+    configs.retain(|(name, _)| name != MAX_MESSAGE_BYTES && name != FORK_MIN_CREATED_AT_MS);
     if !configs.iter().any(|(name, _)| name == FORK_PARTITIONS) {
         configs.push((FORK_PARTITIONS.into(), format_partitions(&partitions)));
     }

@@ -86,6 +86,11 @@ impl ClusterClock {
         self.append_time.get_time_ms()
     }
 
+    /// How far one fast clock can put [`Self::get_append_time_ms`] ahead of the median.
+    pub fn get_max_lead_ms(&self) -> i64 {
+        MAX_REPORT_DELAY_MS
+    }
+
     /// A time that is not too late.
     pub fn get_time_ms(&self) -> i64 {
         self.expiry_time.get_time_ms()

@@ -4,10 +4,11 @@ use std::collections::BTreeMap;
 
 use forklog_access::Principal;
 use forklog_api::{
-    FORK_HISTORY_MS, FORK_LEASE_MS, FORK_MODE, FORK_OFFSETS, FORK_PARENT, FORK_PARTITIONS,
-    FORK_PROMOTE_ENABLE, FORK_TIMESTAMP, ForkMode, NodeConfig, PRODUCER_IDEMPOTENCE_REQUIRED,
-    parse_fork_offsets, parse_partitions, parse_time,
+    FORK_HISTORY_MS, FORK_LEASE_MS, FORK_MIN_CREATED_AT_MS, FORK_MODE, FORK_OFFSETS, FORK_PARENT,
+    FORK_PARTITIONS, FORK_PROMOTE_ENABLE, FORK_TIMESTAMP, ForkMode, NodeConfig,
+    PRODUCER_IDEMPOTENCE_REQUIRED, parse_fork_offsets, parse_partitions, parse_time,
 };
+use forklog_cluster::protocol::RELEASE_0_3_VERSION;
 use forklog_cluster::{Cluster, RequestError, Result};
 
 use crate::topic_configs::{parse_boolean, parse_integer};
@@ -113,10 +114,14 @@ impl ForkOptions {
             )));
         }
         check_lease(node_config, principal, options.mode, options.lease_ms)?;
+        // Earlier releases would show it to clients.
+        let stores_min_time = configs.contains_key(FORK_PARTITIONS)
+            && cluster.map.load().protocol_version >= RELEASE_0_3_VERSION;
         // Canonical forms have a bounded length.
         let stored = [
             (FORK_PROMOTE_ENABLE, options.accepts_promotions.then(|| true.to_string())),
             (FORK_TIMESTAMP, options.timestamp.map(|timestamp| timestamp.to_string())),
+            (FORK_MIN_CREATED_AT_MS, stores_min_time.then(|| now_ms.to_string())),
             (FORK_HISTORY_MS, options.history_ms.map(|history_ms| history_ms.to_string())),
             (
                 FORK_PARTITIONS,

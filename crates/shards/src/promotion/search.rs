@@ -2,10 +2,12 @@
 //! With the check `unchanged`, every record after the fork point is a conflict.
 
 use std::hash::{DefaultHasher, Hash, Hasher};
+use std::mem::discriminant;
 use std::ops::Range;
 
 use forklog_api::{
-    ConflictCheck, FORK_PARTITIONS, FORK_TIMESTAMP, PartitionPromotion, PartitionState,
+    ConflictCheck, FORK_MIN_CREATED_AT_MS, FORK_PARTITIONS, FORK_TIMESTAMP, PartitionPromotion,
+    PartitionState,
 };
 use forklog_cluster::protocol::{KeyList, KeySearch, PartitionAddress, PartitionResult};
 use forklog_cluster::{RequestError, Result};
@@ -54,7 +56,9 @@ impl PartitionWork<'_> {
 
     fn get_scan_id(&self, search: &KeySearch) -> ScanId {
         let mut hasher = DefaultHasher::new();
-        (&search.keys, self.query.key_scope.as_ref().map(|scope| scope.digest)).hash(&mut hasher);
+        let digest = self.query.key_scope.as_ref().map(|scope| scope.digest);
+        // A record that passes one check can fail another.
+        (discriminant(&self.query.check), &search.keys, digest).hash(&mut hasher);
         ScanId::SearchHash(search.fork.log_id, hasher.finish())
     }
 
@@ -86,8 +90,12 @@ impl PartitionWork<'_> {
         {
             return Ok(0);
         }
-        let timestamp = find_config(FORK_TIMESTAMP).and_then(|(_, text)| text.parse().ok());
-        let time_ms = timestamp.unwrap_or(i64::MAX).min(descriptor.created_at_ms) - CLOCK_SLACK_MS;
+        let find_time_ms = |name| find_config(name).and_then(|(_, text)| text.parse().ok());
+        let max_lead_ms = self.service.cluster.gossip.get_view().clock.get_max_lead_ms();
+        let min_created_at_ms =
+            find_time_ms(FORK_MIN_CREATED_AT_MS).unwrap_or(descriptor.created_at_ms - max_lead_ms);
+        let timestamp = find_time_ms(FORK_TIMESTAMP).unwrap_or(i64::MAX);
+        let time_ms = timestamp.min(min_created_at_ms) - CLOCK_SLACK_MS;
         let start_offset = offsets.start;
         let find_offset = move |access: ShardAccess, log: &PartitionAddress| {
             let contents = access.shard.get_contents(&log.source, log.catalog_index)?;

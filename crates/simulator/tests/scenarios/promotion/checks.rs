@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::Result;
 use forklog_api::ConflictCheck::{self, Keys};
 use forklog_api::PromotionStatus::{Partial, Promoted, Ready, Refused};
-use forklog_api::{PromotionReport, PromotionRequest};
+use forklog_api::{FORK_PARENT, FORK_PARTITIONS, PromotionReport, PromotionRequest};
 use forklog_client::{Client, ForkOptions, TopicPartition};
 use futures::future::join;
 use serde_json::json;
@@ -256,6 +256,41 @@ fn unchanged_covers_all_partitions_once_the_parent_has_gained_some() {
             scenario.append_key(name, 0, "a").await?;
             scenario.append_key("wide", partition, "b").await?;
             scenario.expect_status(name, ConflictCheck::Unchanged, Refused).await?;
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn unchanged_refuses_the_records_that_a_search_for_keys_has_passed() {
+    run_scenario(async |scenario| {
+        scenario.create_wide_forks(2, &[]).await?;
+        scenario.create_fork(FORK, "wide").await?;
+        scenario.append_key(FORK, 0, "a").await?;
+        scenario.client.create_partitions("wide", 3).await?;
+        scenario.append_key("wide", 1, "b").await?;
+        assert_eq!(scenario.check_promotion(FORK).await?.status, Ready);
+        scenario.expect_status(FORK, ConflictCheck::Unchanged, Refused).await.map(drop)
+    });
+}
+
+#[test]
+fn conflict_in_an_excluded_partition_is_found_although_a_fast_clock_dated_the_fork() {
+    run_scenario(async |scenario| {
+        scenario.create_wide_forks(2, &[]).await?;
+        for node in &scenario.cluster.nodes {
+            let name = &format!("{FORK}-{}", node.get_id());
+            node.host.set_clock_offset_ms(10_000);
+            sleep(Duration::from_secs(8)).await;
+            let configs = [(FORK_PARENT, "wide"), (FORK_PARTITIONS, "0")];
+            let configs = configs.map(|(name, value)| (name.into(), value.into()));
+            scenario.connect(node).await?.create_topic(name, -1, &configs).await?;
+            scenario.append_key(name, 0, name).await?;
+            scenario.append_key("wide", 1, name).await?;
+            node.host.set_clock_offset_ms(0);
+            sleep(Duration::from_secs(30)).await;
+            scenario.append_key("wide", 1, "other").await?;
+            assert_eq!(scenario.expect_status(name, Keys, Refused).await?.conflict_count, 1);
         }
         Ok(())
     });
