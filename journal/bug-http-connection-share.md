@@ -12,4 +12,4 @@ request, since a proxy can mix senders. Beyond a limit, an agent's request gets 
 **Test.** `test_agents_leave_http_connections_for_each_other_and_for_production`.
 
 **Cost.** An agent's quota `connections` now also limits its HTTP connections. A connection that has sent no authenticated request
-counts for nobody, and lasts up to two minutes.
+counts for nobody, and lasts up to two minutes, or [until the listener is full](bug-anonymous-http-connections.md).

@@ -7,8 +7,10 @@
 **Fix.** A node whose check fails asks its peers to send a request to the store. Once those have succeeded for 5 s, it counts as impaired, and its
 leaders hand over to followers that are not. A peer's status would not do: it is up to 15 s old, so a common outage would move all leaders to the last node that notices.
 
-**Not covered.** A leader that can read the store but not write it keeps leading. Its followers upload, but deletions and folding wait
-(`tests/known_bugs/read_only_store_keeps_leader.py`). The probes only read. A handover would need write probes on the peers, and one on the node to end its impairment; it was not attempted.
+**A leader that could only read** still kept leading, because the probes only read (found by the review of this fix). After a failed deletion, a node now deletes a key that never exists once a
+second, and asks its peers to do so (`ProbeDeletion`). It is impaired while its own probe fails, once theirs have succeeded for 5 s. A probe that writes was rejected: a failed one can leave an object behind.
+
+**Not covered.** A credential that may delete but not write passes the probe, so that leader's folding waits. So does a directory that refuses only the deletion of files that exist.
 There is no handover below protocol 5.
 
-**Tests.** `a_leader_that_cannot_reach_the_store_hands_over`, `a_common_outage_of_the_store_moves_no_leader`. **Cost:** the other nodes lead more shards meanwhile.
+**Tests.** `a_leader_that_cannot_reach_the_store_hands_over`, `a_leader_that_cannot_delete_objects_hands_over_unless_no_node_can`, `a_common_outage_of_the_store_moves_no_leader`. **Cost:** the other nodes lead more shards meanwhile.

@@ -28,4 +28,4 @@ probes it answered, so it was not absent and waited for good. Members now also c
 
 ## Left alone
 
-Raft messages are not relayed. A follower across the link falls behind, and `forklog cluster status` names the link.
+Raft messages are not relayed. `forklog cluster status` names the link. A follower across it fell behind until [leaders were moved](bug-follower-lags-across-cut-link.md).

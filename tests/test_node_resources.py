@@ -4,6 +4,7 @@ import contextlib
 import http.client
 import os
 import resource
+import socket
 import subprocess
 import sys
 from pathlib import Path
@@ -60,6 +61,32 @@ def test_agents_leave_http_connections_for_each_other_and_for_production(tmp_pat
         cleanup.close()
         agent = HttpClient(address, {"X-Client-Id": "agent-a"})
         wait_until(lambda: agent.send_request("GET", "/v1/topics").status == 200, "a free slot")
+
+
+def test_full_http_listener_closes_only_anonymous_connections(tmp_path: Path) -> None:
+    with (
+        run_cluster(tmp_path, ["max_connections=160"]) as cluster,
+        contextlib.ExitStack() as cleanup,
+    ):
+        address = cluster.get_node().http_address
+        connection = http.client.HTTPConnection(address, timeout=TIMEOUT_S)
+        cleanup.callback(connection.close)
+
+        def get_topic_list_status() -> int:
+            connection.request("GET", "/v1/topics")
+            response = connection.getresponse()
+            response.read()
+            return response.status
+
+        assert get_topic_list_status() == 200
+        host, port = address.rsplit(":", 1)
+        idle_sockets = [
+            cleanup.enter_context(socket.create_connection((host, int(port)), TIMEOUT_S))
+            for _ in range(60)
+        ]
+        assert HttpClient(address).send_request("GET", "/healthz").status == 200
+        assert idle_sockets[0].recv(1) == b""
+        assert get_topic_list_status() == 200
 
 
 def list_fork_threads(cluster: Cluster) -> list[int]:

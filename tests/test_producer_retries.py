@@ -3,13 +3,14 @@
 import contextlib
 import threading
 import time
+from pathlib import Path
 
 import confluent_kafka
 import pytest
 from kafka.protocol.metadata import ApiVersionsRequest
 
 from support.clients import Client, ConfluentClient, ConfluentProducer, make_records, make_values
-from support.cluster import Cluster
+from support.cluster import Cluster, run_cluster
 from support.proxy import Forward, add_length, run_proxy, set_error_code
 from support.raw import Connection, ErrorCode, RawClient, build_batch, build_produce
 from support.waiting import TIMEOUT_S
@@ -363,3 +364,21 @@ def test_librdkafka_reports_the_offset_of_a_batch_whose_successor_is_answered_fi
     assert producer.errors == []
     assert confluent.read_topic(topic) == make_records(values)
     assert set(producer.acknowledged) == set(make_records(values))
+
+
+def test_producer_of_another_cluster_is_disconnected(
+    raw: RawClient, confluent: ConfluentClient, topic: str, tmp_path: Path
+) -> None:
+    """One cluster in 16,384 has the same tag. The test then starts another."""
+    own_id = foreign_id = raw.allocate_producer_id()
+    for index in range(2):
+        (directory := tmp_path / str(index)).mkdir()
+        with run_cluster(directory) as other, contextlib.closing(RawClient(other)) as other_raw:
+            foreign_id = other_raw.allocate_producer_id()
+        if (foreign_id - own_id) % (1 << 14):
+            break
+    connection = raw.connect_leader(topic)
+    assert connection.produce_batch(topic, build_batch([b"own"], own_id)).error_code == 0
+    connection.send_requests(build_produce(topic, build_batch([b"foreign"], foreign_id)))
+    assert not connection.receive_frame()
+    assert confluent.read_topic(topic) == make_records([b"own"])

@@ -1,15 +1,16 @@
 #!/usr/bin/env python3
 """A node stops, and a node of another cluster takes its Kafka address. A running librdkafka
-producer dials that address, and the other cluster acknowledges its first record for a partition.
+producer without idempotence dials that address, and the other cluster acknowledges its record.
 
 --control: the other cluster has its own address.
 """
+
+from confluent_kafka import Producer
 
 from operator_support import (
     IS_CONTROL,
     HarnessError,
     Node,
-    create_producer,
     run_cli,
     run_test,
     wait_until_healthy,
@@ -18,14 +19,15 @@ from operator_support import (
 
 def start_node(node):
     wait_until_healthy([node.start()])
-    run_cli([node], "topic", "create", "orders", "--partitions", 2)
+    config = "producer.idempotence.required=false"
+    run_cli([node], "topic", "create", "orders", "--partitions", 2, "--config", config)
     return node
 
 
 def check_reused_address(directory):
     own_node = start_node(Node(directory, 1, 0, "own", cluster_id="production"))
     other_node = start_node(Node(directory, 1, 1, "other", cluster_id="staging"))
-    producer = create_producer([own_node])
+    producer = Producer({"bootstrap.servers": own_node.kafka_address})
     producer.produce("orders", b"first", partition=0)
     if producer.flush(20):
         raise HarnessError("the first record was not acknowledged")

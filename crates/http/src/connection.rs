@@ -3,7 +3,7 @@
 use std::convert::Infallible;
 use std::pin::Pin;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, Weak};
 use std::task::Poll;
 use std::time::Duration;
 
@@ -23,13 +23,13 @@ use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use tokio::net::TcpListener;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::{Instant, timeout};
 use tokio_io_timeout::TimeoutStream;
 use tokio_util::io::InspectReader;
 use tower_service::Service;
 
 use crate::SharedNode;
+use crate::connection_slots::{ConnectionSlot, ConnectionSlots};
 
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 const TLS_HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -47,6 +47,8 @@ pub(crate) struct ConnectionUse {
     classes: Arc<[AtomicBool; 2]>,
     /// Of the sender of the latest request, if that is an agent.
     agent_slot: Arc<Mutex<Option<PrincipalSlot>>>,
+    /// A request's work can outlive its connection, and must not keep the slot.
+    listener_slot: Weak<ConnectionSlot>,
 }
 
 impl ConnectionUse {
@@ -71,6 +73,9 @@ impl ConnectionUse {
         if principal.is_agent() && slot.is_none() {
             *slot = Some(node.reserve_http_slot(principal)?);
         }
+        if let Some(listener_slot) = self.listener_slot.upgrade() {
+            listener_slot.prevent_eviction();
+        }
         Ok(())
     }
 
@@ -91,22 +96,23 @@ pub(crate) async fn accept_connections(
     node: SharedNode,
     router: Router,
 ) -> Infallible {
-    // Further connections wait in the listener's backlog.
-    let slots =
-        Arc::new(Semaphore::new(Listener::Http.get_connection_limit(max_connections) as usize));
+    let mut slots =
+        ConnectionSlots::new(Listener::Http.get_connection_limit(max_connections) as usize);
     let get_time = move || node.get().map(NodeHandle::get_catalog_time).unwrap_or_default();
     let mut backlog = BacklogMonitor::new(Instant::now(), get_time.clone());
     loop {
-        let slot = slots.clone().acquire_owned().await.expect("the semaphore is never closed");
         let (result, min_send_time) = backlog.observe_accept(listener.accept()).await;
         match result {
             Ok((stream, _)) => {
                 let _ = stream.set_nodelay(true);
                 let origin = OriginTracker::new(&environment, min_send_time);
+                // Further connections wait in the listener's backlog.
+                let slot = Arc::new(slots.acquire_slot().await);
                 let (tls, router, get_time, task_environment) =
                     (tls.clone(), router.clone(), get_time.clone(), environment.clone());
                 environment.spawn(Pool::Background, async move {
-                    if let Some(stream) = accept_tls(tls, Box::new(stream)).await {
+                    let handshake = accept_tls(tls, Box::new(stream));
+                    if let Some(Some(stream)) = slot.run_until_evicted(handshake).await {
                         serve_connection(task_environment, stream, slot, router, origin, get_time);
                     }
                 });
@@ -129,7 +135,7 @@ async fn accept_tls(tls: Option<NodeTls>, stream: Box<dyn Stream>) -> Option<Box
 fn serve_connection(
     environment: Environment,
     stream: Box<dyn Stream>,
-    slot: OwnedSemaphorePermit,
+    slot: Arc<ConnectionSlot>,
     router: Router,
     origin: OriginTracker,
     get_time: impl Fn() -> CatalogTime + Clone + Send + 'static,
@@ -142,7 +148,8 @@ fn serve_connection(
     let finish_exchange =
         move |_: &[u8]| reader_origin.lock().expect("no holder panics").finish_exchange();
     let stream: Pin<Box<_>> = Box::pin(InspectReader::new(stream, finish_exchange));
-    let connection_use = ConnectionUse::default();
+    let connection_use =
+        ConnectionUse { listener_slot: Arc::downgrade(&slot), ..Default::default() };
     let extension = connection_use.clone();
     let service = service_fn(move |mut request: Request<hyper::body::Incoming>| {
         request.extensions_mut().insert(extension.clone());
@@ -165,11 +172,12 @@ fn serve_connection(
         .timer(TokioTimer::new())
         .header_read_timeout(HEADER_TIMEOUT)
         .max_buf_size(MAX_BUFFER_SIZE)
-        .serve_connection(TokioIo::new(stream), service)
-        .map(move |result| {
-            drop(slot);
-            drop(result.inspect_err(|error| tracing::debug!(%error, "HTTP failed")));
-        });
+        .serve_connection(TokioIo::new(stream), service);
+    let connection = async move {
+        if let Some(Err(error)) = slot.run_until_evicted(connection).await {
+            tracing::debug!(%error, "HTTP failed");
+        }
+    };
     drive_connection(environment, connection_use, connection.boxed());
 }
 

@@ -5,6 +5,7 @@ mod admission;
 mod api;
 mod caller;
 mod connection;
+mod connection_slots;
 mod console;
 mod error;
 mod extract;

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use forklog_admission::{Component, Memory};
+use forklog_cluster::protocol::RELEASE_0_3_VERSION;
 use forklog_controller::ControllerService;
 use forklog_core::catalog::Catalog;
 use forklog_operations::Operations;
@@ -13,6 +14,7 @@ use tokio::time::sleep;
 use crate::services::StorageServices;
 
 const METADATA_INTERVAL: Duration = Duration::from_secs(5);
+const CUT_LINK_INTERVAL: Duration = Duration::from_secs(1);
 const LAG_INTERVAL: Duration = Duration::from_secs(10);
 
 pub(crate) async fn measure_metadata(storage: Arc<StorageServices>, memory: Arc<Memory>) {
@@ -50,5 +52,21 @@ pub(crate) async fn scrub_replicas(shards: Arc<ShardService>, controller: Arc<Co
         if let Some(replica) = controller.get_replica() {
             replica.verify_checkpoint().await;
         }
+    }
+}
+
+/// Tells the Raft hosts which peers this node reaches only through a relay.
+pub(crate) async fn report_cut_links(storage: Arc<StorageServices>) {
+    loop {
+        sleep(CUT_LINK_INTERVAL).await;
+        // A follower of an earlier release does not report its own cut links.
+        if storage.cluster.map.load().protocol_version < RELEASE_0_3_VERSION {
+            continue;
+        }
+        let peers = Vec::from_iter(storage.cluster.gossip.get_view().relays.keys().copied());
+        if let Some(controller) = storage.controller.get_replica() {
+            controller.host.set_cut_links(peers.clone());
+        }
+        storage.shards.host.set_cut_links(peers);
     }
 }

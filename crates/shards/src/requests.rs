@@ -6,11 +6,12 @@ use bytes::Bytes;
 use forklog_cluster::protocol::{
     AllocateProducerId, CheckLocalCopies, CloseTopic, CountSegments, DescribeSegment,
     FencePromotions, FindLostForks, GetGroupOffsets, GetHoldings, GetShardSnapshot, GetStops,
-    ListGroupOffsets, ListInheritedExtents, Promote, PromoteWithKeyScope, ReadObjectLengths,
-    ReadSegment, ShardRequest, StopForks, encode_error, respond, respond_now,
+    ListGroupOffsets, ListInheritedExtents, ProbeDeletion, Promote, PromoteWithKeyScope,
+    RELEASE_0_3_VERSION, ReadObjectLengths, ReadSegment, ShardRequest, StopForks, encode_error,
+    respond, respond_now,
 };
 use forklog_cluster::{RequestError, Result};
-use forklog_core::shard::{ShardCommand, ShardOutput};
+use forklog_core::shard::{ShardCommand, ShardOutput, tag_producer_id};
 use forklog_replication::Priority;
 use forklog_storage::{MAX_TRANSFER_LENGTH, SegmentId, SegmentManifest, TransferClass};
 
@@ -161,6 +162,12 @@ impl ShardService {
                 })
                 .await
             }
+            ShardRequest::ProbeDeletion(request) => {
+                respond(request, |ProbeDeletion { shard_id }| async move {
+                    self.get_tiering()?.probe_deletion(shard_id).await
+                })
+                .await
+            }
             ShardRequest::GetDeletionDelay(request) => {
                 respond_now(request, |_| Ok(self.cluster.config.object_deletion_delay_ms))
             }
@@ -186,7 +193,12 @@ async fn allocate_producer_id(
         time_ms: service.cluster.gossip.get_view().clock.get_time_ms(),
     };
     match service.commit_to_shard(class.get_priority(), shard_id, &command).await? {
-        ShardOutput::ProducerId(producer_id) => Ok(producer_id),
+        ShardOutput::ProducerId(plain_id) => {
+            let map = service.cluster.map.load();
+            // Earlier releases read the allocation time only from a plain ID.
+            let can_tag = map.protocol_version >= RELEASE_0_3_VERSION && map.cluster_uid != 0;
+            Ok(if can_tag { tag_producer_id(plain_id, map.cluster_uid) } else { plain_id })
+        }
         output => unreachable!("an allocation returned {output:?}"),
     }
 }

@@ -49,7 +49,7 @@ impl SecurityMetrics {
             ),
             (
                 "refused_connections",
-                "Kafka connections that a limit or a failed TLS handshake closed",
+                "Kafka connections that a limit, a failed TLS handshake or another cluster's producer ID closed",
                 &self.refused_connections,
             ),
             (

@@ -11,6 +11,7 @@ use forklog_cluster::protocol::{RELEASE_0_2_VERSION, RELEASE_0_3_VERSION};
 use forklog_cluster::{RequestError, Result, TrafficClass};
 use forklog_core::shard::{
     AppendError, AppendItem, Appended, BatchEvidence, FirstSequence, SessionId,
+    is_foreign_producer_id,
 };
 use forklog_core::{ShardId, TopicId};
 use forklog_kafka::protocol::ResponseError;
@@ -121,6 +122,23 @@ impl Connection {
         targets
     }
 
+    /// Ends the connection of a producer that has reached this node at a former address of its own
+    /// cluster. After an error code it would ask this node for metadata.
+    fn check_producer_cluster(&self, request: &ProduceRequest) -> io::Result<()> {
+        let Client { access, remote_address, .. } = &self.client;
+        let cluster_uid = access.cluster.map.load().cluster_uid;
+        let mut headers = request.topic_data.iter().flat_map(iter_batch_headers);
+        if headers.any(|header| is_foreign_producer_id(header.producer_id, cluster_uid)) {
+            let reason = format!(
+                "the producer at {remote_address} has its producer ID from another cluster: \
+                 restart it if it is meant for this one"
+            );
+            access.security.metrics.record_refused_connection(&reason);
+            return Err(io::Error::other(reason));
+        }
+        Ok(())
+    }
+
     fn record_clock_lead(&mut self, request: &ProduceRequest) {
         let now_ms = self.client.access.cluster.gossip.get_view().clock.get_append_time_ms();
         let max_lead_ms = &mut self.produce_state.max_clock_lead_ms;
@@ -188,6 +206,7 @@ impl Connection {
             self.decode_call(ApiKey::Produce, header.request_api_version, body).await?;
         let map_version = self.client.access.cluster.map.load().version;
         let topics = self.resolve_produce_targets(&request).await;
+        self.check_producer_cluster(&request)?;
         if !self.client.has_production_traffic {
             self.release_production_memory();
         }
@@ -370,10 +389,14 @@ impl PartitionAppend {
     }
 }
 
+fn iter_batch_headers(topic: &TopicProduceData) -> impl Iterator<Item = BatchHeader> {
+    let batches = topic.partition_data.iter().filter_map(|data| data.records.as_ref());
+    batches.flat_map(|batch| BatchHeader::parse(batch))
+}
+
 /// The timestamp of the first record of each batch.
 fn iter_base_timestamps(topic: &TopicProduceData) -> impl Iterator<Item = i64> {
-    let batches = topic.partition_data.iter().filter_map(|data| data.records.as_ref());
-    batches.flat_map(|batch| BatchHeader::parse(batch)).map(|header| header.base_timestamp)
+    iter_batch_headers(topic).map(|header| header.base_timestamp)
 }
 
 /// IDs only rise, so a lower one is from an outdated lookup.

@@ -97,6 +97,9 @@ define_requests! {
         /// Stops the attempts that started up to `catalog_index`, also of a dropped fork. Since
         /// protocol version 5.
         FencePromotions { shard_id: ShardId, catalog_index: u64, fork_log_ids: Vec<LogId> } -> ();
+        /// Deletes an object that never exists, to test the receiver's permission. Since protocol
+        /// version 5.
+        ProbeDeletion { shard_id: ShardId } -> ();
     }
 }
 

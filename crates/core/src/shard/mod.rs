@@ -16,6 +16,7 @@ mod mirror;
 mod objects;
 mod postdated;
 mod producer;
+mod producer_ids;
 mod promotion;
 mod read;
 mod retention;
@@ -52,6 +53,8 @@ pub use self::mirror::{ChunkChanges, LogCursor, LogDelta};
 pub use self::objects::{ObjectId, ObjectRange, ObjectState, ObjectTable, UploadFence};
 use self::producer::ProducerTable;
 pub use self::producer::{BatchEvidence, EarlierBatch, SessionId, is_sequence_after};
+use self::producer_ids::allocate_plain_id;
+pub use self::producer_ids::{get_allocation_time_ms, is_foreign_producer_id, tag_producer_id};
 pub use self::promotion::{
     MAX_PROMOTION_COUNT, Promotion, PromotionCommand, list_appended_batches,
 };
@@ -63,15 +66,6 @@ pub use self::uploads::{ObjectCommand, PendingChunks};
 pub use self::view::FollowedLogs;
 use crate::changes::ChangeList;
 use crate::{LogId, ShardId, TopicId};
-
-/// A producer ID is a time-ordered sequence followed by the ID of the shard that issued it.
-const PRODUCER_ID_SHARD_BITS: u32 = 16;
-const PRODUCER_SEQUENCES_PER_SECOND: i64 = 1 << 14;
-
-/// The start of the second in which `producer_id` was allocated.
-pub fn get_allocation_time_ms(producer_id: i64) -> i64 {
-    (producer_id >> PRODUCER_ID_SHARD_BITS) / PRODUCER_SEQUENCES_PER_SECOND * 1000
-}
 
 /// The logs of one topic or fork in this shard.
 #[derive(Default)]
@@ -204,16 +198,9 @@ impl Shard {
                 return ShardOutput::Appended([result].into_iter().collect());
             }
             ShardCommand::AllocateProducerId { time_ms } => {
-                // A clock that is wrong by centuries must not exhaust the sequence.
-                let seconds = (time_ms / 1000).clamp(0, i64::from(u32::MAX));
-                let sequence = self
-                    .counters
-                    .next_producer_sequence
-                    .max(seconds * PRODUCER_SEQUENCES_PER_SECOND);
-                self.counters.next_producer_sequence = sequence + 1;
-                return ShardOutput::ProducerId(
-                    sequence << PRODUCER_ID_SHARD_BITS | i64::from(self.shard_id),
-                );
+                let next_sequence = &mut self.counters.next_producer_sequence;
+                let producer_id = allocate_plain_id(next_sequence, self.shard_id, time_ms);
+                return ShardOutput::ProducerId(producer_id);
             }
             ShardCommand::Group { time_ms, command } => self.groups.apply(command, time_ms),
             ShardCommand::Object(command) => self.apply_object_command(command),

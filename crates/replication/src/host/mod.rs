@@ -237,6 +237,12 @@ impl<M: StateMachine> Host<M> {
         });
     }
 
+    /// `peers` are live, but this node has no link to them. Each replica that shares a group with one
+    /// of them hands its leadership to a follower that reaches all members.
+    pub fn set_cut_links(&self, peers: Vec<NodeId>) {
+        self.run(Priority::High, move |replicas| replicas.context.cut_links.set_peers(&peers));
+    }
+
     pub fn get_status(&self) -> Arc<StatusTable> {
         self.0.status.load_full()
     }

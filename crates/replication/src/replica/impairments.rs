@@ -13,12 +13,16 @@ use crate::{NodeId, StateMachine};
 
 /// Election timeouts for which an impairment must last before the leader hands over.
 const HANDOVER_DELAY: u32 = 2;
+/// Replaces [`HANDOVER_DELAY`] for a cut link, since a follower soon makes up for a shorter cut.
+const CUT_LINK_HANDOVER_DELAY: Duration = Duration::from_secs(10);
+/// The bit of a replica with a cut link to another member, which it could send no entries.
+const CUT_LINK_MASK: u64 = 1;
 /// A follower without space learns of deletions only from the leader's checkpoints.
 const DELETION_CHECKPOINT_INTERVAL: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Impairment {
-    /// This node's requests to the object store fail.
+    /// This node's requests to the object store fail, or only its deletions.
     ObjectStore,
     /// It causes no handover, but the node replaces no leader whose disk is full.
     LowSpace,
@@ -31,9 +35,9 @@ impl Impairment {
     /// Its bit in a heartbeat response. A higher mask is the worse one.
     const fn get_mask(self) -> u64 {
         match self {
-            Self::ObjectStore => 1,
-            Self::LowSpace | Self::FullDisk => 2,
-            Self::WriteFailure => 4,
+            Self::ObjectStore => 2,
+            Self::LowSpace | Self::FullDisk => 4,
+            Self::WriteFailure => 8,
         }
     }
 }
@@ -52,7 +56,28 @@ impl Impairments {
     }
 }
 
+/// Since when each live peer has been reachable only through a relay, which carries no Raft messages.
+#[derive(Default)]
+pub(crate) struct CutLinks(BTreeMap<NodeId, Instant>);
+
+impl CutLinks {
+    pub fn set_peers(&mut self, peers: &[NodeId]) {
+        self.0.retain(|peer, _| peers.contains(peer));
+        for &peer in peers {
+            self.0.entry(peer).or_insert_with(Instant::now);
+        }
+    }
+}
+
 impl<M: StateMachine> Replica<M> {
+    /// Returns [`CUT_LINK_MASK`] if the link to another member has been cut for `min_duration`.
+    fn get_cut_link_mask(&self, context: &Context, min_duration: Duration) -> u64 {
+        let has_cut_link = context.cut_links.0.iter().any(|(&peer, &time)| {
+            context.now >= time + min_duration && self.membership.get_latest().is_member(peer)
+        });
+        if has_cut_link { CUT_LINK_MASK } else { 0 }
+    }
+
     pub(crate) fn set_write_failure(&mut self, is_failing: bool) {
         self.impairments.update(Impairment::WriteFailure, is_failing);
     }
@@ -68,7 +93,8 @@ impl<M: StateMachine> Replica<M> {
         let write_failure =
             (is_wal_full || self.is_flush_blocked()).then_some(&Impairment::WriteFailure);
         let impairments = context.impairments.0.keys().chain(write_failure);
-        impairments.fold(0, |mask, impairment| mask | impairment.get_mask())
+        let cut_link_mask = self.get_cut_link_mask(context, Duration::ZERO);
+        impairments.fold(cut_link_mask, |mask, impairment| mask | impairment.get_mask())
     }
 
     /// Whether the follower `node_id` is no more impaired than this leader.
@@ -84,9 +110,10 @@ impl<M: StateMachine> Replica<M> {
     /// Returns a follower that lacks one of this leader's lasting impairments, and has no worse one.
     pub(super) fn find_healthier_follower(&self, context: &Context) -> Option<NodeId> {
         let delay = self.options.election_timeout * HANDOVER_DELAY;
+        let cut_link_mask = self.get_cut_link_mask(context, CUT_LINK_HANDOVER_DELAY);
         let lasting_mask = (context.impairments.0.iter().chain(&self.impairments.0))
             .filter(|(kind, time)| **kind != Impairment::LowSpace && context.now >= **time + delay)
-            .fold(0, |mask, (impairment, _)| mask | impairment.get_mask());
+            .fold(cut_link_mask, |mask, (impairment, _)| mask | impairment.get_mask());
         let is_healthier = |&node_id: &NodeId| {
             lasting_mask & !self.get_follower_mask(node_id) != 0
                 && self.is_follower_as_healthy(context, node_id)

@@ -70,6 +70,7 @@ pub(crate) struct Context {
     pub is_disk_stalled: bool,
     /// Those of the whole node.
     pub impairments: impairments::Impairments,
+    pub cut_links: impairments::CutLinks,
     /// A replica has sent a Raft message, or been outside recovery, since the start. Until then
     /// nothing depends on this disk, so peers keep their memory of the node's previous one.
     pub has_participated: bool,
@@ -98,6 +99,7 @@ impl Context {
             is_leadership_disabled: false,
             is_disk_stalled: false,
             impairments: Default::default(),
+            cut_links: Default::default(),
             has_participated: false,
             checkpoint_bytes: u64::MAX,
             has_spare_memory: true,

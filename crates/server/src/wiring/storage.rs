@@ -17,7 +17,7 @@ use forklog_storage::{BlobOptions, SegmentStore, SegmentStoreOptions, SyncMonito
 
 use super::shared::LowerLayers;
 use crate::services::{RoleServices, Services, StorageServices};
-use crate::tasks::{measure_lag, measure_metadata, scrub_replicas};
+use crate::tasks::{measure_lag, measure_metadata, report_cut_links, scrub_replicas};
 
 fn create_host_options(
     cluster: &Cluster,
@@ -113,6 +113,7 @@ pub(super) async fn start_storage_node(layers: LowerLayers) -> io::Result<Arc<Se
     let environment = &services.cluster.environment;
     membership.spawn_tasks();
     shard_tasks.spawn_tasks(&shards);
+    environment.spawn(Pool::Background, report_cut_links(storage.clone()));
     environment
         .spawn(Pool::Background, measure_metadata(storage, services.admission.memory.clone()));
     environment.spawn(Pool::Background, scrub_replicas(shards.clone(), controller));

@@ -68,7 +68,10 @@ async fn delete_objects(tiering: &Tiering, shard_id: ShardId, ids: &[ObjectId]) 
     tiering.objects.ownership.check_no_suspended_copy().await?;
     tiering.objects.ownership.refresh_marker().await;
     tiering.check_ownership()?;
-    Ok(tiering.objects.client.delete_objects(shard_id, ids).await.map_err(SegmentError::Io)?)
+    tiering.objects.client.delete_objects(shard_id, ids).await.map_err(|error| {
+        *tiering.failed_deletion_shard_id.lock() = Some(shard_id);
+        SegmentError::Io(error).into()
+    })
 }
 
 /// A restored cluster lacks the shards that were added after its backup. The operator's claim gives

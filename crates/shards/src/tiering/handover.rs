@@ -4,8 +4,12 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use forklog_cluster::protocol::ProbeDeletion;
+use forklog_cluster::{Result, TrafficClass};
+use forklog_core::ShardId;
 use forklog_core::shard::ObjectId;
 use forklog_replication::Impairment;
+use forklog_storage::SegmentError;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::state::Tiering;
@@ -14,20 +18,58 @@ const PASS_INTERVAL: Duration = Duration::from_secs(1);
 /// Nodes find the end of a common outage at different times.
 const HANDOVER_DELAY: Duration = Duration::from_secs(5);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(5);
+/// No upload has this ID.
+const PROBE_OBJECT_ID: ObjectId = ObjectId { epoch: 0, nonce: [0; 8] };
+
+impl Tiering {
+    /// A store without the permission to delete also refuses that for a missing object.
+    pub async fn probe_deletion(&self, shard_id: ShardId) -> Result<()> {
+        self.check_ownership()?;
+        let deletion = self.objects.client.delete_objects(shard_id, &[PROBE_OBJECT_ID]);
+        Ok(deletion.await.map_err(SegmentError::Io)?)
+    }
+
+    /// Returns the shard whose objects this node still cannot delete.
+    async fn recheck_failed_deletion(&self) -> Option<ShardId> {
+        let shard_id = (*self.failed_deletion_shard_id.lock())?;
+        if self.probe_deletion(shard_id).await.is_err() {
+            return Some(shard_id);
+        }
+        *self.failed_deletion_shard_id.lock() = None;
+        None
+    }
+
+    /// Whether another node can delete in `deletion_shard_id`, or without one, can read. The peer
+    /// sends a request to the store, since its status can be 15 s old.
+    async fn probe_peers(&self, deletion_shard_id: Option<ShardId>) -> bool {
+        let Some(shard_id) = deletion_shard_id else {
+            return self.read_peer_lengths(0, &[PROBE_OBJECT_ID], |_| true).await.is_ok();
+        };
+        for peer in self.list_asked_peers(shard_id) {
+            let request = ProbeDeletion { shard_id };
+            if self.cluster.call(peer, TrafficClass::Production, request).await.is_ok() {
+                return true;
+            }
+        }
+        false
+    }
+}
 
 pub(super) async fn report_store_failures(tiering: Arc<Tiering>) {
-    // Since when another node has reached the store while this one has not.
+    // Since when another node's requests to the store have succeeded while this one's have not.
     let (mut failure_time, mut is_impaired) = (None, false);
     loop {
         sleep(PASS_INTERVAL).await;
-        let was_impaired = is_impaired;
-        if tiering.check_ownership().is_ok() {
+        let (was_impaired, can_read) = (is_impaired, tiering.check_ownership().is_ok());
+        let deletion_shard_id = match can_read {
+            true => tiering.recheck_failed_deletion().await,
+            false => None,
+        };
+        if can_read && deletion_shard_id.is_none() {
             (failure_time, is_impaired) = (None, false);
         } else if !is_impaired && tiering.objects.ownership.can_query_peers() {
-            // The peer sends a request to the store, since its status can be 15 s old.
-            let object_ids = [ObjectId::new(0, 0)];
-            let probe = timeout(PROBE_TIMEOUT, tiering.read_peer_lengths(0, &object_ids, |_| true));
-            let has_answered = matches!(probe.await, Ok(Ok(_)));
+            let probe = timeout(PROBE_TIMEOUT, tiering.probe_peers(deletion_shard_id));
+            let has_answered = probe.await.unwrap_or(false);
             failure_time = has_answered.then(|| failure_time.unwrap_or_else(Instant::now));
             is_impaired = failure_time.is_some_and(|time| time.elapsed() >= HANDOVER_DELAY);
         }

@@ -3,8 +3,8 @@
 
 use forklog_cluster::protocol::ReadObjectLengths;
 use forklog_cluster::{RequestError, Result, TrafficClass};
-use forklog_core::ShardId;
 use forklog_core::shard::{Chunk, ObjectId};
+use forklog_core::{NodeId, ShardId};
 use forklog_objects::get_extent;
 use forklog_storage::SegmentError;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -32,6 +32,14 @@ impl Tiering {
         Ok(reads.buffered(CONCURRENT_CHECKS).try_collect().await.map_err(SegmentError::Io)?)
     }
 
+    /// The shard's replicas come first.
+    pub(super) fn list_asked_peers(&self, shard_id: ShardId) -> Vec<NodeId> {
+        let (map, mut peers) = (self.cluster.map.load_full(), self.objects.ownership.list_peers());
+        peers.sort_by_key(|peer| !map.topology.get_replicas(shard_id).contains(peer));
+        peers.truncate(MAX_ASKED_PEERS);
+        peers
+    }
+
     /// Returns the first answer of another node that `is_expected`.
     pub(super) async fn read_peer_lengths(
         &self,
@@ -39,9 +47,7 @@ impl Tiering {
         object_ids: &[ObjectId],
         is_expected: impl Fn(&[u64]) -> bool,
     ) -> Result<Vec<u64>> {
-        let (map, mut peers) = (self.cluster.map.load_full(), self.objects.ownership.list_peers());
-        peers.sort_by_key(|peer| !map.topology.get_replicas(shard_id).contains(peer));
-        for peer in peers.into_iter().take(MAX_ASKED_PEERS) {
+        for peer in self.list_asked_peers(shard_id) {
             let request = ReadObjectLengths { shard_id, object_ids: object_ids.to_vec() };
             if let Ok(lengths) = self.cluster.call(peer, TrafficClass::Production, request).await
                 && lengths.len() == object_ids.len()

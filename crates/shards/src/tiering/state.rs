@@ -41,6 +41,8 @@ pub(crate) struct Tiering {
     /// By shard: how many objects of a lost state its last sweep has kept, and its first epoch.
     pub(super) kept_objects: Mutex<BTreeMap<ShardId, (usize, u32)>>,
     pub(super) move_checks: MoveChecks,
+    /// That of a deletion that the store has refused, until a probe succeeds.
+    pub(super) failed_deletion_shard_id: Mutex<Option<ShardId>>,
     pub(super) last_error: Mutex<Option<(Instant, String)>>,
 }
 
@@ -63,6 +65,7 @@ impl Tiering {
             missing_counts: Mutex::default(),
             kept_objects: Mutex::default(),
             move_checks: MoveChecks::default(),
+            failed_deletion_shard_id: Mutex::default(),
             last_error: Mutex::default(),
         })
     }

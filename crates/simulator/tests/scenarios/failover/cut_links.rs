@@ -44,6 +44,27 @@ fn every_node_serves_forks_across_any_one_cut_link() {
 }
 
 #[test]
+fn node_that_reaches_both_ends_of_a_cut_link_leads_until_it_is_repaired() {
+    run_scenario(async |scenario| {
+        let (leader, [follower, third]) = scenario.get_roles().await?;
+        let network = scenario.cluster.get_network();
+        let [left_hosts, right_hosts] = [leader, follower].map(|node| [node.host.clone()]);
+        network.partition_hosts(&left_hosts, &right_hosts);
+        sleep(Duration::from_secs(25)).await;
+        scenario.append_records(TOPIC, 0..100).await?;
+        let expected = third.get_cluster_status().await?.shards;
+        assert!(expected.iter().all(|shard| shard.is_healthy()), "{expected:?}");
+        sleep(Duration::from_secs(60)).await;
+        assert_eq!(third.get_cluster_status().await?.shards, expected);
+
+        network.heal_links(0.0);
+        sleep(Duration::from_secs(60)).await;
+        assert_eq!(scenario.get_roles().await?.0.get_id(), leader.get_id());
+        scenario.check_records(TOPIC, 0..100).await
+    });
+}
+
+#[test]
 fn node_that_is_cut_off_from_its_peers_closes_connections_instead_of_listing_only_itself() {
     run_scenario(async |scenario| {
         let (node, _) = scenario.get_roles().await?;

@@ -208,6 +208,38 @@ fn a_leader_that_cannot_reach_the_store_hands_over() {
 }
 
 #[test]
+fn a_leader_that_cannot_delete_objects_hands_over_unless_no_node_can() {
+    run_store_scenario(async |scenario| {
+        scenario.append_evicted_records(0..500).await?;
+        let (leader, _) = scenario.get_roles().await?;
+        let set_read_only_nodes = |nodes: &[Node]| {
+            let read_only_hosts = nodes.iter().map(|node| node.host.get_name().into()).collect();
+            let faults = ObjectStoreFaults { read_only_hosts, ..Default::default() };
+            scenario.get_store().set_faults(faults);
+        };
+        let list_leaders = async || {
+            let shards = leader.get_cluster_status().await?.shards;
+            anyhow::Ok(Vec::from_iter(shards.iter().map(|shard| (shard.leader, shard.term))))
+        };
+        let expected = list_leaders().await?;
+        set_read_only_nodes(&scenario.cluster.nodes);
+        scenario.client.delete_topic(TOPIC).await?;
+        sleep(2 * TIMEOUT).await;
+        assert!(!scenario.cluster.list_objects().is_empty());
+        assert_eq!(list_leaders().await?, expected);
+
+        set_read_only_nodes(std::slice::from_ref(leader));
+        scenario.cluster.wait_until_objects_are_deleted().await?;
+        set_read_only_nodes(&[]);
+        sleep(TIMEOUT).await;
+        assert!(
+            list_leaders().await?.iter().map(|(id, _)| id).eq(expected.iter().map(|(id, _)| id))
+        );
+        Ok(())
+    });
+}
+
+#[test]
 fn a_common_outage_of_the_store_moves_no_leader() {
     run_store_scenario(async |scenario| {
         scenario.wait_until_uploaded().await?;
