@@ -19,16 +19,21 @@ _ATTEMPT_TIMEOUT_S = 3.0
 _POLL_INTERVAL_S = 0.05
 
 
-def discover_http_address(settings: Settings, deadline: float) -> str:
-    """Returns the `HOST:PORT` of a random live node, with one attempt."""
+def discover_http_address(settings: Settings, servers: str, deadline: float) -> tuple[str, str]:
+    """Returns the HTTP address of a random live node, and the Kafka addresses of all nodes that
+    `servers` list. It makes one attempt."""
     errors: list[ForklogError] = []
-    subject = f"cannot connect to {settings.kafka_config['bootstrap.servers']}"
+    subject = f"cannot connect to {servers}"
 
     def record_error(error: KafkaError) -> None:
         if error.code() != KafkaError._ALL_BROKERS_DOWN:
             errors.append(convert_kafka_error(error, subject))
 
-    config: dict[str, Any] = {**settings.kafka_config, "error_cb": record_error}
+    config: dict[str, Any] = {
+        **settings.kafka_config,
+        "bootstrap.servers": servers,
+        "error_cb": record_error,
+    }
     admin = AdminClient(config)
     timeout_s = max(0.001, min(_ATTEMPT_TIMEOUT_S, deadline - time.monotonic()))
 
@@ -48,4 +53,8 @@ def discover_http_address(settings: Settings, deadline: float) -> str:
     configs = get_result(admin.describe_configs([resource], request_timeout=timeout_s)[resource])
     if _ADDRESS_CONFIG not in configs:
         raise ForklogError(f"{subject}: the broker is not a forklog node")
-    return str(configs[_ADDRESS_CONFIG].value)
+    listed_servers = ",".join(
+        f"[{node.host}]:{node.port}" if ":" in node.host else f"{node.host}:{node.port}"
+        for node in nodes
+    )
+    return str(configs[_ADDRESS_CONFIG].value), listed_servers

@@ -44,6 +44,8 @@ class HttpApi:
         self._settings = settings
         self._configured_address = address
         self._address = address
+        # The Kafka addresses of the nodes at the last discovery.
+        self._listed_servers: str | None = None
         self._idle_connections: list[http.client.HTTPConnection] = []
         self._process_id = os.getpid()
         self._headers = {"X-Client-Id": settings.kafka_config["client.id"]}
@@ -54,6 +56,7 @@ class HttpApi:
         """Returns a client of the same node, with another credential."""
         api = HttpApi(settings, self._configured_address)
         api.owner, api._address = self.owner or self, self._address
+        api._listed_servers = self._listed_servers
         return api
 
     def close(self) -> None:
@@ -99,6 +102,18 @@ class HttpApi:
             if (cursor := page["next_cursor"]) is None:
                 return
 
+    def _discover_address(self, deadline: float) -> str:
+        """The two lists are not joined, because they can name nodes of different roles."""
+        servers = self._settings.kafka_config["bootstrap.servers"]
+        try:
+            result = discover_http_address(self._settings, servers, deadline)
+        except UnavailableError:
+            if self._listed_servers is None:
+                raise
+            result = discover_http_address(self._settings, self._listed_servers, deadline)
+        address, self._listed_servers = result
+        return address
+
     def _open_connection(self, deadline: float) -> http.client.HTTPConnection:
         # Processes that share an inherited connection would read each other's responses.
         if self._process_id != os.getpid():
@@ -106,7 +121,7 @@ class HttpApi:
             self._process_id = os.getpid()
         with contextlib.suppress(IndexError):
             return self._idle_connections.pop()
-        address = self._address = self._address or discover_http_address(self._settings, deadline)
+        address = self._address = self._address or self._discover_address(deadline)
         if not self._settings.uses_tls:
             return http.client.HTTPConnection(address, timeout=_CONNECT_TIMEOUT_S)
         config = self._settings.kafka_config
