@@ -29,7 +29,7 @@ from support.object_store import (
     find_minio,
     run_minio,
 )
-from support.raw import RawClient, build_batch
+from support.raw import ErrorCode, RawClient, build_batch
 from support.waiting import TIMEOUT_S, wait_until
 
 PREFIX = "clusters/first"
@@ -206,7 +206,6 @@ def test_first_batch_of_an_epoch_needs_no_evicted_record(
     cluster: Cluster, proxy: FaultProxy, confluent: ConfluentClient, name: str
 ) -> None:
     confluent.create_topic(name, configs=EVICTED)
-    # A replay node compares no stored batch.
     with (
         mock.patch.object(cluster, "nodes", cluster.storage_nodes),
         contextlib.closing(RawClient(cluster)) as raw,
@@ -220,6 +219,24 @@ def test_first_batch_of_an_epoch_needs_no_evicted_record(
         proxy.faults = [Fault.EXPIRED_TOKEN]
         batch = build_batch([b"backfill"], producer_id, epoch=1, timestamps=[1])
         assert raw.connect_leader(name).produce_batch(name, batch).base_offset == 1100
+
+
+def test_new_epoch_cannot_repeat_the_middle_of_an_evicted_batch(
+    cluster: Cluster, confluent: ConfluentClient, name: str
+) -> None:
+    confluent.create_topic(name, configs=EVICTED)
+    with contextlib.closing(RawClient(cluster)) as raw:
+        producer_id, values = raw.allocate_producer_id(), [random.randbytes(1000) for _ in range(9)]
+        stored = build_batch(values, producer_id, timestamps=range(9))
+        assert raw.connect_leader(name).produce_batch(name, stored).base_offset == 0
+        produce_records(confluent, name, 10)
+        wait_until(lambda: sum_metric(cluster.storage_nodes, "object_written_bytes"), "uploads")
+        wait_until_evicted(cluster)
+        # This fills the cache, so that the comparison's read does not time out on a busy host.
+        assert confluent.read_topic(name)[4].value == values[4]
+        resent = build_batch(values[4:5], producer_id, epoch=1, timestamps=[4])
+        result = raw.connect_leader(name).produce_batch(name, resent)
+        assert result.error_code == ErrorCode.INVALID_RECORD
 
 
 def test_failed_read_omits_the_response_of_the_store(

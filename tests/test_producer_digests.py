@@ -152,6 +152,25 @@ def test_new_epoch_cannot_repeat_deleted_record(
     assert confluent.read_topic(fork) == make_records([b"a"])
 
 
+@pytest.mark.parametrize("mode", ["severed", "continuous"])
+def test_new_epoch_cannot_repeat_the_middle_of_a_stored_batch(
+    confluent: ConfluentClient, raw: RawClient, topic: str, fork: str, mode: str
+) -> None:
+    raw.append_values(topic, [b"inherited"])
+    confluent.create_fork(fork, topic, mode=mode)
+    producer_id, values = raw.allocate_producer_id(), make_values("a", 6)
+    for log in (topic, fork):
+        stored = build_batch(values, producer_id, timestamps=range(6))
+        assert raw.connect_leader(log).produce_batch(log, stored).error_code == ErrorCode.NONE
+        connection = raw.connect_leader(log)
+        for epoch, indexes in enumerate([range(2, 4), range(1, 2), range(1, 5)], 1):
+            selected = [values[index] for index in indexes]
+            batch = build_batch(selected, producer_id, epoch=epoch, timestamps=indexes)
+            assert connection.produce_batch(log, batch).error_code == ErrorCode.INVALID_RECORD
+        restamped = build_batch(values[2:4], producer_id, epoch=4, timestamps=[4, 5])
+        assert connection.produce_batch(log, restamped).error_code == ErrorCode.NONE
+
+
 def test_batch_without_digest_is_compared_before_and_after_an_upgrade(tmp_path: Path) -> None:
     with (
         run_cluster(tmp_path, ["max_protocol_version=3"]) as cluster,

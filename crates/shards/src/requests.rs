@@ -6,18 +6,20 @@ use bytes::Bytes;
 use forklog_cluster::protocol::{
     AllocateProducerId, CheckLocalCopies, CloseTopic, CountSegments, DescribeSegment,
     FencePromotions, FindLostForks, GetGroupOffsets, GetHoldings, GetShardSnapshot, GetStops,
-    ListGroupOffsets, ListInheritedExtents, ProbeDeletion, Promote, PromoteWithKeyScope,
-    RELEASE_0_3_VERSION, ReadObjectLengths, ReadSegment, ShardRequest, StopForks, encode_error,
-    respond, respond_now,
+    ListEarlierBatches, ListGroupOffsets, ListInheritedExtents, ProbeDeletion, Promote,
+    PromoteWithKeyScope, RELEASE_0_3_VERSION, ReadObjectLengths, ReadSegment, ShardRequest,
+    StopForks, encode_error, respond, respond_now,
 };
-use forklog_cluster::{RequestError, Result};
-use forklog_core::shard::{ShardCommand, ShardOutput, tag_producer_id};
+use forklog_cluster::{RequestError, Result, convert_batch_error};
+use forklog_core::shard::{EarlierBatch, ShardCommand, ShardOutput, tag_producer_id};
+use forklog_kafka::records::BatchHeader;
 use forklog_replication::Priority;
 use forklog_storage::{MAX_TRANSFER_LENGTH, SegmentId, SegmentManifest, TransferClass};
 
 use crate::fork_stops::{get_stops, stop_forks};
 use crate::group_offsets::{list_committed_offsets, read_group_offsets};
 use crate::holdings::get_holdings;
+use crate::machine::ShardMachine;
 use crate::moves::Direction;
 use crate::points::answer_point_query;
 use crate::promotion::{answer_promotion_query, fence_promotions};
@@ -56,6 +58,9 @@ impl ShardService {
                     fence_promotions(self, shard_id, catalog_index, fork_log_ids)
                 })
                 .await
+            }
+            ShardRequest::ListEarlierBatches(request) => {
+                respond(request, |request| list_earlier_batches(self, request)).await
             }
             ShardRequest::CloseTopic(request) => {
                 respond(request, |CloseTopic { shard_id, topic_id }| async move {
@@ -201,6 +206,17 @@ async fn allocate_producer_id(
         }
         output => unreachable!("an allocation returned {output:?}"),
     }
+}
+
+async fn list_earlier_batches(
+    service: &ShardService,
+    ListEarlierBatches { shard_id, class, log_id, header, session_id }: ListEarlierBatches,
+) -> Result<Vec<EarlierBatch>> {
+    let header = BatchHeader::parse(&header).map_err(convert_batch_error)?;
+    let list_batches = move |machine: &mut ShardMachine| {
+        machine.shard.list_earlier_epoch_batches(log_id, &header, session_id)
+    };
+    service.access_shard(class.get_priority(), shard_id, list_batches).await
 }
 
 async fn read_segment(service: &ShardService, request: ReadSegment) -> Result<Bytes> {

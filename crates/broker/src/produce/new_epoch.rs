@@ -4,18 +4,25 @@
 //! When librdkafka gives up on a record, it sends the unacknowledged records of all its partitions
 //! again in a new epoch, in new batches. Only their contents show whether they are stored.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use forklog_admission::ForkWork;
-use forklog_cluster::protocol::PartitionAddress;
-use forklog_cluster::{Result, TrafficClass, convert_batch_error};
+use forklog_cluster::protocol::{ListEarlierBatches, PartitionAddress, RELEASE_0_3_VERSION};
+use forklog_cluster::{Cluster, RequestError, Result, TrafficClass, convert_batch_error};
 use forklog_core::shard::{AppendError, EarlierBatch, Location, SessionId};
-use forklog_kafka::records::{BatchError, BatchHeader, Fingerprint, Record, StoredBatch};
+use forklog_kafka::records::{
+    BATCH_HEADER_SIZE, BatchError, BatchHeader, Fingerprint, Record, StoredBatch,
+};
 use forklog_logs::{PartitionReader, ShardAccess};
 use tokio::sync::oneshot;
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout_at};
 
 use crate::client::Client;
 use crate::deadlines::{create_delay_error, finish_fork_work};
+
+/// An evicted batch that is not read within this time is compared only by its fingerprints.
+const MAX_STORE_WAIT: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub(super) struct EpochComparison {
@@ -35,63 +42,124 @@ impl Client {
         session_id: SessionId,
         deadline: Instant,
     ) -> Result<EpochComparison> {
-        // A replay node has no producer state, and joins no cluster that appends without digests.
-        if self.access.cluster.config.is_replay_node() {
+        let cluster = &self.access.cluster;
+        // It cannot ask the leader then, and joins no cluster that appends without digests.
+        if cluster.config.is_replay_node()
+            && cluster.map.load().protocol_version < RELEASE_0_3_VERSION
+        {
             return Ok(EpochComparison::default());
         }
+        let store_timeout = MAX_STORE_WAIT.min((deadline - Instant::now()) / 2);
         let (access, (sender, receiver)) = (self.access.clone(), oneshot::channel());
         // It goes on after the deadline, so that a retry finds its blocks in the cache.
-        self.access.cluster.environment.spawn(address.class.get_worker_pool(), async move {
-            let (reader, batch) =
-                (access.open_partition(address), StoredBatch::from_encoded(batch));
-            let _ = sender.send(compare_batches(reader, header, batch, session_id).await);
+        cluster.environment.spawn(address.class.get_worker_pool(), async move {
+            let reader = access.open_partition(address);
+            let comparison = async {
+                let earlier_batches =
+                    list_earlier_batches(&access.cluster, &reader, (header, &batch), session_id);
+                let earlier_batches = earlier_batches.await?;
+                compare_batches(
+                    &access.cluster,
+                    &reader,
+                    (header, batch),
+                    earlier_batches,
+                    store_timeout,
+                )
+                .await
+            };
+            let _ = sender.send(comparison.await);
         });
         finish_fork_work(deadline, async { receiver.await.map_err(|_| create_delay_error())? })
             .await
     }
 }
 
-async fn compare_batches(
-    reader: PartitionReader<'_>,
-    header: BatchHeader,
-    batch: StoredBatch,
+/// A replay node has no producer state, and asks the leader.
+async fn list_earlier_batches(
+    cluster: &Cluster,
+    reader: &PartitionReader<'_>,
+    (header, batch): (BatchHeader, &Bytes),
     session_id: SessionId,
-) -> Result<EpochComparison> {
-    let record_count = i64::from(header.record_count);
-    let list_batches = move |ShardAccess { shard, .. }: ShardAccess, log: &PartitionAddress| {
-        let mut batches = shard.list_earlier_epoch_batches(log.source.log_id, &header, session_id);
-        let compared_offset = batches.last().map(|stored| stored.offsets.end);
-        batches.retain(|EarlierBatch { offsets, digest, may_be_unanswered }| {
-            digest.is_none()
-                || (*may_be_unanswered && offsets.end - offsets.start > record_count + 1)
-        });
+) -> Result<Vec<EarlierBatch>> {
+    let PartitionAddress { class, shard_id, .. } = reader.address;
+    let log_id = reader.address.source.log_id;
+    if cluster.config.is_replay_node() {
+        let leader = cluster.gossip.get_view().get_shard(shard_id).leader;
+        let leader = leader
+            .ok_or_else(|| RequestError::not_leader(format!("shard {shard_id} has no leader")))?;
+        let header = batch.slice(..BATCH_HEADER_SIZE);
+        let request = ListEarlierBatches { shard_id, class, log_id, header, session_id };
+        return cluster.call(leader, class, request).await;
+    }
+    let list_batches = move |access: ShardAccess, _: &PartitionAddress| {
+        Ok(access.shard.list_earlier_epoch_batches(log_id, &header, session_id))
+    };
+    reader.logs.query_shard(&reader.address, list_batches).await
+}
+
+/// Returns those of `batches` that can have a record with `timestamp`, and whether the read of each
+/// can need the object store.
+async fn select_candidates(
+    reader: &PartitionReader<'_>,
+    batches: Vec<EarlierBatch>,
+    timestamp: i64,
+) -> Result<Vec<(EarlierBatch, bool)>> {
+    let select_batches = move |ShardAccess { shard, .. }: ShardAccess, log: &PartitionAddress| {
         let mut candidates = Vec::new();
         for stored in batches {
             // Deleted records cannot be read, and older ones need not be.
             let mut prefix = shard.get_contents(&log.source, log.catalog_index)?;
             if stored.offsets.end > prefix.start {
                 prefix.restrict(stored.offsets.start.max(prefix.start)..stored.offsets.end);
-                let (source, timestamp) = (&log.source, header.base_timestamp);
-                let found =
-                    shard.find_timestamp_candidate(source, &prefix, prefix.start, timestamp)?;
-                // An append must not wait for the object store.
-                let is_local = |(_, location): &(_, Location)| match location {
-                    Location::Sealed { chunk, .. } => {
-                        chunk.object.is_none() || shard.has_local_copy(chunk)
-                    }
-                    Location::Cached(_) => true,
-                };
-                candidates.extend(found.filter(is_local).map(|_| stored));
+                let found = shard.find_timestamp_candidate(
+                    &log.source,
+                    &prefix,
+                    prefix.start,
+                    timestamp,
+                )?;
+                candidates.extend(found.map(|(_, location)| {
+                    let is_evicted = matches!(location, Location::Sealed { chunk, .. }
+                        if chunk.object.is_some() && !shard.has_local_copy(&chunk));
+                    (stored, is_evicted)
+                }));
             }
         }
-        Ok((compared_offset, candidates))
+        Ok(candidates)
     };
-    let (compared_offset, candidates) =
-        reader.logs.query_shard(&reader.address, list_batches).await?;
-    for EarlierBatch { offsets, digest, .. } in candidates {
-        let Some(stored) = reader.read_offsets(offsets.end - 1..offsets.end, 0).await?.pop() else {
-            continue;
+    reader.logs.query_shard(&reader.address, select_batches).await
+}
+
+async fn compare_batches(
+    cluster: &Cluster,
+    reader: &PartitionReader<'_>,
+    (header, batch): (BatchHeader, Bytes),
+    mut earlier_batches: Vec<EarlierBatch>,
+    store_timeout: Duration,
+) -> Result<EpochComparison> {
+    let (record_count, batch) = (i64::from(header.record_count), StoredBatch::from_encoded(batch));
+    let compared_offset = earlier_batches.last().map(|stored| stored.offsets.end);
+    earlier_batches.retain(|EarlierBatch { offsets, digest, may_be_unanswered }| {
+        digest.is_none() || (*may_be_unanswered && offsets.end - offsets.start > record_count + 1)
+    });
+    if earlier_batches.is_empty() {
+        return Ok(EpochComparison { compared_offset, first_fingerprint: None });
+    }
+    if cluster.config.is_replay_node() {
+        // The mirror then has those batches.
+        reader.logs.confirm_offsets(&reader.address).await?;
+    }
+    let candidates = select_candidates(reader, earlier_batches, header.base_timestamp).await?;
+    let store_deadline = Instant::now() + store_timeout;
+    for (EarlierBatch { offsets, digest, .. }, is_evicted) in candidates {
+        let read = reader.read_offsets(offsets.end - 1..offsets.end, 0);
+        let mut batches = match is_evicted {
+            // An append must succeed without the object store.
+            true => {
+                timeout_at(store_deadline, read).await.ok().and_then(Result::ok).unwrap_or_default()
+            }
+            false => read.await?,
         };
+        let Some(stored) = batches.pop() else { continue };
         let start_time = Instant::now();
         let offset = find_first_record(&batch, &stored).map_err(convert_batch_error)?;
         if reader.address.class == TrafficClass::Fork {

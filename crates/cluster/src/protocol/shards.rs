@@ -6,7 +6,8 @@ use bytes::Bytes;
 use forklog_core::catalog::{PrefixClaim, ShardHoldings};
 use forklog_core::fork::{Extent, Prefix};
 use forklog_core::shard::{
-    AppendCondition, AppendResult, Chunk, LogSource, ObjectId, ObjectRange, StopTable,
+    AppendCondition, AppendResult, Chunk, EarlierBatch, LogSource, ObjectId, ObjectRange,
+    SessionId, StopTable,
 };
 use forklog_core::{LogId, ShardId, TopicId};
 use forklog_groups::{GroupKey, PartitionId};
@@ -100,6 +101,15 @@ define_requests! {
         /// Deletes an object that never exists, to test the receiver's permission. Since protocol
         /// version 5.
         ProbeDeletion { shard_id: ShardId } -> ();
+        /// The producer's latest batches, if `header` is that of a batch which starts a later epoch.
+        /// Since protocol version 5.
+        ListEarlierBatches {
+            shard_id: ShardId,
+            class: TrafficClass,
+            log_id: LogId,
+            header: Bytes,
+            session_id: SessionId,
+        } -> Vec<EarlierBatch>;
     }
 }
 

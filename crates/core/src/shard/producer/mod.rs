@@ -43,6 +43,7 @@ pub struct BatchEvidence {
 }
 
 /// A stored batch whose records the first batch of a new epoch can repeat.
+#[derive(Serialize, Deserialize)]
 pub struct EarlierBatch {
     pub offsets: Range<i64>,
     /// `None` if it was appended without [`BatchEvidence`].
