@@ -1,6 +1,7 @@
 """What a handle of the `forklog` package confirms, and which log it reaches."""
 
 import asyncio
+import itertools
 import subprocess
 import sys
 import time
@@ -460,3 +461,42 @@ def test_replay_replaces_invalid_bytes_in_a_header_name(
         (b"first", [("\ufffd", b"x")]),
         (b"second", []),
     ] * 50
+
+
+def test_slow_replay_from_a_full_prefetch_queue_renews_the_lease(
+    cluster: Cluster, api: HttpClient, topic: str
+) -> None:
+    api.append_values(topic, ["inherited"] * 5000)
+    config = {"queued.min.messages": 1}
+    with forklog.Client(cluster.bootstrap_servers, kafka_config=config) as client:
+        fork = client.fork(topic, lease="5s")
+        fork.append_record("own")
+        records = fork.replay_records()
+        for _ in itertools.islice(records, 120):
+            time.sleep(0.1)
+        assert [record.value for record in records].count(b"own") == 1
+        assert fork.get_diff().fork_record_count == 1
+
+
+def test_slow_iteration_over_a_page_of_a_search_renews_the_lease(
+    service: forklog.Client, topic: str
+) -> None:
+    fork = service.fork(topic, lease="5s")
+    for _ in range(60):
+        fork.append_record("own", key="truck-7")
+    for _ in fork.search_records(key="truck-7"):
+        time.sleep(0.2)
+    assert fork.get_diff().fork_record_count == 60
+
+
+def test_replay_of_buffered_records_notices_a_drop(
+    service: forklog.Client, api: HttpClient, topic: str
+) -> None:
+    api.append_values(topic, ["inherited"] * 100)
+    fork = service.fork(topic)
+    records = fork.replay_records()
+    next(records)
+    fork.drop()
+    time.sleep(5)
+    with pytest.raises(forklog.NotFoundError):
+        next(records)

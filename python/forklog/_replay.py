@@ -18,6 +18,7 @@ _POLL_TIMEOUT_S = 1
 # librdkafka reports no error while it looks for a topic that it has read before.
 _EXISTENCE_CHECK_INTERVAL_S = 5
 _PARTITION_CHECK_INTERVAL_S = 5
+_RENEWAL_INTERVAL_S = 1
 _CONSUMER_CONFIG = {
     # librdkafka requires a group ID. The consumer neither joins it nor commits.
     "group.id": "forklog-replay",
@@ -117,6 +118,24 @@ def replay_ranges(
                 yield _convert_message(message) or read_record(index, offset)
         if stop_error:
             raise stop_error
+
+
+def renew_during_iteration(
+    records: Generator[Record, None, None], renew_lease: Callable[[int], object]
+) -> Generator[Record, None, None]:
+    """Yields `records`, and calls `renew_lease` with a record's partition about once a second.
+
+    No other request renews a fork's lease while records come from a page or a full prefetch queue.
+    """
+    with contextlib.closing(records):
+        renewal_time = time.monotonic()
+        for record in records:
+            if time.monotonic() - renewal_time >= _RENEWAL_INTERVAL_S:
+                # The record has arrived, so an outage does not end the iteration here.
+                with contextlib.suppress(UnavailableError):
+                    renew_lease(record.partition)
+                renewal_time = time.monotonic()
+            yield record
 
 
 def _list_partitions(consumer: Consumer, name: str) -> set[int]:

@@ -1,12 +1,13 @@
 """The operations that topics and forks share."""
 
+import contextlib
 from collections.abc import Generator, Iterable, Iterator, Mapping
 from typing import Any, Literal
 
 from forklog._append_queue import AppendQueue
 from forklog._failures import HandleFailures
 from forklog._http import HttpApi, build_path
-from forklog._replay import replay_ranges
+from forklog._replay import renew_during_iteration, replay_ranges
 from forklog._resource import Resource
 from forklog._settings import Settings
 from forklog._values import (
@@ -17,7 +18,7 @@ from forklog._values import (
     encode_partitions,
     encode_time,
 )
-from forklog.errors import InvalidArgumentError
+from forklog.errors import ForklogError, InvalidArgumentError
 from forklog.models import Record
 
 Headers = Mapping[str, bytes | str | None] | Iterable[tuple[str, bytes | str | None]]
@@ -95,8 +96,7 @@ class Topic(Resource):
         ranges = {index: ranges[index] for index in selected}
 
         def read_page(index: int, **query: Any) -> Any:
-            path = build_path("topics", self.name, f"/partitions/{index}/records")
-            return self._api.send_request("GET", path, topic_id=topic_id, **query)
+            return self._read_page(topic_id, index, **query)
 
         def check_existence() -> None:
             # Unlike a description, an empty read needs only one partition's leader.
@@ -108,7 +108,7 @@ class Topic(Resource):
             )
 
         follows_new_partitions = follow and partitions is None
-        return replay_ranges(
+        records = replay_ranges(
             self._settings,
             self.name,
             ranges,
@@ -117,6 +117,7 @@ class Topic(Resource):
             check_existence,
             read_record,
         )
+        return renew_during_iteration(records, lambda index: read_page(index, end_offset=0))
 
     def search_records(
         self,
@@ -156,11 +157,18 @@ class Topic(Resource):
             partitions=encode_partitions(partitions),
             partitioner=partitioner,
         )
-        return (
+        records = (
             record
             for record in map(decode_record, items)
             if all(_has_header(record, name, value) for name, value in local_conditions)
         )
+
+        def renew_lease(index: int) -> None:
+            # The request for the next page reports any error that affects the search.
+            with contextlib.suppress(ForklogError):
+                self._read_page(self._id, index, end_offset=0)
+
+        return renew_during_iteration(records, renew_lease)
 
     def append_record(
         self,
@@ -198,6 +206,10 @@ class Topic(Resource):
     def _flush_before_read(self) -> None:
         """Leaves the failures of other handles to a later `flush`."""
         self._queue.flush_log(self._failures, reports_other_handles=False)
+
+    def _read_page(self, topic_id: int | None, index: int, **query: Any) -> Any:
+        path = build_path("topics", self.name, f"/partitions/{index}/records")
+        return self._api.send_request("GET", path, topic_id=topic_id, **query)
 
     def _describe_log(self) -> tuple[int | None, dict[int, range]]:
         """Returns the ID, which a node of release 0.1 omits, and the readable offsets."""
