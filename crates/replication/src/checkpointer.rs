@@ -233,7 +233,9 @@ impl<M: StateMachine> Checkpointer<M> {
             return Err(io::Error::other(format!("snapshot index {index} is below {min_index}")));
         }
         let logged_indexes = self.durable_index + 1..last_index + 1;
-        self.group_files.free_deleted_files(self.group_id, &restored.machine, logged_indexes).await;
+        self.group_files
+            .free_deleted_files(&self.host, self.group_id, &restored.machine, logged_indexes)
+            .await;
         self.group_files
             .fetch_files(source, self.group_id, &restored.machine, self.durable_index)
             .await?;

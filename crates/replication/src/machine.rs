@@ -10,6 +10,8 @@ use forklog_core::LazyChanges;
 pub use forklog_core::NodeId;
 use forklog_storage::Blob;
 
+use crate::Host;
+
 pub type GroupId = u32;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -92,7 +94,14 @@ pub trait GroupFiles<M: StateMachine>: Send + Sync + 'static {
 
     /// Precedes [`Self::fetch_files`]. If space is scarce, it frees what `machine` shows to be
     /// deleted, except in the files of `logged_indexes`, whose blobs the WAL can still need.
-    async fn free_deleted_files(&self, _: GroupId, _machine: &M, _logged_indexes: Range<u64>) {}
+    async fn free_deleted_files(
+        &self,
+        _: &Host<M>,
+        _: GroupId,
+        _machine: &M,
+        _logged_indexes: Range<u64>,
+    ) {
+    }
 
     /// Deletes all files of a group of which this node has no replica.
     async fn remove_files(&self, group_id: GroupId) -> io::Result<()>;

@@ -17,7 +17,7 @@ use forklog_cluster::protocol::{
 use forklog_core::NodeId;
 use forklog_core::shard::{CachedBatch, SealedChunks};
 use forklog_kafka::protocol::ResponseError;
-use forklog_replication::{Channel, GroupFiles, GroupId};
+use forklog_replication::{Channel, GroupFiles, GroupId, Host};
 use forklog_storage::{Blob, ChunkBatch, SegmentId, SegmentStore, TransferClass};
 use futures::TryStreamExt;
 use futures::stream::FuturesUnordered;
@@ -240,12 +240,13 @@ impl GroupFiles<ShardMachine> for ShardFiles {
 
     async fn free_deleted_files(
         &self,
+        host: &Host<ShardMachine>,
         shard_id: GroupId,
         machine: &ShardMachine,
         logged_indexes: Range<u64>,
     ) {
         if is_space_scarce(&self.cluster).await {
-            free_deleted_chunks(&self.segments, shard_id, machine, logged_indexes).await;
+            free_deleted_chunks(host, &self.segments, shard_id, machine, logged_indexes).await;
         }
     }
 

@@ -1,18 +1,22 @@
 //! Frees the space of deletions that a replica has not applied. A full node cannot store the entries
 //! that carry them, so it reads them from the leader's checkpoint, which takes no space.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use forklog_cluster::Cluster;
 use forklog_core::ShardId;
+use forklog_replication::{Host, Priority, ReplicaError};
 use forklog_storage::{SegmentId, SegmentStore};
 
 use crate::machine::ShardMachine;
 use crate::service::ShardService;
 
 const PASS_INTERVAL: Duration = Duration::from_secs(5);
+/// Bounds one call on the replication thread.
+const MANIFESTS_PER_PAGE: usize = 32;
 
 /// Whether a second copy of this node's files might not fit.
 pub(crate) async fn is_space_scarce(cluster: &Cluster) -> bool {
@@ -21,17 +25,47 @@ pub(crate) async fn is_space_scarce(cluster: &Cluster) -> bool {
         || space.is_ok_and(|space| space.available_bytes < space.total_bytes / 2)
 }
 
-/// Frees the chunks that `snapshot`, a committed state, no longer has. It skips `kept_indexes`.
+/// Returns, by seal index, the ordinals that the local replica keeps and `snapshot` has folded. A
+/// manifest names no segment, so only the local state can tell these chunks from deleted ones.
+async fn list_folded_ordinals(
+    host: &Host<ShardMachine>,
+    shard_id: ShardId,
+    snapshot: &ShardMachine,
+) -> Result<BTreeMap<u64, Vec<u32>>, ReplicaError> {
+    let mut ordinals = BTreeMap::<u64, Vec<u32>>::new();
+    for ranges in snapshot.shard.list_folded_ranges().chunks(MANIFESTS_PER_PAGE) {
+        let ranges = ranges.to_vec();
+        let page = host.call(Priority::Low, move |replicas| {
+            let shard = &replicas.get_mut(shard_id)?.get_machine_mut().shard;
+            let positions =
+                ranges.iter().flat_map(|(id, offsets)| shard.list_kept_positions(*id, offsets));
+            Ok::<_, ReplicaError>(Vec::from_iter(positions))
+        });
+        for (seal_index, ordinal) in page.await? {
+            ordinals.entry(seal_index).or_default().push(ordinal);
+        }
+    }
+    Ok(ordinals)
+}
+
+/// Frees the chunks that `snapshot`, a committed state, has deleted. It skips `kept_indexes`, and
+/// keeps the folded chunks for which the local state may have no object.
 pub(crate) async fn free_deleted_chunks(
+    host: &Host<ShardMachine>,
     segments: &SegmentStore,
     shard_id: ShardId,
     snapshot: &ShardMachine,
     kept_indexes: Range<u64>,
 ) {
+    let Ok(mut folded_ordinals) = list_folded_ordinals(host, shard_id, snapshot).await else {
+        return;
+    };
     for seal_index in segments.list_segments(shard_id).await.unwrap_or_default() {
         if seal_index <= snapshot.durable_index && !kept_indexes.contains(&seal_index) {
-            let (id, ordinals) =
-                (SegmentId { shard_id, seal_index }, snapshot.shard.list_kept_ordinals(seal_index));
+            let id = SegmentId { shard_id, seal_index };
+            let mut ordinals = snapshot.shard.list_kept_ordinals(seal_index);
+            ordinals.extend(folded_ordinals.remove(&seal_index).unwrap_or_default());
+            ordinals.sort_unstable();
             if let Err(error) = segments.retain_chunks(id, &ordinals).await {
                 tracing::debug!(?id, %error, "cannot free a segment's deleted chunks");
             }
@@ -41,6 +75,7 @@ pub(crate) async fn free_deleted_chunks(
 
 /// It also frees the segments of checkpoints that are not durable yet, since they can take the
 /// space that those need. A restart then finds blobs of its WAL missing, and recovers from its peers.
+/// With a manifest in the leader's state it keeps them: the local state may not name their chunks yet.
 pub(crate) async fn free_space_of_lagging_replicas(service: Arc<ShardService>) {
     loop {
         tokio::time::sleep(PASS_INTERVAL).await;
@@ -52,8 +87,16 @@ pub(crate) async fn free_space_of_lagging_replicas(service: Arc<ShardService>) {
                 && !shard.in_sync_replicas.contains(&node_id)
                 && let Some(leader) = shard.leader.filter(|&leader| leader != node_id)
                 && let Ok(snapshot) = service.host.fetch_peer_state(leader, shard_id).await
+                && let Ok(durable_index) = service
+                    .access_shard(Priority::Low, shard_id, |machine| machine.durable_index)
+                    .await
             {
-                free_deleted_chunks(&service.segments, shard_id, &snapshot, 0..0).await;
+                let kept_indexes = match snapshot.shard.get_objects().count_manifests() {
+                    0 => 0..0,
+                    _ => durable_index + 1..u64::MAX,
+                };
+                let ShardService { host, segments, .. } = &*service;
+                free_deleted_chunks(host, segments, shard_id, &snapshot, kept_indexes).await;
             }
         }
     }

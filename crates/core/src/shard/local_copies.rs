@@ -2,9 +2,9 @@
 //! stored: a restored replica starts with all resident uploaded chunks, and evicts them again.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 
-use super::{Chunk, Shard};
+use super::{Chunk, Log, Shard};
 use crate::{LogId, TopicId};
 
 /// Bounds the time that one call takes.
@@ -123,6 +123,20 @@ impl Shard {
         let next_index = indexes.find(|index| !page.contains(index));
         page.difference(stored).for_each(|&index| self.forget_local_copies(index));
         next_index
+    }
+
+    /// The seal index and ordinal of each live chunk and local copy that begins within `offsets`.
+    pub fn list_kept_positions(&self, log_id: LogId, offsets: &Range<i64>) -> Vec<SegmentPosition> {
+        let keys = (log_id, offsets.start)..(log_id, offsets.end);
+        let mut positions =
+            Vec::from_iter(self.local_copies.positions.range(keys).map(|(_, position)| *position));
+        if let Some(state) = self.get_log(log_id).map(Log::get_state) {
+            let chunks = state.chunks.iter_from(offsets.start);
+            let chunks = chunks.take_while(|chunk| chunk.base_offset < offsets.end);
+            let live = chunks.filter(|chunk| chunk.object.is_none());
+            positions.extend(live.map(|chunk| (chunk.seal_index, chunk.ordinal)));
+        }
+        positions
     }
 
     /// The sorted ordinals of a segment's live chunks and local copies.

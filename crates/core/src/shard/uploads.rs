@@ -2,6 +2,7 @@
 //! `journal/object-metadata.md`.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
@@ -190,6 +191,17 @@ impl Shard {
             offset = chunk.end_offset;
         }
         chunks
+    }
+
+    /// The offsets that each manifest stands for.
+    pub fn list_folded_ranges(&self) -> Vec<(LogId, Range<i64>)> {
+        let mut ranges = Vec::new();
+        for log_id in self.iter_log_ids() {
+            let Some(state) = self.get_log(log_id).map(Log::get_state) else { continue };
+            let manifests = state.chunks.iter().filter(|chunk| chunk.is_manifest());
+            ranges.extend(manifests.map(|chunk| (log_id, chunk.base_offset..chunk.end_offset)));
+        }
+        ranges
     }
 
     /// The bytes of a log's readable chunks, from the first that no object holds.

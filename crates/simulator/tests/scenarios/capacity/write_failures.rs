@@ -5,8 +5,8 @@ use std::ops::Range;
 
 use anyhow::Result;
 use forklog_api::RETENTION_BYTES;
-use forklog_simenv::DEFAULT_CAPACITY_BYTES;
-use forklog_simulator::Node;
+use forklog_simenv::{DEFAULT_CAPACITY_BYTES, ObjectStoreFaults};
+use forklog_simulator::{Node, OBJECT_STORE_URL};
 
 use super::*;
 
@@ -167,6 +167,69 @@ fn returning_node_frees_expired_segments_before_it_copies_new_ones() {
         node.start_server()?;
         scenario.cluster.wait_until_healthy().await?;
         node.host.get_disk().set_capacity_bytes(DEFAULT_CAPACITY_BYTES);
+        Ok(())
+    });
+}
+
+/// A follower lags while the leader uploads and folds its chunks, and deletes another topic.
+/// `start_lag` must keep it from applying that. It is then the only survivor.
+fn check_survivor_of_space_recovery(start_lag: impl AsyncFn(&Node) -> Result<()>) {
+    let mut settings = create_settings(1);
+    settings.node_config.segment_size_kb = Some(16);
+    settings.node_config.object_store_url = Some(OBJECT_STORE_URL.into());
+    settings.node_config.object_manifest_chunks = 2;
+    settings.node_config.local_retention_ms = 0;
+    settings.node_config.disk_limit_mb = Some(64);
+    run_scenario_with(&settings, async |scenario| {
+        let store = scenario.cluster.simulation.get_object_store();
+        sleep(Duration::from_secs(5)).await;
+        store.set_faults(ObjectStoreFaults { refusal_probability: 1.0, ..Default::default() });
+        scenario.client.create_topic("deleted", 1, &[]).await?;
+        scenario.append_records("deleted", 0..3000).await?;
+        append_paced_records(scenario, 0..1000).await?;
+        sleep(Duration::from_secs(2)).await;
+        let (leader, [survivor, other]) = scenario.get_roles().await?;
+        let stored_bytes = survivor.get_segment_bytes();
+        start_lag(survivor).await?;
+        append_paced_records(scenario, 1000..30_000).await?;
+        scenario.client.delete_topic("deleted").await?;
+        store.set_faults(Default::default());
+        sleep(3 * TIMEOUT).await;
+        ensure!(store.list_objects().values().any(|content| content.starts_with(b"FLOGMNFT")));
+        if survivor.get_process_id().is_none() {
+            survivor.start_server()?;
+        }
+        sleep(TIMEOUT).await;
+        let kept_bytes = survivor.get_segment_bytes();
+        ensure!(kept_bytes < stored_bytes / 2, "{kept_bytes} of {stored_bytes} bytes are kept");
+
+        [leader, other].iter().for_each(|node| node.host.erase_disk());
+        let disk = survivor.host.get_disk();
+        disk.set_write_failure(survivor.get_data_path("shards"), ErrorKind::StorageFull, 0);
+        disk.set_capacity_bytes(DEFAULT_CAPACITY_BYTES);
+        scenario.cluster.start_servers()?;
+        scenario.accept_data_loss().await?;
+        let record_ids = scenario.read_records(TOPIC).await?;
+        ensure!(record_ids.starts_with(&Vec::from_iter(0..1000)), "{} records", record_ids.len());
+        Ok(())
+    });
+}
+
+#[test]
+fn full_follower_frees_deleted_chunks_and_keeps_folded_ones() {
+    check_survivor_of_space_recovery(async |node| {
+        // Space that the node frees does not become available.
+        node.host.get_disk().set_capacity_bytes(0);
+        Ok(())
+    });
+}
+
+#[test]
+fn failed_snapshot_installation_frees_deleted_chunks_and_keeps_folded_ones() {
+    check_survivor_of_space_recovery(async |node| {
+        node.shut_down().await;
+        let directory = node.get_data_path("shards/checkpoints");
+        node.host.get_disk().set_write_failure(directory, ErrorKind::StorageFull, u64::MAX);
         Ok(())
     });
 }
